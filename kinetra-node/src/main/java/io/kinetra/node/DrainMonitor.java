@@ -1,6 +1,8 @@
 package io.kinetra.node;
 
+import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.node.log.LogText;
 import java.util.ArrayList;
@@ -20,6 +22,9 @@ final class DrainMonitor implements EventSink {
   private boolean isDraining;
   private int lossCount;
 
+  /** The activations that have started and not ended. */
+  private int actorCount;
+
   /** Tells the latest timer from those that a grace period has replaced. */
   private int timerCount;
 
@@ -36,8 +41,36 @@ final class DrainMonitor implements EventSink {
   }
 
   @Override
-  public synchronized void onDrainGrace(long nowNanos, int actorCount, long endNanos) {
+  public synchronized void onDrainGrace(long nowNanos, int waitingCount, long endNanos) {
     startTimer(endNanos - nowNanos + timeoutNanos);
+  }
+
+  synchronized boolean isDraining() {
+    return isDraining;
+  }
+
+  @Override
+  public synchronized void onActor(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      int generation,
+      ActorEvent event,
+      @Nullable StopReason stopReason) {
+    if (event == ActorEvent.STARTED) {
+      actorCount++;
+    } else if (event == ActorEvent.STOPPED) {
+      actorCount--;
+    } else if (event == ActorEvent.LOST) {
+      actorCount--;
+      onMoveFailure(
+          nowNanos,
+          kindName,
+          key,
+          fencingToken,
+          "its node was evicted or cut off, and lost the name");
+    }
   }
 
   @Override
@@ -50,17 +83,30 @@ final class DrainMonitor implements EventSink {
 
   /** Completes the result for a node that has left the cluster. */
   synchronized void handleLeft() {
-    if (lossCount == 0) {
-      result.complete(null);
-    } else {
+    if (actorCount > 0) {
       result.completeExceptionally(
           new IncompleteDrainException(
-              "the drain lost the state or replies of "
-                  + lossCount
-                  + (lossCount == 1 ? " actor: " : " actors: ")
-                  + String.join("; ", listedLosses)
-                  + (lossCount > MAX_LISTED_COUNT ? "; see the node's log for more" : "")));
+              "the node was evicted and is not admitted again" + describeRemainder()));
+    } else if (lossCount == 0) {
+      result.complete(null);
+    } else {
+      result.completeExceptionally(new IncompleteDrainException(describeLosses()));
     }
+  }
+
+  private String describeRemainder() {
+    return ", with "
+        + actorCount
+        + " actors left on the node"
+        + (lossCount == 0 ? "" : "; " + describeLosses());
+  }
+
+  private String describeLosses() {
+    return "the drain lost the state or replies of "
+        + lossCount
+        + (lossCount == 1 ? " actor: " : " actors: ")
+        + String.join("; ", listedLosses)
+        + (lossCount > MAX_LISTED_COUNT ? "; see the node's log for more" : "");
   }
 
   private void startTimer(long delayNanos) {
@@ -75,7 +121,8 @@ final class DrainMonitor implements EventSink {
           new TimeoutException(
               "the drain exceeded node.drain_timeout="
                   + TimeUnit.NANOSECONDS.toMillis(timeoutNanos)
-                  + "ms"));
+                  + "ms"
+                  + describeRemainder()));
     }
   }
 }

@@ -59,6 +59,9 @@ public sealed interface ControlCommand {
   /** From the data loop: no actor runs here any more, so a view may remove it without a fence. */
   record Leave() implements ControlCommand {}
 
+  /** From the data loop: {@code generation} has ended, and left no suspended actor to reclaim. */
+  record ReportNoActors(int generation) implements ControlCommand {}
+
   /** From the data loop: how far its registry entries have reached their primaries. */
   record CompleteView(int generation, ViewCompletion completion) implements ControlCommand {}
 

@@ -13,8 +13,6 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
-import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.sim.ClusterBuilder;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.sim.actor.Ledger.Append;
@@ -99,7 +97,8 @@ class DrainTest {
   private final Ledger ledger = new Ledger();
   private final ActorKind<Long, Long> counterKind =
       ActorKind.of("counter", Codecs.LONG, Codecs.LONG, Counter::new).withActivationOnDemand();
-  private final List<String> lostNames = new ArrayList<>();
+  private final MoveLog moves = new MoveLog();
+  private final List<String> lostNames = moves.lostNames;
   private final List<Outcome<Long>> outcomes = new ArrayList<>();
   private boolean isCalling = true;
 
@@ -114,15 +113,7 @@ class DrainTest {
                     builder.addKind(counterKind);
                   }
                 })
-        .addEventSink(
-            node ->
-                new EventSink() {
-                  @Override
-                  public void onMoveFailure(
-                      long nowNanos, String kindName, ActorKey key, long token, String reason) {
-                    lostNames.add(key.getName());
-                  }
-                });
+        .addEventSink(node -> moves);
   }
 
   private List<ActorRef<Long, Long>> getCounters(int count) {

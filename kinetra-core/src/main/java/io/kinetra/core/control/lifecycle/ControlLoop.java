@@ -87,6 +87,8 @@ public final class ControlLoop implements Loop {
       lifecycle.requestStop(nowNanos, Intent.DRAIN);
     } else if (command instanceof ControlCommand.Leave) {
       lifecycle.requestStop(nowNanos, Intent.LEAVE);
+    } else if (command instanceof ControlCommand.ReportNoActors report) {
+      lifecycle.handleNoActors(report.generation());
     } else if (command instanceof ControlCommand.ConfirmHints confirmation) {
       memory.getStore().handleSynced(confirmation.count());
     } else if (command instanceof ControlCommand.Initialize initialize) {
@@ -132,6 +134,7 @@ public final class ControlLoop implements Loop {
     bootstrap.poll(nowNanos);
     membership.poll(nowNanos, lifecycle.getState().isLeased(nowNanos));
     requester.poll(nowNanos, lifecycle.getSession());
+    lifecycle.checkBlocker(() -> bootstrap.getBlocker(nowNanos));
     lifecycle.poll(nowNanos);
     memory.getStore().flush();
   }

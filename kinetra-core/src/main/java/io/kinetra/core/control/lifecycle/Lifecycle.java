@@ -3,6 +3,7 @@ package io.kinetra.core.control.lifecycle;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.readiness.Readiness;
+import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.control.recovery.Joiner;
 import io.kinetra.core.control.recovery.RecoveryHost;
@@ -26,12 +27,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sequence of memberships of one process. Transitions: JOINING to MEMBER on an admission or a
  * founding; MEMBER to JOINING on a removal or a seal; and any state to LEFT, finally, once a
- * graceful stop needs no more views.
+ * graceful stop needs no more views. A stopping process that is evicted with actors rejoins,
+ * because only a member can move them.
  */
 final class Lifecycle implements RecoveryHost {
   private final ControlContext context;
@@ -43,6 +46,9 @@ final class Lifecycle implements RecoveryHost {
   private @Nullable MemberSession session;
   private boolean isStopping;
   private boolean hasLeft;
+
+  /** The latest generation, or 0 once the data loop holds no actor that could still move. */
+  private int hostingGeneration;
 
   Lifecycle(
       long nowNanos,
@@ -97,6 +103,7 @@ final class Lifecycle implements RecoveryHost {
     }
     joiner = null;
     session = new MemberSession(nowNanos, context, memory, readiness, publisher, history);
+    hostingGeneration = session.getGeneration();
     if (isStopping) {
       session.setIntent(Intent.DRAIN);
     }
@@ -165,7 +172,7 @@ final class Lifecycle implements RecoveryHost {
     if (session != null) {
       endSession(nowNanos, session);
     }
-    if (isStopping && !hasLeft) {
+    if (mayExit() && !hasLeft) {
       hasLeft = true;
       output.onLeft();
     }
@@ -174,13 +181,44 @@ final class Lifecycle implements RecoveryHost {
   /** Asks for a view that marks this node as draining, or that removes it. */
   void requestStop(long nowNanos, Intent intent) {
     isStopping = true;
+    if (intent == Intent.LEAVE) {
+      hostingGeneration = 0;
+    }
+    if (session != null && session.getIntent() != Intent.LEAVE) {
+      session.setIntent(intent);
+    }
+    exitIfNonMember(nowNanos);
+  }
+
+  void handleNoActors(int generation) {
+    if (generation == hostingGeneration) {
+      hostingGeneration = 0;
+    }
+  }
+
+  /** Lets a stopping process exit with its actors if the members refuse it for good. */
+  void checkBlocker(Supplier<Blocker> blocker) {
+    if (isStopping && joiner != null) {
+      Blocker.Reason reason = blocker.get().reason();
+      if (reason == Blocker.Reason.WIRE_VERSION || reason == Blocker.Reason.CONFLICT) {
+        hostingGeneration = 0;
+      }
+    }
+  }
+
+  private boolean mayExit() {
+    return isStopping && hostingGeneration == 0;
+  }
+
+  private void exitIfNonMember(long nowNanos) {
+    if (!mayExit() || session != null) {
+      return;
+    }
     if (joiner != null && joiner.mayBeAdmitted(nowNanos)) {
       // An admitted process that has exited would hold its shards until it is evicted.
       joiner.withdraw();
-    } else if (session == null) {
+    } else {
       deactivate(nowNanos);
-    } else if (session.getIntent() != Intent.LEAVE) {
-      session.setIntent(intent);
     }
   }
 
@@ -197,16 +235,14 @@ final class Lifecycle implements RecoveryHost {
 
   void poll(long nowNanos) {
     readiness.poll(nowNanos, session != null && !session.hasLostQuorum(nowNanos));
-    if (isStopping && getPhase() == NodePhase.STUCK) {
+    if (mayExit() && getPhase() == NodePhase.STUCK) {
       deactivate(nowNanos);
     }
     if (session != null) {
       session.poll(nowNanos);
       checkSession(nowNanos);
     }
-    if (isStopping && joiner != null && !joiner.mayBeAdmitted(nowNanos)) {
-      deactivate(nowNanos);
-    }
+    exitIfNonMember(nowNanos);
     if (joiner != null) {
       joiner.poll(nowNanos);
     }

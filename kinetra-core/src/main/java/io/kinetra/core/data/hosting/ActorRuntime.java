@@ -106,7 +106,9 @@ public final class ActorRuntime extends DataComponent {
     SeededRandom random = identity.createRandom(PLACEMENT_STREAM_LABEL);
     placement =
         new PlacementPolicy(context, router, registrar, hosts, departures, kinds::sumWork, random);
-    drain = new Drain(context, kinds, router, registrar, hosts, departures, placement);
+    drain =
+        new Drain(
+            context, identity.address(), kinds, router, registrar, hosts, departures, placement);
     activations = new Activations(context, this);
     deliveries = new Deliveries(context, this);
     outputs = new OutputDispatcher(context, this);
@@ -203,6 +205,7 @@ public final class ActorRuntime extends DataComponent {
       activations.setGeneration(cluster.getState().generation());
       registrar.handleView(previous, hasLostShards);
       departures.handleView();
+      drain.handleView(previous);
       placement.handleView(previous, hasLostShards);
       quarantine.handleView(previous);
       if (catalog.hasStore()) {
@@ -212,9 +215,9 @@ public final class ActorRuntime extends DataComponent {
     } else {
       registrar.handleGenerationEnd();
       departures.handleGenerationEnd();
-      drain.handleGenerationEnd();
       checkLease();
       registrar.listAll().forEach(activations::handleGenerationEnd);
+      drain.handleGenerationEnd(previous);
     }
   }
 

@@ -62,6 +62,9 @@ final class Departure {
   /** Whether a request would wait too long for the successor. */
   boolean isOverdue;
 
+  /** Whether one of {@link #rejectingSlots} is there only because its link had no capacity. */
+  boolean hasFoundLinkFull;
+
   /** The view in which the state was sent to {@link #targetSlot}. */
   int offerViewNumber;
 
@@ -91,6 +94,12 @@ final class Departure {
   long getRestartNanos() {
     int attempt = state != null || messages.isEmpty() ? 0 : messages.element().envelope().attempt();
     return stopNanos + BACKOFF_NANOS_PER_ATTEMPT * (attempt - IMMEDIATE_START_ATTEMPT_COUNT);
+  }
+
+  MoveResult getResultWithoutTarget() {
+    return rejectingSlots.isEmpty() || hasFoundLinkFull
+        ? MoveResult.POSTPONED
+        : MoveResult.REJECTED;
   }
 
   boolean needsTarget() {

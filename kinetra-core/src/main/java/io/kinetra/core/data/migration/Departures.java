@@ -35,16 +35,6 @@ import org.jspecify.annotations.Nullable;
  * output is accepted, and then starts a successor, here or on another member, or releases the name.
  */
 public final class Departures extends DataComponent {
-  private static final int MAX_ACTIVE_COUNT = 256;
-
-  /** No further actor stops while this much state is on its way, because it would have to queue. */
-  private static final int MAX_ACTIVE_STATE_BYTES = 128 << 10;
-
-  /**
-   * The draining nodes of one machine together start 50,000 moves a second, which its link carries.
-   */
-  private static final long MOVE_INTERVAL_NANOS = 20_000;
-
   /** A move is postponed if a member that it needs does not answer within this time. */
   private static final long PREPARATION_TIMEOUT_NANOS = 500_000_000;
 
@@ -56,11 +46,10 @@ public final class Departures extends DataComponent {
           HandOverRequest.Mode.MOVE_OR_SHUT_DOWN, HandOverRequest.Urgency.FORCED, 0, false);
 
   private static final int MAX_TARGET_COUNT = 8;
+  private static final String NAME_LOST = "its node lost the name during the move";
 
   /** The limit on a message's bounces and on the successors that it starts, together. */
   private static final int MAX_START_ATTEMPT_COUNT = 200;
-
-  private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
   private final ActorHost host;
   private final Router router;
@@ -83,11 +72,7 @@ public final class Departures extends DataComponent {
   private final Object2ObjectOpenHashMap<ActorKey, IntSet> failedSlotsByName =
       new Object2ObjectOpenHashMap<>(0);
 
-  /** The time by which the moves so far would have started at the paced rate. */
-  private long pacedNanos = Long.MIN_VALUE;
-
-  private int drainingNeighborCount;
-
+  private final MovePacer pacer = new MovePacer();
   private final DurationHistogram pauses = new DurationHistogram();
   private long moveCount;
 
@@ -195,7 +180,9 @@ public final class Departures extends DataComponent {
     Departure departure =
         actor.departure == null ? addStop(actor, primary, result -> {}) : actor.departure;
     departure.handOver.cancel();
-    if (departure.phase != Phase.STOPPING) {
+    if (departure.phase == Phase.STOPPING) {
+      pacer.addSample(state == null ? 0 : state.length);
+    } else {
       buffers.startBuffering(departure);
     }
     departure.phase = Phase.STOPPED;
@@ -223,6 +210,7 @@ public final class Departures extends DataComponent {
   public void handleDecline(MovableActor actor, MoveResult result) {
     Departure departure = actor.departure;
     if (departure != null && departure.phase == Phase.STOPPING) {
+      pacer.addSample(0);
       finish(departure, result);
       arrivals.deliverAll(actor, departure.messages);
     }
@@ -231,7 +219,7 @@ public final class Departures extends DataComponent {
   public long getNextDeadlineNanos() {
     return active.isEmpty() && prepared.isEmpty()
         ? Long.MAX_VALUE
-        : time.getNowNanos() + POLL_INTERVAL_NANOS;
+        : time.getNowNanos() + MovePacer.POLL_INTERVAL_NANOS;
   }
 
   public void poll() {
@@ -240,16 +228,9 @@ public final class Departures extends DataComponent {
     }
 
     active.removeIf(this::advance);
-    long stateBytes = 0;
-    for (Departure departure : active) {
-      stateBytes += departure.phase == Phase.ORPHANED ? 0 : departure.getStateLength();
-    }
-    pacedNanos = Math.max(pacedNanos, time.getNowNanos() - POLL_INTERVAL_NANOS);
-    while (!prepared.isEmpty()
-        && pacedNanos <= time.getNowNanos()
-        && active.size() < MAX_ACTIVE_COUNT
-        && stateBytes < MAX_ACTIVE_STATE_BYTES) {
-      pacedNanos += MOVE_INTERVAL_NANOS * Math.max(1, drainingNeighborCount);
+    long stopLimit = pacer.computeStopLimit(time.getNowNanos(), active);
+    for (; stopLimit > 0 && !prepared.isEmpty(); stopLimit--) {
+      pacer.addStop();
       Departure departure = prepared.remove();
       if (departure.phase == Phase.PREPARING) {
         requestStop(departure);
@@ -293,7 +274,8 @@ public final class Departures extends DataComponent {
     View view = cluster.getView();
     IntPredicate isDrainingNeighbor =
         slot -> view.isDraining(slot) && cluster.getState().isOnOwnMachine(slot);
-    drainingNeighborCount = cluster.isDraining() ? view.listSlots(isDrainingNeighbor).size() : 0;
+    pacer.setDrainingNeighborCount(
+        cluster.isDraining() ? view.listSlots(isDrainingNeighbor).size() : 0);
     for (Departure departure : active) {
       if (departure.phase == Phase.OFFERED && !hasSameTarget(departure)) {
         departure.phase = Phase.ORPHANED;
@@ -336,9 +318,7 @@ public final class Departures extends DataComponent {
         || (departure.needsTarget()
             && (cluster.isUnresponsive(cluster.getPrimary(actor.getKey()))
                 || selectTarget(departure) < 0))) {
-      finish(
-          departure,
-          departure.rejectingSlots.isEmpty() ? MoveResult.POSTPONED : MoveResult.REJECTED);
+      finish(departure, departure.getResultWithoutTarget());
     } else {
       departure.phase = Phase.STOPPING;
       buffers.startBuffering(departure);
@@ -420,6 +400,7 @@ public final class Departures extends DataComponent {
       departure.targetGeneration = cluster.getView().getGeneration(target);
       departure.offerViewNumber = cluster.getView().getNumber();
     } else if (departure.isOverdue) {
+      departure.hasFoundLinkFull = true;
       departure.rejectingSlots.add(target);
     }
   }
@@ -499,14 +480,19 @@ public final class Departures extends DataComponent {
                       : "its target failed during the move");
             }
           });
+    } else if (departure.state != null) {
+      reportLoss(departure, NAME_LOST);
     }
-    finish(departure, MoveResult.REJECTED);
+    finish(departure, departure.getResultWithoutTarget());
   }
 
   /** Frees the name of an actor that has no successor, and refuses its buffered messages. */
   private void discard(Departure departure, Outcome.Refused<?> refusal) {
     if (departure.actor.isRegistered()) { // A record with an outstanding reclaim awaits the answer.
       registrar.release(departure.actor);
+    }
+    if (departure.state != null) {
+      reportLoss(departure, NAME_LOST);
     }
     arrivals.refuseAll(departure.messages, refusal);
     finish(departure, MoveResult.ENDED);

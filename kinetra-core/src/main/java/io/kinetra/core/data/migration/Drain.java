@@ -7,16 +7,20 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.link.AckBarrier;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.Ranking;
 import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,24 +54,32 @@ public final class Drain extends DataComponent {
   private static final long FIRST_WAIT_NANOS = 50_000_000;
   private static final int MAX_WAIT_SHIFT = 8;
 
-  /** From this time after its first attempt, an actor stops although it awaits an outcome. */
+  /** From this time after it was first busy, an actor stops although it awaits an outcome. */
   private static final long OUTCOME_TIMEOUT_NANOS = 3_000_000_000L;
 
-  /** From this time, it stops although callers wait for it or every target has rejected it. */
+  /** It stops after callers have waited for it, or no member has taken it, for this long. */
   private static final long MOVE_TIMEOUT_NANOS = 15_000_000_000L;
 
-  /** The failed attempts to move one name. */
+  /** The failed attempts to move one name. Waiting for a link or a member starts no timeout. */
   private static final class Attempts {
-    final long firstNanos;
+    long firstBusyNanos = NOT_STARTED;
+    long firstRejectionNanos = NOT_STARTED;
     int count;
-    long retryNanos;
+    long retryNanos = Long.MIN_VALUE;
     boolean wasRejected;
 
-    Attempts(long firstNanos) {
-      this.firstNanos = firstNanos;
+    void add(long nowNanos, MoveResult result) {
+      count += result == MoveResult.POSTPONED ? 0 : 1;
+      wasRejected = result == MoveResult.REJECTED;
+      if (result == MoveResult.BUSY && firstBusyNanos == NOT_STARTED) {
+        firstBusyNanos = nowNanos;
+      } else if (wasRejected && firstRejectionNanos == NOT_STARTED) {
+        firstRejectionNanos = nowNanos;
+      }
     }
   }
 
+  private final NodeAddress selfAddress;
   private final ActorHost host;
   private final Router router;
   private final Registrar<? extends MovableActor> registrar;
@@ -86,9 +98,15 @@ public final class Drain extends DataComponent {
   private boolean hasAskedToLeave;
   private boolean isHeapLow;
 
+  /**
+   * Since when the view lacks the members that did not drain, because they failed or were cut off.
+   */
+  private long peerLossNanos = NOT_STARTED;
+
   /** Creates the drain; a busy actor's messages wait for 40% of the request timeout. */
   public Drain(
       DataContext context,
+      NodeAddress selfAddress,
       ActorHost host,
       Router router,
       Registrar<? extends MovableActor> registrar,
@@ -96,6 +114,7 @@ public final class Drain extends DataComponent {
       Departures departures,
       Planner planner) {
     super(context);
+    this.selfAddress = selfAddress;
     this.host = host;
     this.router = router;
     this.registrar = registrar;
@@ -132,13 +151,52 @@ public final class Drain extends DataComponent {
     this.isHeapLow = isHeapLow;
   }
 
-  public void handleGenerationEnd() {
+  /** Notes whether the last members that stayed have begun to drain, or have been removed. */
+  public void handleView(ShardTable previous) {
+    if (peerLossNanos == NOT_STARTED && !cluster.isDraining() && cluster.getState().isMember()) {
+      return;
+    }
+    IntList earlierPeers = listStayingPeers(previous.getView());
+    if (!listStayingPeers(cluster.getView()).isEmpty()) {
+      peerLossNanos = NOT_STARTED;
+    } else if (!earlierPeers.isEmpty()
+        && earlierPeers
+            .intStream()
+            .noneMatch(slot -> cluster.getShards().hasSameMember(slot, previous))) {
+      peerLossNanos = time.getNowNanos();
+    }
+  }
+
+  /** Runs once the records that the next generation does not reclaim have been released. */
+  public void handleGenerationEnd(ShardTable previous) {
+    handleView(previous);
+    if (registrar.getCount() == 0) {
+      View view = previous.getView();
+      output.sendCommand(
+          new ControlCommand.ReportNoActors(view.getGeneration(view.findSlot(selfAddress))));
+    }
     candidates.clear();
     attemptsByName.clear();
-    startNanos = NOT_STARTED;
     havePeersStopped = false;
     lastBarrier = null;
     hasAskedToLeave = false;
+  }
+
+  private IntList listStayingPeers(View view) {
+    return view.listSlots(
+        slot -> !view.isDraining(slot) && !view.getAddress(slot).equals(selfAddress));
+  }
+
+  /**
+   * Returns whether every member was asked to stop. Peers that were lost long before this drain
+   * began are not expected back.
+   */
+  private boolean isClusterStopping() {
+    return hosts.isEveryMemberDraining() && peerLossNanos < startNanos - MOVE_TIMEOUT_NANOS;
+  }
+
+  private boolean hasElapsed(long sinceNanos, long durationNanos) {
+    return sinceNanos != NOT_STARTED && time.getNowNanos() - sinceNanos >= durationNanos;
   }
 
   private boolean isActive() {
@@ -149,7 +207,7 @@ public final class Drain extends DataComponent {
   private void listCandidates() {
     long nowNanos = time.getNowNanos();
     startNanos = startNanos == NOT_STARTED ? nowNanos : startNanos;
-    boolean grantsGrace = !hosts.isClusterStopping() && !isHeapLow;
+    boolean grantsGrace = !isClusterStopping() && !isHeapLow;
     long latestEndNanos = nowNanos;
     int waitingCount = 0;
     for (Candidate candidate : planner.listCandidates()) {
@@ -169,18 +227,16 @@ public final class Drain extends DataComponent {
   }
 
   private void startMoveIfDue(MovableActor actor, int targetSlot) {
-    long nowNanos = time.getNowNanos();
     ActorKey key = actor.getKey();
-    Attempts earlier = attemptsByName.get(key);
-    Attempts attempts = earlier == null ? new Attempts(nowNanos) : earlier;
-    if (earlier != null && nowNanos < earlier.retryNanos) {
+    Attempts attempts = Objects.requireNonNullElseGet(attemptsByName.get(key), Attempts::new);
+    if (time.getNowNanos() < attempts.retryNanos) {
       return;
     }
-    long elapsedNanos = nowNanos - attempts.firstNanos;
-    boolean isOverdue = elapsedNanos >= MOVE_TIMEOUT_NANOS;
-    Urgency urgency = Urgency.FORCED;
-    if (!isOverdue) {
-      urgency = elapsedNanos < OUTCOME_TIMEOUT_NANOS ? Urgency.NORMAL : Urgency.IGNORE_OUTCOMES;
+    Urgency urgency = Urgency.NORMAL;
+    if (hasElapsed(attempts.firstBusyNanos, MOVE_TIMEOUT_NANOS)) {
+      urgency = Urgency.FORCED;
+    } else if (hasElapsed(attempts.firstBusyNanos, OUTCOME_TIMEOUT_NANOS)) {
+      urgency = Urgency.IGNORE_OUTCOMES;
     }
     long waitNanos =
         Math.min(maxWaitNanos, FIRST_WAIT_NANOS << Math.min(attempts.count, MAX_WAIT_SHIFT));
@@ -188,28 +244,27 @@ public final class Drain extends DataComponent {
         actor,
         targetSlot,
         MoveCause.DRAIN,
-        new HandOverRequest(
-            selectMode(key, isOverdue && attempts.wasRejected),
-            urgency,
-            waitNanos,
-            attempts.count % 2 == 1),
+        new HandOverRequest(selectMode(key, attempts), urgency, waitNanos, attempts.count % 2 == 1),
         result -> {
           if (result == MoveResult.MOVED || result == MoveResult.ENDED) {
             attemptsByName.remove(key);
           } else {
-            attempts.count += result == MoveResult.POSTPONED ? 0 : 1;
-            attempts.wasRejected = result == MoveResult.REJECTED;
+            attempts.add(time.getNowNanos(), result);
             attempts.retryNanos = time.getNowNanos() + waitNanos;
             attemptsByName.put(key, attempts);
           }
         });
   }
 
-  private Mode selectMode(ActorKey key, boolean isRejectedForGood) {
-    if (hosts.isClusterStopping()) {
+  private Mode selectMode(ActorKey key, Attempts attempts) {
+    if (isClusterStopping()) {
       return Mode.SHUT_DOWN_WITH_CLUSTER;
     }
-    return hosts.hasHost(key.getKindId()) && !isRejectedForGood
+    boolean isAwaitingPeer =
+        peerLossNanos != NOT_STARTED && !hasElapsed(peerLossNanos, MOVE_TIMEOUT_NANOS);
+    boolean isRejectedForGood =
+        attempts.wasRejected && hasElapsed(attempts.firstRejectionNanos, MOVE_TIMEOUT_NANOS);
+    return isAwaitingPeer || (hosts.hasHost(key.getKindId()) && !isRejectedForGood)
         ? Mode.MOVE_OR_SHUT_DOWN
         : Mode.SHUT_DOWN_WITHOUT_HOST;
   }
@@ -223,7 +278,7 @@ public final class Drain extends DataComponent {
     boolean isLeaving = router.getOutputs().isLeaving();
     boolean isLeader =
         !isLeaving
-            && hosts.isClusterStopping()
+            && hosts.isEveryMemberDraining()
             && Ranking.rankSlots(view)[0] == cluster.getSelfSlot();
     if (!host.areEffectsComplete() || (isLeader && view.getMemberCount() > 1)) {
       return;

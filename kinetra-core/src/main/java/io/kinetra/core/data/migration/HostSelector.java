@@ -30,8 +30,7 @@ public final class HostSelector {
     return getHosts(kindId).length > 0;
   }
 
-  /** Returns whether every member drains. */
-  boolean isClusterStopping() {
+  boolean isEveryMemberDraining() {
     return cluster.getView().isDraining(cluster.getShards().getPrimary(0));
   }
 

@@ -8,7 +8,9 @@ public enum MoveResult {
   BUSY,
   /** The actor still runs here, because its state is null or too large. */
   IMMOVABLE,
-  /** The actor still runs here, because a member that the move needs does not answer. */
+  /**
+   * The actor stays here, because a member that the move needs does not answer or its link is full.
+   */
   POSTPONED,
   /** No target accepted the actor, which starts here again with its state. */
   REJECTED,

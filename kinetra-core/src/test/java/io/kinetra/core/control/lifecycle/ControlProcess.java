@@ -133,6 +133,10 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
         && expiryNanos > resumeNanos) {
       lapseCount++;
     }
+    if (state.isMember() && !next.isMember()) {
+      ControlCommand report = new ControlCommand.ReportNoActors(state.generation());
+      cluster.schedule(0, () -> submit(report));
+    }
     state = next;
     int viewNumber = next.view().getNumber();
     if (isLeased() && completesViews && viewNumber > completedViewNumber) {

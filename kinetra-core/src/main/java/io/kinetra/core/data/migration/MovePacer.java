@@ -1,0 +1,76 @@
+package io.kinetra.core.data.migration;
+
+import io.kinetra.core.data.migration.Departure.Phase;
+import java.util.Collection;
+
+/** Decides how many actors stop for a move now, so that their states do not wait for the links. */
+final class MovePacer {
+  static final long POLL_INTERVAL_NANOS = 2_000_000;
+
+  private static final int MAX_ACTIVE_COUNT = 256;
+
+  /** This many states of any size may be in transit, so that the link is not idle between them. */
+  private static final int MIN_TRANSFER_COUNT = 2;
+
+  /** No further actor stops while this much state is on its way, because it would have to queue. */
+  private static final int MAX_ACTIVE_STATE_BYTES = 128 << 10;
+
+  /** The limit on the estimated states of the actors that have been asked to stop. */
+  private static final int MAX_ESTIMATED_BYTES = 4 << 20;
+
+  /** An actor that has not stopped after this time is busy, and its state is not counted. */
+  private static final long IDLE_STOP_NANOS = 20_000_000;
+
+  /**
+   * The draining nodes of one machine together start 50,000 moves a second, which its link carries.
+   */
+  private static final long MOVE_INTERVAL_NANOS = 20_000;
+
+  /** The time by which the moves so far would have started at the paced rate. */
+  private long pacedNanos = Long.MIN_VALUE;
+
+  private int drainingNeighborCount;
+
+  /** A decaying maximum of the latest states' lengths, which are known only after a stop. */
+  private int estimatedLength = MAX_ESTIMATED_BYTES;
+
+  void setDrainingNeighborCount(int count) {
+    drainingNeighborCount = count;
+  }
+
+  /** Notes the answer to a request to stop; {@code stateLength} is 0 without a state. */
+  void addSample(int stateLength) {
+    estimatedLength = Math.max(stateLength, estimatedLength - estimatedLength / 4);
+  }
+
+  /** Returns how many further actors may be asked to stop beside the {@code active} departures. */
+  long computeStopLimit(long nowNanos, Collection<Departure> active) {
+    long stateBytes = 0;
+    int stateCount = 0;
+    int stoppingCount = 0;
+    for (Departure departure : active) {
+      if (departure.phase == Phase.STOPPING) {
+        stoppingCount += nowNanos - departure.stopNanos < IDLE_STOP_NANOS ? 1 : 0;
+      } else if (departure.phase != Phase.ORPHANED && departure.state != null) {
+        stateBytes += departure.getStateLength();
+        stateCount++;
+      }
+    }
+    int sizeLimit =
+        Math.max(
+            MIN_TRANSFER_COUNT - stateCount,
+            stateBytes < MAX_ACTIVE_STATE_BYTES ? MAX_ESTIMATED_BYTES / estimatedLength : 0);
+    pacedNanos = Math.max(pacedNanos, nowNanos - POLL_INTERVAL_NANOS);
+    long rateLimit = Math.floorDiv(nowNanos - pacedNanos, getIntervalNanos()) + 1;
+    return Math.min(
+        rateLimit, Math.min(sizeLimit - stoppingCount, MAX_ACTIVE_COUNT - active.size()));
+  }
+
+  void addStop() {
+    pacedNanos += getIntervalNanos();
+  }
+
+  private long getIntervalNanos() {
+    return MOVE_INTERVAL_NANOS * Math.max(1, drainingNeighborCount);
+  }
+}

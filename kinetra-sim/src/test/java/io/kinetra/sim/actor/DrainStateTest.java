@@ -1,0 +1,170 @@
+package io.kinetra.sim.actor;
+
+import static io.kinetra.sim.actor.Ledger.getValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Placement;
+import io.kinetra.api.Reply;
+import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.TimelineEvent;
+import io.kinetra.sim.ClusterBuilder;
+import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.sim.actor.Ledger.Append;
+import io.kinetra.sim.actor.Ledger.Command;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A drain keeps its actors' states through evictions and slow links, or reports their loss. */
+class DrainStateTest {
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+  private static final ActorKind<Long, Long> BUFFER =
+      ActorKind.of("buffer", Codecs.LONG, Codecs.LONG, Buffer::new);
+
+  /** Grows its state by the number of bytes in a message, and replies with the new length. */
+  private static final class Buffer implements Actor<Long, Long> {
+    private long length;
+
+    @Override
+    public void onMessage(ActorContext<Long, Long> context, Long byteCount, Reply<Long> reply) {
+      length += byteCount;
+      reply.send(length);
+    }
+
+    @Override
+    public byte[] saveState() {
+      return new byte[(int) length];
+    }
+
+    @Override
+    public void restoreState(byte[] state) {
+      length = state.length;
+    }
+  }
+
+  private final Ledger ledger = new Ledger();
+  private final MoveLog moves = new MoveLog();
+
+  private ClusterBuilder createBuilder() {
+    return ledger
+        .createBuilder(1, 3)
+        .addApplication(builder -> builder.addKind(BUFFER))
+        .addEventSink(node -> moves);
+  }
+
+  /** Creates actors with one value on node 1, which a drain leaves alone for five seconds. */
+  private List<ActorRef<Command, Long>> createActors(SimulatedCluster cluster) {
+    List<ActorRef<Command, Long>> refs = ledger.createOn(cluster, 1, "actor-", 10);
+    Command grace =
+        ledger.createScript(context -> context.setDrainGracePeriod(Duration.ofSeconds(5)));
+    for (ActorRef<Command, Long> ref : refs) {
+      getValue(cluster.ask(1, ref, new Append(1)));
+      getValue(cluster.ask(1, ref, grace));
+    }
+    return refs;
+  }
+
+  private static void waitForExit(SimulatedCluster cluster) {
+    cluster.runUntil("node=1 to stop", DRAIN_TIMEOUT, () -> !cluster.isRunning(1));
+  }
+
+  private void assertStatesKept(SimulatedCluster cluster, List<ActorRef<Command, Long>> refs) {
+    assertThat(moves.lostNames).isEmpty();
+    refs.forEach(ref -> assertThat(getValue(cluster.ask(0, ref, new Append(2)))).isEqualTo(2));
+  }
+
+  @ParameterizedTest(name = "pauseDelayMillis={0}")
+  @ValueSource(ints = {0, 1_000})
+  void rejoinsToMoveItsActorsAfterAnEviction(int pauseDelayMillis) {
+    try (SimulatedCluster cluster = createBuilder().start()) {
+      List<ActorRef<Command, Long>> refs = createActors(cluster);
+
+      cluster.leave(1).runFor(Duration.ofMillis(pauseDelayMillis));
+      waitForExit(cluster.pause(1).runFor(Duration.ofSeconds(8)).resume(1));
+
+      assertStatesKept(cluster, refs);
+    }
+  }
+
+  @Test
+  void exitsWithoutRejoiningIfItHasNoActors() {
+    try (SimulatedCluster cluster = createBuilder().start()) {
+      cluster.pause(1).leave(1).runFor(Duration.ofSeconds(8)).resume(1);
+
+      assertThat(cluster.runFor(Duration.ofSeconds(1)).isRunning(1)).isFalse();
+    }
+  }
+
+  @ParameterizedTest(name = "isRestarted={0}")
+  @ValueSource(booleans = {false, true})
+  void doesNotTakeTheCrashOfItsLastTargetForAStopOfTheCluster(boolean isRestarted) {
+    try (SimulatedCluster cluster = createBuilder().start()) {
+      List<ActorRef<Command, Long>> refs = createActors(cluster);
+      ActorRef<Command, Long> voter = ledger.createOn(cluster, 2, "immovable-", 1).get(0);
+      getValue(
+          cluster.ask(
+              2,
+              voter,
+              ledger.createScript(context -> context.setDrainGracePeriod(Duration.ofSeconds(5)))));
+
+      cluster.leave(1, 2).runFor(Duration.ofSeconds(1)).crash(0).runFor(Duration.ofSeconds(8));
+      waitForExit(isRestarted ? cluster.restart(0) : cluster);
+
+      if (isRestarted) {
+        assertStatesKept(cluster, refs);
+      } else {
+        assertThat(moves.lostNames).hasSameSizeAs(refs);
+      }
+    }
+  }
+
+  @Test
+  void waitsForASlowLinkAndStopsEachActorOnce() {
+    try (SimulatedCluster cluster =
+        createBuilder().setConfig("placement.enabled", "false").start()) {
+      List<ActorRef<Long, Long>> refs =
+          IntStream.range(0, 120).mapToObj(i -> BUFFER.getRef("buffer-" + i)).toList();
+      for (ActorRef<Long, Long> ref : refs) {
+        getValue(cluster.create(1, ref, Placement.LOCAL));
+        getValue(cluster.ask(1, ref, 1_000_000L));
+      }
+
+      cluster.inject(new FaultEffect.Bandwidth(40_000_000));
+      waitForExit(cluster.leave(1));
+
+      assertThat(moves.lostNames).isEmpty();
+      assertThat(moves.stoppedNames).doesNotHaveDuplicates();
+      cluster.heal().runFor(Duration.ofSeconds(5));
+      refs.forEach(ref -> assertThat(getValue(cluster.ask(0, ref, 0L))).isEqualTo(1_000_000));
+    }
+  }
+
+  @Test
+  void exitsIfTheClusterNoLongerAdmitsItsRelease() {
+    try (SimulatedCluster cluster = createBuilder().start()) {
+      for (int node : new int[] {0, 2}) {
+        cluster
+            .perform(new TimelineEvent.SetWireVersion(0, node, 5, false))
+            .leave(node)
+            .restart(node)
+            .runFor(Duration.ofSeconds(3));
+      }
+      createActors(cluster);
+
+      cluster.pause(1).leave(1).runFor(Duration.ofSeconds(8));
+      cluster
+          .perform(new TimelineEvent.SetWireVersion(0, 0, 5, true))
+          .runFor(Duration.ofSeconds(2));
+
+      assertThat(cluster.resume(1).runFor(Duration.ofSeconds(5)).isRunning(1)).isFalse();
+    }
+  }
+}
