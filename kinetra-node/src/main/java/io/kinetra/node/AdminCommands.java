@@ -5,9 +5,11 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminHandler;
 import io.kinetra.recording.Recorder;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 
@@ -28,8 +30,17 @@ public final class AdminCommands {
   /** Asks for a view whose active wire version is the argument. */
   public static final String UPGRADE = "upgrade";
 
-  /** Responds when the node has left the cluster. */
+  /**
+   * Responds when the node has left the cluster. The argument is empty, or the id of a {@link
+   * #RESERVE_RESTART} that must still hold.
+   */
   public static final String DRAIN = "drain";
+
+  /** Reserves the node for the restart whose id is the argument; responds with true or false. */
+  public static final String RESERVE_RESTART = "reserve-restart";
+
+  /** Ends the reservation whose id is the argument. */
+  public static final String RELEASE_RESTART = "release-restart";
 
   /** Responds with the hottest actors as JSON; the argument is the most that it lists. */
   public static final String TOP = "top";
@@ -87,16 +98,40 @@ public final class AdminCommands {
         (argument, response) ->
             runtime.control.submitCommand(
                 new ControlCommand.RaiseWireVersion(Integer.parseInt(argument))));
+    addDrainCommands(runtime, handlers);
+    return handlers;
+  }
+
+  private static void addDrainCommands(NodeRuntime runtime, Map<String, AdminHandler> handlers) {
+    RestartReservation reservation = runtime.restartReservation;
+    handlers.put(
+        RESERVE_RESTART,
+        (argument, response) -> response.write(StatusJson.write(reservation.tryAcquire(argument))));
+    handlers.put(RELEASE_RESTART, (argument, response) -> reservation.release(argument));
     handlers.put(
         DRAIN,
         (argument, response) -> {
+          if (!argument.isEmpty()) {
+            reservation.renew(argument);
+          }
           runtime.startDrain();
-          awaitResult(runtime.stopRequest.thenApply(unused -> true));
+          awaitStop(runtime, response);
           if (!runtime.hasLeft) {
             throw new IOException("the node was closed before it had left the cluster");
           }
         });
-    return handlers;
+  }
+
+  /** Writes heartbeats, because a grace period can outlast the timeouts of a silent connection. */
+  private static void awaitStop(NodeRuntime runtime, OutputStream response)
+      throws IOException, InterruptedException {
+    CountDownLatch stopped = new CountDownLatch(1);
+    var unused = runtime.stopRequest.whenComplete((result, failure) -> stopped.countDown());
+    while (!stopped.await(1, TimeUnit.SECONDS)) {
+      response.write('\n');
+      response.flush();
+    }
+    awaitResult(runtime.stopRequest.thenApply(result -> true));
   }
 
   private static long parseTokenFloor(String argument) {

@@ -65,6 +65,7 @@ final class NodeRuntime {
   final List<Service> services;
   final FailureMonitor failures = new FailureMonitor();
   final BlockerLog blockerLog;
+  final RestartReservation restartReservation;
 
   /** Completes when the node is to stop: normally for a close or a completed drain. */
   final CompletableFuture<@Nullable Void> stopRequest = new CompletableFuture<>();
@@ -116,6 +117,7 @@ final class NodeRuntime {
     blockerLog = new BlockerLog(settings);
     drainMonitor = new DrainMonitor(stopRequest, config.get(NodeConfig.DRAIN_TIMEOUT));
     clock = builder.clock;
+    restartReservation = new RestartReservation(clock);
     ApplicationCatalog catalog = ApplicationCatalog.of(builder.applications);
     logQueue = resources.register(new LogQueue());
     dataDirectory =
@@ -332,6 +334,11 @@ final class NodeRuntime {
   void startDrain() {
     drainMonitor.start();
     submitCommand(new ControlCommand.Drain());
+  }
+
+  /** Returns whether a drain has been announced or started, which no view need show yet. */
+  boolean isDrainPending() {
+    return restartReservation.isHeld() || drainMonitor.isDraining();
   }
 
   private void drainAndFail(Throwable failure) {

@@ -68,6 +68,7 @@ final class StatusCollector {
         state.refutation(),
         control.isLeased(),
         runtime.isReady(),
+        runtime.isDrainPending(),
         TimeUnit.NANOSECONDS.toMillis(Math.max(0, state.fenceNanos() - runtime.clock.getAsLong())),
         settings.keyRing().get().getFingerprints(),
         listsMembers

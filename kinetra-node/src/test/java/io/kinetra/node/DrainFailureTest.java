@@ -10,9 +10,15 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.node.admin.AdminClient;
+import io.kinetra.node.security.KeyRing;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -72,5 +78,55 @@ class DrainFailureTest {
           .hasCauseInstanceOf(IncompleteDrainException.class)
           .hasMessageContainingAll("1 actor", "archive/large", "actor.max_message_size");
     }
+  }
+
+  @Test
+  void failsADrainDuringWhichAnActorLosesItsName() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    DrainMonitor monitor = new DrainMonitor(result, Duration.ofMinutes(1).toNanos());
+    for (String name : List.of("before", "during")) {
+      ActorKey key = KIND.getRef(name).key();
+      monitor.onActor(0, KIND.name(), key, 1, 1, ActorEvent.STARTED, null);
+      monitor.onActor(0, KIND.name(), key, 1, 1, ActorEvent.LOST, StopReason.LOST);
+      monitor.start();
+    }
+
+    monitor.handleLeft();
+
+    assertThatThrownBy(result::join)
+        .hasMessageContainingAll("1 actor", "archive/during", "evicted");
+  }
+
+  @Test
+  void sendsHeartbeatsToTheDrainCommandDuringAGracePeriod() throws Exception {
+    ActorKind<String, String> kind =
+        ActorKind.of(
+            "match",
+            Codecs.STRING,
+            Codecs.STRING,
+            () ->
+                (context, period, reply) -> {
+                  context.setDrainGracePeriod(Duration.parse(period));
+                  reply.send(period);
+                });
+    try (EmbeddedCluster cluster = new EmbeddedCluster(2, builder -> builder.addKind(kind))) {
+      KinetraNode node = cluster.startAll(builder -> builder).get(1);
+      node.create(kind.getRef("final"), Placement.LOCAL).join();
+      node.ask(kind.getRef("final"), "PT3S").join();
+
+      assertThat(new AdminClient(KeyRing.LOOPBACK).call(node.getAddress(), AdminCommands.DRAIN, ""))
+          .startsWith("\n");
+    }
+  }
+
+  @Test
+  void failsADrainThatEndsWithAnActorOnTheNode() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    DrainMonitor monitor = new DrainMonitor(result, Duration.ofMinutes(1).toNanos());
+    monitor.onActor(0, KIND.name(), KIND.getRef("left").key(), 1, 1, ActorEvent.STARTED, null);
+
+    monitor.handleLeft();
+
+    assertThatThrownBy(result::join).hasMessageContaining("1 actors left");
   }
 }

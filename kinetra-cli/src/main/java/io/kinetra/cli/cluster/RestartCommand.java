@@ -9,7 +9,6 @@ import io.kinetra.cli.support.Durations;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.node.AdminCommands;
 import io.kinetra.node.process.JvmLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,8 +18,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
@@ -97,13 +94,17 @@ final class RestartCommand implements Callable<Integer> {
       try {
         restartLocalNodes(client, cluster, previous);
       } catch (BadInputException e) {
+        if (!restarted.isEmpty()) {
+          throw addLocalRollback(new IOException(e.getMessage(), e), cluster, previous);
+        }
         // No node can start with the new settings, so the next restart must not use them.
         cluster.writeSettings(previous);
         throw e;
       } catch (IOException e) {
         throw restarted.isEmpty() ? e : addLocalRollback(e, cluster, previous);
       }
-    } else if (!readNewSettings().isEmpty()) {
+    } else if (Stream.of("--app", "--set")
+        .anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
       throw new BadInputException("--app and --set apply only to the cluster of `cluster up`");
     } else {
       restartSupervisedNodes(client);
@@ -115,7 +116,7 @@ final class RestartCommand implements Callable<Integer> {
       IOException failure, LocalCluster cluster, Map<String, Object> previous) throws IOException {
     Object jars = previous.get(Setting.APP.getKey());
     boolean isRebuilt =
-        jars != null && jars.equals(readNewSettings().getOrDefault(Setting.APP.getKey(), jars));
+        jars != null && jars.equals(cluster.readSettings().toMap().get(Setting.APP.getKey()));
     cluster.writeSettings(previous);
     return addRollback(
         failure,
@@ -193,10 +194,15 @@ final class RestartCommand implements Callable<Integer> {
     checkDrains();
   }
 
-  private Map<String, Object> readNewSettings() {
-    Map<String, Object> content =
-        new Settings().addOptions(spec.commandLine().getParseResult()).toMap();
-    content.keySet().removeAll(Set.of(Setting.SEEDS.getKey(), Setting.KEY_FILE.getKey()));
+  /**
+   * Applies {@code --app} and {@code --set}; the seeds and the key file only select the cluster.
+   */
+  private Map<String, Object> applyOptions(Settings settings) {
+    Map<String, Object> previous = settings.toMap();
+    Map<String, Object> content = settings.addOptions(spec.commandLine().getParseResult()).toMap();
+    for (Setting setting : List.of(Setting.SEEDS, Setting.KEY_FILE)) {
+      content.compute(setting.getKey(), (key, value) -> previous.get(key));
+    }
     return content;
   }
 
@@ -210,9 +216,7 @@ final class RestartCommand implements Callable<Integer> {
             .stream().map(cluster::findIndex).distinct().toList()) {
       (cluster.findProcess(index).isPresent() ? runningIndexes : stoppedIndexes).add(index);
     }
-    Map<String, Object> content = cluster.readSettings().toMap();
-    content.putAll(readNewSettings());
-    cluster.writeSettings(content);
+    cluster.writeSettings(applyOptions(cluster.readSettings()));
     for (Path jar : cluster.readSettings().getPaths(Setting.APP)) {
       if (!Files.exists(jar)) {
         throw new BadInputException("app " + jar + ": no such file");
@@ -232,8 +236,9 @@ final class RestartCommand implements Callable<Integer> {
           cluster
               .findProcess(index)
               .orElseThrow(() -> new IOException("node " + index + " has exited"));
-      waitUntilSafe(client, address);
-      drainNode(client, address);
+      RestartLock lock = new RestartLock(client, address);
+      lock.acquire(timeout);
+      drainNode(lock, address);
       cluster.waitForExit(index, process);
       checkAfterDrain(client, watch, cluster, index, previous);
       startNodes(client, cluster, List.of(index));
@@ -294,9 +299,15 @@ final class RestartCommand implements Callable<Integer> {
 
   private void restartSupervisedNode(ClusterClient client, NodeAddress address)
       throws IOException, InterruptedException {
-    int generation = waitUntilSafe(client, address).path("generation").asInt();
-    client.admin().call(address, NodeCommand.PREPARE_RESTART, "");
-    drainNode(client, address);
+    RestartLock lock = new RestartLock(client, address);
+    int generation = lock.acquire(timeout).path("generation").asInt();
+    try {
+      client.admin().call(address, NodeCommand.PREPARE_RESTART, "");
+    } catch (IOException e) {
+      lock.release();
+      throw e;
+    }
+    drainNode(lock, address);
     restarted.add(address);
     Predicate<JsonNode> isBack =
         status -> isReady(status) && status.path("generation").asInt() != generation;
@@ -305,52 +316,14 @@ final class RestartCommand implements Callable<Integer> {
         status, isBack.test(status), "its supervisor must restart it after exit status 75");
   }
 
-  /** Returns the node's status once it and every other member of its view are ready. */
-  private JsonNode waitUntilSafe(ClusterClient client, NodeAddress address)
-      throws IOException, InterruptedException {
-    JsonNode status =
-        client.waitUntil(
-            address,
-            current ->
-                ClusterClient.isIncompatible(current) || findObstacle(client, current).isEmpty(),
-            timeout);
-    if (ClusterClient.isIncompatible(status)) {
-      return status; // It is no member, and has no actors.
-    }
-    Optional<String> obstacle = findObstacle(client, status);
-    if (obstacle.isPresent()) {
-      throw new IOException(
-          "not restarting " + status.path("address").asText() + ": " + obstacle.get());
-    }
-    if (status.path("members").size() < 2) {
-      throw new IOException(
-          "not restarting "
-              + status.path("address").asText()
-              + ": it is the only member, so its actors cannot move");
-    }
-    return status;
-  }
-
-  private static Optional<String> findObstacle(ClusterClient client, JsonNode status) {
-    return Stream.concat(
-            Stream.of(status), client.queryNodes(ClusterClient.listMembers(status)).stream())
-        .filter(member -> !isReady(member))
-        .findFirst()
-        .map(
-            member ->
-                member.path("address").asText()
-                    + " is not ready"
-                    + (member.has("error") ? ": " + member.path("error").asText() : ""));
-  }
-
-  private static boolean isReady(JsonNode status) {
+  static boolean isReady(JsonNode status) {
     return status.path("is_ready").asBoolean();
   }
 
-  private void drainNode(ClusterClient client, NodeAddress address) {
+  private void drainNode(RestartLock lock, NodeAddress address) {
     spec.commandLine().getErr().println("Draining " + address.toString());
     try {
-      client.admin().call(address, AdminCommands.DRAIN, "");
+      lock.drainNode();
     } catch (IOException e) {
       hasDrainFailed = true;
       spec.commandLine().getErr().println("kinetra: " + e.getMessage());

@@ -17,9 +17,15 @@ import io.kinetra.node.process.JvmLauncher;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,7 +47,8 @@ class RestartCommandTest {
   void killsFreezesAndRestartsTheNodesOfTheLocalCluster() throws Exception {
     assertThat(runCommand(ExitStatus.BAD_INPUT, "kill 0")).contains("no cluster has been started");
     try {
-      runCommand(ExitStatus.SUCCESS, "up --nodes=3 --base-port=0");
+      runCommand(
+          ExitStatus.SUCCESS, "up --nodes=3 --base-port=0 --set=config.node.drain_timeout=50s");
       assertThat(runCommand(ExitStatus.BAD_INPUT, "kill 3")).contains("from 0 to 2");
       runCommand(ExitStatus.SUCCESS, "freeze 1");
       runCommand(ExitStatus.SUCCESS, "resume 1");
@@ -49,7 +56,9 @@ class RestartCommandTest {
       assertThat(runCommand(ExitStatus.BAD_INPUT, "freeze 2")).contains("not running");
 
       assertThat(
-              runCommand(ExitStatus.SUCCESS, "restart --set=zone=second")
+              runCommand(
+                      ExitStatus.SUCCESS,
+                      "restart --set=zone=second --set=config.node.drain_timeout=")
                   .lines()
                   .filter(line -> line.contains("has restarted")))
           .hasSize(3);
@@ -60,12 +69,13 @@ class RestartCommandTest {
       assertThat(members)
           .map(member -> member.at("/node/zone").asText())
           .containsExactly("second", "second", "second");
+      assertThat(directory.resolve("node.yaml")).content().doesNotContain("drain_timeout");
 
       assertThat(runCommand(ExitStatus.BAD_INPUT, "restart --app=missing.jar"))
           .contains("missing.jar: no such file");
       assertThat(runCommand(ExitStatus.SUCCESS, "status")).contains("3 members");
-      assertThat(runCommand(ExitStatus.BAD_INPUT, "restart --app=" + directory))
-          .contains("no jar names a class");
+      assertThat(runCommand(ExitStatus.FAILURE, "restart --app=" + directory))
+          .contains("no jar names a class", "To roll back");
       assertThat(runCommand(ExitStatus.SUCCESS, "status")).contains("2 members");
       runCommand(ExitStatus.SUCCESS, "restart 0");
     } finally {
@@ -130,6 +140,69 @@ class RestartCommandTest {
             .containsPattern(
                 isRollback ? "has restarted" : "(?s)kind 'lobby'.*install the previous release");
       }
+    }
+  }
+
+  @Test
+  void drainsOneNodeAtATimeUnderConcurrentCommands() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> {})) {
+      List<KinetraNode> nodes = cluster.startAll(builder -> builder);
+      AtomicInteger downCount = new AtomicInteger();
+      List<Integer> downCounts = new CopyOnWriteArrayList<>();
+      List<Callable<Object>> tasks = new ArrayList<>();
+      for (KinetraNode node : nodes) {
+        // The delay widens the gap between a command's check and its drain.
+        node.addAdminCommand(
+            NodeCommand.PREPARE_RESTART,
+            (argument, response) -> {
+              downCounts.add(downCount.incrementAndGet());
+              Thread.sleep(500);
+            });
+        String address = node.getAddress().toString();
+        tasks.add(
+            () ->
+                runCommand(
+                    ExitStatus.SUCCESS, "restart --watch=0s --seeds=" + address + " " + address));
+        tasks.add(
+            () -> {
+              node.getTermination().join();
+              downCount.decrementAndGet();
+              return cluster.startNode(nodes.indexOf(node), builder -> builder);
+            });
+      }
+
+      ExecutorService executor = Executors.newCachedThreadPool();
+      try {
+        List<Future<Object>> results = tasks.stream().map(executor::submit).toList();
+        waitUntil(() -> downCounts.size() == 3);
+        assertThat(downCounts).containsExactly(1, 1, 1);
+        for (Future<Object> result : results) {
+          result.get();
+        }
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
+  @Test
+  void rollsBackANodeThatItsSettingsKeepOutOfTheCluster() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(2, builder -> {})) {
+      cluster.startAll(builder -> builder).get(1).drain().join();
+      KinetraNode node = cluster.startNode(1, builder -> builder.clusterName("other"));
+      node.addAdminCommand(NodeCommand.PREPARE_RESTART, (argument, response) -> {});
+      String restart =
+          "restart --watch=0s --timeout=30s --seeds="
+              + cluster.getAddress(0)
+              + " "
+              + cluster.getAddress(1);
+
+      CompletableFuture<String> output =
+          CompletableFuture.supplyAsync(() -> runCommand(ExitStatus.SUCCESS, restart));
+      CompletableFuture.anyOf(output, node.getTermination()).join();
+      cluster.startNode(1, builder -> builder);
+
+      assertThat(output.join()).contains("has restarted");
     }
   }
 }

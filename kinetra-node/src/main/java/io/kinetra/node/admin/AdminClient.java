@@ -15,7 +15,7 @@ import java.util.Optional;
 public final class AdminClient {
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
 
-  /** Exceeds the longest {@code node.drain_timeout}, for which a drain stays silent. */
+  /** Exceeds the longest {@code node.drain_timeout}, for which a draining node may be paused. */
   private static final int RESPONSE_TIMEOUT_MILLIS = 660_000;
 
   private final KeyRing keyRing;

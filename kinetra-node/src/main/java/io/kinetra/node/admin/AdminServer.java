@@ -105,9 +105,9 @@ public final class AdminServer implements Closeable {
       SecureConnection connection =
           new SecureConnection(socket, keyRing.get(), /* isClient= */ false);
       String request = StandardCharsets.UTF_8.decode(connection.readFrame().payload()).toString();
-      deadlinesBySocket.put(socket, System.nanoTime() + RESPONSE_TIMEOUT_NANOS);
+      extendDeadline(socket);
       String[] parts = request.split(" ", 2);
-      runCommand(connection, parts[0], parts.length == 2 ? parts[1] : "");
+      runCommand(socket, connection, parts[0], parts.length == 2 ? parts[1] : "");
     } catch (IOException | InterruptedException e) {
       LOGGER.debug("Admin connection from {} ended: {}", socket.getInetAddress(), e.toString());
     } finally {
@@ -115,7 +115,12 @@ public final class AdminServer implements Closeable {
     }
   }
 
-  private void runCommand(SecureConnection connection, String command, String argument)
+  private void extendDeadline(Socket socket) {
+    deadlinesBySocket.replace(socket, System.nanoTime() + RESPONSE_TIMEOUT_NANOS);
+  }
+
+  private void runCommand(
+      Socket socket, SecureConnection connection, String command, String argument)
       throws IOException, InterruptedException {
     try {
       AdminHandler handler = handlers.get(command);
@@ -124,7 +129,7 @@ public final class AdminServer implements Closeable {
       }
       OutputStream response =
           new BufferedOutputStream(
-              new FrameOutput(connection), SecureConnection.MAX_PAYLOAD_LENGTH);
+              new FrameOutput(socket, connection), SecureConnection.MAX_PAYLOAD_LENGTH);
       handler.handle(argument, response);
       response.flush();
       connection.writeFrame(SecureConnection.END, new byte[0], 0, 0);
@@ -163,10 +168,12 @@ public final class AdminServer implements Closeable {
     deadlinesBySocket.keySet().forEach(this::closeConnection);
   }
 
-  private static final class FrameOutput extends OutputStream {
+  private final class FrameOutput extends OutputStream {
+    private final Socket socket;
     private final SecureConnection connection;
 
-    FrameOutput(SecureConnection connection) {
+    FrameOutput(Socket socket, SecureConnection connection) {
+      this.socket = socket;
       this.connection = connection;
     }
 
@@ -184,6 +191,7 @@ public final class AdminServer implements Closeable {
             offset + sent,
             Math.min(length - sent, SecureConnection.MAX_PAYLOAD_LENGTH));
       }
+      extendDeadline(socket);
     }
   }
 }
