@@ -1,5 +1,6 @@
 package io.kinetra.node;
 
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.api.Application;
 import io.kinetra.node.process.FreePorts;
 import java.io.IOException;
@@ -59,7 +60,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     for (int index = 0; index < addresses.size(); index++) {
       startNode(index, customizer);
     }
-    nodes.get(0).initialize();
+    nodes.get(0).runtime.control.submitCommand(new ControlCommand.Initialize());
     for (KinetraNode node : nodes) {
       waitUntil(() -> node.isReady() && node.getStatus().members().size() == addresses.size());
     }

@@ -38,6 +38,9 @@ public final class ClusterCommand {
   /** Longer than a starting seed stays silent, and than an automatic recovery takes. */
   private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(15);
 
+  /** Above the longest {@code lease.duration}. */
+  private static final Duration LEASE_EXPIRY_TIMEOUT = Duration.ofSeconds(61);
+
   private static final long POLL_INTERVAL_MILLIS = 200;
 
   @Spec CommandSpec spec;
@@ -69,13 +72,13 @@ public final class ClusterCommand {
     ClusterClient client = target.createClient();
     ClusterClient.Contact contact = waitForSeeds(client);
     ClusterReport.requireOneCluster(client, contact);
-    if (ClusterClient.isLeased(contact.status())) {
+    if (ClusterClient.isLeased(contact.status()) && ClusterClient.getViewNumber(contact.status()) > floor.getViewNumber()) {
       getOut()
           .println("Cluster " + ClusterClient.getClusterId(contact.status()) + " already exists");
       return;
     }
     client.admin().call(contact.address(), AdminCommands.INITIALIZE, floor.toArgument());
-    waitUntilServing(client, contact, 0, BLOCKED_TIMEOUT);
+    waitUntilServing(client, contact, floor.getViewNumber(), BLOCKED_TIMEOUT);
   }
 
   /** Returns a contact that knows a cluster, or else one once every seed has answered. */
@@ -112,7 +115,7 @@ public final class ClusterCommand {
   void recoverCluster(@Mixin ClusterTarget target, @Mixin TokenFloorOption floor)
       throws IOException, InterruptedException {
     ClusterClient client = target.createClient();
-    ClusterClient.Contact contact = client.findContact();
+    ClusterClient.Contact contact = waitForLeaseOutcome(client);
     ClusterReport.requireOneCluster(client, contact);
     if (ClusterClient.isLeased(contact.status())
         && ClusterClient.getViewNumber(contact.status()) > floor.getViewNumber()) {
@@ -121,10 +124,27 @@ public final class ClusterCommand {
     }
     if (!ClusterClient.remembersCluster(contact.status())) {
       throw new BadInputException(
-          "no seed remembers a cluster; found one with `kinetra cluster init`");
+          "no seed remembers a cluster; add a node that does to --seeds, or if there is none, found one with `kinetra cluster init`");
     }
     client.admin().call(contact.address(), AdminCommands.RECOVER, floor.toArgument());
     waitUntilServing(client, contact, floor.getViewNumber(), LEASE_TIMEOUT);
+  }
+
+  /** Returns a contact without a lease, or with one that is not left over from a lost quorum. */
+  private static ClusterClient.Contact waitForLeaseOutcome(ClusterClient client) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    ClusterClient.Contact contact = client.findContact();
+    while (ClusterClient.isLeased(contact.status()) && !isMajorityRunning(client, contact.status())
+        && System.nanoTime() - startNanos < LEASE_EXPIRY_TIMEOUT.toNanos()) {
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+      contact = client.findContact();
+    }
+    return contact;
+  }
+
+  private static boolean isMajorityRunning(ClusterClient client, JsonNode status) {
+    List<JsonNode> members = client.queryNodes(ClusterClient.listMembers(status));
+    return 2 * members.stream().filter(ClusterClient::isLeased).count() > members.size();
   }
 
   /**

@@ -145,7 +145,7 @@ record ClusterReport(
       String advice =
           ClusterClient.remembersCluster(contact)
               ? "it is rejoining " + describeCluster(contact)
-              : "found one with `kinetra cluster init`";
+              : "if no node belongs to one, found one with `kinetra cluster init`";
       out.println(address + " is in no cluster; " + (blocker.isEmpty() ? advice : blocker));
       return;
     }

@@ -39,7 +39,8 @@ public final class RecoveryMessages {
   public record DiscoveryRequest(PeerInfo sender) implements ControlMessage {}
 
   /**
-   * Describes a process.
+   * Describes a process. A leader also sends it unasked to each seed outside its view, with {@code
+   * isLeased} and that seed as the missing address.
    *
    * @param coordinator the process that it expects to recover the cluster, or {@code NONE}
    * @param missingCount the number of nodes that a recovery waits for

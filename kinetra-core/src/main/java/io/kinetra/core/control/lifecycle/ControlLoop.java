@@ -92,7 +92,9 @@ public final class ControlLoop implements Loop {
     } else if (command instanceof ControlCommand.ConfirmHints confirmation) {
       memory.getStore().handleSynced(confirmation.count());
     } else if (command instanceof ControlCommand.Initialize initialize) {
-      bootstrap.initialize(nowNanos, ViewNumbers.toViewFloor(initialize.tokenFloor()));
+      int floorViewNumber = ViewNumbers.toViewFloor(initialize.tokenFloor());
+      bootstrap.initialize(nowNanos, floorViewNumber, initialize.tokenFloor() == 0);
+      requester.raiseFloor(nowNanos, floorViewNumber);
     } else if (command instanceof ControlCommand.Recover recover) {
       bootstrap.recover(nowNanos, ViewNumbers.toViewFloor(recover.tokenFloor()));
       requester.raiseFloor(nowNanos, ViewNumbers.toViewFloor(recover.tokenFloor()));
@@ -176,7 +178,7 @@ public final class ControlLoop implements Loop {
         List.copyOf(members),
         proposer,
         router.getRejectedCount(),
-        memory.getStore().getClusterId(),
+        memory.getClusterId(),
         memory.getStore().getHighestViewNumber(),
         state.isLeased(nowNanos) ? Blocker.NONE : bootstrap.getBlocker(nowNanos),
         profile);

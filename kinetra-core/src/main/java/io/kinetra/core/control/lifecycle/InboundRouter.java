@@ -83,6 +83,9 @@ final class InboundRouter {
 
   private @Nullable RejectReason route(long nowNanos, NodeAddress source) {
     ControlMessageType type = ControlMessageType.read(reader);
+    if (header.getGeneration() != 0 && lifecycle.getSession() == null) {
+      bootstrap.recordMemberDatagram(nowNanos, source, header.getClusterId());
+    }
     if (type.isMembership() && (header.getGeneration() == 0 || lifecycle.getSession() == null)) {
       return routeNonMemberProbe(nowNanos, source, type);
     }
@@ -170,10 +173,7 @@ final class InboundRouter {
       return memory.getClusterId() == 0 ? null : RejectReason.FOREIGN_CLUSTER;
     }
     if (!isCompatible(message)) {
-      // The notice lets the joiner report the mismatch too.
-      if (message instanceof JoinRequest) {
-        lifecycle.sendNotice(nowNanos, source);
-      }
+      handleOtherSettings(nowNanos, source, message);
       return RejectReason.INCOMPATIBLE_VERSION;
     }
     if (message instanceof ContractMessages.ContractRequest request) {
@@ -186,6 +186,16 @@ final class InboundRouter {
       routeToJoiner(nowNanos, source, message, lifecycle.getJoiner());
     }
     return null;
+  }
+
+  private void handleOtherSettings(long nowNanos, NodeAddress source, ControlMessage message) {
+    MemberSession session = lifecycle.getSession();
+    if (!(message instanceof ViewNotice notice)) {
+      // The notice lets the joiner report the mismatch too.
+      lifecycle.sendNotice(nowNanos, source);
+    } else if (session == null || session.yieldToOtherSettings(nowNanos, source, notice)) {
+      bootstrap.recordRefusal(nowNanos, source);
+    }
   }
 
   private boolean isCompatible(ControlMessage message) {

@@ -200,6 +200,22 @@ final class MemberSession {
     }
   }
 
+  /**
+   * Handles the notice of a side with other settings, which was founded during a split. The sides
+   * cannot merge, so the members of the lower one end; returns whether this one has.
+   */
+  boolean yieldToOtherSettings(long nowNanos, NodeAddress source, ViewNotice notice) {
+    if (notice.hasQuorum()
+        && (hasLostQuorum(nowNanos)
+            || notices.isOutrankedBy(nowNanos, notice, lease.getContactCount()))) {
+      informer = source;
+      end(nowNanos, 0);
+    } else {
+      notices.answerIfHigher(nowNanos, source, notice);
+    }
+    return hasEnded;
+  }
+
   private void handleDecision(long nowNanos, NodeAddress source, Decision decision) {
     ViewDelta delta = learner.learn(nowNanos, source, decision, acceptor.getAcceptedValue());
     if (delta != null && mayInstall(nowNanos, source, delta)) {

@@ -20,6 +20,7 @@ final class NoticeSender {
   private static final long INVITATION_INTERVAL_NANOS = 500 * Durations.MILLISECOND;
   private static final long SWEEP_INTERVAL_NANOS = 2 * Durations.SECOND;
   private static final int SWEEP_COUNT = 3;
+  private static final int MAX_INVITED_SEED_COUNT = 3;
 
   /** Each invitation starts an entry test, whose first probes have full size. */
   private static final int SWEEP_SLICE_SIZE = 16;
@@ -76,7 +77,7 @@ final class NoticeSender {
     }
   }
 
-  /** Sends a notice to the next evicted address and the next absent seed, twice a second. */
+  /** Sends a notice to the next evicted address and the next absent seeds, twice a second. */
   void inviteLostNodes(long nowNanos) {
     if (nowNanos < nextInvitationNanos) {
       return;
@@ -86,11 +87,13 @@ final class NoticeSender {
     nextInvitationNanos = nowNanos + (isSweep ? SWEEP_SLICE_NANOS : INVITATION_INTERVAL_NANOS);
     inviteEvictedAddresses(nowNanos, isSweep ? SWEEP_SLICE_SIZE : 1);
     ObjectList<NodeAddress> seeds = memory.getSeeds();
-    for (int i = 0; i < seeds.size(); i++) {
+    int remainingCount = isSweep ? 1 : MAX_INVITED_SEED_COUNT;
+    for (int i = 0; i < seeds.size() && remainingCount > 0; i++) {
       seedCursor = (seedCursor + 1) % seeds.size();
       if (history.getView().findSlot(seeds.get(seedCursor)) < 0) {
+        memory.inviteSeed(seeds.get(seedCursor));
         send(nowNanos, seeds.get(seedCursor));
-        return;
+        remainingCount--;
       }
     }
   }

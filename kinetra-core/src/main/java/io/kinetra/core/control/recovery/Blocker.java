@@ -34,7 +34,15 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses,
     /** The cluster has activated a wire version that this process does not support. */
     WIRE_VERSION,
     /** A contract of this process conflicts with a member's. */
-    CONFLICT
+    CONFLICT,
+    /** A member has other values for the settings on which all members must agree. */
+    OTHER_SETTINGS,
+    /** No seed knows a cluster, but nodes of one send to this address. */
+    RUNNING_MEMBERS,
+    /** Most seeds serve another cluster, which this process is going to join. */
+    SWITCHING_CLUSTER,
+    /** Most seeds serve another cluster than the one that this process has been a member of. */
+    SUPERSEDED_CLUSTER
   }
 
   public Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses) {
@@ -48,6 +56,11 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses,
         List.copyOf(addresses.subList(0, Math.min(addresses.size(), MAX_ADDRESS_COUNT))));
   }
 
+  /** Returns whether the members refuse this process for its release or its settings. */
+  public boolean isIncompatible() {
+    return reason == Reason.CONFLICT || reason == Reason.OTHER_SETTINGS;
+  }
+
   /** Returns what is missing and how to continue, or an empty string. */
   public String describe() {
     String nodes =
@@ -58,7 +71,24 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses,
     return switch (reason) {
       case NONE -> "";
       case CONFLICT -> "it is incompatible with member " + nodes + ": " + detail;
-      case NO_CLUSTER -> "no seed knows a cluster; found one with `kinetra cluster init`";
+      case OTHER_SETTINGS ->
+          "member "
+              + nodes
+              + " refuses it (INCOMPATIBLE_VERSION), because ownership.policy, lease.duration or"
+              + " lease.max_drift_ppm differs; restart it with the cluster's values, or stop all nodes to change them";
+      case NO_CLUSTER ->
+          "no seed knows a cluster; unless nodes of one still run behind a partition, found one with `kinetra cluster init`";
+      case RUNNING_MEMBERS ->
+          "no seed knows a cluster, but nodes "
+              + nodes
+              + " belong to one; it joins that if they list it as a seed, or else add them to the seeds";
+      case SWITCHING_CLUSTER ->
+          "its data directory belongs to an earlier cluster; it is about to join the one of "
+              + nodes;
+      case SUPERSEDED_CLUSTER ->
+          "its cluster has no quorum, and "
+              + nodes
+              + " serves another one with the same seeds; restart this node to join that";
       case SILENT_SEEDS ->
           (nodeCount == 0 ? "the seeds have no address" : "seeds " + nodes + " do not answer")
               + ", so a cluster may exist; start them, or remove them from the seeds";

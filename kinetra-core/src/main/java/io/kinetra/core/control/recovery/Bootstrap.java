@@ -11,6 +11,7 @@ import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import io.kinetra.core.wire.RecoveryMessages.Purpose;
 import io.kinetra.core.wire.RecoveryMessages.StateReport;
 import io.kinetra.core.wire.RecoveryMessages.StateRequest;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The roles that give a process a cluster to join: selecting, founding or recovering one. */
@@ -18,28 +19,37 @@ public final class Bootstrap {
   /** Leaves time for the fence of a new side, so that its names answer within 15 s. */
   private static final long SIDE_TIMEOUT_NANOS = 6 * Durations.SECOND;
 
+  private static final long REFUSAL_TIMEOUT_NANOS = 5 * Durations.SECOND;
+
   private final ControlContext context;
   private final RecoveryHost host;
   private final ContractExchange contracts;
+  private final ClusterEvidence evidence;
   private final ClusterSelector selector;
   private final StateResponder responder;
   private final CoordinatorElection election;
   private final Initializer initializer;
   private final RecoveryCoordinator coordinator;
+  private Blocker refusal = Blocker.NONE;
+  private long refusalNanos = Durations.DISTANT_PAST;
+
+  /** Whether members have refused this process since it was last a member. */
+  private boolean wasRefused;
 
   public Bootstrap(long nowNanos, ControlContext context, ClusterMemory memory, RecoveryHost host) {
     this.context = context;
     this.host = host;
     contracts = memory.getContracts();
-    selector = new ClusterSelector(nowNanos, context, memory, host);
-    responder = new StateResponder(context, memory, host);
+    evidence = new ClusterEvidence(context, memory);
+    selector = new ClusterSelector(nowNanos, context, memory, host, evidence);
+    responder = new StateResponder(context, memory, host, evidence);
     election = new CoordinatorElection(context, memory);
-    initializer = new Initializer(context, memory, host, responder);
+    initializer = new Initializer(nowNanos, context, memory, host, responder, evidence);
     coordinator = new RecoveryCoordinator(context, memory, host, responder, election);
   }
 
-  public void initialize(long nowNanos, int floorViewNumber) {
-    initializer.initialize(nowNanos, floorViewNumber);
+  public void initialize(long nowNanos, int floorViewNumber, boolean isFirstStart) {
+    initializer.initialize(nowNanos, floorViewNumber, isFirstStart);
   }
 
   public void recover(long nowNanos, int floorViewNumber) {
@@ -50,8 +60,23 @@ public final class Bootstrap {
     return responder.isSealed(nowNanos);
   }
 
+  /**
+   * Records that {@code source}, a member of {@code clusterId}, counts this address as a member.
+   */
+  public void recordMemberDatagram(long nowNanos, NodeAddress source, long clusterId) {
+    evidence.recordMemberDatagram(nowNanos, source, clusterId);
+  }
+
+  /** Records that {@code member} has other settings than this process. */
+  public void recordRefusal(long nowNanos, NodeAddress member) {
+    refusal = Blocker.of(Blocker.Reason.OTHER_SETTINGS, List.of(member));
+    refusalNanos = nowNanos;
+    wasRefused = true;
+  }
+
   public Blocker getBlocker(long nowNanos) {
     return Stream.of(
+            nowNanos - refusalNanos < REFUSAL_TIMEOUT_NANOS ? refusal : Blocker.NONE,
             contracts.getBlocker(nowNanos),
             initializer.getBlocker(),
             selector.getBlocker(nowNanos),
@@ -64,11 +89,13 @@ public final class Bootstrap {
   /** Handles {@code message} from a process of any cluster; false if it is of another protocol. */
   public boolean tryHandle(long nowNanos, NodeAddress source, ControlMessage message) {
     if (message instanceof DiscoveryRequest request) {
+      evidence.handleRequest(nowNanos, source, request.sender());
       selector.handlePeer(nowNanos, source, request.sender());
       election.handlePeer(nowNanos, source, request.sender());
       notifyIfLagging(nowNanos, source, request.sender());
       context.send(source, election.createReply(host.getState().isLeased(nowNanos)));
     } else if (message instanceof DiscoveryReply reply) {
+      evidence.handleReply(nowNanos, source, reply);
       selector.handlePeer(nowNanos, source, reply.sender());
       election.handleReply(nowNanos, source, reply);
       notifyIfLagging(nowNanos, source, reply.sender());
@@ -100,7 +127,8 @@ public final class Bootstrap {
   /**
    * Under {@code available}, a process that finds no view to join founds a side of one. The
    * coordinator goes first, so that the others usually join its side and need no merge. A lone
-   * process that members answer keeps waiting, because its own paths are the likely fault.
+   * process that members answer keeps waiting, because its own paths are the likely fault. A side
+   * could never merge with members that refuse this process, or with another cluster.
    */
   private boolean mayFoundSide(long nowNanos, Joiner joiner) {
     long timeoutNanos =
@@ -109,6 +137,8 @@ public final class Bootstrap {
                 : SIDE_TIMEOUT_NANOS)
             + (election.isCoordinator() ? 0 : StateQuery.TIMEOUT_NANOS);
     return !context.config().policy().hasOneHistory()
+        && !wasRefused
+        && evidence.findOtherServingCluster(nowNanos) == null
         && (election.hasPeers() || !joiner.hasContact())
         && joiner.getIsolationNanos(nowNanos) > timeoutNanos;
   }
@@ -116,10 +146,11 @@ public final class Bootstrap {
   public void poll(long nowNanos) {
     initializer.poll(nowNanos);
     Joiner joiner = host.getJoiner();
+    wasRefused = joiner != null && (wasRefused || contracts.getBlocker(nowNanos).isIncompatible());
     if (joiner != null && mayFoundSide(nowNanos, joiner)) {
       coordinator.foundSide(nowNanos, joiner);
     }
-    coordinator.poll(nowNanos);
+    coordinator.poll(nowNanos, selector.mayBeSuperseded(nowNanos));
     selector.poll(nowNanos);
   }
 

@@ -2,6 +2,7 @@ package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.wire.RecoveryMessages.DiscoveryReply;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectList;
@@ -14,6 +15,7 @@ public final class ClusterMemory {
   private final ContractExchange contracts;
   private ObjectList<NodeAddress> seeds = new ObjectArrayList<>();
   private boolean hasResolvedSeeds;
+  private boolean isSeed;
   private long clusterId;
   private int previousGeneration;
   private int evictionViewNumber;
@@ -39,12 +41,24 @@ public final class ClusterMemory {
   public void setSeeds(List<NodeAddress> addresses) {
     hasResolvedSeeds = !addresses.isEmpty();
     seeds = new ObjectArrayList<>(new ObjectLinkedOpenHashSet<>(addresses));
-    seeds.remove(context.selfAddress());
+    isSeed = seeds.remove(context.selfAddress());
   }
 
   /** Returns the seeds other than this node. */
   public ObjectList<NodeAddress> getSeeds() {
     return seeds;
+  }
+
+  boolean isSeed() {
+    return isSeed;
+  }
+
+  /** Tells {@code seed}, which this member's serving view lacks, that its cluster exists. */
+  public void inviteSeed(NodeAddress seed) {
+    context.send(
+        seed,
+        new DiscoveryReply(
+            store.createPeerInfo(), /* isLeased= */ true, NodeAddress.NONE, 1, List.of(seed)));
   }
 
   /** Returns false while the seeds are DNS names without an address. */

@@ -2,6 +2,7 @@ package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.recovery.ClusterEvidence.Contact;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryRequest;
 import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
@@ -11,12 +12,14 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the cluster of a process that has not been a member yet: the only one with its name among
  * its seeds. The fastest answer does not decide: it waits for every seed, briefly if most of them
- * agree, and otherwise for longer than a healthy process pauses. A disk's own cluster is given up
- * only if it stays silent and every seed denies it.
+ * agree, and otherwise for longer than a healthy process pauses. If they name none, it takes one
+ * that has announced itself. A disk's own cluster is given up if it stays silent and every seed
+ * denies it, or if it stays without a quorum while most seeds serve another.
  */
 final class ClusterSelector {
   private static final int MAX_SAMPLE_SIZE = 8;
@@ -33,16 +36,28 @@ final class ClusterSelector {
   private final ControlContext context;
   private final ClusterMemory memory;
   private final RecoveryHost host;
+  private final ClusterEvidence evidence;
   private final ObjectLinkedOpenHashSet<NodeAddress> sample = new ObjectLinkedOpenHashSet<>();
   private final Object2ObjectLinkedOpenHashMap<NodeAddress, PeerInfo> answers =
       new Object2ObjectLinkedOpenHashMap<>();
   private long roundEndNanos = Durations.DISTANT_PAST;
   private long nextRequestNanos;
   private long clusterHeardNanos;
+  private boolean hasHeardOwnCluster;
   private boolean hasHeardOtherCluster;
+  private boolean hasPolled;
   private Blocker blocker = Blocker.NONE;
 
-  ClusterSelector(long nowNanos, ControlContext context, ClusterMemory memory, RecoveryHost host) {
+  /** Whether the last count showed that another serving cluster lacks a majority of the seeds. */
+  private boolean keepsCluster;
+
+  ClusterSelector(
+      long nowNanos,
+      ControlContext context,
+      ClusterMemory memory,
+      RecoveryHost host,
+      ClusterEvidence evidence) {
+    this.evidence = evidence;
     this.context = context;
     this.memory = memory;
     this.host = host;
@@ -50,7 +65,28 @@ final class ClusterSelector {
   }
 
   Blocker getBlocker(long nowNanos) {
-    return isSelecting(nowNanos) ? blocker : Blocker.NONE;
+    Contact other = findCompetingCluster(nowNanos);
+    if (other != null && keepsCluster) {
+      return Blocker.of(
+          Blocker.Reason.SEVERAL_CLUSTERS, List.of(other.address(), context.selfAddress()));
+    } else if (other != null) {
+      return Blocker.of(
+          memory.getStore().hasJoined()
+              ? Blocker.Reason.SUPERSEDED_CLUSTER
+              : Blocker.Reason.SWITCHING_CLUSTER,
+          List.of(other.address()));
+    } else if (!isSelecting(nowNanos)) {
+      return Blocker.NONE;
+    }
+    Blocker founding = evidence.getFoundingBlocker(nowNanos);
+    return blocker.reason() == Blocker.Reason.NO_CLUSTER && founding.reason() != Blocker.Reason.NONE
+        ? founding
+        : blocker;
+  }
+
+  /** Returns whether another cluster serves, and may have most of the seeds. */
+  boolean mayBeSuperseded(long nowNanos) {
+    return !keepsCluster && findCompetingCluster(nowNanos) != null;
   }
 
   /** Returns whether another cluster with this name has answered before this process has joined. */
@@ -68,16 +104,27 @@ final class ClusterSelector {
     hasHeardOtherCluster |= isInCluster && peer.clusterId() != memory.getClusterId();
     if (isInCluster && peer.clusterId() == memory.getClusterId()) {
       clusterHeardNanos = nowNanos;
-    } else if (isSelecting(nowNanos) && sample.contains(source)) {
-      answers.put(source, peer);
+      hasHeardOwnCluster = true;
+    }
+    if (isQuerying(nowNanos) && roundEndNanos != Durations.DISTANT_PAST) {
+      if (sample.contains(source)) {
+        answers.put(source, peer);
+      }
       if (answers.size() == sample.size() || (!isEarly(nowNanos) && isMajorityInCluster())) {
-        selectCluster(nowNanos);
+        evaluateAnswers(nowNanos);
       }
     }
   }
 
   void poll(long nowNanos) {
-    if (!isSelecting(nowNanos)) {
+    if (!hasPolled && !isQuerying(nowNanos)) {
+      // The answers arrive before the first election, which could continue a superseded cluster.
+      startRound(nowNanos);
+      sample.forEach(this::sendRequest);
+    }
+    hasPolled = true;
+    if (!isQuerying(nowNanos)) {
+      keepsCluster = false;
       sample.clear();
       answers.clear();
       roundEndNanos = Durations.DISTANT_PAST;
@@ -86,7 +133,7 @@ final class ClusterSelector {
     }
     if (nowNanos >= roundEndNanos) {
       if (roundEndNanos != Durations.DISTANT_PAST) {
-        selectCluster(nowNanos);
+        evaluateAnswers(nowNanos);
       }
       startRound(nowNanos);
     }
@@ -94,11 +141,11 @@ final class ClusterSelector {
       boolean isEarly = isEarly(nowNanos);
       nextRequestNanos = nowNanos + (isEarly ? MAJORITY_WAIT_NANOS / 4 : REQUEST_INTERVAL_NANOS);
       if (!isEarly && isMajorityInCluster()) {
-        selectCluster(nowNanos);
+        evaluateAnswers(nowNanos);
       }
       for (NodeAddress seed : sample) {
         if (!answers.containsKey(seed) || (!isEarly && answers.get(seed).clusterId() == 0)) {
-          context.send(seed, new DiscoveryRequest(memory.getStore().createPeerInfo()));
+          sendRequest(seed);
         }
       }
     }
@@ -106,6 +153,22 @@ final class ClusterSelector {
 
   long getNextDeadlineNanos() {
     return nextRequestNanos;
+  }
+
+  private void sendRequest(NodeAddress seed) {
+    context.send(seed, new DiscoveryRequest(memory.getStore().createPeerInfo()));
+  }
+
+  /** Returns another cluster that serves while this process's own does not, or null. */
+  private @Nullable Contact findCompetingCluster(long nowNanos) {
+    Joiner joiner = host.getJoiner();
+    boolean isServing =
+        joiner == null ? host.getState().isLeased(nowNanos) : joiner.hasServingContact();
+    return isServing ? null : evidence.findOtherServingCluster(nowNanos);
+  }
+
+  private boolean isQuerying(long nowNanos) {
+    return isSelecting(nowNanos) || findCompetingCluster(nowNanos) != null;
   }
 
   private boolean isSelecting(long nowNanos) {
@@ -145,6 +208,42 @@ final class ClusterSelector {
     nextRequestNanos = nowNanos;
   }
 
+  private void evaluateAnswers(long nowNanos) {
+    if (isSelecting(nowNanos)) {
+      selectCluster(nowNanos);
+    }
+    Contact other = findCompetingCluster(nowNanos);
+    keepsCluster = other != null && !hasSeedMajority(other);
+    Joiner joiner = host.getJoiner();
+    if (other != null
+        && !keepsCluster
+        && joiner != null
+        && !memory.getStore().hasJoined()
+        && joiner.getIsolationNanos(nowNanos) > CLUSTER_TIMEOUT_NANOS) {
+      switchCluster(nowNanos, joiner, other.clusterId(), other.address());
+    }
+  }
+
+  /** A silent seed counts against {@code other}, and one without a cluster does not count. */
+  private boolean hasSeedMajority(Contact other) {
+    int margin = other.isInvitation() && !sample.contains(other.address()) ? 1 : 0;
+    margin -= memory.isSeed() && hasHeardOwnCluster ? 1 : 0;
+    for (NodeAddress seed : sample) {
+      PeerInfo peer = answers.get(seed);
+      if (peer == null || (hasOwnName(peer) && peer.clusterId() != 0)) {
+        margin += peer != null && peer.clusterId() == other.clusterId() ? 1 : -1;
+      }
+    }
+    return margin > 0;
+  }
+
+  private void switchCluster(long nowNanos, Joiner joiner, long clusterId, NodeAddress contact) {
+    memory.getStore().forgetCluster();
+    memory.setClusterId(clusterId);
+    clusterHeardNanos = nowNanos;
+    joiner.switchCluster(nowNanos, contact);
+  }
+
   private void selectCluster(long nowNanos) {
     Long2ObjectLinkedOpenHashMap<NodeAddress> seedsByCluster = new Long2ObjectLinkedOpenHashMap<>();
     List<NodeAddress> otherNameSeeds = new ArrayList<>();
@@ -158,6 +257,11 @@ final class ClusterSelector {
       }
     }
     boolean hasStoredCluster = memory.getStore().getClusterId() != 0;
+    if (seedsByCluster.isEmpty() && !hasStoredCluster) {
+      evidence
+          .listAnnouncers(nowNanos)
+          .forEach(contact -> seedsByCluster.put(contact.clusterId(), contact.address()));
+    }
     Joiner joiner = host.getJoiner();
     blocker = Blocker.NONE;
     if (seedsByCluster.size() > 1) {
@@ -166,10 +270,7 @@ final class ClusterSelector {
     } else if (seedsByCluster.size() == 1) {
       if (joiner != null && (silentSeeds.isEmpty() || !hasStoredCluster)) {
         long clusterId = seedsByCluster.firstLongKey();
-        memory.getStore().forgetCluster();
-        memory.setClusterId(clusterId);
-        clusterHeardNanos = nowNanos;
-        joiner.switchCluster(nowNanos, seedsByCluster.get(clusterId));
+        switchCluster(nowNanos, joiner, clusterId, seedsByCluster.get(clusterId));
       }
     } else if (!otherNameSeeds.isEmpty()) {
       blocker = Blocker.of(Blocker.Reason.OTHER_NAME, otherNameSeeds);

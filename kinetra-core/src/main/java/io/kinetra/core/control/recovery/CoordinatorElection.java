@@ -17,7 +17,7 @@ import java.util.List;
  * not depend on the result.
  */
 final class CoordinatorElection {
-  private static final long INTERVAL_NANOS = 700 * Durations.MILLISECOND;
+  static final long INTERVAL_NANOS = 700 * Durations.MILLISECOND;
   private static final long PEER_TIMEOUT_NANOS = 3 * Durations.SECOND;
 
   private record Peer(long memberId, long heardNanos) {}

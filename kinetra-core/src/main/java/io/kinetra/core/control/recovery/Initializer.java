@@ -7,27 +7,41 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import io.kinetra.core.wire.RecoveryMessages.Purpose;
 import io.kinetra.core.wire.RecoveryMessages.StateReport;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Founds a new cluster once every seed has reported that it knows none. A silent seed may be a
- * member, so the command stays pending until all have answered or a cluster is found.
+ * member, so the command stays pending until all have answered or a cluster is found. A seed that
+ * hears from the nodes of a cluster does not take part.
  */
 final class Initializer {
   private static final long RETRY_NANOS = 200 * Durations.MILLISECOND;
+
+  /** In this time, an existing cluster sends to each of its seeds at least twice. */
+  static final long LISTEN_NANOS = 2 * CoordinatorElection.INTERVAL_NANOS;
 
   private final ControlContext context;
   private final ClusterMemory memory;
   private final RecoveryHost host;
   private final StateResponder responder;
+  private final ClusterEvidence evidence;
+  private final long startNanos;
   private @Nullable StateQuery query;
   private long nextQueryNanos = Durations.NEVER;
   private int floorViewNumber;
   private Blocker blocker = Blocker.NONE;
 
   Initializer(
-      ControlContext context, ClusterMemory memory, RecoveryHost host, StateResponder responder) {
+      long nowNanos,
+      ControlContext context,
+      ClusterMemory memory,
+      RecoveryHost host,
+      StateResponder responder,
+      ClusterEvidence evidence) {
+    startNanos = nowNanos;
+    this.evidence = evidence;
     this.context = context;
     this.memory = memory;
     this.host = host;
@@ -38,9 +52,12 @@ final class Initializer {
     return blocker;
   }
 
-  void initialize(long nowNanos, int floorNumber) {
+  void initialize(long nowNanos, int floorNumber, boolean isFirstStart) {
     floorViewNumber = Math.max(floorViewNumber, floorNumber);
-    nextQueryNanos = Math.min(nextQueryNanos, nowNanos);
+    nextQueryNanos =
+        Math.min(
+            nextQueryNanos,
+            isFirstStart ? nowNanos : Math.max(nowNanos, startNanos + LISTEN_NANOS));
   }
 
   void handleReport(NodeAddress source, StateReport report) {
@@ -56,13 +73,15 @@ final class Initializer {
     if (query == null && nowNanos >= nextQueryNanos) {
       nextQueryNanos = nowNanos + RETRY_NANOS;
       if (memory.hasResolvedSeeds()) {
+        List<NodeAddress> addresses = new ArrayList<>(memory.getSeeds());
+        evidence.listAnnouncers(nowNanos).forEach(contact -> addresses.add(contact.address()));
         query =
             new StateQuery(
                 nowNanos,
                 context,
                 responder,
                 responder.createRequest(Purpose.INITIALIZE, 0, List.of()),
-                memory.getSeeds());
+                addresses);
       }
     }
     StateQuery running = query;

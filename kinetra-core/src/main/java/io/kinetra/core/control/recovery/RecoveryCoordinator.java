@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class RecoveryCoordinator {
   private static final int MAX_ROUND_COUNT = 4;
 
-  /** How long an operator's command is retried. */
+  /** How long an operator's command is retried once the earlier leases have ended. */
   private static final long COMMAND_TIMEOUT_NANOS = 15 * Durations.SECOND;
 
   private static final long RETRY_NANOS = 500 * Durations.MILLISECOND;
@@ -46,7 +46,10 @@ final class RecoveryCoordinator {
   private int roundCount;
   private boolean isForced;
   private boolean isCommanded;
-  private long commandEndNanos = Durations.DISTANT_PAST;
+
+  /** When every lease that was issued before the operator's command has ended. */
+  private long earlierLeaseEndNanos = Durations.DISTANT_PAST;
+
   private long retryNanos = Durations.NEVER;
   private int floorViewNumber;
 
@@ -70,7 +73,7 @@ final class RecoveryCoordinator {
   /** Starts a recovery that treats every node that does not answer as down for good. */
   void recover(long nowNanos, int floorNumber) {
     floorViewNumber = Math.max(floorViewNumber, floorNumber);
-    commandEndNanos = nowNanos + COMMAND_TIMEOUT_NANOS;
+    earlierLeaseEndNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
     retryNanos = nowNanos;
   }
 
@@ -94,8 +97,13 @@ final class RecoveryCoordinator {
     }
   }
 
-  /** Advances the election and the current step. */
-  void poll(long nowNanos) {
+  /**
+   * Advances the election and the current step.
+   *
+   * @param mayBeSuperseded whether the seeds may have moved on to another cluster, beside which
+   *     this one must not continue
+   */
+  void poll(long nowNanos, boolean mayBeSuperseded) {
     boolean isIdle = !host.isActive() || host.getState().isLeased(nowNanos);
     boolean isElected = false;
     if (isIdle || memory.getClusterId() == 0) {
@@ -104,14 +112,20 @@ final class RecoveryCoordinator {
       Joiner joiner = host.getJoiner();
       isElected = joiner == null || !joiner.hasServingContact();
     }
-    if (isIdle || responder.isPromisedToOther(nowNanos, context.selfAddress())) {
+    if (isIdle || mayBeSuperseded || responder.isPromisedToOther(nowNanos, context.selfAddress())) {
       query = null;
       previousQuery = null;
-      retryNanos = Durations.NEVER;
+      // A lease outlasts the loss of the quorum, so only one from after the command cancels it.
+      boolean keepsCommand =
+          retryNanos != Durations.NEVER
+              && host.getState().isLeased(nowNanos)
+              && host.getState().leaseExpiryNanos() <= earlierLeaseEndNanos;
+      retryNanos = keepsCommand ? host.getState().leaseExpiryNanos() : Durations.NEVER;
       return;
     }
     if (query == null && (isElected || nowNanos >= retryNanos)) {
-      isCommanded = retryNanos != Durations.NEVER && nowNanos < commandEndNanos;
+      isCommanded =
+          retryNanos != Durations.NEVER && nowNanos < earlierLeaseEndNanos + COMMAND_TIMEOUT_NANOS;
       isForced = isCommanded;
       retryNanos = isCommanded ? nowNanos + RETRY_NANOS : Durations.NEVER;
       if (isElected || (isCommanded && memory.getClusterId() != 0)) {
@@ -154,7 +168,7 @@ final class RecoveryCoordinator {
     Map<NodeAddress, StateReport> reports = ended.getReports();
     StateRequest request = ended.getRequest();
     if (reports.values().stream().anyMatch(StateReport::isLeased)) {
-      retryNanos = Durations.NEVER;
+      retryNanos = ended.getStartNanos() < earlierLeaseEndNanos ? retryNanos : Durations.NEVER;
       return;
     }
     boolean isSeal = ended.hasPurpose(Purpose.SEAL);

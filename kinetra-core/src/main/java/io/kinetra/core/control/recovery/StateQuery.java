@@ -53,6 +53,10 @@ final class StateQuery {
     return request;
   }
 
+  long getStartNanos() {
+    return deadlineNanos - TIMEOUT_NANOS;
+  }
+
   boolean hasPurpose(Purpose purpose) {
     return request.purpose() == purpose;
   }

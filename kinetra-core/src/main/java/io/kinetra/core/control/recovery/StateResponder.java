@@ -20,6 +20,7 @@ final class StateResponder {
   private final ControlContext context;
   private final ClusterMemory memory;
   private final RecoveryHost host;
+  private final ClusterEvidence evidence;
   private NodeAddress founder = NodeAddress.NONE;
   private long promiseEndNanos = Durations.DISTANT_PAST;
   private int sealNumber;
@@ -27,7 +28,9 @@ final class StateResponder {
   /** The join attempt that the seal began; the seal holds for as long as it lasts. */
   private int sealedJoinId;
 
-  StateResponder(ControlContext context, ClusterMemory memory, RecoveryHost host) {
+  StateResponder(
+      ControlContext context, ClusterMemory memory, RecoveryHost host, ClusterEvidence evidence) {
+    this.evidence = evidence;
     this.context = context;
     this.memory = memory;
     this.host = host;
@@ -97,7 +100,8 @@ final class StateResponder {
       return true;
     }
     boolean yields = founder.equals(context.selfAddress()) && source.compareTo(founder) < 0;
-    if (isPromisedToOther(nowNanos, source) && !yields) {
+    if ((isPromisedToOther(nowNanos, source) && !yields)
+        || evidence.getFoundingBlocker(nowNanos).reason() != Blocker.Reason.NONE) {
       return false;
     }
     founder = source;

@@ -1,11 +1,13 @@
 package io.kinetra.core.control.lifecycle;
 
+import static io.kinetra.core.control.Durations.MILLISECOND;
 import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.ViewNumbers;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -94,5 +96,41 @@ class RecoveryTest {
     cluster.runFor(10 * SECOND);
     assertThat(cluster.listRunning())
         .allMatch(process -> process.getState().view().getNumber() == viewNumber);
+  }
+
+  @ParameterizedTest(name = "delayMillis={0}")
+  @ValueSource(ints = {0, 2_000, 3_200, 3_600, 4_000})
+  void recoversOnACommandThatPrecedesTheEndOfTheLeases(int delayMillis) {
+    ControlCluster cluster = ControlCluster.startFormed(1, 7);
+    cluster.runFor(2 * SECOND);
+    cluster.listRunning(index -> index < 4).forEach(ControlProcess::crash);
+    cluster.runFor(delayMillis * MILLISECOND);
+
+    cluster.get(6).submit(new ControlCommand.Recover());
+
+    cluster.waitUntilConverged(12 * SECOND);
+  }
+
+  @Test
+  void dropsTheCommandOnceAQuorumHasRenewedTheLease() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    cluster.get(3).submit(new ControlCommand.Recover());
+    cluster.runFor(2 * SECOND);
+
+    cluster.split(index -> index == 3);
+    cluster.runFor(30 * SECOND);
+
+    assertThat(cluster.get(3).isLeased()).isFalse();
+  }
+
+  @Test
+  void raisesTheTokenFloorOfAWorkingClusterOnInit() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 3);
+
+    cluster.get(1).submit(new ControlCommand.Initialize(ViewNumbers.toLowestToken(50_000)));
+    cluster.runFor(2 * SECOND);
+
+    assertThat(cluster.listRunning())
+        .allMatch(process -> process.getState().view().getNumber() > 50_000);
   }
 }

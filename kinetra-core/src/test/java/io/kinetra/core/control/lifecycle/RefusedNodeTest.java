@@ -1,0 +1,73 @@
+package io.kinetra.core.control.lifecycle;
+
+import static io.kinetra.core.control.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.recovery.Blocker;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 2 restarts under {@code available}, with settings that differ from the members'. */
+class RefusedNodeTest {
+  private static ControlCluster restartWithOtherSettings(String policy) {
+    ControlCluster cluster =
+        new ControlCluster(1, 3, Config.DEFAULT.with(ControlConfig.POLICY, policy)).form();
+    cluster.runFor(SECOND);
+    cluster.config =
+        Config.DEFAULT
+            .with(ControlConfig.POLICY, "available")
+            .with(ControlConfig.LEASE_DURATION, "5s");
+    cluster.start(2, cluster.get(2).hint);
+    return cluster;
+  }
+
+  private static void assertRefused(ControlCluster cluster) {
+    assertThat(cluster.get(2).getState().isMember()).isFalse();
+    assertThat(cluster.get(2).getStatus().blocker().reason())
+        .isEqualTo(Blocker.Reason.OTHER_SETTINGS);
+    cluster.waitUntilConverged(0, index -> index < 2);
+  }
+
+  @ParameterizedTest(name = "policy={0}")
+  @ValueSource(strings = {"exclusive", "available"})
+  void foundsNoSideEvenIfItIsCutOffAfterTheRefusal(String policy) {
+    ControlCluster cluster = restartWithOtherSettings(policy);
+    cluster.runFor(30 * SECOND);
+    assertRefused(cluster);
+
+    cluster.split(index -> index == 2);
+    cluster.runFor(30 * SECOND);
+
+    assertThat(cluster.get(2).getState().isMember()).isFalse();
+  }
+
+  @ParameterizedTest(name = "policy={0}")
+  @ValueSource(strings = {"exclusive", "available"})
+  void servesNothingOnceASplitFromBeforeItsStartHeals(String policy) {
+    ControlCluster cluster = restartWithOtherSettings(policy);
+    cluster.monitor.isEnabled = false;
+    cluster.split(index -> index == 2);
+    cluster.runFor(30 * SECOND);
+
+    cluster.rules.clear();
+    cluster.runFor(2 * SECOND);
+
+    assertRefused(cluster);
+    cluster.runFor(30 * SECOND);
+    assertRefused(cluster);
+  }
+
+  @ParameterizedTest(name = "policy={0}")
+  @ValueSource(strings = {"exclusive", "available"})
+  void continuesOnceEveryNodeHasTheNewSettings(String policy) {
+    ControlCluster cluster = restartWithOtherSettings(policy);
+    cluster.runFor(30 * SECOND);
+
+    IntStream.of(0, 1).forEach(index -> cluster.start(index, cluster.get(index).hint));
+
+    cluster.waitUntilConverged(10 * SECOND);
+  }
+}

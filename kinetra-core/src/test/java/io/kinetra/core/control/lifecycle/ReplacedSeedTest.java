@@ -1,0 +1,138 @@
+package io.kinetra.core.control.lifecycle;
+
+import static io.kinetra.core.control.Durations.MILLISECOND;
+import static io.kinetra.core.control.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.recovery.Blocker;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** There is one cluster after its seeds have lost their disks. */
+class ReplacedSeedTest {
+  private static final byte[] NO_HINT = new byte[0];
+
+  private static void setSeedCount(ControlCluster cluster, int seedCount) {
+    cluster.seeds = IntStream.range(0, seedCount).mapToObj(ControlCluster::getAddress).toList();
+  }
+
+  private static ControlCluster startCluster(int nodeCount, int seedCount, String policy) {
+    ControlCluster cluster =
+        new ControlCluster(1, nodeCount, Config.DEFAULT.with(ControlConfig.POLICY, policy));
+    setSeedCount(cluster, seedCount);
+    cluster.form().runFor(SECOND);
+    return cluster;
+  }
+
+  /** Founds another cluster on nodes 0 to 2, which the other nodes must not reach meanwhile. */
+  private static long replaceCluster(ControlCluster cluster) {
+    cluster.monitor.isEnabled = false;
+    setSeedCount(cluster, 3);
+    IntStream.range(0, 3).forEach(index -> cluster.start(index, NO_HINT));
+    cluster.get(0).submit(new ControlCommand.Initialize(1));
+    cluster.waitUntilConverged(15 * SECOND, index -> index < 3);
+    return cluster.get(0).getState().clusterId();
+  }
+
+  @ParameterizedTest(name = "downtimeMillis={0}")
+  @ValueSource(ints = {0, 1_000, 2_500, 3_500, 20_000})
+  void rejoinsTheOnlySeedDespiteAnImmediateInit(int downtimeMillis) {
+    ControlCluster cluster = startCluster(3, 1, "exclusive");
+    long clusterId = cluster.get(0).getState().clusterId();
+    cluster.get(0).crash();
+    cluster.runFor(downtimeMillis * MILLISECOND);
+
+    cluster.start(0, NO_HINT);
+    cluster.get(0).submit(new ControlCommand.Initialize(1));
+
+    cluster.waitUntilConverged(8 * SECOND);
+    assertThat(cluster.get(0).getState().clusterId()).isEqualTo(clusterId);
+  }
+
+  @Test
+  void rejoinsTheOnlySeedWithTheDiskOfAnEarlierCluster() {
+    ControlCluster earlier = ControlCluster.startFormed(2, 1);
+    earlier.runFor(SECOND);
+    ControlCluster cluster = startCluster(3, 1, "exclusive");
+
+    cluster.get(0).crash();
+    cluster.runFor(10 * SECOND);
+    cluster.start(0, earlier.get(0).hint);
+
+    cluster.waitUntilConverged(15 * SECOND);
+  }
+
+  @ParameterizedTest(name = "downtimeSeconds={0}")
+  @ValueSource(ints = {0, 3, 20})
+  void recoversFromTheSurvivorsAfterEverySeedIsReplaced(int downtimeSeconds) {
+    ControlCluster cluster = startCluster(5, 3, "exclusive");
+    ClusterState before = cluster.get(3).getState();
+    cluster.listRunning(index -> index < 3).forEach(ControlProcess::crash);
+    cluster.runFor(downtimeSeconds * SECOND);
+    IntStream.range(0, 3).forEach(index -> cluster.start(index, NO_HINT));
+    cluster.get(0).submit(new ControlCommand.Initialize(1));
+    cluster.runFor(20 * SECOND);
+    assertThat(cluster.listRunning())
+        .extracting(process -> process.getStatus().blocker().reason())
+        .containsOnly(Blocker.Reason.MISSING_MEMBERS);
+
+    cluster.get(0).submit(new ControlCommand.Recover());
+
+    cluster.waitUntilConverged(8 * SECOND);
+    assertThat(cluster.get(0).getState().clusterId()).isEqualTo(before.clusterId());
+    assertThat(cluster.get(0).getState().generation()).isGreaterThan(before.view().getNumber());
+  }
+
+  @ParameterizedTest(name = "policy={0} seedCount={1}")
+  @CsvSource({"exclusive,3", "available,3", "exclusive,5", "available,5"})
+  void joinsWithTwoDisksOfAnEarlierCluster(String policy, int seedCount) {
+    ControlCluster cluster = startCluster(5, seedCount, policy);
+    cluster.listRunning().forEach(ControlProcess::crash);
+    long clusterId = replaceCluster(cluster);
+
+    setSeedCount(cluster, seedCount);
+    IntStream.of(3, 4).forEach(index -> cluster.start(index, cluster.get(index).hint));
+
+    cluster.waitUntilConverged(15 * SECOND);
+    assertThat(cluster.get(4).getState().clusterId()).isEqualTo(clusterId);
+  }
+
+  @Test
+  void joinsWithEveryDiskOfAnEarlierView() {
+    ControlCluster cluster = startCluster(5, 3, "exclusive");
+    cluster
+        .listRunning(index -> index < 3)
+        .forEach(process -> process.submit(new ControlCommand.Drain()));
+    cluster.runFor(5 * SECOND);
+    cluster.listRunning().forEach(ControlProcess::crash);
+    replaceCluster(cluster);
+
+    IntStream.of(3, 4).forEach(index -> cluster.start(index, cluster.get(index).hint));
+
+    cluster.waitUntilConverged(15 * SECOND);
+  }
+
+  @Test
+  void recoversNoClusterBesideTheOneOfItsSeeds() {
+    ControlCluster cluster = startCluster(5, 3, "exclusive");
+    cluster.split(index -> index < 3);
+    replaceCluster(cluster);
+    cluster.rules.clear();
+    cluster.runFor(10 * SECOND);
+
+    cluster.get(3).submit(new ControlCommand.Recover());
+    cluster.runFor(20 * SECOND);
+
+    assertThat(cluster.listRunning(index -> index >= 3))
+        .noneMatch(ControlProcess::isLeased)
+        .extracting(process -> process.getStatus().blocker().reason())
+        .containsOnly(Blocker.Reason.SUPERSEDED_CLUSTER);
+  }
+}
