@@ -1,8 +1,8 @@
 /*
- * Automatic recovery under the `exclusive` policy, with a stale, a copied or an empty disk.
+ * Automatic recovery under the `exclusive` policy, with a stale, copied, empty or read-only disk.
  *
  * Process p runs on disk p, except the last one, which runs on a copy of disk 0. Consensus is one
- * step here (views.pml checks it): a quorum of a view's processes decides any successor, and syncs it
+ * step here (views.pml checks it): a view's processes decide any successor, and a quorum first syncs it
  * only if it brings in another disk. Installed views reach a disk at any later time, or never.
  * Addresses do not occur, so any disk may answer from anywhere. A recovery seals processes one by one,
  * and evaluates its rule at one instant, which the two equal rounds of the code establish.
@@ -41,7 +41,7 @@ byte candidates[PROCESS_COUNT];      /* disk ids */
 byte candidateNumber[PROCESS_COUNT]; /* the view that they may be members of */
 
 byte backupDisk = NO_DISK, backupView, backupCandidates, backupCandidateNumber;
-byte rolledBack, emptied; /* disk ids */
+byte rolledBack, emptied, readOnly; /* disk ids */
 bool hasCopy;
 
 byte founders, sealed; /* processes */
@@ -80,7 +80,7 @@ inline appendView(viewNumber, processes) {
 inline stepProcess() {
   if
   :: d_step { /* The installed view reaches the disk. */
-       HAS(running, p) && storedView[p] < viewCount ->
+       HAS(running & ~readOnly, p) && storedView[p] < viewCount ->
        storedView[p] = viewCount; candidates[p] = 0; candidateNumber[p] = 0
      }
   :: d_step { /* A seal, which also stands for a restart. */
@@ -88,8 +88,8 @@ inline stepProcess() {
        endGeneration();
        sealed = sealed | BIT(p);
 #ifndef MUTATE_NO_SEAL_SYNC
-       candidates[p] = candidates[p] | DISKS(founders);
-       candidateNumber[p] = SEAL_NUMBER
+       candidates[p] = candidates[p] | (HAS(readOnly, p) -> 0 : DISKS(founders));
+       candidateNumber[p] = (HAS(readOnly, p) -> candidateNumber[p] : SEAL_NUMBER)
 #endif
      }
 #ifdef STALE_DISK
@@ -123,6 +123,9 @@ inline stepProcess() {
        fi
      }
 #endif
+#ifdef READ_ONLY_DISK
+  :: d_step { p < DISK_COUNT && !HAS(readOnly, p) && COUNT(readOnly) < READ_ONLY_DISK -> readOnly = readOnly | BIT(p) }
+#endif
 #ifdef EMPTY_DISK
   :: d_step { /* The disk gets a new id, which no view contains. */
        p < 2 && !HAS(emptied, p) ->
@@ -139,6 +142,7 @@ inline decide() {
   checkAssumption(rolledBack, next);
   if
   :: isAssumed && (next & emptied) == 0 && (acceptors & ~running) == 0 &&
+       ((acceptors & readOnly) == 0 || (next & ~members[viewCount]) == 0) &&
        IS_QUORUM(acceptors, members[viewCount]) ->
 #ifndef MUTATE_NO_PROPOSAL_SYNC
      for (i : 0 .. DISK_COUNT - 1) {
@@ -168,6 +172,13 @@ inline tryFound() {
   answering = DISKS(sealed);
 #else
   answering = DISKS(sealed) & ~emptied;
+#endif
+#ifndef MUTATE_UNSYNCED_MAJORITY
+  if
+  :: 2 * COUNT(sealed & readOnly) >= COUNT(members[newest]) ||
+       2 * COUNT(sealed & readOnly) >= COUNT(DISKS(founders)) -> answering = 0
+  :: else
+  fi;
 #endif
   if
 #ifdef MUTATE_QUORUM_SUFFICES

@@ -1,7 +1,7 @@
 package io.kinetra.node;
 
-import io.kinetra.core.model.ControlCommand;
 import io.kinetra.api.Application;
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.node.process.FreePorts;
 import java.io.IOException;
 import java.time.Duration;

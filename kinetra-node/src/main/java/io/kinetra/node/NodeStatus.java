@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one node reports about itself and its cluster.
  *
- * @param clusterId 16 hexadecimal digits, all zero until this process or its data directory has
- *     been in a cluster
- * @param remembersCluster whether this process or its data directory has been in a cluster, after
- *     which the node founds no other
+ * @param clusterId 16 hexadecimal digits, all zero until this process or its data directory knows a
+ *     cluster
+ * @param remembersCluster whether this process or its data directory knows a cluster, so that the
+ *     node founds no other
  * @param blocker why the node holds no lease and how to continue, or an empty string
- * @param isIncompatible whether the blocker is a conflict with a member's types or values
+ * @param isIncompatible whether the blocker is a conflict with a member's types, values or settings
  * @param release the version of Kinetra
  * @param wireVersion the active wire version of its view
  * @param profile what it advertises

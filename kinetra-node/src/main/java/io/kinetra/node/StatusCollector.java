@@ -2,7 +2,6 @@ package io.kinetra.node;
 
 import io.kinetra.core.DataStatus;
 import io.kinetra.core.control.lifecycle.ControlStatus;
-import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.node.support.Release;
@@ -54,11 +53,11 @@ final class StatusCollector {
         settings.zone(),
         ProcessHandle.current().pid(),
         control.phase(),
-        HexFormat.of().toHexDigits(control.storedClusterId()),
+        HexFormat.of().toHexDigits(control.clusterId()),
         runtime.identity.clusterName(),
-        control.storedClusterId() != 0,
+        control.clusterId() != 0,
         runtime.blockerLog.describeBlocker(control.blocker()),
-        control.blocker().reason() == Blocker.Reason.CONFLICT && !runtime.hasLeft,
+        control.blocker().isIncompatible() && !runtime.hasLeft,
         Release.VERSION,
         state.view().getNumber(),
         control.highestViewNumber(),

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodePhase;
 import io.kinetra.node.AdminCommands;
 import io.kinetra.node.socket.HostPort;
 import java.io.IOException;
@@ -72,7 +73,8 @@ public final class ClusterCommand {
     ClusterClient client = target.createClient();
     ClusterClient.Contact contact = waitForSeeds(client);
     ClusterReport.requireOneCluster(client, contact);
-    if (ClusterClient.isLeased(contact.status()) && ClusterClient.getViewNumber(contact.status()) > floor.getViewNumber()) {
+    if (ClusterClient.isLeased(contact.status())
+        && ClusterClient.getViewNumber(contact.status()) > floor.getViewNumber()) {
       getOut()
           .println("Cluster " + ClusterClient.getClusterId(contact.status()) + " already exists");
       return;
@@ -130,11 +132,17 @@ public final class ClusterCommand {
     waitUntilServing(client, contact, floor.getViewNumber(), LEASE_TIMEOUT);
   }
 
-  /** Returns a contact without a lease, or with one that is not left over from a lost quorum. */
-  private static ClusterClient.Contact waitForLeaseOutcome(ClusterClient client) throws IOException, InterruptedException {
+  /**
+   * Returns a contact that takes part in no recovery, and has no lease left over from a lost
+   * quorum.
+   */
+  private static ClusterClient.Contact waitForLeaseOutcome(ClusterClient client)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     ClusterClient.Contact contact = client.findContact();
-    while (ClusterClient.isLeased(contact.status()) && !isMajorityRunning(client, contact.status())
+    while ((ClusterClient.isLeased(contact.status())
+            ? !isMajorityRunning(client, contact.status())
+            : contact.status().path("phase").asText().equalsIgnoreCase(NodePhase.RECOVERING.name()))
         && System.nanoTime() - startNanos < LEASE_EXPIRY_TIMEOUT.toNanos()) {
       Thread.sleep(POLL_INTERVAL_MILLIS);
       contact = client.findContact();

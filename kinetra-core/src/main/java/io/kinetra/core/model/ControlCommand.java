@@ -7,15 +7,23 @@ public sealed interface ControlCommand {
   /**
    * Founds a cluster with a random id once every seed has reported that it knows none.
    *
-   * @param tokenFloor a value that the new cluster's fencing tokens exceed
+   * @param tokenFloor a value that later fencing tokens exceed, also in an existing cluster
+   * @param isFirstStart whether the caller has started every node itself, for the first time.
+   *     Otherwise a new process first listens for the nodes of an existing cluster
    */
-  record Initialize(long tokenFloor) implements ControlCommand {
+  record Initialize(long tokenFloor, boolean isFirstStart) implements ControlCommand {
     public Initialize {
       int unused = ViewNumbers.toViewFloor(tokenFloor);
     }
 
+    /** Creates an operator's command. */
+    public Initialize(long tokenFloor) {
+      this(tokenFloor, /* isFirstStart= */ false);
+    }
+
+    /** Creates the command of a simulation or a test that has just started all nodes. */
     public Initialize() {
-      this(0);
+      this(0, /* isFirstStart= */ true);
     }
   }
 

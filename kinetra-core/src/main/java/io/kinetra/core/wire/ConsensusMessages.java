@@ -2,6 +2,7 @@ package io.kinetra.core.wire;
 
 import static io.kinetra.core.wire.Encoded.Form.OPTIONAL;
 import static io.kinetra.core.wire.Encoded.Form.TIME_ROUNDED_UP;
+import static io.kinetra.core.wire.Encoded.Form.TRAILING;
 import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
 
 import io.kinetra.core.model.ViewDelta;
@@ -19,19 +20,36 @@ public final class ConsensusMessages {
    * Paxos phase 1b; a refusal if {@code promisedBallot} exceeds the proposer's ballot.
    *
    * @param value the accepted value, unless there is none or the proposer has one as recent
+   * @param isValueSynced whether that value was proposed with {@link SyncMode#NO_WAIT}
    */
   public record Promise(
       ViewRef view,
       long promisedBallot,
       long acceptedBallot,
-      @Encoded(OPTIONAL) @Nullable ViewDelta value)
+      @Encoded(OPTIONAL) @Nullable ViewDelta value,
+      @Encoded(TRAILING) boolean isValueSynced)
       implements ViewMessage {}
 
+  /**
+   * How an acceptor treats a proposal that must reach the disks. Release 0.2.0 knows only the
+   * first.
+   */
+  public enum SyncMode {
+    /** It accepts once its own disk has the proposal. */
+    BEFORE_ACCEPT,
+    /** It answers once its own disk has the proposal, but does not accept. */
+    SYNC_ONLY,
+    /** It accepts at once. */
+    NO_WAIT
+  }
+
   /** Paxos phase 2a. */
-  public record Accept(ViewRef view, long ballot, ViewDelta value) implements ViewMessage {}
+  public record Accept(
+      ViewRef view, long ballot, ViewDelta value, @Encoded(TRAILING) SyncMode syncMode)
+      implements ViewMessage {}
 
   /**
-   * Paxos phase 2b; a refusal if {@code promisedBallot} exceeds {@code acceptedBallot}.
+   * Paxos phase 2b; a refusal if {@code promisedBallot} exceeds the proposer's ballot.
    *
    * @param leases meaningful only if {@code acceptedBallot} is the receiver's
    */

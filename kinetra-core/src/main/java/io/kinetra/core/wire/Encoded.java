@@ -33,6 +33,11 @@ public @interface Encoded {
     OPTIONAL,
     /** Bytes or a list that end with the message, and so have no count. */
     REST,
+    /**
+     * A boolean or an enum that ends the message, and is omitted if its byte is 0. A release that
+     * lacks the component ignores it.
+     */
+    TRAILING,
     /** A boolean that ends the message; see {@link Padding}. */
     PADDING
   }

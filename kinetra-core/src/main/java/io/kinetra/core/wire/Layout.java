@@ -4,6 +4,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,18 @@ record Layout<T extends @Nullable Object>(
           writer.writeBoolean(value != null);
           if (value != null) {
             write(value, writer);
+          }
+        });
+  }
+
+  /** Returns the {@link Encoded.Form#TRAILING} form of this layout of one byte. */
+  Layout<T> toTrailingByte() {
+    T omitted = read(new WireReader().wrap(new byte[1]));
+    return new Layout<>(
+        reader -> reader.getRemaining() == 0 ? omitted : read(reader),
+        (value, writer) -> {
+          if (!Objects.equals(value, omitted)) {
+            encoder.accept(value, writer);
           }
         });
   }

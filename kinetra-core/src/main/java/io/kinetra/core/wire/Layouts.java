@@ -125,6 +125,7 @@ public final class Layouts {
           new Layout<byte[]>(
               reader -> reader.readRawBytes(reader.getRemaining()),
               (bytes, writer) -> writer.writeRawBytes(bytes, 0, bytes.length));
+      case TRAILING -> createLayout(type, null).toTrailingByte();
       case PADDING -> new Layout<>(Padding::read, Padding::write);
     };
   }

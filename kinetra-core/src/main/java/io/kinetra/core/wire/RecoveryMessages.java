@@ -3,6 +3,7 @@ package io.kinetra.core.wire;
 import static io.kinetra.core.wire.Encoded.Form.BYTE;
 import static io.kinetra.core.wire.Encoded.Form.FIXED;
 import static io.kinetra.core.wire.Encoded.Form.SLOT;
+import static io.kinetra.core.wire.Encoded.Form.TRAILING;
 import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
 
 import io.kinetra.core.model.MemberProfile;
@@ -70,6 +71,7 @@ public final class RecoveryMessages {
    * @param wireVersion the active version of the view that the sender will found
    * @param sealNumber for a seal, the highest number of the views that the receiver must not join
    * @param founders for a seal, the members of the view {@code sealNumber} + 1
+   * @param skipsSync for a seal, whether the receiver answers before its disk has the founders
    */
   public record StateRequest(
       @Encoded(FIXED) long nonce,
@@ -79,7 +81,8 @@ public final class RecoveryMessages {
       @Encoded(FIXED) int configFingerprint,
       @Encoded(BYTE) int wireVersion,
       @Encoded(VIEW_NUMBER) int sealNumber,
-      List<MemberRecord> founders)
+      List<MemberRecord> founders,
+      @Encoded(TRAILING) boolean skipsSync)
       implements ControlMessage {}
 
   /**

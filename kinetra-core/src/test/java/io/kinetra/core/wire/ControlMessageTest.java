@@ -102,9 +102,9 @@ class ControlMessageTest {
             "45 VIEW 01020343 VIEW 01"),
         new Golden(new LeaseMessages.ViewSettled(VIEW, 6), "46 VIEW 06"),
         new Golden(new ConsensusMessages.Prepare(VIEW, 2, 1), "47 VIEW 0201"),
-        new Golden(new ConsensusMessages.Promise(VIEW, 2, 1, null), "48 VIEW 020100"),
+        new Golden(new ConsensusMessages.Promise(VIEW, 2, 1, null, false), "48 VIEW 020100"),
         new Golden(
-            new ConsensusMessages.Accept(VIEW, 2, DELTA),
+            new ConsensusMessages.Accept(VIEW, 2, DELTA, ConsensusMessages.SyncMode.BEFORE_ACCEPT),
             "49 VIEW 0208010101020103020104e8b9848080c00205000000060000000"
                 + "0000000070000000000"),
         new Golden(
@@ -146,7 +146,7 @@ class ControlMessageTest {
             "53 01630100000000000000020000000000000003020201e8b9848080c0020201e8b9848080c002"),
         new Golden(
             new RecoveryMessages.StateRequest(
-                1, RecoveryMessages.Purpose.SEAL, "c", 3, 4, 2, 5, RECORDS),
+                1, RecoveryMessages.Purpose.SEAL, "c", 3, 4, 2, 5, RECORDS, false),
             "54 0100000000000000020163030000000000000004000000020501010000"
                 + "0000000000e8b9848080c00202"),
         new Golden(

@@ -9,8 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -33,6 +35,9 @@ public final class DataDirectory implements Closeable {
   private final DirectoryLock lock;
   private final ScheduledExecutorService writer;
   private final AtomicReference<@Nullable Write> pendingWrite = new AtomicReference<>();
+
+  /** The next attempt after a failed write. Only the writer uses it. */
+  private @Nullable Future<?> retry;
 
   /** Creates or opens {@code path}; fails if another node or format version uses it. */
   public DataDirectory(Path path) throws IOException {
@@ -88,7 +93,8 @@ public final class DataDirectory implements Closeable {
 
   /**
    * Returns at once, and runs {@code onSynced} on another thread when no earlier hint can reappear.
-   * While the disk is slow, a newer call replaces one that is still waiting, with its callback.
+   * While the disk is slow, a newer call replaces one that is still waiting, with its callback. A
+   * failed write is repeated every second, and so may be the callback.
    */
   public void storeHint(byte[] hint, Runnable onSynced) {
     if (pendingWrite.getAndSet(new Write(hint, onSynced)) == null) {
@@ -97,14 +103,18 @@ public final class DataDirectory implements Closeable {
   }
 
   private void writePendingHint() {
-    Write write = pendingWrite.getAndSet(null);
-    if (write == null) {
-      return;
+    if (retry != null) {
+      retry.cancel(false);
     }
+    writeUntilStored(Objects.requireNonNull(pendingWrite.getAndSet(null)));
+  }
+
+  private void writeUntilStored(Write write) {
     if (hintFile.write(write.hint())) {
       write.onSynced().run();
-    } else if (pendingWrite.compareAndSet(null, write) && !writer.isShutdown()) {
-      var unused = writer.schedule(this::writePendingHint, 1, TimeUnit.SECONDS);
+    }
+    if (hintFile.isFailing() && !writer.isShutdown()) {
+      retry = writer.schedule(() -> writeUntilStored(write), 1, TimeUnit.SECONDS);
     }
   }
 

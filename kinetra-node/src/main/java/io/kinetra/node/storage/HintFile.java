@@ -65,6 +65,11 @@ final class HintFile {
     }
   }
 
+  /** Returns whether the last {@link #write} has not stored its hint. */
+  boolean isFailing() {
+    return isFailing;
+  }
+
   private boolean tryInvalidate() {
     try {
       if (Files.isRegularFile(file)) {

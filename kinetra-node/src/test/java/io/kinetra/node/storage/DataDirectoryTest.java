@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.core.control.recovery.StoredState;
+import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.process.JvmLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -61,10 +63,26 @@ class DataDirectoryTest {
   }
 
   @Test
+  void repeatsAFailedWriteUntilItSucceeds() throws Exception {
+    Path obstacle = Files.createDirectories(path.resolve("hint/blocked"));
+    CountDownLatch attempt = new CountDownLatch(1);
+    try (DataDirectory directory = new DataDirectory(path)) {
+      directory.storeHint(new byte[] {1}, attempt::countDown);
+      attempt.await();
+
+      Files.move(obstacle.getParent(), path.resolve("moved"));
+
+      EmbeddedCluster.waitUntil(() -> Files.isRegularFile(path.resolve("hint")));
+      assertThat(directory.readHint()).containsExactly(1);
+    }
+  }
+
+  @Test
   void keepsTheClusterButNotTheMemberIdOfAHintThatMissedAWrite() throws IOException {
     try (DataDirectory directory = new DataDirectory(path)) {
       directory.storeHint(
-          new StoredState(7, 90, 11, 0, 0, 90, 2, List.of(), List.of(), new byte[0]).encode(),
+          new StoredState(7, 90, 11, 0, 0, 90, 2, List.of(), List.of(), new byte[0], new byte[0])
+              .encode(),
           () -> {});
     }
     Files.move(path.resolve("hint"), path.resolve("hint.outdated"));

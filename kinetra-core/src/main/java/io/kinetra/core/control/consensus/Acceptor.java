@@ -7,6 +7,7 @@ import io.kinetra.core.wire.ConsensusMessages.Accept;
 import io.kinetra.core.wire.ConsensusMessages.Accepted;
 import io.kinetra.core.wire.ConsensusMessages.Prepare;
 import io.kinetra.core.wire.ConsensusMessages.Promise;
+import io.kinetra.core.wire.ConsensusMessages.SyncMode;
 import io.kinetra.core.wire.LeaseStatement;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,10 @@ public final class Acceptor {
   private final ProposalLog log;
   private @Nullable Accept deferredAccept;
   private long promisedBallot;
+  private long syncedBallot;
   private long acceptedBallot;
   private @Nullable ViewDelta acceptedValue;
+  private boolean isValueSynced;
 
   private long lastChangeNanos = Durations.DISTANT_PAST;
 
@@ -37,7 +40,11 @@ public final class Acceptor {
     boolean needsValue =
         promisedBallot == prepare.ballot() && acceptedBallot > prepare.knownBallot();
     return new Promise(
-        view.getRef(), promisedBallot, acceptedBallot, needsValue ? acceptedValue : null);
+        view.getRef(),
+        promisedBallot,
+        acceptedBallot,
+        needsValue ? acceptedValue : null,
+        isValueSynced);
   }
 
   /** Returns whether {@code accept} must wait for the disk before {@link #handleAccept}. */
@@ -66,17 +73,23 @@ public final class Acceptor {
       // A value that does not fit the view throws here, before it can be decided.
       View unused = accept.value().applyTo(view);
       promisedBallot = accept.ballot();
-      acceptedBallot = accept.ballot();
-      acceptedValue = accept.value();
+      syncedBallot = accept.ballot();
+      if (accept.syncMode() != SyncMode.SYNC_ONLY) {
+        acceptedBallot = accept.ballot();
+        acceptedValue = accept.value();
+        isValueSynced = accept.syncMode() == SyncMode.NO_WAIT;
+      }
 
       lastChangeNanos = nowNanos;
     }
     return new Accepted(view.getRef(), promisedBallot, acceptedBallot, LeaseStatement.NONE);
   }
 
-  /** Returns whether {@link #handleAccept} would change the accepted ballot. */
+  /** Returns whether {@link #handleAccept} would change this acceptor's state. */
   public boolean isAcceptable(Accept accept) {
-    return accept.ballot() >= promisedBallot && accept.ballot() > acceptedBallot;
+    return accept.ballot() >= promisedBallot
+        && accept.ballot()
+            > (accept.syncMode() == SyncMode.SYNC_ONLY ? syncedBallot : acceptedBallot);
   }
 
   public @Nullable ViewDelta getAcceptedValue() {
@@ -89,7 +102,9 @@ public final class Acceptor {
   }
 
   boolean mustWait(Accept accept) {
-    return isAcceptable(accept) && !log.trySync(view, accept.value());
+    return isAcceptable(accept)
+        && !log.trySync(view, accept.value())
+        && accept.syncMode() != SyncMode.NO_WAIT;
   }
 
   long getPromisedBallot() {

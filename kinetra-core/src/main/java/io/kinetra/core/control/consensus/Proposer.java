@@ -9,6 +9,7 @@ import io.kinetra.core.wire.ConsensusMessages.Accept;
 import io.kinetra.core.wire.ConsensusMessages.Accepted;
 import io.kinetra.core.wire.ConsensusMessages.Prepare;
 import io.kinetra.core.wire.ConsensusMessages.Promise;
+import io.kinetra.core.wire.ConsensusMessages.SyncMode;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +18,17 @@ import org.jspecify.annotations.Nullable;
  * One Paxos ballot for the successor of a view. Transitions: PREPARING to PREPARED on a quorum of
  * promises; to ACCEPTING on {@link #propose}; to DECIDED on a quorum of accepts; and any state but
  * DECIDED to PREEMPTED on a higher ballot.
+ *
+ * <p>A value that admits another disk is SYNCING before it is ACCEPTING, until a quorum has stored
+ * it. An accepted value must be completed, so a failed disk would block every later view if it were
+ * found only then.
  */
 public final class Proposer {
   /** The progress of a ballot. */
   public enum State {
     PREPARING,
     PREPARED,
+    SYNCING,
     ACCEPTING,
     DECIDED,
     PREEMPTED
@@ -37,6 +43,7 @@ public final class Proposer {
   private final long ballot;
   private State state = State.PREPARING;
   private long valueBallot;
+  private boolean isValueSynced;
   private @Nullable Accept ownAccept;
   private @Nullable ViewDelta value;
 
@@ -99,6 +106,7 @@ public final class Proposer {
       View unused = promise.value().applyTo(view);
       valueBallot = promise.acceptedBallot();
       value = promise.value();
+      isValueSynced = promise.isValueSynced();
       broadcast.replaceMessage(new Prepare(view.getRef(), ballot, valueBallot));
     }
     countAnswer(slot, State.PREPARED);
@@ -106,10 +114,27 @@ public final class Proposer {
 
   /** Begins phase 2 with the value that phase 1 found, or else with {@code preferredValue}. */
   public void propose(long nowNanos, ViewDelta preferredValue) {
-    value = value == null ? preferredValue : value;
-    state = State.ACCEPTING;
+    SyncMode syncMode = value != null && isValueSynced ? SyncMode.NO_WAIT : SyncMode.BEFORE_ACCEPT;
+    if (value == null && !preferredValue.listNewMembers(view).isEmpty()) {
+      syncMode = SyncMode.SYNC_ONLY;
+    }
+    sendValue(nowNanos, value == null ? preferredValue : value, syncMode);
+  }
+
+  /** Lets the acceptors skip a sync that would store only the value's number. */
+  public void skipNumberSync() {
+    if (state == State.ACCEPTING && value != null && value.listNewMembers(view).isEmpty()) {
+      Accept accept = new Accept(view.getRef(), ballot, value, SyncMode.NO_WAIT);
+      broadcast.replaceMessage(accept);
+      ownAccept = ownAccept == null ? null : accept;
+    }
+  }
+
+  private void sendValue(long nowNanos, ViewDelta proposal, SyncMode syncMode) {
+    value = proposal;
+    state = syncMode == SyncMode.SYNC_ONLY ? State.SYNCING : State.ACCEPTING;
     answeredSlots.clear();
-    Accept accept = new Accept(view.getRef(), ballot, value);
+    Accept accept = new Accept(view.getRef(), ballot, proposal, syncMode);
     broadcast.start(accept, FanOutTree.listAcceptors(view, accept), Broadcast.UNLIMITED);
     if (FanOutTree.isUsed(view, accept)) {
       broadcast.limitFirstRound(FanOutTree.FAN_OUT);
@@ -119,10 +144,16 @@ public final class Proposer {
   }
 
   public void handleAccepted(long nowNanos, int slot, Accepted accepted) {
-    if (isCurrentBallot(nowNanos, accepted.promisedBallot())
-        && state == State.ACCEPTING
-        && accepted.acceptedBallot() == ballot) {
+    if (!isCurrentBallot(nowNanos, accepted.promisedBallot())) {
+      return;
+    }
+    if (state == State.ACCEPTING && accepted.acceptedBallot() == ballot) {
       countAnswer(slot, State.DECIDED);
+    } else if (state == State.SYNCING && value != null) {
+      countAnswer(slot, State.ACCEPTING);
+      if (state == State.ACCEPTING) {
+        sendValue(nowNanos, value, SyncMode.NO_WAIT);
+      }
     }
   }
 
@@ -139,7 +170,9 @@ public final class Proposer {
 
   private void acceptLocally(long nowNanos) {
     Accept accept = ownAccept;
-    if (accept != null && state == State.ACCEPTING && !acceptor.mustWait(accept)) {
+    if (accept != null
+        && (state == State.SYNCING || state == State.ACCEPTING)
+        && !acceptor.mustWait(accept)) {
       ownAccept = null;
       handleAccepted(nowNanos, selfSlot, acceptor.handleAccept(nowNanos, accept));
     }

@@ -58,6 +58,7 @@ final class ChangeQueue {
   private long firstChangeNanos = Durations.NEVER;
   private long lastChangeNanos;
   private int pendingByteCount;
+  private boolean defersNewDisks;
   private int floorViewNumber;
   private long nextFloorNanos;
   private int wireVersion;
@@ -90,6 +91,7 @@ final class ChangeQueue {
   /** Drops the requests that {@code newView} has granted, and those that are not being repeated. */
   void enterView(long nowNanos, View newView) {
     view = newView;
+    defersNewDisks = false;
     floorViewNumber = 0;
     wireVersion = 0;
     storeId = 0;
@@ -106,6 +108,11 @@ final class ChangeQueue {
     pendingByteCount =
         joins.values().stream().mapToInt(join -> estimateLength(join.request())).sum();
     firstChangeNanos = joins.isEmpty() ? Durations.NEVER : firstChangeNanos;
+  }
+
+  /** Leaves the joins that a quorum would have to sync out of the next view. */
+  void deferNewDisks() {
+    defersNewDisks = true;
   }
 
   /** Queues an admissible request. */
@@ -249,11 +256,21 @@ final class ChangeQueue {
       int slot = view.findSlot(join.request().address());
       boolean replacesMember =
           slot >= 0 && !evictedSlots.contains(slot) && !leftSlots.contains(slot);
+      int previousSlot = findSlotAtPreviousAddress(join.request());
+      boolean hasMoved =
+          previousSlot >= 0
+              && !evictedSlots.contains(previousSlot)
+              && !leftSlots.contains(previousSlot);
       int continuingCount =
-          view.getMemberCount() - evictedSlots.size() - leftSlots.size() - (replacesMember ? 1 : 0);
+          view.getMemberCount()
+              - evictedSlots.size()
+              - leftSlots.size()
+              - (replacesMember ? 1 : 0)
+              - (hasMoved ? 1 : 0);
       if (nowNanos - join.receivedNanos() <= JOIN_EXPIRY_NANOS
           && join.request().profile().supportsWireVersion(getNextWireVersion())
           && joinerProfiles.stream().allMatch(join.request()::isCompatibleWith)
+          && (!defersNewDisks || (slot >= 0 && isReturning(join.request())))
           && requests.size() < continuingCount
           && byteCount < MAX_ADMISSION_BYTE_COUNT) {
         requests.add(join.request());
@@ -269,9 +286,29 @@ final class ChangeQueue {
         } else if (replacesMember) {
           evictedSlots.add(slot);
         }
+        if (hasMoved) {
+          evictedSlots.add(previousSlot);
+        }
       }
     }
     return requests;
+  }
+
+  /**
+   * Returns the member at another address whose lock the joiner holds, or -1. A recovery would take
+   * a view with both for one with two copies of a disk.
+   */
+  private int findSlotAtPreviousAddress(JoinRequest request) {
+    if (request.endedJoinId() == 0 || isReturning(request)) {
+      return -1;
+    }
+    IntList slots =
+        view.listSlots(
+            slot ->
+                view.getMemberId(slot) == request.memberId()
+                    && view.getJoinId(slot) == request.endedJoinId()
+                    && !view.getAddress(slot).equals(request.address()));
+    return slots.isEmpty() ? -1 : slots.getInt(0);
   }
 
   private int estimateLength(JoinRequest request) {

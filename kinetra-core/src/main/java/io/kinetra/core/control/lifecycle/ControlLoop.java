@@ -93,7 +93,7 @@ public final class ControlLoop implements Loop {
       memory.getStore().handleSynced(confirmation.count());
     } else if (command instanceof ControlCommand.Initialize initialize) {
       int floorViewNumber = ViewNumbers.toViewFloor(initialize.tokenFloor());
-      bootstrap.initialize(nowNanos, floorViewNumber, initialize.tokenFloor() == 0);
+      bootstrap.initialize(nowNanos, floorViewNumber, initialize.isFirstStart());
       requester.raiseFloor(nowNanos, floorViewNumber);
     } else if (command instanceof ControlCommand.Recover recover) {
       bootstrap.recover(nowNanos, ViewNumbers.toViewFloor(recover.tokenFloor()));

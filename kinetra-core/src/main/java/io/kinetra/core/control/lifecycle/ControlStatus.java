@@ -16,7 +16,7 @@ import java.util.List;
  * @param members the members of the latest view in slot order, with this node's opinion of each
  * @param proposer the address of the member that this node expects to propose the next view, or 0
  * @param rejectedDatagramCount the number of control datagrams that were discarded
- * @param storedClusterId the cluster that this process or its disk has been part of, or 0
+ * @param clusterId the cluster that this process belongs to, is joining or has on its disk, or 0
  * @param highestViewNumber the highest view number that this process or its disk knows
  */
 public record ControlStatus(
@@ -26,7 +26,7 @@ public record ControlStatus(
     List<MemberEntry> members,
     NodeAddress proposer,
     long rejectedDatagramCount,
-    long storedClusterId,
+    long clusterId,
     int highestViewNumber,
     Blocker blocker,
     MemberProfile profile) {

@@ -39,6 +39,9 @@ final class Leader implements LeaseManager.ReportListener {
   /** Three attempts of a broadcast. */
   private static final long EXTRA_ACCEPTS_TIMEOUT_NANOS = 150 * Durations.MILLISECOND;
 
+  /** How long a ballot's wait for disks may delay other changes. */
+  private static final long SYNC_TIMEOUT_NANOS = Durations.SECOND;
+
   private final ControlContext context;
   private final int selfSlot;
   private final OwnershipPolicy policy;
@@ -56,6 +59,7 @@ final class Leader implements LeaseManager.ReportListener {
   /** Under {@code available}, until when an eviction that is due waits for a quorum. */
   private long quorumDeadlineNanos = Durations.NEVER;
 
+  private long syncDeadlineNanos;
   private long backoffUntilNanos;
   private int preemptionCount;
 
@@ -138,6 +142,9 @@ final class Leader implements LeaseManager.ReportListener {
       preemptionCount += proposer.getState() == Proposer.State.PREEMPTED ? 1 : 0;
       abandonBallot(nowNanos);
     }
+    if (proposer != null && nowNanos >= syncDeadlineNanos) {
+      handleSyncTimeout(nowNanos, proposer);
+    }
     if (proposer == null) {
       deadlineNanos = getBallotDueNanos(nowNanos, settledViewNumber);
       if (nowNanos >= deadlineNanos) {
@@ -159,9 +166,30 @@ final class Leader implements LeaseManager.ReportListener {
 
   /** Returns why {@code delta}, which this leader has decided, evicts {@code slot}. */
   String explainEviction(long nowNanos, int slot, ViewDelta delta) {
-    return delta.admissions().stream().anyMatch(admission -> admission.slot() == slot)
-        ? "another process has started at its address"
+    if (delta.admissions().stream().anyMatch(admission -> admission.slot() == slot)) {
+      return "another process has started at its address";
+    }
+    return delta.admissions().stream()
+            .anyMatch(admission -> admission.memberId() == view.getMemberId(slot))
+        ? "another process has started with its data directory"
         : detector.explainSilence(nowNanos, slot);
+  }
+
+  /** Lets the changes that admit no other disk proceed without the disks. */
+  private void handleSyncTimeout(long nowNanos, Proposer ballot) {
+    syncDeadlineNanos = nowNanos + SYNC_TIMEOUT_NANOS;
+    ballot.skipNumberSync();
+    if (ballot.getState() == Proposer.State.SYNCING) {
+      changes.deferNewDisks();
+      if (changes.isRequested(createDelta(nowNanos)) || stalledAcceptorNanos != Durations.NEVER) {
+        abandonBallot(nowNanos);
+      }
+    }
+  }
+
+  private ViewDelta createDelta(long nowNanos) {
+    return changes.createDelta(
+        nowNanos, detector.listSilentSlots(), detector.countOverdueMembers(nowNanos));
   }
 
   /** Holds a decision back for a moment while more accepts can bring its fence forward. */
@@ -262,9 +290,7 @@ final class Leader implements LeaseManager.ReportListener {
     }
     deadlineNanos = Durations.NEVER;
 
-    ViewDelta delta =
-        changes.createDelta(
-            nowNanos, detector.listSilentSlots(), detector.countOverdueMembers(nowNanos));
+    ViewDelta delta = createDelta(nowNanos);
     // Another side may number its next view from the same joiner's floor.
     boolean followsOtherSide =
         !policy.hasOneHistory()
@@ -277,6 +303,7 @@ final class Leader implements LeaseManager.ReportListener {
         (changes.isRequested(delta) || stalledAcceptorNanos != Durations.NEVER)
             && !isObsolete(nowNanos, ballot);
     if (ballot.getValue() != null || (isNeeded && delta.number() <= View.MAX_NUMBER)) {
+      syncDeadlineNanos = nowNanos + SYNC_TIMEOUT_NANOS;
       ballot.propose(nowNanos, delta);
     } else {
       changes.enterView(nowNanos, view);

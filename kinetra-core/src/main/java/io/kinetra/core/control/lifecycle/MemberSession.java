@@ -20,6 +20,7 @@ import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.model.ViewHistory.FencedView;
+import io.kinetra.core.model.ViewRef;
 import io.kinetra.core.wire.ConsensusMessages.Accept;
 import io.kinetra.core.wire.ConsensusMessages.Accepted;
 import io.kinetra.core.wire.ConsensusMessages.CatchUpRequest;
@@ -37,6 +38,7 @@ import io.kinetra.core.wire.ViewMessage;
 import io.kinetra.core.wire.ViewRequest;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectSet;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,9 @@ import org.jspecify.annotations.Nullable;
 final class MemberSession {
   /** A cluster has formed once it has not grown for this long. */
   private static final long FORMATION_NANOS = 5 * Durations.SECOND;
+
+  private static final Comparator<ViewRef> VIEW_ORDER =
+      Comparator.comparingInt(ViewRef::number).thenComparingLong(ViewRef::id);
 
   private final ControlContext context;
   private final ClusterMemory memory;
@@ -246,8 +251,11 @@ final class MemberSession {
   private void handleNotice(long nowNanos, NodeAddress source, ViewNotice notice) {
     learner.noteNewerView(nowNanos, source, notice.view().number());
     if (policy.hasOneHistory()) {
-      if (!notice.containsReceiver(getGeneration())
-          && notice.view().number() > getView().getNumber()) {
+      // After a recovery beside running members there are two histories, and the later view wins.
+      int order = VIEW_ORDER.compare(notice.view(), getView().getRef());
+      if (order < 0 && notice.hasQuorum() && !notice.containsReceiver(getGeneration())) {
+        notices.send(nowNanos, source);
+      } else if (order > 0 && !notice.containsReceiver(getGeneration())) {
         informer = source;
         end(
             nowNanos,

@@ -37,6 +37,7 @@ final class NoticeSender {
   private long nextSweepNanos;
   private int remainingSliceCount;
   private int lostCursor;
+  private int unlistedCursor;
   private int seedCursor;
 
   NoticeSender(
@@ -77,7 +78,10 @@ final class NoticeSender {
     }
   }
 
-  /** Sends a notice to the next evicted address and the next absent seeds, twice a second. */
+  /**
+   * Sends a notice to the next evicted address, the next one from before a recovery and the next
+   * absent seeds, twice a second.
+   */
   void inviteLostNodes(long nowNanos) {
     if (nowNanos < nextInvitationNanos) {
       return;
@@ -86,6 +90,11 @@ final class NoticeSender {
     remainingSliceCount -= isSweep ? 1 : 0;
     nextInvitationNanos = nowNanos + (isSweep ? SWEEP_SLICE_NANOS : INVITATION_INTERVAL_NANOS);
     inviteEvictedAddresses(nowNanos, isSweep ? SWEEP_SLICE_SIZE : 1);
+    List<NodeAddress> unlisted = memory.getStore().getUnlistedAddresses();
+    if (!unlisted.isEmpty()) {
+      unlistedCursor = (unlistedCursor + 1) % unlisted.size();
+      send(nowNanos, unlisted.get(unlistedCursor));
+    }
     ObjectList<NodeAddress> seeds = memory.getSeeds();
     int remainingCount = isSweep ? 1 : MAX_INVITED_SEED_COUNT;
     for (int i = 0; i < seeds.size() && remainingCount > 0; i++) {

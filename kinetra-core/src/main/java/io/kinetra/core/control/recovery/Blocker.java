@@ -42,7 +42,9 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses,
     /** Most seeds serve another cluster, which this process is going to join. */
     SWITCHING_CLUSTER,
     /** Most seeds serve another cluster than the one that this process has been a member of. */
-    SUPERSEDED_CLUSTER
+    SUPERSEDED_CLUSTER,
+    /** Too many nodes cannot store a recovery. */
+    UNWRITABLE_DISKS
   }
 
   public Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses) {
@@ -103,6 +105,10 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses,
               + nodes
               + " do not answer with their data directories; the cluster continues when they do."
               + " If they are down for good or have lost their data, run `kinetra cluster recover`";
+      case UNWRITABLE_DISKS ->
+          "there is no quorum, and nodes "
+              + nodes
+              + " cannot write to their data directories; repair those, or run `kinetra cluster recover`";
       case WIRE_VERSION ->
           "the cluster was upgraded to a wire version that this build does not support; run a newer one";
       case UNKNOWN_MEMBERS ->

@@ -45,7 +45,7 @@ public final class Bootstrap {
     responder = new StateResponder(context, memory, host, evidence);
     election = new CoordinatorElection(context, memory);
     initializer = new Initializer(nowNanos, context, memory, host, responder, evidence);
-    coordinator = new RecoveryCoordinator(context, memory, host, responder, election);
+    coordinator = new RecoveryCoordinator(nowNanos, context, memory, host, responder, election);
   }
 
   public void initialize(long nowNanos, int floorViewNumber, boolean isFirstStart) {

@@ -38,6 +38,7 @@ final class CoordinatorElection {
   private boolean mayFollowReferral;
   private int activeWireVersion;
   private Blocker blocker = Blocker.NONE;
+  private Blocker sealBlocker = Blocker.NONE;
 
   CoordinatorElection(ControlContext context, ClusterMemory memory) {
     this.context = context;
@@ -66,6 +67,11 @@ final class CoordinatorElection {
       return Blocker.of(Blocker.Reason.WIRE_VERSION, List.of());
     }
     return isClusterServing(nowNanos) ? Blocker.NONE : blocker;
+  }
+
+  /** Names {@code addresses} as the reason why the recoveries of this coordinator fail. */
+  void reportUnwritableDisks(List<NodeAddress> addresses) {
+    sealBlocker = Blocker.of(Blocker.Reason.UNWRITABLE_DISKS, addresses.stream().sorted().toList());
   }
 
   DiscoveryReply createReply(boolean isLeased) {
@@ -119,6 +125,7 @@ final class CoordinatorElection {
       nextAnnouncementNanos = Durations.NEVER;
       peers.clear();
       peers.trim();
+      sealBlocker = Blocker.NONE;
       coordinator = NodeAddress.NONE;
       blocker = Blocker.NONE;
     }
@@ -151,9 +158,11 @@ final class CoordinatorElection {
         || isClusterServing(nowNanos)) {
       return false;
     }
-    blocker = condition.findBlocker(listMemberIds());
+    blocker = condition.findBlocker(nowNanos, listMemberIds());
     blocker.addresses().forEach(this::announce);
-    return blocker.reason() == Blocker.Reason.NONE;
+    boolean mayRecover = blocker.reason() == Blocker.Reason.NONE;
+    blocker = mayRecover ? sealBlocker : blocker;
+    return mayRecover;
   }
 
   long getNextDeadlineNanos() {

@@ -13,10 +13,17 @@ import java.util.List;
  * has added their candidates. {@code models/recovery.pml} checks the rule.
  *
  * @param isSeedListComplete whether the seeds are all addresses that may ever be members
+ * @param startNanos when this process started
  */
-record RecoveryCondition(ClusterMemory memory, boolean isSeedListComplete) {
+record RecoveryCondition(ClusterMemory memory, boolean isSeedListComplete, long startNanos) {
+  /**
+   * How long a view of one waits for every seed in any case: one that is only late may know a later
+   * view.
+   */
+  private static final long SEED_TIMEOUT_NANOS = 4 * StateQuery.TIMEOUT_NANOS;
+
   /** Returns what is missing among the processes with the given addresses and member ids. */
-  Blocker findBlocker(Object2LongMap<NodeAddress> memberIds) {
+  Blocker findBlocker(long nowNanos, Object2LongMap<NodeAddress> memberIds) {
     List<NodeAddress> silentSeeds = new ArrayList<>(memory.getSeeds());
     silentSeeds.removeAll(memberIds.keySet());
     StateStore store = memory.getStore();
@@ -31,7 +38,9 @@ record RecoveryCondition(ClusterMemory memory, boolean isSeedListComplete) {
     List<MemberRecord> members = store.listMembers();
     List<NodeAddress> missing = findMissing(members, store.listCandidates(), memberIds);
     // One stale disk can show a view of one, as after a shutdown, while the cluster runs elsewhere.
-    if (members.size() == 1) {
+    if (members.size() == 1
+        && (nowNanos - startNanos < SEED_TIMEOUT_NANOS
+            || !hasFormerMajority(store.listFormerMembers(), memberIds))) {
       if (!memory.hasResolvedSeeds()) {
         return Blocker.of(Blocker.Reason.SILENT_SEEDS, List.of());
       }
@@ -40,6 +49,15 @@ record RecoveryCondition(ClusterMemory memory, boolean isSeedListComplete) {
     return missing.isEmpty()
         ? Blocker.NONE
         : Blocker.of(Blocker.Reason.MISSING_MEMBERS, missing.stream().distinct().toList());
+  }
+
+  /** Returns whether most of the nodes from which the view has shrunk to one member answer. */
+  private boolean hasFormerMajority(
+      List<MemberRecord> formerMembers, Object2LongMap<NodeAddress> memberIds) {
+    List<MemberRecord> members = new ArrayList<>(memory.getStore().listMembers());
+    members.addAll(formerMembers);
+    return !formerMembers.isEmpty()
+        && 2 * findMissing(members, List.of(), memberIds).size() < members.size();
   }
 
   /** Members whose disks are copies share an id, and each of them needs a process of its own. */

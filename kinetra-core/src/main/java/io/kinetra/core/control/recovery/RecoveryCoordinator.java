@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Continues a cluster that has lost its quorum. Each of its two steps queries until two rounds have
  * equal reports, which then describe one instant between them. The inspection shows that no quorum
- * exists. The seal shows that no responder is a member, and that all have synced the founders of
- * the next view. If the responders satisfy the {@link RecoveryCondition}, or an operator declares
- * the others down, no earlier view can continue.
+ * exists. The seal shows that no responder is a member, and that all but a minority with failed
+ * disks have synced the founders of the next view. If the responders satisfy the {@link
+ * RecoveryCondition}, or an operator declares the others down, no earlier view can continue.
  */
 final class RecoveryCoordinator {
   private static final int MAX_ROUND_COUNT = 4;
@@ -34,6 +34,12 @@ final class RecoveryCoordinator {
   private static final long COMMAND_TIMEOUT_NANOS = 15 * Durations.SECOND;
 
   private static final long RETRY_NANOS = 500 * Durations.MILLISECOND;
+
+  /**
+   * Lets the seals of a failed attempt expire, because a sealed process drops an operator's
+   * command.
+   */
+  private static final long DISK_RETRY_NANOS = 3 * StateResponder.PROMISE_NANOS;
 
   private final ControlContext context;
   private final ClusterMemory memory;
@@ -44,6 +50,7 @@ final class RecoveryCoordinator {
   private @Nullable StateQuery query;
   private @Nullable StateQuery previousQuery;
   private int roundCount;
+  private List<NodeAddress> unsyncedAddresses = List.of();
   private boolean isForced;
   private boolean isCommanded;
 
@@ -51,12 +58,14 @@ final class RecoveryCoordinator {
   private long earlierLeaseEndNanos = Durations.DISTANT_PAST;
 
   private long retryNanos = Durations.NEVER;
+  private long nextAutomaticNanos = Durations.DISTANT_PAST;
   private int floorViewNumber;
 
   /** The number of a seal that founded no view. A retry reuses it, so numbers are not used up. */
   private int unusedSealNumber;
 
   RecoveryCoordinator(
+      long nowNanos,
       ControlContext context,
       ClusterMemory memory,
       RecoveryHost host,
@@ -67,7 +76,7 @@ final class RecoveryCoordinator {
     this.host = host;
     this.responder = responder;
     this.election = election;
-    condition = new RecoveryCondition(memory, context.identity().isSeedListComplete());
+    condition = new RecoveryCondition(memory, context.identity().isSeedListComplete(), nowNanos);
   }
 
   /** Starts a recovery that treats every node that does not answer as down for good. */
@@ -109,18 +118,12 @@ final class RecoveryCoordinator {
     if (isIdle || memory.getClusterId() == 0) {
       election.stop();
     } else if (election.poll(nowNanos, condition)) {
-      Joiner joiner = host.getJoiner();
-      isElected = joiner == null || !joiner.hasServingContact();
+      isElected = mayRecoverAutomatically(nowNanos);
     }
     if (isIdle || mayBeSuperseded || responder.isPromisedToOther(nowNanos, context.selfAddress())) {
       query = null;
       previousQuery = null;
-      // A lease outlasts the loss of the quorum, so only one from after the command cancels it.
-      boolean keepsCommand =
-          retryNanos != Durations.NEVER
-              && host.getState().isLeased(nowNanos)
-              && host.getState().leaseExpiryNanos() <= earlierLeaseEndNanos;
-      retryNanos = keepsCommand ? host.getState().leaseExpiryNanos() : Durations.NEVER;
+      retryNanos = keepsCommand(nowNanos) ? host.getState().leaseExpiryNanos() : Durations.NEVER;
       return;
     }
     if (query == null && (isElected || nowNanos >= retryNanos)) {
@@ -148,6 +151,18 @@ final class RecoveryCoordinator {
         election.getNextDeadlineNanos(), query == null ? retryNanos : query.getNextDeadlineNanos());
   }
 
+  /** A lease outlasts the loss of the quorum, so only one from after the command cancels it. */
+  private boolean keepsCommand(long nowNanos) {
+    return retryNanos != Durations.NEVER
+        && host.getState().isLeased(nowNanos)
+        && host.getState().leaseExpiryNanos() <= earlierLeaseEndNanos;
+  }
+
+  private boolean mayRecoverAutomatically(long nowNanos) {
+    Joiner joiner = host.getJoiner();
+    return nowNanos >= nextAutomaticNanos && (joiner == null || !joiner.hasServingContact());
+  }
+
   private List<NodeAddress> listAddresses(boolean includesSilentNodes) {
     List<NodeAddress> addresses = new ArrayList<>(election.listMemberIds().keySet());
     if (includesSilentNodes) {
@@ -160,13 +175,13 @@ final class RecoveryCoordinator {
 
   private void startStep(long nowNanos, StateRequest request, Collection<NodeAddress> addresses) {
     roundCount = 1;
+    unsyncedAddresses = List.of();
     previousQuery = null;
     query = new StateQuery(nowNanos, context, responder, request, addresses);
   }
 
   private void finishRound(long nowNanos, StateQuery ended) {
     Map<NodeAddress, StateReport> reports = ended.getReports();
-    StateRequest request = ended.getRequest();
     if (reports.values().stream().anyMatch(StateReport::isLeased)) {
       retryNanos = ended.getStartNanos() < earlierLeaseEndNanos ? retryNanos : Durations.NEVER;
       return;
@@ -174,11 +189,16 @@ final class RecoveryCoordinator {
     boolean isSeal = ended.hasPurpose(Purpose.SEAL);
     // A responder that has restarted since it synced the number refuses it from then on.
     unusedSealNumber = isSeal && ended.isContended() ? 0 : unusedSealNumber;
+    if (isSeal && roundCount == 1 && !ended.isContended() && !ended.isComplete()) {
+      unsyncedAddresses = ended.listSilentAddresses();
+      repeatRound(nowNanos, ended);
+      return;
+    }
     if (ended.isContended()
         || (isSeal ? !ended.isComplete() : isQuorumPossible(reports.values()))
         || !(isForced
             ? !isCommanded || knowsCluster(reports.values())
-            : includesEveryMember(reports))) {
+            : includesEveryMember(nowNanos, reports))) {
       return;
     }
     if (previousQuery != null && hasSameMemberships(previousQuery.getReports(), reports)) {
@@ -187,16 +207,28 @@ final class RecoveryCoordinator {
       } else {
         startSeal(nowNanos, ended);
       }
-    } else if (roundCount++ < MAX_ROUND_COUNT) {
+    } else if (roundCount < MAX_ROUND_COUNT) {
       previousQuery = ended;
-      query =
-          new StateQuery(
-              nowNanos,
-              context,
-              responder,
-              responder.createRequest(request.purpose(), request.sealNumber(), request.founders()),
-              reports.keySet());
+      repeatRound(nowNanos, ended);
     }
+  }
+
+  private void repeatRound(long nowNanos, StateQuery ended) {
+    StateRequest request = ended.getRequest();
+    List<NodeAddress> addresses = new ArrayList<>(ended.getReports().keySet());
+    addresses.addAll(unsyncedAddresses);
+    roundCount++;
+    query =
+        new StateQuery(
+            nowNanos,
+            context,
+            responder,
+            responder.createRequest(
+                request.purpose(),
+                request.sealNumber(),
+                request.founders(),
+                !unsyncedAddresses.isEmpty()),
+            addresses);
   }
 
   private void startSeal(long nowNanos, StateQuery inspection) {
@@ -225,7 +257,14 @@ final class RecoveryCoordinator {
                   StateReport report = seal.getReports().get(founder.address());
                   return report != null && report.sender().memberId() == founder.memberId();
                 });
-    if (hasSameFounders && responder.isSealedBy(context.selfAddress(), request.sealNumber())) {
+    // A disk that has missed the seal is a stale one, and such disks must be no quorum of either
+    // view.
+    int memberCount = Math.min(memory.getStore().listMembers().size(), request.founders().size());
+    if (!isForced && !unsyncedAddresses.isEmpty() && 2 * unsyncedAddresses.size() >= memberCount) {
+      election.reportUnwritableDisks(unsyncedAddresses);
+      nextAutomaticNanos = nowNanos + DISK_RETRY_NANOS;
+    } else if (hasSameFounders
+        && responder.isSealedBy(context.selfAddress(), request.sealNumber())) {
       retryNanos = Durations.NEVER;
       previousQuery = null;
       host.foundView(
@@ -238,7 +277,7 @@ final class RecoveryCoordinator {
     return reports.stream().anyMatch(report -> report.sender().clusterId() != 0);
   }
 
-  private boolean includesEveryMember(Map<NodeAddress, StateReport> reports) {
+  private boolean includesEveryMember(long nowNanos, Map<NodeAddress, StateReport> reports) {
     StateStore store = memory.getStore();
     Object2LongOpenHashMap<NodeAddress> memberIds = new Object2LongOpenHashMap<>();
     for (Map.Entry<NodeAddress, StateReport> entry : reports.entrySet()) {
@@ -248,7 +287,7 @@ final class RecoveryCoordinator {
     }
     return reports.values().stream()
             .allMatch(report -> report.sender().viewNumber() <= store.getViewNumber())
-        && condition.findBlocker(memberIds).reason() == Blocker.Reason.NONE;
+        && condition.findBlocker(nowNanos, memberIds).reason() == Blocker.Reason.NONE;
   }
 
   /** Returns whether each responder is in the same view, or the same join attempt, in both. */

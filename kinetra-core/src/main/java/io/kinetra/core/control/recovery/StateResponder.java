@@ -54,6 +54,11 @@ final class StateResponder {
   }
 
   StateRequest createRequest(Purpose purpose, int number, List<MemberRecord> founders) {
+    return createRequest(purpose, number, founders, /* skipsSync= */ false);
+  }
+
+  StateRequest createRequest(
+      Purpose purpose, int number, List<MemberRecord> founders, boolean skipsSync) {
     return new StateRequest(
         context.random().nextLong(),
         purpose,
@@ -62,7 +67,8 @@ final class StateResponder {
         computeFingerprint(),
         memory.getStore().getWireVersion(),
         number,
-        founders);
+        founders,
+        skipsSync);
   }
 
   /** Returns null if the request is for another cluster, or must be repeated after a sync. */
@@ -87,7 +93,7 @@ final class StateResponder {
     if (!trySeal(nowNanos, source, request)) {
       return createReport(nowNanos, request, /* isContending= */ true);
     }
-    return store.trySync(request.clusterId(), sealNumber, request.founders())
+    return store.trySync(request.clusterId(), sealNumber, request.founders()) || request.skipsSync()
         ? createReport(nowNanos, request, /* isContending= */ false)
         : null;
   }

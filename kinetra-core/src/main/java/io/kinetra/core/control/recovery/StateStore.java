@@ -16,6 +16,8 @@ import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +26,20 @@ import org.jspecify.annotations.Nullable;
  * member is listed on the disks of a quorum of an earlier view, and no eviction waits for a disk.
  */
 public final class StateStore implements ProposalLog {
+  /** Bounds the addresses of nodes that are gone for good, which each recovery would add to. */
+  private static final int MAX_EARLIER_ADDRESS_COUNT = 32;
+
   private final ControlContext context;
   private final HintWriter writer;
   private final ObjectLinkedOpenHashSet<MemberRecord> candidates;
 
   /** The state at the start, whose view counts until this process installs one. */
   private StoredState initial;
+
+  private StoredExtension initialExtension;
+
+  /** The addresses from before the last recovery that no view since has listed. */
+  private List<NodeAddress> unlistedAddresses;
 
   private View view = View.EMPTY;
 
@@ -48,6 +58,8 @@ public final class StateStore implements ProposalLog {
     this.context = context;
     this.writer = writer;
     initial = StoredState.decode(hint);
+    initialExtension = StoredExtension.decode(initial.extension());
+    unlistedAddresses = initialExtension.lostAddresses();
     history = restoreHistory(initial.lastSteps());
     candidates = new ObjectLinkedOpenHashSet<>(initial.candidates());
     memberId = initial.memberId();
@@ -95,6 +107,27 @@ public final class StateStore implements ProposalLog {
 
   List<MemberRecord> listMembers() {
     return hasJoined() ? MemberRecord.listMembers(view) : initial.members();
+  }
+
+  /** Returns the removed members that the last view remembers, if that has one member. */
+  List<MemberRecord> listFormerMembers() {
+    if (view.getMemberCount() != 1) {
+      return hasJoined() ? List.of() : initialExtension.formerMembers();
+    }
+    return IntStream.range(0, view.getSlotCount())
+        .filter(slot -> !view.isOccupied(slot) && !view.getLastAddress(slot).isNone())
+        .mapToObj(
+            slot ->
+                new MemberRecord(
+                    view.getMemberId(slot),
+                    view.getLastAddress(slot),
+                    view.getLastGeneration(slot)))
+        .toList();
+  }
+
+  /** Returns the addresses of earlier members that a recovery has left out of the views. */
+  public List<NodeAddress> getUnlistedAddresses() {
+    return unlistedAddresses;
   }
 
   List<MemberRecord> listCandidates() {
@@ -154,6 +187,13 @@ public final class StateStore implements ProposalLog {
               + " is installed after viewNumber="
               + getViewNumber());
     }
+    Stream<NodeAddress> addresses = unlistedAddresses.stream();
+    if (installed.getGeneration(installed.getOldestSlot()) == installed.getNumber()) {
+      addresses =
+          Stream.concat(
+              listMembers().stream().map(MemberRecord::address), listLostAddresses().stream());
+    }
+    unlistedAddresses = addresses.filter(address -> installed.findLastSlot(address) < 0).toList();
     view = installed;
     history = installedHistory;
     clusterId = viewClusterId;
@@ -170,6 +210,8 @@ public final class StateStore implements ProposalLog {
   void forgetCluster() {
     if (clusterId != 0) {
       initial = StoredState.EMPTY;
+      initialExtension = StoredExtension.EMPTY;
+      unlistedAddresses = List.of();
       history = restoreHistory(initial.lastSteps());
       clusterId = 0;
       candidates.clear();
@@ -226,8 +268,18 @@ public final class StateStore implements ProposalLog {
                 getWireVersion(),
                 listMembers(),
                 listCandidates(),
-                history.encodeStepsBefore(View.MAX_NUMBER))
+                history.encodeStepsBefore(View.MAX_NUMBER),
+                new StoredExtension(listFormerMembers(), listLostAddresses()).encode())
             .encode());
+  }
+
+  private List<NodeAddress> listLostAddresses() {
+    return Stream.concat(
+            IntStream.range(0, view.getSlotCount()).mapToObj(view::getEvictedAddress),
+            unlistedAddresses.stream())
+        .filter(address -> !address.isNone())
+        .limit(MAX_EARLIER_ADDRESS_COUNT)
+        .toList();
   }
 
   private static ViewHistory restoreHistory(byte[] steps) {

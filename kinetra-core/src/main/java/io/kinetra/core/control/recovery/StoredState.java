@@ -2,6 +2,7 @@ package io.kinetra.core.control.recovery;
 
 import static io.kinetra.core.wire.Encoded.Form.BYTE;
 import static io.kinetra.core.wire.Encoded.Form.FIXED;
+import static io.kinetra.core.wire.Encoded.Form.REST;
 import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -17,8 +18,8 @@ import java.util.List;
 
 /**
  * What the control loop keeps on disk. Layout: the format version (uint8), the components in their
- * order, and a hash of all that (int64). Format 1 ends after {@code highestViewNumber} with some
- * addresses, which become members without an id.
+ * order, with a hash of all that precedes it (int64) before {@code extension}. Format 1 ends after
+ * {@code highestViewNumber} with some addresses, which become members without an id.
  *
  * @param clusterId the cluster that this disk has been part of, or 0
  * @param highestViewNumber the highest number that it has installed, accepted or been sealed at
@@ -28,6 +29,7 @@ import java.util.List;
  * @param viewNumber the last installed view, or 0
  * @param candidates the nodes that later views may have admitted
  * @param lastSteps the result of {@link ViewHistory#encodeStepsBefore} for the last installed view
+ * @param extension an encoded {@link StoredExtension}
  */
 public record StoredState(
     @Encoded(FIXED) long clusterId,
@@ -39,9 +41,10 @@ public record StoredState(
     @Encoded(BYTE) int wireVersion,
     List<MemberRecord> members,
     List<MemberRecord> candidates,
-    byte[] lastSteps) {
+    byte[] lastSteps,
+    @Encoded(REST) byte[] extension) {
   public static final StoredState EMPTY =
-      new StoredState(0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), new byte[0]);
+      new StoredState(0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), new byte[0], new byte[0]);
 
   private static final int FORMAT_VERSION = 2;
 
@@ -52,8 +55,13 @@ public record StoredState(
       int version = reader.readUnsignedByte();
       StoredState state =
           version == 1 ? readFormat1(reader) : Layouts.read(StoredState.class, reader);
-      boolean isIntact = computeHash(bytes, reader.getPosition()) == reader.readLong();
-      return isIntact && version <= FORMAT_VERSION ? state : EMPTY;
+      // So far, the last component includes the hash.
+      reader.wrap(state.extension);
+      boolean isIntact =
+          computeHash(bytes, bytes.length - state.extension.length) == reader.readLong();
+      return isIntact && version <= FORMAT_VERSION
+          ? state.copy(/* hasIdentity= */ true, reader.readRawBytes(reader.getRemaining()))
+          : EMPTY;
     } catch (MalformedMessageException e) {
       return EMPTY;
     }
@@ -66,23 +74,29 @@ public record StoredState(
 
   /** Returns this state for a disk that is known to have missed writes, and so proves nothing. */
   public StoredState withoutIdentity() {
+    return copy(/* hasIdentity= */ false, extension);
+  }
+
+  private StoredState copy(boolean hasIdentity, byte[] newExtension) {
     return new StoredState(
         clusterId,
         highestViewNumber,
-        0,
-        0,
-        0,
+        hasIdentity ? memberId : 0,
+        hasIdentity ? lockId : 0,
+        hasIdentity ? joinId : 0,
         viewNumber,
         wireVersion,
         members,
         candidates,
-        lastSteps);
+        lastSteps,
+        newExtension);
   }
 
   public byte[] encode() {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
-    Layouts.write(this, writer);
-    return writer.writeLong(computeHash(writer.getBuffer(), writer.getLength())).toByteArray();
+    Layouts.write(copy(/* hasIdentity= */ true, new byte[0]), writer);
+    writer.writeLong(computeHash(writer.getBuffer(), writer.getLength()));
+    return writer.writeRawBytes(extension, 0, extension.length).toByteArray();
   }
 
   private static StoredState readFormat1(WireReader reader) {
@@ -91,7 +105,17 @@ public record StoredState(
     List<MemberRecord> contacts =
         reader.readList(input -> new MemberRecord(0, NodeAddress.read(input), 0));
     return new StoredState(
-        clusterId, highestViewNumber, 0, 0, 0, 0, 0, contacts, List.of(), new byte[0]);
+        clusterId,
+        highestViewNumber,
+        0,
+        0,
+        0,
+        0,
+        0,
+        contacts,
+        List.of(),
+        new byte[0],
+        reader.readRawBytes(reader.getRemaining()));
   }
 
   private static long computeHash(byte[] bytes, int length) {

@@ -234,4 +234,52 @@ class AutomaticRecoveryTest {
 
     assertThat(cluster.get(2).getState().isMember()).isFalse();
   }
+
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {3, 5})
+  void continuesAfterAGracefulStopWithoutASeedThatHasLeft(int nodeCount) {
+    ControlCluster cluster = ControlCluster.startFormed(1, nodeCount);
+    cluster.get(2).submit(new ControlCommand.Drain());
+    cluster.runFor(2 * SECOND);
+    cluster.listRunning().forEach(process -> process.submit(new ControlCommand.Drain()));
+    cluster.runFor(5 * SECOND);
+
+    restartWithOwnDisk(cluster, IntStream.range(0, nodeCount).filter(index -> index != 2));
+
+    cluster.waitUntilConverged(15 * SECOND);
+  }
+
+  @Test
+  void foundsNoSecondClusterFromAMinorityOfTheBackupsOfAGracefulStop() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    for (int index = 4; index >= 0; index--) {
+      cluster.get(index).submit(new ControlCommand.Drain());
+      cluster.runFor(2 * SECOND);
+    }
+    List<byte[]> backups = List.of(cluster.get(0).hint, cluster.get(1).hint);
+    restartWithOwnDisk(cluster, IntStream.range(0, 5));
+    cluster.waitUntilConverged(8 * SECOND);
+
+    cluster.split(index -> index < 2);
+    IntStream.of(0, 1).forEach(index -> cluster.start(index, backups.get(index)));
+    cluster.runFor(20 * SECOND);
+
+    assertThat(cluster.listRunning(index -> index < 2)).noneMatch(ControlProcess::isLeased);
+  }
+
+  @Test
+  void continuesJustAfterAMemberHasChangedItsAddress() {
+    ControlCluster cluster = new ControlCluster(1, 4, Config.DEFAULT);
+    cluster.lockId = 1;
+    IntStream.range(0, 3).forEach(index -> cluster.start(index, NO_HINT));
+    cluster.get(0).submit(new ControlCommand.Initialize());
+    cluster.runFor(2 * SECOND);
+    cluster.get(2).crash();
+    cluster.start(3, cluster.get(2).hint);
+    cluster.waitUntil("admitted", SECOND, cluster.get(3)::isLeased);
+
+    restartWithOwnDisk(cluster, IntStream.of(0, 1, 3));
+
+    cluster.waitUntilConverged(8 * SECOND);
+  }
 }

@@ -27,6 +27,7 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
   final List<String> evictionReasons = new ArrayList<>();
   Impairment impairment = Impairment.NONE;
   boolean isDataLoopStuck;
+  boolean isDiskReadOnly;
   boolean completesViews = true;
   byte[] hint;
   boolean hasLeft;
@@ -162,7 +163,7 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
         syncEndNanos - cluster.getNowNanos(),
         () -> {
           // A graceful stop waits for the disk, and a crash loses the write.
-          if (isRunning || hasLeft) {
+          if ((isRunning || hasLeft) && !isDiskReadOnly) {
             hint = newHint;
             cluster.storedHints.add(new ControlCluster.StoredHint(index, newHint));
             submit(new ControlCommand.ConfirmHints(count));

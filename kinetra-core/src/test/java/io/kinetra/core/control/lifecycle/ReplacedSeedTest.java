@@ -36,7 +36,7 @@ class ReplacedSeedTest {
     cluster.monitor.isEnabled = false;
     setSeedCount(cluster, 3);
     IntStream.range(0, 3).forEach(index -> cluster.start(index, NO_HINT));
-    cluster.get(0).submit(new ControlCommand.Initialize(1));
+    cluster.get(0).submit(new ControlCommand.Initialize(0));
     cluster.waitUntilConverged(15 * SECOND, index -> index < 3);
     return cluster.get(0).getState().clusterId();
   }
@@ -50,7 +50,7 @@ class ReplacedSeedTest {
     cluster.runFor(downtimeMillis * MILLISECOND);
 
     cluster.start(0, NO_HINT);
-    cluster.get(0).submit(new ControlCommand.Initialize(1));
+    cluster.get(0).submit(new ControlCommand.Initialize(0));
 
     cluster.waitUntilConverged(8 * SECOND);
     assertThat(cluster.get(0).getState().clusterId()).isEqualTo(clusterId);
@@ -77,7 +77,7 @@ class ReplacedSeedTest {
     cluster.listRunning(index -> index < 3).forEach(ControlProcess::crash);
     cluster.runFor(downtimeSeconds * SECOND);
     IntStream.range(0, 3).forEach(index -> cluster.start(index, NO_HINT));
-    cluster.get(0).submit(new ControlCommand.Initialize(1));
+    cluster.get(0).submit(new ControlCommand.Initialize(0));
     cluster.runFor(20 * SECOND);
     assertThat(cluster.listRunning())
         .extracting(process -> process.getStatus().blocker().reason())

@@ -1,0 +1,21 @@
+# An automatic recovery waited for an operator (F67)
+
+**Found by** independent model-run tests of membership and of the operator's commands. In each case all members ran with their directories.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| A disk was full during one view change | A write that had invalidated the old hint counted as done | `DataDirectory` repeats it every second | `DataDirectoryTest.repeatsAFailedWriteUntilItSucceeds` |
+| A node had just changed its address | The view listed its id twice, like two copies of a disk | The view that admits the holder of a member's lock evicts that member | `AutomaticRecoveryTest.continuesJustAfterAMemberHasChangedItsAddress` |
+| A seed had left, and the others were stopped gracefully | The stop ends in a view of one, which needed every seed | After 10 s, most of the nodes from which the view has shrunk suffice too; the hint lists them | `AutomaticRecoveryTest.continuesAfterAGracefulStopWithoutASeedThatHasLeft` |
+
+**Failed attempt.** Without the 10 s, a rolled-back view of one recovered before a running seed had answered, which made a generation fall in
+seed 2303 of `RandomFaultTest`. That schedule breaks the assumption on disks, but the rule for seeds exists to survive most such cases.
+
+**Rejected on paper.** A majority of the seeds: two restored backups of five nodes can be two of three seeds
+(`foundsNoSecondClusterFromAMinorityOfTheBackupsOfAGracefulStop`). Counting a doubled id once: a copy may have continued alone behind a split.
+
+**What still needs the operator.** A graceful stop after half or more of the nodes have left, one of them a seed. And a full stop in the seconds
+between the admission of a directory on another machine and the eviction of its old address. The disks are then in the same state as restored
+or copied ones beside a running cluster.
+
+**Cost.** The hint of a view of one lists the former members, in the extension that 0.2.0 ignores.

@@ -1,0 +1,74 @@
+package io.kinetra.core.control.lifecycle;
+
+import static io.kinetra.core.control.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.model.ControlCommand;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two views of a cluster whose only seed is node 0 become one when the network heals. */
+class DivergedViewTest {
+  private static ControlCluster startCluster(int seed, int nodeCount, String policy) {
+    ControlCluster cluster =
+        new ControlCluster(seed, nodeCount, Config.DEFAULT.with(ControlConfig.POLICY, policy));
+    cluster.seeds = List.of(ControlCluster.getAddress(0));
+    cluster.monitor.isEnabled = false;
+    cluster.form().runFor(SECOND);
+    return cluster;
+  }
+
+  private static void assertMergeAfterHeal(ControlCluster cluster) {
+    cluster.runFor(20 * SECOND);
+    assertThat(cluster.listRunning()).allMatch(ControlProcess::isLeased);
+    cluster.rules.clear();
+    cluster.waitUntilConverged(25 * SECOND);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void mergesWithALastMemberThatReturnsAfterAForcedRecovery(int seed) {
+    ControlCluster cluster = startCluster(seed, 3 * seed, "exclusive");
+    for (int index = cluster.size() - 1; index >= 0; index--) {
+      cluster.get(index).submit(new ControlCommand.Drain());
+      cluster.runFor(2 * SECOND);
+    }
+    cluster.split(index -> index == 0);
+    IntStream.range(0, cluster.size())
+        .forEach(index -> cluster.start(index, cluster.get(index).hint));
+    cluster.runFor(5 * SECOND);
+    cluster.get(1).submit(new ControlCommand.Recover());
+
+    assertMergeAfterHeal(cluster);
+  }
+
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {3, 40})
+  void mergesAfterAForcedRecoveryBesideARunningQuorum(int nodeCount) {
+    ControlCluster cluster = startCluster(1, nodeCount, "exclusive");
+    cluster.split(index -> index == 0);
+    cluster.runFor(10 * SECOND);
+    cluster.get(0).submit(new ControlCommand.Recover());
+
+    assertMergeAfterHeal(cluster);
+  }
+
+  @ParameterizedTest(name = "splitSeconds={0}")
+  @ValueSource(ints = {0, 20})
+  void mergesSidesThatHaveBothRestartedWithoutASeed(int splitSeconds) {
+    ControlCluster cluster = startCluster(1, 3, "available");
+    cluster.get(0).crash();
+    cluster.runFor(10 * SECOND);
+    cluster.split(index -> index == 1);
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      cluster.runFor(splitSeconds * SECOND);
+      IntStream.of(1, 2).forEach(index -> cluster.start(index, cluster.get(index).hint));
+    }
+
+    assertMergeAfterHeal(cluster);
+  }
+}
