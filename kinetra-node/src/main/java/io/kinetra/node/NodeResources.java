@@ -39,7 +39,7 @@ final class NodeResources {
     for (Closeable resource : resources) {
       try {
         resource.close();
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         LOGGER.warn("Cannot release a resource of the node", e);
       }
     }

@@ -87,7 +87,7 @@ final class NodeRuntime {
   /** That of {@link #clusterState}, but set before the data loop can start an effect in it. */
   private volatile long serviceClusterId;
 
-  private final StoreIdCheck storeIds = new StoreIdCheck(this::drainAndFail);
+  private final StoreIdCheck storeIds;
   final NodeResources resources;
   private final LogQueue logQueue;
   private final DrainMonitor drainMonitor;
@@ -126,16 +126,9 @@ final class NodeRuntime {
             : resources.register(new DataDirectory(builder.dataDirectory));
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     services = catalog.getServices();
-    NodeEnvironment environment =
-        new NodeEnvironment(
-            builder.dataDirectory,
-            settings.identity().address().isLoopback(),
-            () -> serviceClusterId,
-            storeIds::getClusterStoreId,
-            StoredState.isFormat1(hint));
-    for (Service service : services) {
-      service.start(environment);
-    }
+    storeIds = new StoreIdCheck(catalog.findStore(), dataDirectory, this::drainAndFail);
+    catalog.setStoreGuard(storeIds);
+    startServices(builder, hint);
     ExecutorService recorderThread =
         Executors.newSingleThreadExecutor(DaemonThreads.createFactory("recorder"));
     resources.registerExecutor(recorderThread, RECORDER_CLOSE_TIMEOUT_SECONDS);
@@ -175,6 +168,21 @@ final class NodeRuntime {
             data::getThread,
             data::getRunningActorName,
             config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD));
+  }
+
+  private void startServices(NodeBuilder builder, byte[] hint) throws IOException {
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            builder.dataDirectory,
+            settings.identity().address().isLoopback(),
+            () -> serviceClusterId,
+            storeIds::getClusterStoreId,
+            StoredState.isFormat1(hint));
+    for (Service service : services) {
+      service.start(environment);
+      resources.register(() -> service.stop(environment));
+    }
+    storeIds.checkBeforeJoin();
   }
 
   private ChannelStack createStack(NodeBuilder builder, Channel channel) throws IOException {
@@ -392,7 +400,6 @@ final class NodeRuntime {
   private final class DataOwner implements DataDriver.Owner {
     @Override
     public void submitCommands(List<ControlCommand> commands) {
-      commands.forEach(storeIds::handleCommand);
       control.submitCommands(commands);
     }
 

@@ -1,51 +1,128 @@
 package io.kinetra.node;
 
-import io.kinetra.core.model.ControlCommand;
+import io.kinetra.api.FencedStore;
+import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
+import io.kinetra.node.storage.DataDirectory;
+import io.kinetra.node.support.ResourceUnavailableException;
+import java.io.IOException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Compares this node's store with the cluster's. Admission compares them too, but only if this
- * node's had answered by then. Both loops call it.
+ * Lets a node use its store only if that is the cluster's. The expected id is the data directory's,
+ * or else the first that a view has. A view alone does not suffice, because a recovery resets it.
  */
-final class StoreIdCheck {
+final class StoreIdCheck implements ApplicationCatalog.StoreGuard {
+  /** A member proposes the id within a second of the store's first answer. */
+  private static final int AGREEMENT_TIMEOUT_SECONDS = 2;
+
+  private final @Nullable FencedStore store;
+  private final @Nullable DataDirectory dataDirectory;
   private final Consumer<Throwable> mismatchHandler;
-  private volatile long ownStoreId;
-  private volatile long clusterStoreId;
+  private final CountDownLatch agreement = new CountDownLatch(1);
+  private volatile long expectedId;
 
-  StoreIdCheck(Consumer<Throwable> mismatchHandler) {
+  private volatile boolean hasMismatch;
+
+  /** Such a store stays in use while a deploy adds {@link FencedStore#getStoreId} to it. */
+  private volatile boolean hasServedWithoutId;
+
+  StoreIdCheck(
+      @Nullable FencedStore store,
+      @Nullable DataDirectory dataDirectory,
+      Consumer<Throwable> mismatchHandler)
+      throws IOException {
+    this.store = store;
+    this.dataDirectory = dataDirectory;
     this.mismatchHandler = mismatchHandler;
+    expectedId = dataDirectory == null ? 0 : dataDirectory.readStoreId();
   }
 
-  /** Returns the id of the store that the members use, or 0 until they know it. */
+  /** Returns the id of the cluster's store, or 0 until this node knows it. */
   long getClusterStoreId() {
-    return clusterStoreId;
+    return expectedId;
   }
 
+  /** Throws if the store answers with another id than the data directory's. */
+  void checkBeforeJoin() throws IOException {
+    if (store == null || expectedId == 0) {
+      return;
+    }
+    long ownId;
+    try {
+      ownId = store.getStoreId();
+    } catch (Exception unavailable) {
+      return; // A node starts while its store is down, and each operation repeats the check.
+    }
+    if (ownId != expectedId) {
+      throw createMismatch("this node's checkpoint store", ownId);
+    }
+  }
+
+  /** Runs on the control loop. */
   void handleView(View view) {
-    clusterStoreId = view.getStoreId() > StoreIds.UNIDENTIFIED ? view.getStoreId() : 0;
-    compareIds();
+    long viewId = view.getStoreId();
+    if (viewId <= StoreIds.UNIDENTIFIED || viewId == expectedId) {
+      return;
+    }
+    if (expectedId != 0) {
+      reportMismatch("the checkpoint store of the other members", viewId);
+      return;
+    }
+    if (dataDirectory != null) {
+      dataDirectory.writeStoreId(viewId);
+    }
+    expectedId = viewId;
+    agreement.countDown();
   }
 
-  void handleCommand(ControlCommand command) {
-    if (command instanceof ControlCommand.SetStoreId request
-        && request.storeId() > StoreIds.UNIDENTIFIED) {
-      ownStoreId = request.storeId();
-      compareIds();
+  @Override
+  public void checkStore(FencedStore usedStore, boolean isInspection) throws Exception {
+    requireNoMismatch();
+    long ownId = usedStore.getStoreId();
+    if (ownId == 0 && (expectedId == 0 || hasServedWithoutId)) {
+      hasServedWithoutId = true;
+      return;
+    }
+    if (expectedId == 0
+        && !isInspection
+        && !agreement.await(AGREEMENT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      throw new IllegalStateException("the cluster has not agreed on its checkpoint store yet");
+    }
+    if (expectedId != 0 && ownId != expectedId) {
+      reportMismatch("this node's checkpoint store", ownId);
+    }
+    requireNoMismatch();
+  }
+
+  /** The message reaches callers and their clients, so it names no file. */
+  private void requireNoMismatch() {
+    if (hasMismatch) {
+      throw new IllegalStateException("the checkpoint store of this node is not the cluster's");
     }
   }
 
-  private void compareIds() {
-    long expectedId = clusterStoreId;
-    if (ownStoreId != 0 && expectedId != 0 && ownStoreId != expectedId) {
-      mismatchHandler.accept(
-          new IllegalStateException(
-              "this node's checkpoint store has id="
-                  + ownStoreId
-                  + ", but the cluster's has id="
-                  + expectedId
-                  + "; give every node the same store, such as with KINETRA_STORE_URL"));
-    }
+  private void reportMismatch(String subject, long actualId) {
+    hasMismatch = true;
+    mismatchHandler.accept(createMismatch(subject, actualId));
+  }
+
+  /** A supervisor repeats the start after this exception, as it should until a volume is back. */
+  private IOException createMismatch(String subject, long actualId) {
+    return new ResourceUnavailableException(
+        subject
+            + " "
+            + StoreIds.describeMismatch(actualId, expectedId)
+            + "; give every node the cluster's store, such as with KINETRA_STORE_URL"
+            + (dataDirectory == null
+                ? ""
+                : ". To abandon that store's states, stop all nodes and delete "
+                    + dataDirectory.getStoreIdFile()
+                    + " and that file of every other node"),
+        null);
   }
 }

@@ -1,6 +1,7 @@
 package io.kinetra.sim;
 
 import io.kinetra.api.Application;
+import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MoveCause;
@@ -34,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class WorkloadDriver implements NodeSoftware {
   private static final long NOT_STARTED = -1;
   private static final int MAX_PRINTED_FAILURE_COUNT = 3;
-  private static final String STORE_EFFECT_PREFIX = "kinetra.checkpoint.";
 
   private final Scenario scenario;
   private final SimulationOptions options;
@@ -137,7 +137,7 @@ final class WorkloadDriver implements NodeSoftware {
       if (loadStartNanos != NOT_STARTED
           && timeNanos >= stall.atNanos()
           && timeNanos < endNanos
-          && effectName.startsWith(STORE_EFFECT_PREFIX)) {
+          && effectName.startsWith(ApplicationCatalog.STORE_EFFECT_PREFIX)) {
         return endNanos - timeNanos;
       }
     }

@@ -2,12 +2,12 @@ package io.kinetra.store;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
+import java.io.IOException;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import javax.sql.DataSource;
 
@@ -25,6 +25,12 @@ final class ConnectionPools {
   private static final Pattern POSTGRESQL_LOCATION =
       Pattern.compile(POSTGRESQL_PREFIX + "(//(" + HOST + "(," + HOST + ")*)?/|/)?[^/:@;&=\\s]*");
 
+  /** Opens a pool. */
+  interface Opener {
+    /** Throws {@code NoSuchFileException} for a missing SQLite file, unless {@code mayCreate}. */
+    DataSource openPool(boolean mayCreate) throws IOException;
+  }
+
   private ConnectionPools() {}
 
   static String toUrl(Path sqliteFile) {
@@ -32,14 +38,14 @@ final class ConnectionPools {
   }
 
   /** Validates {@code url}, and returns a function that opens its pool. */
-  static Callable<DataSource> createOpener(String url) {
+  static Opener createOpener(String url) {
     HikariConfig config = new HikariConfig();
     config.setPoolName("kinetra-store");
     config.setMinimumIdle(0);
     config.setInitializationFailTimeout(-1);
     if (url.startsWith(POSTGRESQL_PREFIX)) {
       configurePostgres(config, url);
-      return () -> new HikariDataSource(config);
+      return mayCreate -> new HikariDataSource(config);
     }
     if (!url.startsWith(SQLITE_PREFIX)) {
       throw new IllegalArgumentException(
@@ -54,9 +60,11 @@ final class ConnectionPools {
     config.addDataSourceProperty("journal_mode", "WAL");
     config.addDataSourceProperty("synchronous", "FULL");
     config.addDataSourceProperty("busy_timeout", SQLITE_BUSY_TIMEOUT_SECONDS + "000");
-    return () -> {
-      DefaultStoreFile.createPrivateFile(file);
-      return new HikariDataSource(config);
+    return mayCreate -> {
+      if (mayCreate) {
+        DefaultStoreFile.createPrivateFile(file);
+      }
+      return new SqlitePool(config, file);
     };
   }
 

@@ -3,13 +3,13 @@ package io.kinetra.store;
 import com.zaxxer.hikari.HikariDataSource;
 import io.kinetra.api.NodeEnvironment;
 import io.kinetra.api.Service;
-import java.security.SecureRandom;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientConnectionException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -23,10 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Database implements Service, AutoCloseable {
   private static final long PROBE_INTERVAL_MILLIS = 1_000;
-  private static final String INSERT_ID_SQL =
-      SqlDialect.INSERT_SQL + "VALUES ('kinetra.store_id', ?, 0, ?, NULL) ON CONFLICT DO NOTHING";
-  private static final String READ_ID_SQL =
-      "SELECT sequence FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.store_id'";
 
   /** Work on one connection. */
   interface Operation<T> {
@@ -35,17 +31,19 @@ final class Database implements Service, AutoCloseable {
 
   final StoreMonitor monitor = new StoreMonitor();
 
-  private final Callable<DataSource> opener;
+  private final StoreVerifier verifier = new StoreVerifier();
+  private final ConnectionPools.Opener opener;
   private final boolean ownsPool;
   private final boolean opensBeforeJoin;
   private final AtomicBoolean isProbeScheduled = new AtomicBoolean();
   private final List<NodeEnvironment> nodes = new CopyOnWriteArrayList<>();
   private @Nullable DataSource dataSource;
-  private volatile @Nullable SqlDialect dialect;
   private volatile boolean isClosed;
-  private volatile long storeId;
 
-  Database(Callable<DataSource> opener, boolean ownsPool, boolean opensBeforeJoin) {
+  /** Whether the last of the nodes has stopped, so that no probe may open the database again. */
+  private volatile boolean isStopped;
+
+  Database(ConnectionPools.Opener opener, boolean ownsPool, boolean opensBeforeJoin) {
     this.opensBeforeJoin = opensBeforeJoin;
     this.opener = opener;
     this.ownsPool = ownsPool;
@@ -57,8 +55,8 @@ final class Database implements Service, AutoCloseable {
           "a simulated node cannot use a JdbcCheckpointStore; use an InMemoryCheckpointStore");
     }
     long startNanos = System.nanoTime();
-    try (Connection connection = getConnection()) {
-      T result = executeOn(connection, operation);
+    try {
+      T result = executeOnPool(operation);
       monitor.recordSuccess(System.nanoTime() - startNanos);
       return result;
     } catch (Exception cause) {
@@ -71,39 +69,61 @@ final class Database implements Service, AutoCloseable {
 
   /** Like {@link #execute}, unless the other members of the cluster use another store. */
   <T> T executeForCluster(Operation<T> operation) throws SQLException {
-    for (NodeEnvironment node : nodes) {
-      long clusterStoreId = node.storeId().getAsLong();
-      if (clusterStoreId != 0 && clusterStoreId != getStoreId()) {
-        throw StoreFailure.createMismatch();
-      }
-    }
+    updateClusterStoreId();
     return execute(operation);
   }
 
-  /** The first node that finds no id stores a random one, in a row of a kind that no actor has. */
+  /** Returns the id of this database, which is 0 if it is empty and the cluster has a store. */
   long getStoreId() throws SQLException {
-    if (storeId == 0) {
-      long candidate = new SecureRandom().nextLong(1L << 32, Long.MAX_VALUE);
-      storeId =
-          execute(
-              (prepared, connection) -> {
-                prepared.executeDurably(connection, INSERT_ID_SQL, new byte[0], candidate);
-                return prepared.queryNumber(connection, READ_ID_SQL);
-              });
+    if (!opensBeforeJoin && nodes.stream().allMatch(node -> node.clusterId().getAsLong() == 0)) {
+      throw new SQLException("the default store is chosen when a node has joined a cluster");
     }
-    return storeId;
+    updateClusterStoreId();
+    try {
+      return readVerifiedId();
+    } catch (StoreFailure failure) {
+      if (failure.getCause() instanceof StoreMismatchException mismatch) {
+        return mismatch.actualId;
+      }
+      throw failure;
+    }
+  }
+
+  private long readVerifiedId() throws SQLException {
+    long storeId = verifier.getVerifiedId();
+    return storeId == 0 ? execute((dialect, connection) -> verifier.getVerifiedId()) : storeId;
+  }
+
+  private void updateClusterStoreId() {
+    for (NodeEnvironment node : nodes) {
+      long storeId = node.storeId().getAsLong();
+      if (storeId != 0) {
+        verifier.setClusterStoreId(storeId);
+      }
+    }
   }
 
   @Override
-  public void start(NodeEnvironment environment) {
+  public synchronized void start(NodeEnvironment environment) {
     nodes.add(environment);
+    isStopped = false;
+  }
+
+  @Override
+  public synchronized void stop(NodeEnvironment environment) {
+    nodes.remove(environment);
+    if (nodes.isEmpty()) {
+      isStopped = true;
+      verifier.setClusterStoreId(0);
+      closePool();
+    }
   }
 
   @Override
   public Map<String, String> getSharedValues() {
     try {
       return opensBeforeJoin
-          ? Map.of("the id of the checkpoint store", Long.toString(getStoreId()))
+          ? Map.of("the id of the checkpoint store", Long.toString(readVerifiedId()))
           : Map.of();
     } catch (SQLException alreadyRecorded) {
       return Map.of(); // The node compares the id with the view's once the store answers.
@@ -123,13 +143,43 @@ final class Database implements Service, AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
+    closePool();
+  }
+
+  private void closePool() {
+    if (dataSource instanceof SqlitePool pool) {
+      pool.checkpointLog();
+    }
     if (ownsPool && dataSource instanceof HikariDataSource pool) {
       pool.close();
     }
+    dataSource = null;
   }
 
-  private Connection getConnection() throws Exception {
-    DataSource source = getDataSource();
+  private <T> T executeOnPool(Operation<T> operation) throws IOException, SQLException {
+    try {
+      DataSource source = getDataSource();
+      checkFile(source);
+      try (Connection connection = getConnection(source)) {
+        T result = executeOn(connection, operation);
+        checkFile(source);
+        return result;
+      }
+    } catch (NoSuchFileException missing) {
+      if (verifier.getExpectedId() == 0) {
+        throw missing;
+      }
+      throw new StoreMismatchException(0, verifier.getExpectedId(), missing);
+    }
+  }
+
+  private static void checkFile(DataSource source) throws IOException {
+    if (source instanceof SqlitePool pool) {
+      pool.checkFile();
+    }
+  }
+
+  private Connection getConnection(DataSource source) throws SQLException {
     try {
       return source.getConnection();
     } catch (SQLTransientConnectionException timeout) {
@@ -149,27 +199,18 @@ final class Database implements Service, AutoCloseable {
     }
   }
 
-  private synchronized DataSource getDataSource() throws Exception {
+  private synchronized DataSource getDataSource() throws IOException {
     if (isClosed) {
       throw new IllegalStateException("the store is closed");
     }
-    dataSource = dataSource == null ? opener.call() : dataSource;
+    dataSource = dataSource == null ? opener.openPool(verifier.getExpectedId() == 0) : dataSource;
     return dataSource;
   }
 
   private <T> T executeOn(Connection connection, Operation<T> operation) throws SQLException {
     try {
       connection.setAutoCommit(true);
-      SqlDialect prepared = dialect;
-      if (prepared == null) {
-        boolean isSqlite = connection.getMetaData().getDatabaseProductName().equals("SQLite");
-        prepared = isSqlite ? new SqliteDialect() : new PostgresDialect(connection);
-        prepared.prepareTables(connection);
-        // An empty batch fails as a full one does if the user may not write.
-        prepared.saveAll(connection, List.of());
-        dialect = prepared;
-      }
-      return operation.run(prepared, connection);
+      return verifier.runOperation(connection, operation);
     } catch (SQLException failure) {
       if (StoreFailure.isFromStandby(failure)) {
         connection.abort(Runnable::run);
@@ -179,7 +220,7 @@ final class Database implements Service, AutoCloseable {
   }
 
   private void scheduleProbe() {
-    if (!isClosed && isProbeScheduled.compareAndSet(false, true)) {
+    if (!isClosed && !isStopped && isProbeScheduled.compareAndSet(false, true)) {
       CompletableFuture.delayedExecutor(
               PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Database::startDaemon)
           .execute(this::runProbe);
@@ -195,7 +236,7 @@ final class Database implements Service, AutoCloseable {
   private void runProbe() {
     boolean hasFailed = false;
     try {
-      if (!isClosed) {
+      if (!isClosed && !isStopped) {
         execute((prepared, connection) -> prepared.saveAll(connection, List.of()));
       }
     } catch (SQLException alreadyRecorded) {

@@ -22,13 +22,13 @@ final class DefaultStore implements Service {
             Path.of(System.getProperty("java.io.tmpdir"))));
   }
 
-  DataSource open() throws Exception {
+  DataSource open(boolean mayCreate) throws IOException {
     for (DefaultStoreFile nodeFile : nodeFiles) {
       if (nodeFile.getClusterId() != 0) {
         Path file = nodeFile.resolveFile();
         LoggerFactory.getLogger(JdbcCheckpointStore.class)
             .info("Checkpoints are stored in {}", file);
-        return ConnectionPools.createOpener(ConnectionPools.toUrl(file)).call();
+        return ConnectionPools.createOpener(ConnectionPools.toUrl(file)).openPool(mayCreate);
       }
     }
     throw new IllegalStateException(

@@ -85,7 +85,9 @@ final class DefaultStoreFile {
       throw new IOException(link + " belongs to another user, whose store this node cannot share");
     }
     Path clusterPath = Files.readSymbolicLink(link);
-    createPrivateFile(clusterPath);
+    if (environment.storeId().getAsLong() == 0) {
+      createPrivateFile(clusterPath);
+    }
     Path file = clusterPath.toRealPath();
     linkOwnPath(file);
     return file;

@@ -29,7 +29,7 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
 
   /** Uses the caller's pool, which stays open when this store is closed. */
   public JdbcCheckpointStore(DataSource dataSource) {
-    this(new Database(() -> dataSource, /* ownsPool= */ false, /* opensBeforeJoin= */ true));
+    this(new Database(mayCreate -> dataSource, /* ownsPool= */ false, /* opensBeforeJoin= */ true));
   }
 
   private JdbcCheckpointStore(Database database, Service... otherServices) {
@@ -121,7 +121,7 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
 
   @Override
   public long getWallMillis(long nodeMillis) throws SQLException {
-    return database.execute(SqlDialect::getWallMillis);
+    return database.executeForCluster(SqlDialect::getWallMillis);
   }
 
   @Override
@@ -131,7 +131,7 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
 
   @Override
   public long getHighestToken() throws SQLException {
-    return database.execute(
+    return database.executeForCluster(
         (dialect, connection) ->
             dialect.queryNumber(
                 connection, "SELECT max(fencing_token) FROM kinetra_checkpoint_v1"));

@@ -122,11 +122,43 @@ final class PostgresDialect implements SqlDialect {
   private static final Set<String> POOLER_STATES = Set.of("22012", "42P05", "26000", "08P01");
 
   private final PostgresDriver driver;
+
+  /**
+   * Empty, or a statement that aborts the transaction on another database. Behind a pooler, a
+   * connection can lead to another server in each transaction.
+   */
+  private final String identityGuardSql;
+
   private volatile boolean usesNames;
 
   PostgresDialect(Connection connection) throws SQLException {
     driver = new PostgresDriver(connection);
+    identityGuardSql = "";
     usesNames = isTrue(connection, "pg_backend_pid() = " + driver.getAnnouncedPid(connection));
+  }
+
+  private PostgresDialect(PostgresDialect unguarded, Identity identity) {
+    driver = unguarded.driver;
+    usesNames = unguarded.usesNames;
+    // It has no parameter, so that it cannot run under the name of the process id's guard.
+    identityGuardSql =
+        "SELECT coalesce((SELECT '1'::text"
+            + FROM_ID_ROW_SQL
+            + "AND name = '' AND sequence = "
+            + identity.storeId()
+            + "), 'another checkpoint store')::int;";
+  }
+
+  @Override
+  public Identity readIdentity(Connection connection) throws SQLException {
+    return isTrue(connection, "to_regclass('kinetra_checkpoint_v1') IS NULL")
+        ? Identity.NONE
+        : new Identity(queryNumber(connection, "SELECT sequence" + FROM_ID_ROW_SQL));
+  }
+
+  @Override
+  public SqlDialect withIdentity(Identity identity) {
+    return new PostgresDialect(this, identity);
   }
 
   /** {@code IF NOT EXISTS} alone fails for a user without the CREATE privilege. */
@@ -248,7 +280,7 @@ final class PostgresDialect implements SqlDialect {
         Runnable::run, Math.max(poolTimeoutMillis, NETWORK_TIMEOUT_SECONDS * 1_000));
     boolean isNamed = usesNames;
     // The driver keeps a name for each text, so the two modes must not share a text.
-    String text = settingsSql + (isNamed ? PID_GUARD_SQL : "") + ";" + sql;
+    String text = settingsSql + (isNamed ? PID_GUARD_SQL : "") + ";" + identityGuardSql + sql;
     try (PreparedStatement statement = connection.prepareStatement(text)) {
       if (!isNamed) {
         driver.disableNaming(statement);
@@ -259,6 +291,9 @@ final class PostgresDialect implements SqlDialect {
       SqlDialect.bind(statement, Stream.concat(guard, Arrays.stream(parameters)).toArray())
           .execute();
       driver.checkReplicated(statement);
+      if (!identityGuardSql.isEmpty()) {
+        statement.getMoreResults();
+      }
       return statement.getMoreResults()
           ? SqlDialect.readRows(statement.getResultSet(), reader)
           : List.of();

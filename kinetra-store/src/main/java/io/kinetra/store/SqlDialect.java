@@ -53,10 +53,34 @@ interface SqlDialect {
           + MAY_CLAIM_SQL
           + " AND (stored.fencing_token < excluded.fencing_token OR stored.sequence <= excluded.sequence)";
 
+  /** The id is in a row of a kind that no actor has. */
+  String FROM_ID_ROW_SQL = " FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.store_id' ";
+
+  /**
+   * Which data a connection leads to.
+   *
+   * @param storeId the store's id, or 0 if the database has none
+   */
+  record Identity(long storeId) {
+    static final Identity NONE = new Identity(0);
+  }
+
   /** Reads the current row of a result. */
   interface RowReader<T> {
     T read(ResultSet row) throws SQLException;
   }
+
+  /** Reads the identity, whether or not the tables exist. */
+  Identity readIdentity(Connection connection) throws SQLException;
+
+  /**
+   * Returns a dialect for a database with {@code identity}. On another, {@link #checkIdentity} or
+   * else each statement fails as {@link StoreFailure#mayBeOtherIdentity} expects.
+   */
+  SqlDialect withIdentity(Identity identity);
+
+  /** Precedes each operation. */
+  default void checkIdentity(Connection connection) throws SQLException {}
 
   /** Creates the tables that are missing. */
   void prepareTables(Connection connection) throws SQLException;

@@ -22,6 +22,37 @@ final class SqliteDialect implements SqlDialect {
     T run() throws SQLException;
   }
 
+  private final Identity expectedIdentity;
+
+  SqliteDialect() {
+    this(Identity.NONE);
+  }
+
+  private SqliteDialect(Identity expectedIdentity) {
+    this.expectedIdentity = expectedIdentity;
+  }
+
+  @Override
+  public Identity readIdentity(Connection connection) throws SQLException {
+    String countSql = "SELECT count(*) FROM sqlite_master WHERE name = 'kinetra_checkpoint_v1'";
+    return queryNumber(connection, countSql) == 0
+        ? Identity.NONE
+        : new Identity(queryNumber(connection, "SELECT sequence" + FROM_ID_ROW_SQL));
+  }
+
+  @Override
+  public SqlDialect withIdentity(Identity identity) {
+    return new SqliteDialect(identity);
+  }
+
+  /** A connection stays with its file, so one check covers all statements of an operation. */
+  @Override
+  public void checkIdentity(Connection connection) throws SQLException {
+    if (!readIdentity(connection).equals(expectedIdentity)) {
+      throw new SQLException("expected " + expectedIdentity, StoreFailure.OTHER_IDENTITY_STATE);
+    }
+  }
+
   @Override
   public void prepareTables(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {

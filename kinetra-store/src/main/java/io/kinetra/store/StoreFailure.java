@@ -12,6 +12,10 @@ final class StoreFailure extends SQLException {
   /** The standard's "transaction resolution unknown". */
   static final String UNREPLICATED_STATE = "08007";
 
+  /** PostgreSQL's "invalid text representation", which the identity's guard provokes. */
+  static final String OTHER_IDENTITY_STATE = "22P02";
+
+  private static final String MISSING_TABLE_STATE = "42P01";
   private static final long serialVersionUID = 1;
   private static final String READ_ONLY_STATE = "25006";
   private static final int SQLITE_READONLY = 8;
@@ -27,6 +31,9 @@ final class StoreFailure extends SQLException {
   }
 
   static StoreFailure classify(Exception cause) {
+    if (cause instanceof StoreMismatchException) {
+      return new StoreFailure(String.valueOf(cause.getMessage()), true, cause);
+    }
     if (!(cause instanceof SQLException outer)) {
       return new StoreFailure("cannot be opened; see the node's log", true, cause);
     }
@@ -60,9 +67,10 @@ final class StoreFailure extends SQLException {
     return new StoreFailure(problem, false, driverFailure);
   }
 
-  static StoreFailure createMismatch() {
-    return new StoreFailure(
-        "of this node is not the cluster's", true, new SQLException("the ids differ"));
+  /** Returns whether {@code failure} calls for reading the database's identity again. */
+  static boolean mayBeOtherIdentity(SQLException failure) {
+    return OTHER_IDENTITY_STATE.equals(failure.getSQLState())
+        || MISSING_TABLE_STATE.equals(failure.getSQLState());
   }
 
   /** Returns whether {@code failure} comes from a server that has become a standby. */

@@ -77,6 +77,12 @@ final class PostgresServer implements AutoCloseable {
     }
   }
 
+  /** Runs a client program, such as {@code pg_dump}, on the database. */
+  void runClient(String name, String... arguments) throws IOException, InterruptedException {
+    String database = "--dbname=postgresql://kinetra@" + getAddress() + "/postgres";
+    runTool(name, Stream.concat(Stream.of(database), Stream.of(arguments)).toArray(String[]::new));
+  }
+
   void promote() throws IOException, InterruptedException {
     runTool("pg_ctl", "promote", "-D", "data");
   }

@@ -49,7 +49,7 @@ class StoreFaultTest {
     }
   }
 
-  private static Service getService(JdbcCheckpointStore store) {
+  static Service getService(JdbcCheckpointStore store) {
     return ApplicationCatalog.of(List.of(store)).getServices().get(0);
   }
 

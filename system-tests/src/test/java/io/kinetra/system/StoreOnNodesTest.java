@@ -153,11 +153,15 @@ class StoreOnNodesTest {
   /** The third node's store first answers after that node has joined. */
   @Test
   void endsANodeWhoseStoreIsNotTheClustersBeforeItSavesAnything() throws Exception {
-    Path otherFile = directory.resolve("other/a.db");
     AtomicInteger index = new AtomicInteger();
-    try (JdbcCheckpointStore store = JdbcCheckpointStore.openEmbedded(directory.resolve("a.db"));
-        JdbcCheckpointStore other = JdbcCheckpointStore.openEmbedded(otherFile);
+    try (PostgresServer postgres = new PostgresServer();
+        JdbcCheckpointStore store = JdbcCheckpointStore.openEmbedded(directory.resolve("a.db"));
+        JdbcCheckpointStore other = JdbcCheckpointStore.open(postgres.getUrl());
         EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> builder.addKind(REGISTER))) {
+      try (JdbcCheckpointStore creator = JdbcCheckpointStore.open(postgres.getUrl())) {
+        creator.getStoreId();
+      }
+      postgres.crash();
       List<KinetraNode> nodes =
           cluster.startAll(
               builder -> builder.addApplication(index.getAndIncrement() < 2 ? store : other));
@@ -167,7 +171,7 @@ class StoreOnNodesTest {
                   instanceof Outcome.Ok);
       nodes.get(0).tell(REGISTER.getRef("r0"), 1L).get();
 
-      Files.createDirectory(otherFile.getParent());
+      postgres.start();
 
       assertThatThrownBy(() -> nodes.get(2).getTermination().get(1, TimeUnit.MINUTES))
           .hasMessageContaining(

@@ -34,7 +34,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The kinds, effects and start tasks of one node. It does not change after {@link #of}. */
+/** The kinds, effects and start tasks of one node. It does not change once the node runs. */
 public final class ApplicationCatalog {
   /** Encodes the inputs, and the outputs, of one call to a batch handler. */
   public static final Codec<List<byte[]>> BATCH_CODEC =
@@ -60,6 +60,15 @@ public final class ApplicationCatalog {
           ViewNumbers.toViewFloor(highestToken); // It throws for an invalid token.
     }
   }
+
+  /** Precedes each effect of a {@link FencedStore}, on that effect's thread. */
+  public interface StoreGuard {
+    /** Throws to fail the effect. {@code isInspection} is true for {@link #INSPECT_STORE}. */
+    void checkStore(FencedStore store, boolean isInspection) throws Exception;
+  }
+
+  /** Begins the name of each effect of a checkpoint store. */
+  public static final String STORE_EFFECT_PREFIX = "kinetra.checkpoint.";
 
   public static final Effect<Boolean, StoreSummary> INSPECT_STORE =
       new Effect<>(
@@ -217,6 +226,7 @@ public final class ApplicationCatalog {
 
     @Override
     public ApplicationBuilder setFencedStore(FencedStore store) {
+      fencedStore = store;
       return addEffect(
           INSPECT_STORE, unused -> new StoreSummary(store.getStoreId(), store.getHighestToken()));
     }
@@ -244,6 +254,8 @@ public final class ApplicationCatalog {
   private final Map<String, Schema> schemas = new TreeMap<>();
   private final List<String> versions = new ArrayList<>();
   private final List<Service> services = new ArrayList<>();
+  private @Nullable FencedStore fencedStore;
+  private StoreGuard storeGuard = (store, isInspection) -> {};
 
   private ApplicationCatalog() {}
 
@@ -269,7 +281,24 @@ public final class ApplicationCatalog {
    * callback} runs once; for an asynchronous handler, it may run later and on any thread.
    */
   public void executeEffect(String name, byte[] input, Consumer<EffectResult> callback) {
+    if (fencedStore != null && name.startsWith(STORE_EFFECT_PREFIX)) {
+      try {
+        storeGuard.checkStore(fencedStore, name.equals(INSPECT_STORE.name()));
+      } catch (Exception failure) {
+        callback.accept(EffectResult.ofFailure(failure.toString()));
+        return;
+      }
+    }
     getBinding(name).execute(input, callback);
+  }
+
+  public @Nullable FencedStore findStore() {
+    return fencedStore;
+  }
+
+  /** Must be called before the first effect. */
+  public void setStoreGuard(StoreGuard guard) {
+    storeGuard = guard;
   }
 
   /** Returns what the members must agree on; a real node has started its services before. */

@@ -19,4 +19,11 @@ public final class StoreIds {
   public static boolean canReplace(long storeId, long nextStoreId) {
     return storeId <= UNIDENTIFIED && nextStoreId > Math.max(storeId, FLOOR_EXPECTED);
   }
+
+  /** Returns the predicate of a sentence about a store with {@code actualId}, which may be 0. */
+  public static String describeMismatch(long actualId, long expectedId) {
+    return (actualId == 0 ? "is empty or has no id" : "has id=" + actualId)
+        + ", but the cluster's has id="
+        + expectedId;
+  }
 }

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The locked directory of one node. It holds {@code lock}, {@code version} and {@code hint}. */
+/**
+ * The locked directory of one node. It holds {@code lock}, {@code version}, {@code hint} and {@code
+ * store_id}.
+ */
 public final class DataDirectory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String VERSION = "2";
@@ -32,6 +35,7 @@ public final class DataDirectory implements Closeable {
   private record Write(byte[] hint, Runnable onSynced) {}
 
   private final HintFile hintFile;
+  private final Path storeIdFile;
   private final DirectoryLock lock;
   private final ScheduledExecutorService writer;
   private final AtomicReference<@Nullable Write> pendingWrite = new AtomicReference<>();
@@ -43,6 +47,7 @@ public final class DataDirectory implements Closeable {
   public DataDirectory(Path path) throws IOException {
     PrivateFiles.createDirectories(path);
     hintFile = new HintFile(path);
+    storeIdFile = path.resolve("store_id");
     lock = new DirectoryLock(path);
     try {
       upgradeVersion(path.resolve("version"));
@@ -115,6 +120,46 @@ public final class DataDirectory implements Closeable {
     }
     if (hintFile.isFailing() && !writer.isShutdown()) {
       retry = writer.schedule(() -> writeUntilStored(write), 1, TimeUnit.SECONDS);
+    }
+  }
+
+  public Path getStoreIdFile() {
+    return storeIdFile;
+  }
+
+  /** Returns the id of the cluster's checkpoint store, or 0 if none has been written. */
+  public long readStoreId() throws IOException {
+    try {
+      return Files.exists(storeIdFile)
+          ? Long.parseLong(PrivateFiles.readText(storeIdFile).strip())
+          : 0;
+    } catch (NumberFormatException e) {
+      throw new IOException(
+          storeIdFile + " must contain the decimal id of the cluster's checkpoint store", e);
+    }
+  }
+
+  /** Returns at once, and writes {@code storeId} before any later hint, or else when it can. */
+  public void writeStoreId(long storeId) {
+    writer.execute(() -> tryWriteStoreId(storeId, /* isRetry= */ false));
+  }
+
+  private void tryWriteStoreId(long storeId, boolean isRetry) {
+    try {
+      PrivateFiles.replace(storeIdFile, (storeId + "\n").getBytes(StandardCharsets.UTF_8));
+      hintFile.syncDirectory();
+    } catch (IOException e) {
+      if (!isRetry) {
+        LOGGER.warn(
+            "Cannot write {}: {}; until it can, a restarted node does not know the cluster's store",
+            storeIdFile,
+            e.toString());
+      }
+      if (!writer.isShutdown()) {
+        var unused =
+            writer.schedule(
+                () -> tryWriteStoreId(storeId, /* isRetry= */ true), 1, TimeUnit.SECONDS);
+      }
     }
   }
 

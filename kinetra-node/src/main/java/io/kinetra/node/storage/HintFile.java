@@ -86,7 +86,7 @@ final class HintFile {
   }
 
   /** Makes a rename durable. Only POSIX systems can open a directory. */
-  private void syncDirectory() throws IOException {
+  void syncDirectory() throws IOException {
     if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
       try (FileChannel channel = FileChannel.open(directory)) {
         channel.force(true);

@@ -1,0 +1,78 @@
+package io.kinetra.store;
+
+import io.kinetra.store.SqlDialect.Identity;
+import java.security.SecureRandom;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs operations only on the expected store: the cluster's, or until that is known, the first that
+ * answered. It creates tables and an id only while it expects no store.
+ */
+final class StoreVerifier {
+  private static final String INSERT_ID_SQL =
+      SqlDialect.INSERT_SQL + "VALUES ('kinetra.store_id', ?, 0, ?, NULL) ON CONFLICT DO NOTHING";
+
+  /** {@code dialect} fails on a database with another {@code identity}. */
+  private record Verified(Identity identity, SqlDialect dialect) {}
+
+  private volatile @Nullable Verified verified;
+  private volatile long clusterStoreId;
+
+  /** Sets the id that the cluster expects, or 0 if there is none. */
+  void setClusterStoreId(long storeId) {
+    clusterStoreId = storeId;
+  }
+
+  /** Returns the id of the store that has been verified last, or 0. */
+  long getVerifiedId() {
+    Verified current = verified;
+    return current == null ? 0 : current.identity().storeId();
+  }
+
+  /** Returns the id that the store must have, or 0 if any store will do. */
+  long getExpectedId() {
+    long storeId = clusterStoreId;
+    return storeId == 0 ? getVerifiedId() : storeId;
+  }
+
+  <T> T runOperation(Connection connection, Database.Operation<T> operation) throws SQLException {
+    Verified current = verified;
+    if (current != null && current.identity().storeId() == getExpectedId()) {
+      try {
+        current.dialect().checkIdentity(connection);
+        return operation.run(current.dialect(), connection);
+      } catch (SQLException failure) {
+        if (!StoreFailure.mayBeOtherIdentity(failure)) {
+          throw failure;
+        }
+      }
+    }
+    return operation.run(verifyStore(connection), connection);
+  }
+
+  private SqlDialect verifyStore(Connection connection) throws SQLException {
+    boolean isSqlite = connection.getMetaData().getDatabaseProductName().equals("SQLite");
+    SqlDialect dialect = isSqlite ? new SqliteDialect() : new PostgresDialect(connection);
+    long expectedId = getExpectedId();
+    Identity identity = dialect.readIdentity(connection);
+    if (expectedId != 0 && identity.storeId() != expectedId) {
+      throw new StoreMismatchException(identity.storeId(), expectedId, null);
+    }
+    if (verified == null) {
+      dialect.prepareTables(connection);
+      // An empty batch fails as a full one does if the user may not write.
+      dialect.saveAll(connection, List.of());
+    }
+    if (identity.storeId() == 0) {
+      long candidate = new SecureRandom().nextLong(1L << 32, Long.MAX_VALUE);
+      dialect.executeDurably(connection, INSERT_ID_SQL, new byte[0], candidate);
+      identity = dialect.readIdentity(connection);
+    }
+    SqlDialect guarded = dialect.withIdentity(identity);
+    verified = new Verified(identity, guarded);
+    return guarded;
+  }
+}

@@ -1,0 +1,127 @@
+package io.kinetra.system;
+
+import static io.kinetra.node.EmbeddedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.store.JdbcCheckpointStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The backup and restore procedures of docs/durable-state.md, and backups of release 0.2.0. */
+@Execution(ExecutionMode.CONCURRENT)
+class StoreBackupTest {
+  /** Release 0.2.0 wrote these for ten wallets and an alarm. They are never regenerated. */
+  private static final Path RELEASED = Path.of("src/test/resources/release-0.2.0");
+
+  private interface Step {
+    void run() throws Exception;
+  }
+
+  @TempDir Path directory;
+
+  @Test
+  void restoresABackupOfPostgres() throws Exception {
+    try (PostgresServer postgres = new PostgresServer()) {
+      checkProcedure(
+          postgres.getUrl(),
+          () ->
+              postgres.runClient(
+                  "pg_dump", "--format=custom", "--table=kinetra_*", "--file=backup.dump"),
+          () ->
+              postgres.runClient(
+                  "pg_restore", "--clean", "--if-exists", "--single-transaction", "backup.dump"));
+    }
+  }
+
+  @Test
+  void restoresABackupOfSqlite() throws Exception {
+    Path file = directory.resolve("store.db");
+    Path backup = directory.resolve("backup.db");
+    checkProcedure(
+        "jdbc:sqlite:" + file,
+        () -> {
+          try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file)) {
+            connection.createStatement().execute("VACUUM INTO '" + backup + "'");
+          }
+        },
+        () -> {
+          Files.deleteIfExists(Path.of(file + "-wal"));
+          Files.deleteIfExists(Path.of(file + "-shm"));
+          Files.copy(backup, file, StandardCopyOption.REPLACE_EXISTING);
+        });
+  }
+
+  private void checkProcedure(String url, Step backup, Step restore) throws Exception {
+    try (WalletNode node = new WalletNode(directory.resolve("data"))) {
+      node.start(url).initialize();
+      node.spendCoins("a", 100);
+      node.ask(Alarm.KIND.getRef("a"), System.currentTimeMillis() + 4_000);
+      backup.run();
+      node.spendCoins("a", 20);
+      node.stop();
+
+      restore.run();
+      node.start(url);
+
+      assertThat(node.spendCoins("a", 1)).isEqualTo(101);
+      waitUntil(() -> node.ask(Alarm.KIND.getRef("a"), Long.MAX_VALUE / 2).firedCount() == 1);
+    }
+  }
+
+  /** The idle connection stands for a node that stops at the same moment. */
+  @Test
+  void leavesEverySaveInTheSqliteFileItselfAfterAStop() throws Exception {
+    Path file = directory.resolve("store.db");
+    try (WalletNode node = new WalletNode(directory.resolve("data"));
+        JdbcCheckpointStore idle = JdbcCheckpointStore.openEmbedded(file)) {
+      idle.getHighestToken();
+      node.start("jdbc:sqlite:" + file).initialize();
+      node.spendCoins("a", 100);
+      node.stop();
+
+      node.start("jdbc:sqlite:" + Files.copy(file, directory.resolve("copy.db")));
+
+      assertThat(node.spendCoins("a", 1)).isEqualTo(101);
+    }
+  }
+
+  @Test
+  void continuesWithTheSqliteFileAndTheDataDirectoryOfTheRelease() throws Exception {
+    for (String name : List.of("store.db", "data", "data/hint", "data/version")) {
+      Files.copy(RELEASED.resolve(name), directory.resolve(name));
+    }
+    try (WalletNode node = new WalletNode(directory.resolve("data"))) {
+      node.start("jdbc:sqlite:" + directory.resolve("store.db")).recover();
+
+      checkReleasedStates(node, 7_581_647_231_632_309_833L);
+    }
+  }
+
+  @Test
+  void continuesWithThePostgresTablesOfTheRelease() throws Exception {
+    try (PostgresServer postgres = new PostgresServer();
+        WalletNode node = new WalletNode(directory.resolve("data"))) {
+      postgres.execute(Files.readString(RELEASED.resolve("store.sql")));
+      node.start(postgres.getUrl()).initialize();
+
+      checkReleasedStates(node, 1_155_422_035_319_494_230L);
+    }
+  }
+
+  private void checkReleasedStates(WalletNode node, long expectedStoreId) throws Exception {
+    for (int index = 0; index < 10; index++) {
+      assertThat(node.spendCoins("w" + index, 1)).isEqualTo(101);
+    }
+    waitUntil(() -> node.ask(Alarm.KIND.getRef("a"), Long.MAX_VALUE / 2).firedCount() == 1);
+    node.stop();
+    assertThat(directory.resolve("data/store_id")).hasContent(Long.toString(expectedStoreId));
+  }
+}
