@@ -19,7 +19,7 @@ Unpaired surrogates have [their own fix](bug-unpaired-surrogates.md).
 
 ## Test
 
-Seven rows of `JsonTest.refusesValuesThatTheTypeCannotHoldWithoutNamingAClass`, which fail on the parent commit.
+Seven rows of `JsonTest.refusesValuesThatTheTypeCannotHoldWithoutNamingAClass`, which fail on the parent commit. The original reproduction passes.
 
 ## Cost
 

@@ -17,7 +17,7 @@ that 0.2.0 left in the middle of a rotation has no comment, so its next step is 
 
 ## Test
 
-`ClusterCommandTest.rotatesAKeyFileOnlyInOrder`, which fails on the parent commit.
+`ClusterCommandTest.rotatesAKeyFileOnlyInOrder`, which fails on the parent commit. The original reproduction passes.
 
 ## Cost
 

@@ -9,6 +9,9 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -226,5 +229,73 @@ class CodecsTest {
       }
     }
     assertThat(rejectedCount).isBetween(1_000, 19_000);
+  }
+
+  record Gem(String color) {}
+
+  record CutGem(String color, int carats) {}
+
+  record Vault(List<String> seats, Set<Gem> gems, Map<Gem, Long> counts) {}
+
+  record CutVault(List<String> seats, Set<CutGem> gems, Map<CutGem, Long> counts) {}
+
+  private static <W, R> R convertValue(Class<W> writtenType, W value, Class<R> readType) {
+    return Codecs.fromBytes(
+        Codecs.forType(readType), Codecs.toBytes(Codecs.forType(writtenType), value));
+  }
+
+  @Test
+  void refusesElementsAndKeysThatDifferOnlyInUnknownComponents() {
+    CutGem small = new CutGem("red", 1);
+    CutGem large = new CutGem("red", 9);
+    CutVault withSet = new CutVault(List.of(), Set.of(small, large), Map.of());
+    CutVault withMap = new CutVault(List.of(), Set.of(), Map.of(small, 1L, large, 2L));
+
+    assertThatThrownBy(() -> convertValue(CutVault.class, withSet, Vault.class))
+        .hasMessageContaining("Vault.gems");
+    assertThatThrownBy(() -> convertValue(CutVault.class, withMap, Vault.class))
+        .hasMessageContaining("Vault.counts");
+  }
+
+  @Test
+  void opensASetInWhichAnEarlierReleaseReplacedTwoSurrogatesByQuestionMarks() {
+    byte[] bytes = HexFormat.of().parseHex("11000000" + "00" + "0102" + "0300000001013f".repeat(2));
+
+    assertThat(Codecs.fromBytes(Codecs.forType(Vault.class), bytes).gems())
+        .containsExactly(new Gem("?"));
+  }
+
+  @Test
+  void keepsUnpairedSurrogates() {
+    for (String text :
+        List.of("a\ud83d", "\udd25\ud83d", "\ufffd\ud83d\ud83d\udd25?\udfff\ud7ff")) {
+      Vault vault = new Vault(List.of(text), Set.of(), Map.of());
+      assertThat(convertValue(Vault.class, vault, Vault.class)).isEqualTo(vault);
+      assertThat(Codecs.fromBytes(Codecs.STRING, Codecs.toBytes(Codecs.STRING, text)))
+          .isEqualTo(text);
+    }
+  }
+
+  @Test
+  void keepsNullsInCollections() {
+    Vault vault =
+        new Vault(
+            Arrays.asList("ada", null),
+            new HashSet<>(Arrays.asList(null, new Gem("red"))),
+            new HashMap<>());
+    vault.counts().put(null, 1L);
+    vault.counts().put(new Gem("red"), null);
+
+    assertThat(convertValue(Vault.class, vault, Vault.class)).isEqualTo(vault);
+  }
+
+  @Test
+  void decodesModifiableCollections() {
+    Vault empty = new Vault(List.of(), Set.of(), Map.of());
+    Vault withoutComponents = Codecs.fromBytes(Codecs.forType(Vault.class), new byte[4]);
+    for (Vault vault : List.of(convertValue(Vault.class, empty, Vault.class), withoutComponents)) {
+      assertThat(vault.seats().add("eve") && vault.gems().add(new Gem("red"))).isTrue();
+      assertThat(vault.counts().put(new Gem("red"), 1L)).isNull();
+    }
   }
 }

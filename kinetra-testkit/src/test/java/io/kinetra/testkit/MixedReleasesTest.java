@@ -14,6 +14,7 @@ import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.sim.fabric.SimulatedProcess;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -151,6 +152,36 @@ class MixedReleasesTest {
         .isEqualTo(
             new BagWithGems(2, List.of(new ItemWithLevel("axe", 0), SWORD), Map.of(SWORD, BOW), 9)
                 .toString());
+  }
+
+  @SimulationTest
+  void keepsAStateThatARolledBackReleaseCannotDecode(SimulationRun run) {
+    run.allowApplicationFailures();
+    BagWithGems state = new BagWithGems(1, List.of(), new LinkedHashMap<>(Map.of(SWORD, BOW)), 9);
+    state.upgrades().put(new ItemWithLevel("sword", 6), SWORD);
+    SimulatedCluster cluster = startCluster(run, createKind(Trade.class, BagWithGems.class));
+    exchangeState(cluster, state);
+
+    deploy(cluster, createKind(Trade.class, Bag.class), 0, 1, 0, 1);
+    assertThat(exchangeState(cluster, null)).contains("Refused", "Bag.upgrades");
+    deploy(cluster, createKind(Trade.class, BagWithGems.class), 0, 1);
+
+    assertThat(exchangeState(cluster, null)).isEqualTo(state.toString());
+  }
+
+  @SimulationTest
+  void keepsNullElementsBesideAppendedComponentsThroughARollback(SimulationRun run) {
+    BagWithGems state =
+        new BagWithGems(1, Arrays.asList(null, SWORD, null, BOW), new LinkedHashMap<>(), 9);
+    state.upgrades().put(null, SWORD);
+    state.upgrades().put(BOW, null);
+    SimulatedCluster cluster = startCluster(run, createKind(Trade.class, BagWithGems.class));
+    exchangeState(cluster, state);
+
+    deploy(cluster, createKind(Trade.class, Bag.class), 0, 1);
+    deploy(cluster, createKind(Trade.class, BagWithGems.class), 0, 1);
+
+    assertThat(exchangeState(cluster, null)).isEqualTo(state.toString());
   }
 
   @SimulationTest

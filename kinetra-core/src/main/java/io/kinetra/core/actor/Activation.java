@@ -408,12 +408,12 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     Actor<M, R> created = Objects.requireNonNull(kind.factory().get(), "the factory returned null");
     actor = created;
     if (start.state != null) {
-      created.restoreState(start.state);
+      actor = UndecodedActor.restoreOrReplace(this, created, start.state);
     }
     if (start.claim != null) {
       getLocal(StoreClaim.class, StoreClaim::new).encoded = start.claim;
     }
-    runAsStart(() -> created.onStart(this, start.reason));
+    runAsStart(() -> Objects.requireNonNull(actor).onStart(this, start.reason));
     if (!isStopRequested) {
       emit(new Output.Started());
     }

@@ -67,13 +67,8 @@ public final class ActorKey {
           "actor name length=" + name.length + " bytes must be between 1 and " + MAX_NAME_LENGTH);
     }
     // The encoder replaces an unpaired surrogate with '?', which would merge distinct names.
-    for (int i = 0; i < actorName.length(); i++) {
-      if (Character.isSurrogate(actorName.charAt(i))) {
-        if (!StandardCharsets.UTF_8.newEncoder().canEncode(actorName)) {
-          throw new IllegalArgumentException("actor name contains an unpaired surrogate");
-        }
-        break;
-      }
+    if (Wtf8.findUnpairedSurrogate(actorName, 0) >= 0) {
+      throw new IllegalArgumentException("actor name contains an unpaired surrogate");
     }
     return new ActorKey(computeKindId(kindName), name, 0, name.length);
   }

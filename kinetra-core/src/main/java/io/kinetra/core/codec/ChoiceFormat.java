@@ -53,7 +53,7 @@ final class ChoiceFormat implements ValueFormat {
     int tag = reader.readInt();
     Alternative alternative = alternativesByTag.get(tag);
     if (alternative == null) {
-      throw new MalformedMessageException("tag=" + tag + " is no alternative of " + type.getName());
+      throw new UnsupportedValueException("tag=" + tag + " is no alternative of " + type.getName());
     }
     return isEnum ? alternative.key() : alternative.format().read(reader, depth);
   }

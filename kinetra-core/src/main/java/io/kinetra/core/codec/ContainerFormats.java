@@ -4,16 +4,16 @@ import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Collections, arrays and optionals: a count, then the elements, none of which is null. */
+/** Collections, arrays and optionals: a {@link ContainerHeader}, then the elements. */
 final class ContainerFormats {
   /** Bounds what a false count allocates at each level of nesting. */
   private static final int MAX_INITIAL_CAPACITY = 256;
@@ -24,25 +24,27 @@ final class ContainerFormats {
     @Override
     public void write(Object value, WireWriter writer, int depth) {
       Collection<?> elements = (Collection<?>) value;
-      writer.writeVarLong(elements.size());
+      ContainerHeader header =
+          new ContainerHeader(elements.size(), containsNull(elements)).write(writer);
       for (Object item : elements) {
-        element.write(checkElement(item), writer, depth);
+        header.writeElement(element, item, writer, depth);
       }
     }
 
     @Override
-    public List<Object> read(WireReader reader, int depth) {
-      int count = readCount(reader);
-      List<Object> elements = new ArrayList<>(Math.min(count, MAX_INITIAL_CAPACITY));
-      for (int index = 0; index < count; index++) {
-        elements.add(element.read(reader, depth));
+    public List<@Nullable Object> read(WireReader reader, int depth) {
+      ContainerHeader header = ContainerHeader.read(reader);
+      List<@Nullable Object> elements =
+          new ArrayList<>(Math.min(header.count(), MAX_INITIAL_CAPACITY));
+      for (int index = 0; index < header.count(); index++) {
+        elements.add(header.readElement(element, reader, depth));
       }
-      return Collections.unmodifiableList(elements);
+      return elements;
     }
 
     @Override
     public Object getDefault() {
-      return List.of();
+      return new ArrayList<>();
     }
   }
 
@@ -54,25 +56,33 @@ final class ContainerFormats {
     @Override
     public void write(Object value, WireWriter writer, int depth) {
       List<byte[]> encodings = new ArrayList<>();
+      Set<?> elements = (Set<?>) value;
+      ContainerHeader header =
+          new ContainerHeader(elements.size(), containsNull(elements)).write(writer);
       int start = writer.getLength();
-      for (Object item : (Set<?>) value) {
-        list.element().write(checkElement(item), writer, depth);
+      for (Object item : elements) {
+        header.writeElement(list.element(), item, writer, depth);
         encodings.add(Arrays.copyOfRange(writer.getBuffer(), start, writer.getLength()));
         writer.truncate(start);
       }
       encodings.sort(Arrays::compareUnsigned);
-      writer.writeVarLong(encodings.size());
       encodings.forEach(bytes -> writer.writeRawBytes(bytes, 0, bytes.length));
     }
 
     @Override
     public Object read(WireReader reader, int depth) {
-      return Collections.unmodifiableSet(new LinkedHashSet<>(list.read(reader, depth)));
+      int start = reader.getPosition();
+      List<@Nullable Object> elements = list.read(reader, depth);
+      Set<@Nullable Object> set = new LinkedHashSet<>(elements);
+      if (set.size() < elements.size()) {
+        checkDistinctCount(reader, start, set.size(), List.of(list.element()));
+      }
+      return set;
     }
 
     @Override
     public Object getDefault() {
-      return Collections.emptySet();
+      return new LinkedHashSet<>();
     }
   }
 
@@ -102,25 +112,33 @@ final class ContainerFormats {
     @Override
     public void write(Object value, WireWriter writer, int depth) {
       Map<?, ?> map = (Map<?, ?>) value;
-      writer.writeVarLong(map.size());
+      boolean hasNulls = containsNull(map.keySet()) || containsNull(map.values());
+      ContainerHeader header = new ContainerHeader(map.size(), hasNulls).write(writer);
       for (Map.Entry<?, ?> entry : map.entrySet()) {
-        keyFormat.write(checkElement(entry.getKey()), writer, depth);
-        valueFormat.write(checkElement(entry.getValue()), writer, depth);
+        header.writeElement(keyFormat, entry.getKey(), writer, depth);
+        header.writeElement(valueFormat, entry.getValue(), writer, depth);
       }
     }
 
     @Override
     public Object read(WireReader reader, int depth) {
-      Map<Object, Object> map = new LinkedHashMap<>();
-      for (int count = readCount(reader); count > 0; count--) {
-        map.put(keyFormat.read(reader, depth), valueFormat.read(reader, depth));
+      int start = reader.getPosition();
+      ContainerHeader header = ContainerHeader.read(reader);
+      Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+      for (int index = 0; index < header.count(); index++) {
+        map.put(
+            header.readElement(keyFormat, reader, depth),
+            header.readElement(valueFormat, reader, depth));
       }
-      return Collections.unmodifiableMap(map);
+      if (map.size() < header.count()) {
+        checkDistinctCount(reader, start, map.size(), List.of(keyFormat, valueFormat));
+      }
+      return map;
     }
 
     @Override
     public Object getDefault() {
-      return Collections.emptyMap();
+      return new LinkedHashMap<>();
     }
   }
 
@@ -137,7 +155,11 @@ final class ContainerFormats {
 
     @Override
     public Object read(WireReader reader, int depth) {
-      int length = readCount(reader);
+      ContainerHeader header = ContainerHeader.read(reader);
+      if (header.hasNulls()) {
+        throw new UnsupportedValueException("an array of " + elementType + " cannot hold null");
+      }
+      int length = header.count();
       Object array = Array.newInstance(elementType, length);
       for (int index = 0; index < length; index++) {
         readElement(array, index, reader);
@@ -187,20 +209,40 @@ final class ContainerFormats {
     }
   }
 
-  /** Reads a count of elements, each of which takes at least one byte. */
-  private static int readCount(WireReader reader) {
-    int count = reader.readVarInt();
-    if (count > reader.getRemaining()) {
-      throw new MalformedMessageException(
-          "count=" + count + " exceeds remaining=" + reader.getRemaining());
+  /** The immutable collections throw on {@code contains(null)}. */
+  private static boolean containsNull(Collection<?> elements) {
+    for (Object element : elements) {
+      if (element == null) {
+        return true;
+      }
     }
-    return count;
+    return false;
   }
 
-  private static Object checkElement(@Nullable Object element) {
-    if (element == null) {
-      throw new IllegalArgumentException("an element of a collection is null");
+  /**
+   * Throws if the container that {@code source} has read from {@code start} has more distinct
+   * encoded keys than {@code decodedCount}. Equal encodings are accepted, because 0.2.0 has stored
+   * such.
+   */
+  private static void checkDistinctCount(
+      WireReader source, int start, int decodedCount, List<ValueFormat> entryFormats) {
+    byte[] bytes = source.getBuffer();
+    WireReader reader = new WireReader().wrap(bytes, start, source.getPosition() - start);
+    ContainerHeader header = ContainerHeader.read(reader);
+    Set<byte[]> encodings = new TreeSet<>(Arrays::compare);
+    for (int index = 0; index < header.count() * entryFormats.size(); index++) {
+      int offset = reader.getPosition();
+      header.readElement(entryFormats.get(index % entryFormats.size()), reader, 0);
+      if (index % entryFormats.size() == 0) {
+        encodings.add(Arrays.copyOfRange(bytes, offset, reader.getPosition()));
+      }
     }
-    return element;
+    if (encodings.size() > decodedCount) {
+      throw new UnsupportedValueException(
+          "this release would merge "
+              + encodings.size()
+              + " distinct elements or keys into "
+              + decodedCount);
+    }
   }
 }

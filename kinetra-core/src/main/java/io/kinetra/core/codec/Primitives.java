@@ -84,7 +84,7 @@ final class Primitives {
   private static long readInteger(WireReader reader, int bitCount) {
     long value = reader.readSignedVarLong();
     if (value << -bitCount >> -bitCount != value) {
-      throw new MalformedMessageException("value=" + value + " exceeds " + bitCount + " bits");
+      throw new UnsupportedValueException("value=" + value + " exceeds " + bitCount + " bits");
     }
     return value;
   }

@@ -50,9 +50,7 @@ final class RecordCompiler {
     // The outermost fold runs first, so the last component is folded in first.
     for (int index = components.length - 1; index >= 0; index--) {
       writer = foldArguments(writer, createWriter(components[index], formats.get(index)));
-      reader =
-          foldArguments(
-              reader, index, createReader(components[index].getType(), formats.get(index)));
+      reader = foldArguments(reader, index, createReader(components[index], formats.get(index)));
     }
     return (ValueFormat)
         LOOKUP
@@ -92,10 +90,12 @@ final class RecordCompiler {
     return filterArguments(bindFormat("writeReference", WRITER_TYPE, format), 0, accessor);
   }
 
-  private static MethodHandle createReader(Class<?> type, ValueFormat format)
+  private static MethodHandle createReader(RecordComponent component, ValueFormat format)
       throws ReflectiveOperationException {
+    Class<?> type = component.getType();
     if (!type.isPrimitive()) {
-      return bindFormat("readReference", READER_TYPE, format);
+      return bindFormat("readReference", READER_TYPE.insertParameterTypes(0, String.class), format)
+          .bindTo(component.getDeclaringRecord().getSimpleName() + "." + component.getName());
     }
     return dropArguments(
         MethodHandles.guardWithTest(
@@ -127,11 +127,16 @@ final class RecordCompiler {
     }
   }
 
-  static @Nullable Object readReference(ValueFormat format, WireReader reader, int depth) {
+  static @Nullable Object readReference(
+      ValueFormat format, String name, WireReader reader, int depth) {
     if (!hasRemaining(reader)) {
       return format.getDefault();
     }
-    return reader.readBoolean() ? format.read(reader, depth) : null;
+    try {
+      return reader.readBoolean() ? format.read(reader, depth) : null;
+    } catch (UnsupportedValueException e) {
+      throw new UnsupportedValueException(e.getMessage() + " in " + name);
+    }
   }
 
   private static byte[] readTemplate() {

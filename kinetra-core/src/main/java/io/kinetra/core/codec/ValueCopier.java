@@ -76,21 +76,7 @@ final class ValueCopier {
         output.writeInt(alternative.getTag());
         copyMember(alternative, ownAlternative, reader, position.enter(own, alternative, 0));
       }
-      case LIST, SET, OPTIONAL, MAP -> {
-        Map<String, Integer> occurrences = new TreeMap<>();
-        int count = reader.readVarInt();
-        output.writeVarLong(count);
-        for (; count > 0; count--) {
-          enterElement(own, reader, occurrences);
-          for (int index = 0; index < own.members().size(); index++) {
-            Member member = own.members().get(index);
-            location.writeByte(index);
-            copyMember(
-                stored.members().get(index), member, reader, position.enter(own, member, index));
-          }
-          location.truncate(locationLength);
-        }
-      }
+      case LIST, SET, OPTIONAL, MAP -> copyContainer(stored, own, reader, position);
       case BYTE, SHORT, INT ->
           output.writeSignedVarLong(checkRange(own, reader.readSignedVarLong(), position));
       default -> {
@@ -100,6 +86,31 @@ final class ValueCopier {
       }
     }
     location.truncate(locationLength);
+  }
+
+  private void copyContainer(Node stored, Node own, WireReader reader, Position position) {
+    int locationLength = location.getLength();
+    Map<String, Integer> occurrences = new TreeMap<>();
+    ContainerHeader header = ContainerHeader.read(reader).write(output);
+    for (int count = header.count(); count > 0; count--) {
+      for (int index = 0; index < own.members().size(); index++) {
+        boolean isPresent = header.readPresence(reader);
+        header.writePresence(isPresent, output);
+        if (index == 0) {
+          location.writeBoolean(isPresent);
+        }
+        if (isPresent) {
+          if (index == 0) {
+            enterElement(own, reader, occurrences);
+          }
+          Member member = own.members().get(index);
+          location.writeByte(index);
+          copyMember(
+              stored.members().get(index), member, reader, position.enter(own, member, index));
+        }
+      }
+      location.truncate(locationLength);
+    }
   }
 
   private void copyMember(Member stored, Member own, WireReader reader, Position position) {

@@ -29,8 +29,13 @@ final class ValueSkipper {
       }
       case CHOICE -> skipValue(schema, schema.getNode(readAlternative(node, reader)), reader);
       case LIST, SET, OPTIONAL, MAP -> {
-        for (int count = reader.readVarInt(); count > 0; count--) {
-          node.members().forEach(member -> skipValue(schema, schema.getNode(member), reader));
+        ContainerHeader header = ContainerHeader.read(reader);
+        for (int count = header.count(); count > 0; count--) {
+          for (Member member : node.members()) {
+            if (header.readPresence(reader)) {
+              skipValue(schema, schema.getNode(member), reader);
+            }
+          }
         }
       }
     }

@@ -1,6 +1,5 @@
 package io.kinetra.core.codec;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -180,6 +179,6 @@ public final class WireReader {
 
   public String readString() {
     int count = readVarInt();
-    return new String(buffer, skip(count), count, StandardCharsets.UTF_8);
+    return Wtf8.decodeString(buffer, skip(count), count);
   }
 }

@@ -3,7 +3,6 @@ package io.kinetra.core.codec;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -126,7 +125,7 @@ public class WireWriter {
   }
 
   public WireWriter writeString(String value) {
-    return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    return writeBytes(Wtf8.encodeString(value));
   }
 
   /** Writes a count and the elements. */

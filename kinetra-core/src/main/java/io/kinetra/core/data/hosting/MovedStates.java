@@ -1,5 +1,6 @@
 package io.kinetra.core.data.hosting;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.codec.IncompatibleSchemaException;
@@ -23,9 +24,16 @@ final class MovedStates {
   /** The largest value of {@code actor.max_message_size}, beyond which a link has no room. */
   private static final int MAX_LENGTH = 16 << 20;
 
+  /** How a state arrived. It leaves with the same schemas if its bytes are unchanged. */
+  private record Arrival(
+      long stateHash,
+      byte[] stateSchema,
+      byte[] senderSchema,
+      @Nullable UnknownComponents components) {}
+
   private final @Nullable Schema schema;
   private final byte[] encodedSchema;
-  private final Object2ObjectOpenHashMap<Object, UnknownComponents> keptByActor =
+  private final Object2ObjectOpenHashMap<Object, Arrival> keptByActor =
       new Object2ObjectOpenHashMap<>(0);
 
   MovedStates(@Nullable Schema schema) {
@@ -35,10 +43,14 @@ final class MovedStates {
 
   /** Returns what to send for {@code state}. */
   byte @Nullable [] wrapState(Object actor, byte @Nullable [] state, byte @Nullable [] claim) {
-    UnknownComponents kept = keptByActor.isEmpty() ? null : keptByActor.remove(actor);
+    Arrival arrival = keptByActor.isEmpty() ? null : keptByActor.remove(actor);
     if (state == null) {
       return null;
     }
+    if (arrival != null && arrival.stateHash() == computeHash(state)) {
+      return addHeader(claim, arrival.stateSchema(), arrival.senderSchema(), state);
+    }
+    UnknownComponents kept = arrival == null ? null : arrival.components();
     try {
       byte[] wrapped =
           kept == null
@@ -75,16 +87,29 @@ final class MovedStates {
       UnknownComponents kept =
           UnknownComponents.extract(state, Schema.fromBytes(stateSchema), schema);
       if (!kept.isEmpty()) {
-        keptByActor.put(actor, kept);
+        keptByActor.put(actor, new Arrival(computeHash(state), stateSchema, encodedSchema, kept));
       }
       return state;
     } catch (IncompatibleSchemaException | MalformedMessageException e) {
       // Admission has compared the sender's own components, but not those that it kept for a
       // release that was rolled back. The codec rejects any other value that it cannot read.
-      return senderSchema.length == 0
-          ? state
-          : UnknownComponents.removeFrom(state, Schema.fromBytes(senderSchema));
+      byte[] known =
+          senderSchema.length == 0
+              ? state
+              : UnknownComponents.removeFrom(state, Schema.fromBytes(senderSchema));
+      keptByActor.put(
+          actor,
+          new Arrival(
+              computeHash(known),
+              senderSchema.length == 0 ? stateSchema : senderSchema,
+              NO_BYTES,
+              null));
+      return known;
     }
+  }
+
+  private static long computeHash(byte[] state) {
+    return Hashing.komihash5_0().hashBytesToLong(state);
   }
 
   void forgetActor(Object actor) {
