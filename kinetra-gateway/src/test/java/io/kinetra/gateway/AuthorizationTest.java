@@ -11,6 +11,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.gateway.auth.Authorizer;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
+import java.net.ConnectException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -141,5 +142,15 @@ class AuthorizationTest implements GatewayApplication {
     authorizer = ALLOW;
     publishText("second");
     assertThat(socket.takeMessage("update").path("value").asText()).isEqualTo("second");
+  }
+
+  @Test
+  void keepsAWatchThroughAFailureOfTheHook() throws Exception {
+    authorizer = access -> CompletableFuture.failedFuture(new ConnectException("refused"));
+    waitUntil(() -> socket.request(LOOKUP).has("reason"));
+    publishText("second");
+
+    authorizer = ALLOW;
+    assertThat(socket.takeMessage().path("value").asText()).isEqualTo("second");
   }
 }

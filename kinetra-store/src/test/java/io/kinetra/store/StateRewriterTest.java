@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two releases of an application take turns with one stored state. */
 class StateRewriterTest {
@@ -211,5 +212,22 @@ class StateRewriterTest {
         .isEqualTo(new Renamed(1, 2));
     assertThat(restore(save(null, new Renamed(1, 2)), Old.Wallet.class))
         .isEqualTo(new Old.Wallet(1, 2));
+  }
+
+  private static Map<String, New.Item> rewriteChest(Map<String, Old.Item> chest) {
+    byte[] stored = save(null, createPlayer(New.Tier.BASIC, new New.Item(5, 0)));
+    Old.Player player = restore(stored, Old.Player.class);
+    Old.Player changed =
+        new Old.Player(player.tier(), player.hand(), player.pet(), chest, player.bag());
+    return restore(save(stored, changed), New.Player.class).chest();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F21: unknown components stay at their map key",
+      withExceptions = AssertionError.class)
+  void keepsTheComponentsOfRecordsThatSwapTheirKeys() {
+    assertThat(rewriteChest(Map.of("a", new Old.Item(4), "b", new Old.Item(3))))
+        .isEqualTo(Map.of("a", new New.Item(4, 40), "b", new New.Item(3, 30)));
   }
 }

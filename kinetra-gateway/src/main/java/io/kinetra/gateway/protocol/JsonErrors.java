@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Explains invalid JSON in the client's terms: by field and JSON type, never by Java class. */
 final class JsonErrors {
+  static final String NULL_MESSAGE = "must not be null";
+
   private static final Map<Class<?>, String> EXPECTATIONS =
       Map.of(
           boolean.class, "true or false",
@@ -59,8 +61,8 @@ final class JsonErrors {
               .map(String::valueOf)
               .sorted()
               .toList();
-    } else if (failure instanceof InvalidNullException) {
-      return "must not be null";
+    } else if (failure instanceof InvalidNullException || message.startsWith(NULL_MESSAGE)) {
+      return NULL_MESSAGE;
     } else if (failure instanceof ValueInstantiationException) {
       return failure.getCause() instanceof IllegalArgumentException cause
           ? String.valueOf(cause.getMessage())

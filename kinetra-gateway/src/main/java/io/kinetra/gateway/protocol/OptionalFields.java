@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Parameter;
 import java.util.Optional;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 
 /**
  * Requires every constructor parameter of a body, unless its type is an {@code Optional} or it has
- * an annotation called {@code Nullable}.
+ * an annotation called {@code Nullable}. {@link RequiredProperties} covers fields and setters.
  */
 final class OptionalFields extends JacksonAnnotationIntrospector {
   private static final long serialVersionUID = 1;
@@ -38,13 +39,19 @@ final class OptionalFields extends JacksonAnnotationIntrospector {
   }
 
   private static boolean isRequired(Annotated annotated) {
-    if (!(annotated instanceof AnnotatedParameter member)
-        || OPTIONAL_TYPES.contains(member.getRawType())) {
-      return false;
-    }
-    Parameter parameter = ((Executable) member.getMember()).getParameters()[member.getIndex()];
-    return Stream.of(parameter.getAnnotations(), parameter.getAnnotatedType().getAnnotations())
-        .flatMap(Stream::of)
-        .noneMatch(annotation -> annotation.annotationType().getSimpleName().equals("Nullable"));
+    return annotated instanceof AnnotatedParameter member
+        && isRequired(((Executable) member.getMember()).getParameters()[member.getIndex()]);
+  }
+
+  static boolean isRequired(Parameter parameter) {
+    return isRequired(parameter.getType(), parameter, parameter.getAnnotatedType());
+  }
+
+  static boolean isRequired(Class<?> type, AnnotatedElement declaration, AnnotatedElement typeUse) {
+    return !OPTIONAL_TYPES.contains(type)
+        && Stream.of(declaration.getAnnotations(), typeUse.getAnnotations())
+            .flatMap(Stream::of)
+            .noneMatch(
+                annotation -> annotation.annotationType().getSimpleName().equals("Nullable"));
   }
 }

@@ -51,7 +51,7 @@ final class StrictConversions extends BeanDeserializerModifier {
     return type.getBeanClass().getPackageName().equals("java.time")
             && type.getBeanClass() != Year.class
         ? new TimeCheck(deserializer)
-        : deserializer;
+        : RequiredProperties.wrapIfNeeded(deserializer);
   }
 
   @Override

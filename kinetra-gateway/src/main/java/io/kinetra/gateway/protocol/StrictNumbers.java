@@ -120,7 +120,8 @@ final class StrictNumbers extends BeanDeserializerModifier {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
-      Object value = super.deserialize(new CheckedParser(parser), context);
+      Object value =
+          super.deserialize(new CheckedParser(parser, handledType() == Object.class), context);
       if (!isInRange(value)) {
         throw MismatchedInputException.from(parser, double.class, "out of range");
       }
@@ -128,10 +129,13 @@ final class StrictNumbers extends BeanDeserializerModifier {
     }
   }
 
-  /** Checks the numbers whose value does not show the overflow, or that are inside a tree. */
+  /** Checks the numbers whose value does not show the overflow, and the values inside a tree. */
   private static final class CheckedParser extends JsonParserDelegate {
-    CheckedParser(JsonParser parser) {
+    private final boolean isUntyped;
+
+    CheckedParser(JsonParser parser, boolean isUntyped) {
       super(parser);
+      this.isUntyped = isUntyped;
     }
 
     @Override
@@ -146,6 +150,9 @@ final class StrictNumbers extends BeanDeserializerModifier {
     @Override
     public JsonToken nextToken() throws IOException {
       super.nextToken();
+      if (isUntyped && hasToken(JsonToken.VALUE_NULL)) {
+        throw MismatchedInputException.from(this, Object.class, JsonErrors.NULL_MESSAGE);
+      }
       if (hasToken(JsonToken.VALUE_NUMBER_FLOAT) && !Double.isFinite(getDoubleValue())) {
         throw MismatchedInputException.from(this, double.class, "out of range");
       }

@@ -245,7 +245,7 @@ final class ClientSession {
   private void handleDecision(String actor, Result.@Nullable Refused refusal) {
     if (refusal == null) {
       watches.resumeWatch(actor);
-    } else if (!refusal.reason().isTransient() && watches.isWatching(actor)) {
+    } else if (Grants.isDenial(refusal) && watches.isWatching(actor)) {
       watches.removeWatch(actor);
       output.sendText(MessageWriter.writeWatchEnded(actor, refusal));
     }

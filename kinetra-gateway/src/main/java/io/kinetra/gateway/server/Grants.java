@@ -1,6 +1,7 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.gateway.auth.Caller;
+import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.Result;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -84,10 +85,15 @@ final class Grants {
   private void recordDecision(String actor, Result.@Nullable Refused refusal) {
     if (refusal == null) {
       expiriesByActor.put(actor, System.nanoTime() + intervalNanos);
-    } else if (!refusal.reason().isTransient()) {
+    } else if (isDenial(refusal)) {
       expiriesByActor.remove(actor);
     }
     decisionListener.accept(actor, refusal);
+  }
+
+  /** Returns whether the hook has said no, rather than failed or given no answer. */
+  static boolean isDenial(Result.Refused refusal) {
+    return !refusal.reason().isTransient() && refusal.reason() != Reason.INTERNAL_ERROR;
   }
 
   void removeExpiredGrants(long nowNanos) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -52,9 +53,21 @@ class JsonTest {
       @Nullable LocalDate day,
       @Nullable LocalTime clock,
       @Nullable OffsetDateTime local,
-      @Nullable Map<Duration, Point> path) {}
+      @Nullable Map<Duration, Point> path,
+      @Nullable Bean bean,
+      Optional<UUID> id) {}
 
   record Point(double x, byte y, String label) {}
+
+  static final class Bean {
+    public long price;
+    public @Nullable String note;
+    private String item = "";
+
+    public void setItem(String item) {
+      this.item = item;
+    }
+  }
 
   record OrderV1(int amount) {}
 
@@ -108,6 +121,11 @@ class JsonTest {
           {'day':'2027-01-09T23:30:00Z'}           | day: must be a string in ISO 8601
           {'clock':'2027-01-09T23:30:00'}          | clock: must be a string in ISO 8601
           {'path':{'PT60S':{'x':1,'y':1,'label':''},'PT1M':{'x':2,'y':1,'label':''}}} | path: Duplicate
+          {'bean':{'item':'a'}}                    | bean.price: is required
+          {'bean':{'price':1,'item':null}}         | bean.item: is required
+          {'small':' '}                            | small: must be an integer
+          {'id':''}                                | id: must be a UUID
+          {'any':{'a':[null]}}                     | any: must not be null
           {'point':[]}                             | point: must be an object
           {'text':NaN}                             | syntax error at line 1
           """)
@@ -178,5 +196,11 @@ class JsonTest {
                 "{'local':'2027-01-09T23:30+09:00','path':{'PT60S':{'x':1,'y':1,'label':''}}}");
     assertThat(body.local()).hasToString("2027-01-09T23:30+09:00");
     assertThat(body.path()).containsOnlyKeys(Duration.ofMinutes(1));
+  }
+
+  @Test
+  void readsAClassWithoutItsNullableField() {
+    Bean bean = (Bean) readBody(Bean.class, "{'price':3,'item':''}");
+    assertThat(List.of(bean.price, bean.item)).isEqualTo(List.of(3L, ""));
   }
 }

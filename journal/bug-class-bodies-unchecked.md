@@ -1,0 +1,24 @@
+# A body whose type is a class needed none of its fields
+
+**Found by** an independent model-run test of the clients and connectors.
+
+## Symptom
+
+`{}` reached an actor as an order with a price limit of 0. A blank string became an empty `Optional`, and an untyped value could contain nulls.
+
+## Cause
+
+Jackson requires only constructor parameters, coerces blank strings, and ignores the rule for nulls inside an `Object`.
+
+## Fix
+
+`RequiredProperties` checks fields and setters, except those with `@JsonAlias` or `@JsonUnwrapped`. Blank strings are not coerced. An `Object` may contain no
+null; a `JsonNode` may.
+
+## Test
+
+Five rows of `JsonTest.refusesValuesThatTheTypeCannotHoldWithoutNamingAClass`, which fail on the parent commit. The original reproduction passes.
+
+## Cost
+
+Such a body is buffered once more. A field that clients omit must be declared `@Nullable` or `Optional`, as the guide says.
