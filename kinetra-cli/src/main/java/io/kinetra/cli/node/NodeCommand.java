@@ -6,6 +6,7 @@ import io.kinetra.config.BadInputException;
 import io.kinetra.gateway.Gateway;
 import io.kinetra.node.ApplicationLoader;
 import io.kinetra.node.GatewayUrls;
+import io.kinetra.node.JarCopies;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
 import io.kinetra.node.process.ClassArchive;
@@ -160,11 +161,15 @@ public final class NodeCommand implements Callable<Integer> {
 
   private static KinetraNode startNode(Settings settings) throws IOException {
     try {
-      List<Application> applications =
-          ApplicationLoader.loadApplications(settings.getPaths(Setting.APP));
+      JarCopies jars =
+          new JarCopies(
+              settings.getPaths(Setting.APP), getDataDirectory(settings).resolve("jar-copies"));
+      List<Application> applications = ApplicationLoader.loadApplications(jars.getPaths());
       NodeBuilder builder = configureNode(settings);
       applications.forEach(builder::addApplication);
-      return startBoth(builder, configureGateway(settings, applications));
+      KinetraNode node = startBoth(builder, configureGateway(settings, applications));
+      jars.deleteUnusedCopies();
+      return node;
     } catch (ResourceUnavailableException | BindException | UnknownHostException e) {
       // A supervisor does not restart a node after bad input, and these failures can pass.
       throw new IOException(e.getMessage(), e);
@@ -222,17 +227,23 @@ public final class NodeCommand implements Callable<Integer> {
     return builder;
   }
 
+  private static HostPort getBindAddress(Settings settings) {
+    return settings.find(Setting.BIND, HostPort::parse).orElse(HostPort.DEFAULT);
+  }
+
+  private static Path getDataDirectory(Settings settings) {
+    return settings
+        .findPath(Setting.DATA_DIRECTORY)
+        .orElse(Path.of(".kinetra", "node-" + getBindAddress(settings).port()));
+  }
+
   private static NodeBuilder configureNode(Settings settings) {
-    HostPort bindAddress = settings.find(Setting.BIND, HostPort::parse).orElse(HostPort.DEFAULT);
     NodeBuilder builder =
         KinetraNode.builder()
-            .bind(bindAddress.toString())
+            .bind(getBindAddress(settings).toString())
             .seeds(settings.getList(Setting.SEEDS, text -> HostPort.parse(text).toString()))
             .completeSeedList(settings.isEnabled(Setting.SEEDS_COMPLETE))
-            .dataDirectory(
-                settings
-                    .findPath(Setting.DATA_DIRECTORY)
-                    .orElse(Path.of(".kinetra", "node-" + bindAddress.port())))
+            .dataDirectory(getDataDirectory(settings))
             .machine(settings.find(Setting.MACHINE, label -> label).orElse(""))
             .zone(settings.find(Setting.ZONE, label -> label).orElse(""))
             .config(settings.getConfig());
