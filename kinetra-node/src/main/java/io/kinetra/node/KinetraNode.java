@@ -20,8 +20,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +44,15 @@ public final class KinetraNode implements AutoCloseable {
 
   private static final Duration MAX_BLOCKED_TIME = Duration.ofSeconds(30);
 
-  private record PendingCall<T>(CompletableFuture<T> future, T resultAfterStop) {
+  /** The data loop and the node's stop each try to set {@code isTaken}, and the first decides. */
+  private record PendingCall<T>(
+      CompletableFuture<T> future,
+      AtomicBoolean isTaken,
+      Function<Refusal, T> refusalFactory,
+      T resultAfterStop) {
     void completeAfterStop() {
-      future.complete(resultAfterStop);
+      future.complete(
+          isTaken.getAndSet(true) ? resultAfterStop : refusalFactory.apply(Refusal.UNAVAILABLE));
     }
   }
 
@@ -66,7 +74,8 @@ public final class KinetraNode implements AutoCloseable {
   }
 
   /**
-   * Runs {@code task} on the data loop, after this thread's earlier calls.
+   * Runs {@code task} on the data loop, after this thread's earlier calls, unless the node stops
+   * first.
    *
    * @return false if {@code node.task_queue_capacity} is exceeded or the node has stopped
    */
@@ -89,7 +98,7 @@ public final class KinetraNode implements AutoCloseable {
   public <M> CompletableFuture<Boolean> tell(ActorRef<M, ?> target, M message) {
     return submitCall(
         (system, callback) -> callback.accept(system.tell(target, message)),
-        /* resultIfRefused= */ false,
+        refusal -> false,
         /* resultAfterStop= */ true);
   }
 
@@ -110,15 +119,16 @@ public final class KinetraNode implements AutoCloseable {
 
   private <T> CompletableFuture<Outcome<T>> submitRequest(
       BiConsumer<ActorSystem, Consumer<Outcome<T>>> request) {
-    Refusal refusal = runtime.stopRequest.isDone() ? Refusal.UNAVAILABLE : Refusal.OVERLOADED;
-    return submitCall(
-        request, new Outcome.Refused<>(refusal), new Outcome.Unknown<>("node stopped"));
+    return submitCall(request, Outcome.Refused::new, new Outcome.Unknown<>("node stopped"));
   }
 
   private <T> CompletableFuture<T> submitCall(
-      BiConsumer<ActorSystem, Consumer<T>> call, T resultIfRefused, T resultAfterStop) {
+      BiConsumer<ActorSystem, Consumer<T>> call,
+      Function<Refusal, T> refusalFactory,
+      T resultAfterStop) {
     CompletableFuture<T> future = new CompletableFuture<>();
-    PendingCall<T> pendingCall = new PendingCall<>(future, resultAfterStop);
+    PendingCall<T> pendingCall =
+        new PendingCall<>(future, new AtomicBoolean(), refusalFactory, resultAfterStop);
     Consumer<T> callback =
         result -> {
           pendingCalls.remove(pendingCall);
@@ -129,14 +139,18 @@ public final class KinetraNode implements AutoCloseable {
         execute(
             system -> {
               try {
-                call.accept(system, callback);
+                if (!pendingCall.isTaken().getAndSet(true)) {
+                  call.accept(system, callback);
+                }
               } catch (RuntimeException e) {
                 pendingCalls.remove(pendingCall);
                 future.completeExceptionally(e);
               }
             });
     if (!isQueued) {
-      callback.accept(resultIfRefused);
+      callback.accept(
+          refusalFactory.apply(
+              runtime.stopRequest.isDone() ? Refusal.UNAVAILABLE : Refusal.OVERLOADED));
     }
     return future;
   }

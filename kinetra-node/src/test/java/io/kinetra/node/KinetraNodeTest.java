@@ -236,4 +236,22 @@ class KinetraNodeTest {
     assertThatThrownBy(KinetraNode.builder().seeds(seeds).completeSeedList(true)::start)
         .hasMessageContaining("this node's address");
   }
+
+  @Test
+  void refusesTheCallsThatAreStillQueuedWhenItStops() throws Exception {
+    Semaphore blocker = new Semaphore(0);
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, APPLICATION)) {
+      KinetraNode node = cluster.startAll(builder -> builder).get(0);
+      node.execute(system -> blocker.acquireUninterruptibly());
+      CompletableFuture<Boolean> isAccepted = node.tell(TARGET, "increment");
+      CompletableFuture<Outcome<String>> outcome = node.ask(TARGET, "increment");
+
+      node.abort();
+
+      assertThat(isAccepted.join()).isFalse();
+      assertThat(outcome.join()).isEqualTo(new Outcome.Refused<>(Refusal.UNAVAILABLE));
+    } finally {
+      blocker.release();
+    }
+  }
 }
