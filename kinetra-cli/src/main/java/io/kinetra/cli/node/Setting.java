@@ -33,6 +33,10 @@ public enum Setting {
     return key;
   }
 
+  boolean isList() {
+    return this == SEEDS || this == ROLES || this == APP;
+  }
+
   boolean isPath() {
     return this == APP || key.endsWith("file") || key.endsWith("directory");
   }

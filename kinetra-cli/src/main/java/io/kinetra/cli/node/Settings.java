@@ -199,7 +199,7 @@ public final class Settings {
     Map<String, Object> content = new LinkedHashMap<>();
     for (Setting setting : Setting.values()) {
       List<String> items =
-          streamItems(setting)
+          (setting.isList() ? streamItems(setting) : findScalar(setting.getKey()).stream())
               .map(
                   value ->
                       setting.isPath()

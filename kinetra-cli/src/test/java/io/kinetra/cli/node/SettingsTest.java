@@ -11,6 +11,7 @@ import io.kinetra.scenario.ScenarioReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,5 +98,17 @@ class SettingsTest {
                 .config()
                 .getOverrides())
         .isEmpty();
+  }
+
+  @Test
+  void splitsOnlyListsAtCommasWhenItWritesThem() {
+    Settings settings =
+        new Settings()
+            .addEnvironment(
+                Map.of(
+                    "KINETRA_KEY_FILE", "/Games, Inc/cluster.key", "KINETRA_ROLES", "host,edge"));
+
+    assertThat(settings.toMap())
+        .isEqualTo(Map.of("key_file", "/Games, Inc/cluster.key", "roles", List.of("host", "edge")));
   }
 }
