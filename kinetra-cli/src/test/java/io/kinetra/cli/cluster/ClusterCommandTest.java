@@ -198,4 +198,26 @@ class ClusterCommandTest {
         .contains("already promoted");
     assertThat(runCommand(ExitStatus.SUCCESS, "key", "retire", file)).doesNotContain(oldKey);
   }
+
+  @Test
+  void failsToStopGracefullyWithoutAQuorum() {
+    String target = "--dir=" + directory;
+    try {
+      runCommand(
+          ExitStatus.SUCCESS,
+          "cluster",
+          "up",
+          "--nodes=3",
+          "--base-port=0",
+          "--set=config.node.drain_timeout=1s",
+          target);
+      runCommand(ExitStatus.SUCCESS, "cluster", "kill", "0", target);
+      runCommand(ExitStatus.SUCCESS, "cluster", "kill", "1", target);
+
+      assertThat(runCommand(ExitStatus.FAILURE, "cluster", "down", target))
+          .contains("node 2", "node.drain_timeout=1000ms");
+    } finally {
+      runCommand(ExitStatus.SUCCESS, "cluster", "down", target);
+    }
+  }
 }
