@@ -10,11 +10,13 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
+import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.random.SeededRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -43,10 +45,10 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     int messageHoldCount;
     int unmovableSubscriptionCount;
 
-    /** The requests whose handler returned without a reply, and when the last of them expires. */
-    int openReplyCount;
+    @Nullable OpenReplies openReplies;
 
-    long replyDeadlineNanos;
+    /** The inputs that {@link #handOver} has deferred. */
+    @Nullable ArrayDeque<Input> deferredInputs;
   }
 
   private final ActorKind<M, R> kind;
@@ -118,7 +120,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   /** Returns whether the actor awaits no outcome and owes no reply. */
   public boolean isIdle() {
-    return !isAwaitingOutcome() && !isOwingReply();
+    return pendingCallCount == 0 && !isOwingReply();
   }
 
   @Override
@@ -287,8 +289,13 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     return extras != null && extras.unmovableSubscriptionCount > 0;
   }
 
-  boolean isAwaitingOutcome() {
-    return pendingCallCount > 0;
+  int getPendingCallCount() {
+    return pendingCallCount;
+  }
+
+  @Override
+  boolean isCallRefused(Call<?> call) {
+    return extras != null && extras.handOver != null && extras.handOver.tryRefuseCall(this, call);
   }
 
   /**
@@ -298,17 +305,23 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   boolean isOwingReply() {
     return extras != null
         && (extras.holdCount > 0
-            || (extras.openReplyCount > 0 && executor.nowNanos < extras.replyDeadlineNanos));
+            || (extras.openReplies != null
+                && extras.openReplies.hasWaitingCaller(executor.nowNanos)));
   }
 
-  void addOpenReply(long timeoutNanos) {
+  void addOpenReply(long deadlineNanos) {
     Extras state = getExtras();
-    state.openReplyCount++;
-    state.replyDeadlineNanos = Math.max(state.replyDeadlineNanos, executor.nowNanos + timeoutNanos);
+    state.openReplies = Objects.requireNonNullElseGet(state.openReplies, OpenReplies::new);
+    state.openReplies.add(executor.nowNanos, deadlineNanos);
   }
 
-  void removeOpenReply() {
-    getExtras().openReplyCount--;
+  void removeOpenReply(long deadlineNanos) {
+    Extras state = getExtras();
+    OpenReplies replies = state.openReplies;
+    if (replies != null) {
+      replies.remove(deadlineNanos);
+      state.openReplies = replies.hasWaitingCaller(executor.nowNanos) ? replies : null;
+    }
   }
 
   @Override
@@ -328,8 +341,27 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     return isAccepted;
   }
 
-  /** Runs the application code that {@code input} calls for. */
+  /** Runs or defers {@code input}. An observer sees each input only when it runs. */
   void handleInput(Input input) {
+    Extras state = extras;
+    if (state != null && state.handOver != null && state.handOver.tryDeferInput(this, input)) {
+      state.deferredInputs = Objects.requireNonNullElseGet(state.deferredInputs, ArrayDeque::new);
+      state.deferredInputs.add(input);
+    } else {
+      runInput(input);
+    }
+    while (state != null
+        && state.deferredInputs != null
+        && phase == RUNNING
+        && (state.handOver == null || !state.handOver.isDeferringInputs(this))) {
+      Input deferred = state.deferredInputs.remove();
+      state.deferredInputs = state.deferredInputs.isEmpty() ? null : state.deferredInputs;
+      runInput(deferred);
+    }
+  }
+
+  /** Runs the application code that {@code input} calls for. */
+  private void runInput(Input input) {
     if (phase == NEW && input instanceof Input.Start) {
       attachObserver();
     }
@@ -348,7 +380,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
       } else if (extras != null
           && extras.handOver != null
           && phase == RUNNING
-          && extras.handOver.poll(this)) {
+          && extras.handOver.poll(this, input)) {
         extras.handOver = null;
       }
     } catch (Throwable failure) {
@@ -414,7 +446,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
       getLocal(StoreClaim.class, StoreClaim::new).encoded = start.claim;
     }
     runAsStart(() -> Objects.requireNonNull(actor).onStart(this, start.reason));
-    if (!isStopRequested) {
+    // A moved actor that has nothing left to do has arrived intact, and then finishes.
+    if (!isStopRequested || start.reason == StartReason.MIGRATED) {
       emit(new Output.Started());
     }
   }
@@ -442,6 +475,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
       // A pending call or a departure still references this activation.
       extras.locals.clear();
       extras.observer = null;
+      extras.deferredInputs = null;
     }
   }
 

@@ -23,6 +23,9 @@ public final class Call<T> extends Input implements Output {
     EFFECT
   }
 
+  /** Begins the names of the checkpoint store's effects. */
+  public static final String STORE_EFFECT_PREFIX = "kinetra.checkpoint.";
+
   private static final byte[] NO_PAYLOAD = {};
 
   public final Type type;
@@ -82,6 +85,10 @@ public final class Call<T> extends Input implements Output {
 
   public Effect<?, ?> getEffect() {
     return (Effect<?, ?>) target;
+  }
+
+  boolean isStoreCall() {
+    return type == Type.EFFECT && getEffect().name().startsWith(STORE_EFFECT_PREFIX);
   }
 
   /** Returns the payload and drops it, because the call outlives its sending. */

@@ -2,6 +2,9 @@ package io.kinetra.core.actor;
 
 import io.kinetra.api.Actor;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.HandOverRequest.Urgency;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +13,25 @@ import org.jspecify.annotations.Nullable;
  * is one {@link Output.Stopped} or {@link Output.Declined}.
  */
 public final class HandOver extends Input {
+  /**
+   * What a link can carry. A drain ignores {@code actor.max_message_size}, which would lose the
+   * state.
+   */
+  private static final int MAX_DRAINED_STATE_LENGTH = 16 << 20;
+
+  private static final int MAX_DEFERRED_BYTES = 4 << 20;
+  private static final String OUTCOME_LOSS =
+      "it was stopped while it awaited the outcomes of calls";
+
   private final HandOverRequest request;
+
+  /** The calls that this request has refused, and whose callbacks have yet to run. */
+  private final List<Input> refusedCalls = new ArrayList<>(0);
+
+  /** The refused calls that such a callback has made. Waiting for them too might never end. */
+  private final List<Input> retriedCalls = new ArrayList<>(0);
+
+  private long deferredBytes;
   private volatile boolean isFinished;
   boolean isOverdue;
 
@@ -28,23 +49,64 @@ public final class HandOver extends Input {
     return isFinished;
   }
 
-  /** Stops the actor or declines, if the time has come; returns whether the request is finished. */
-  boolean poll(Activation<?, ?> activation) {
-    boolean isOptional = request.urgency() == HandOverRequest.Urgency.OPTIONAL;
-    boolean mustStay = isOptional && activation.hasUnmovableSubscription();
-    boolean awaitsOutcomes = isOptional || request.urgency() == HandOverRequest.Urgency.NORMAL;
-    boolean isIdle =
-        !mustStay
-            && !activation.isOwingReply()
-            && !(awaitsOutcomes && activation.isAwaitingOutcome());
+  /** A reply that the actor owes may need a timer or a further call, so both then go on. */
+  private boolean isQuiescing(Activation<?, ?> activation) {
+    return !isFinished && isUrgentRequest() && !activation.isOwingReply();
+  }
+
+  private boolean isUrgentRequest() {
+    return request.urgency() == Urgency.URGENT || request.urgency() == Urgency.FORCED;
+  }
+
+  boolean isDeferringInputs(Activation<?, ?> activation) {
+    return isQuiescing(activation) && deferredBytes < MAX_DEFERRED_BYTES;
+  }
+
+  boolean tryDeferInput(Activation<?, ?> activation, Input input) {
+    boolean isDeferred =
+        (input instanceof Input.Expiry
+                || input instanceof Input.Update
+                || input instanceof Input.WatchChange
+                || retriedCalls.contains(input))
+            && isDeferringInputs(activation);
+    deferredBytes += isDeferred ? input.size : 0;
+    return isDeferred;
+  }
+
+  boolean tryRefuseCall(Activation<?, ?> activation, Call<?> call) {
+    if (request.urgency() != Urgency.FORCED || !isQuiescing(activation) || call.isStoreCall()) {
+      return false;
+    }
+    boolean isRetry = activation.isInTurn && refusedCalls.contains(activation.getRunningInput());
+    return (isRetry ? retriedCalls : refusedCalls).add(call);
+  }
+
+  /**
+   * Stops the actor or declines after {@code input}, if the time has come; returns whether the
+   * request is finished.
+   */
+  boolean poll(Activation<?, ?> activation, Input input) {
+    refusedCalls.remove(input);
+    retriedCalls.remove(input);
+    boolean mustStay =
+        request.urgency() == Urgency.OPTIONAL && activation.hasUnmovableSubscription();
+    boolean isAwaitingOutcome =
+        activation.getPendingCallCount() > retriedCalls.size()
+            && !(isUrgentRequest()
+                && request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITH_CLUSTER);
+    boolean isIdle = !mustStay && !activation.isOwingReply() && !isAwaitingOutcome;
     if (isFinished || !(isIdle || isOverdue || mustStay)) {
       return isFinished;
     }
     isFinished = true;
     if (isIdle) {
       stop(activation, null);
-    } else if (request.urgency() == HandOverRequest.Urgency.FORCED) {
-      stop(activation, "it was stopped while callers waited for its replies");
+    } else if (request.urgency() == Urgency.FORCED) {
+      stop(
+          activation,
+          activation.isOwingReply()
+              ? "it was stopped while callers waited for its replies"
+              : OUTCOME_LOSS);
     } else {
       activation.emit(new Output.Declined(true));
     }
@@ -68,17 +130,25 @@ public final class HandOver extends Input {
       return;
     }
     if (state == null) {
-      refuseState(activation, loss);
+      refuseState(activation, OUTCOME_LOSS.equals(loss) ? null : loss); // No state lacks them.
     } else if (request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITHOUT_HOST) {
       refuseState(
           activation, isDurable ? loss : "no other member can run its kind or has room for it");
-    } else if (state.length > activation.executor.environment.maxMessageBytes()) {
+    } else if (state.length > getMaxStateLength(activation)) {
       refuseState(
           activation,
-          isDurable ? loss : "state length=" + state.length + " exceeds actor.max_message_size");
+          isDurable
+              ? loss
+              : "state length=" + state.length + " exceeds " + MAX_DRAINED_STATE_LENGTH);
     } else {
       activation.end(StopReason.MIGRATED, null, state, loss);
     }
+  }
+
+  private long getMaxStateLength(Activation<?, ?> activation) {
+    return request.mode() == HandOverRequest.Mode.MOVE
+        ? activation.executor.environment.maxMessageBytes()
+        : MAX_DRAINED_STATE_LENGTH;
   }
 
   /** Handles an actor whose state does not move; {@code loss} is what stopping it loses. */

@@ -25,9 +25,11 @@ public record HandOverRequest(
   public enum Urgency {
     /** No caller waits for its reply, and it awaits no reply or effect. */
     NORMAL,
-    /** No caller waits for its reply. */
-    IGNORE_OUTCOMES,
-    /** As above, but it stops after {@code maxWaitNanos} in any case. */
+    /** As above, and while it owes no reply, its timers and updates wait, so they start no call. */
+    URGENT,
+    /**
+     * As above, and new calls are then refused. It stops after {@code maxWaitNanos} in any case.
+     */
     FORCED,
     /** Like {@code NORMAL}, and it has no timer or watch from outside its start callback. */
     OPTIONAL

@@ -59,7 +59,7 @@ public abstract class Input {
     }
 
     /**
-     * Returns how long the caller waits if that exceeds {@code actor.request_timeout}, or else 0.
+     * Returns how long the caller waits if that is not {@code actor.request_timeout}, or else 0.
      */
     public long getTimeoutNanos() {
       return 0;

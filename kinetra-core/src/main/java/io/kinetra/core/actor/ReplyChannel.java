@@ -14,6 +14,7 @@ final class ReplyChannel<R> implements Reply<R> {
 
   private final boolean isRequest;
   private boolean isDeferred;
+  private long deadlineNanos;
 
   ReplyChannel(Activation<?, R> activation, Input.Message message) {
     this.activation = activation;
@@ -25,9 +26,13 @@ final class ReplyChannel<R> implements Reply<R> {
   void handleReturn() {
     if (isRequest && request != null) {
       isDeferred = true;
-      activation.addOpenReply(
-          Math.max(
-              request.getTimeoutNanos(), activation.executor.environment.requestTimeoutNanos()));
+      long timeoutNanos = request.getTimeoutNanos();
+      deadlineNanos =
+          activation.getNanoTime()
+              + (timeoutNanos > 0
+                  ? timeoutNanos
+                  : activation.executor.environment.requestTimeoutNanos());
+      activation.addOpenReply(deadlineNanos);
     }
   }
 
@@ -79,7 +84,7 @@ final class ReplyChannel<R> implements Reply<R> {
   private void complete(Output output) {
     request = null;
     if (isDeferred) {
-      activation.removeOpenReply();
+      activation.removeOpenReply(deadlineNanos);
     }
     activation.emit(output);
   }

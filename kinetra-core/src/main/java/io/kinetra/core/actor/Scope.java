@@ -51,6 +51,11 @@ abstract class Scope implements ActorSystem {
   /** Counts the calls that have no outcome yet. */
   void addPendingCalls(int delta) {}
 
+  /** Returns whether {@code call} must not start, because this scope ends before its outcome. */
+  boolean isCallRefused(Call<?> call) {
+    return false;
+  }
+
   /** Counts the timers and watches that a move would end for good. */
   void addUnmovableSubscriptions(int delta) {}
 
@@ -221,6 +226,9 @@ abstract class Scope implements ActorSystem {
   private void emitCall(Call<?> call, @Nullable Refusal refusal) {
     if (refusal != null) {
       call.setOutcome(new Outcome.Refused<>(refusal));
+    } else if (isCallRefused(call)) {
+      call.setOutcome(
+          new Outcome.Refused<>(Refusal.UNAVAILABLE, "the caller is stopping for a drain"));
     }
     addPendingCalls(1);
     emit(call);

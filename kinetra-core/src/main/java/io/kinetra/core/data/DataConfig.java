@@ -17,7 +17,7 @@ public final class DataConfig {
           "4MiB",
           "1KiB",
           "16MiB",
-          "Limit on one encoded message, reply, update or migrated state.");
+          "Limit on one encoded message, reply, update or state that placement moves.");
   public static final ConfigKey<Integer> MAX_ACTOR_COUNT =
       ConfigKey.ofInt(
           "actor.max_count", 2_000_000, 1, 100_000_000, "Limit on the actors of one node.");

@@ -12,7 +12,7 @@ import io.kinetra.core.codec.WireWriter;
  * @param id unique and increasing for each transmission by one node
  * @param attempt the number of earlier transmissions
  * @param firstId the id that the message had when it was submitted
- * @param timeoutMillis a request's timeout if it exceeds {@code actor.request_timeout}, or else 0
+ * @param timeoutMillis a request's timeout if it is not {@code actor.request_timeout}, or else 0
  * @param flags a sum of this class's public flags
  */
 public record Envelope(

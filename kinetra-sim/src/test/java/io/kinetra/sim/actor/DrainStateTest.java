@@ -10,13 +10,18 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
+import io.kinetra.api.Watcher;
+import io.kinetra.core.DataLoop;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.Selection;
 import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.sim.ClusterBuilder;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.sim.actor.Ledger.Append;
 import io.kinetra.sim.actor.Ledger.Command;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -165,6 +170,93 @@ class DrainStateTest {
           .runFor(Duration.ofSeconds(2));
 
       assertThat(cluster.resume(1).runFor(Duration.ofSeconds(5)).isRunning(1)).isFalse();
+    }
+  }
+
+  @Test
+  void movesAStateThatExceedsTheMessageSize() {
+    try (SimulatedCluster cluster = createBuilder().start()) {
+      ActorRef<Long, Long> ref = BUFFER.getRef("large");
+      getValue(cluster.create(1, ref, Placement.LOCAL));
+      getValue(cluster.ask(1, ref, 16L << 20));
+
+      waitForExit(cluster.leave(1));
+
+      assertThat(moves.lostNames).isEmpty();
+      assertThat(getValue(cluster.runFor(Duration.ofSeconds(5)).ask(0, ref, 0L)))
+          .isEqualTo(16 << 20);
+    }
+  }
+
+  @ParameterizedTest(name = "isDrain={0}")
+  @ValueSource(booleans = {false, true})
+  void offersNoStateToATargetWhoseCrashIsNotYetKnown(boolean isDrain) {
+    try (SimulatedCluster cluster = createBuilder().start()) {
+      List<ActorRef<Command, Long>> refs = ledger.createOn(cluster, 1, "actor-", 12);
+      refs.forEach(ref -> getValue(cluster.ask(1, ref, new Append(1))));
+      NodeAddress target =
+          NodeAddress.parse(
+              cluster.call(2, (system, callback) -> callback.accept(system.getNodeAddress())));
+      cluster.runFor(Duration.ofSeconds(1)).crash(2);
+
+      if (isDrain) {
+        cluster.leave(1);
+      } else {
+        DataLoop loop = cluster.getProcess(1).getDataLoop();
+        boolean hasStarted =
+            cluster.call(
+                1,
+                (system, callback) ->
+                    callback.accept(
+                        loop.tryMoveCanaries(system.getNanoTime(), target, refs.size())));
+        assertThat(hasStarted).isTrue();
+      }
+
+      assertStatesKept(cluster.runFor(DRAIN_TIMEOUT), refs);
+    }
+  }
+
+  @Test
+  void rebalancesNoActorThatAnotherActorWatches() {
+    try (SimulatedCluster cluster = createBuilder().setSpareNodeCount(1).start()) {
+      List<ActorRef<Command, Long>> refs =
+          IntStream.range(0, 600).mapToObj(i -> ledger.onDemandKind.getRef("match-" + i)).toList();
+      refs.forEach(ref -> getValue(cluster.ask(0, ref, new Append(1))));
+      List<String> terminatedNames = new ArrayList<>();
+      for (ActorRef<Command, Long> ref : refs.subList(0, 300)) {
+        Watcher<Long> watcher =
+            new Watcher<>() {
+              @Override
+              public void onUpdate(long fencingToken, long sequence, Long update) {}
+
+              @Override
+              public void onTerminated() {
+                terminatedNames.add(ref.getName());
+              }
+            };
+        getValue(
+            cluster.ask(
+                0,
+                ledger.onDemandKind.getRef("lobby"),
+                ledger.createScript(context -> context.watch(ref, watcher))));
+      }
+
+      cluster.restart(cluster.getNodeCount() - 1).runFor(Duration.ofSeconds(30));
+
+      assertThat(moves.stoppedNames).isNotEmpty();
+      assertThat(terminatedNames).isEmpty();
+    }
+  }
+
+  @Test
+  void movesItsActorsOverLinksWithALongRoundTrip() {
+    try (SimulatedCluster cluster = createBuilder().start()) {
+      List<ActorRef<Command, Long>> refs = createActors(cluster);
+
+      cluster.inject(new FaultEffect.Delay(300_000_000, 0, Selection.ALL, Selection.ALL));
+      waitForExit(cluster.leave(1));
+
+      assertStatesKept(cluster.heal().runFor(Duration.ofSeconds(1)), refs);
     }
   }
 }

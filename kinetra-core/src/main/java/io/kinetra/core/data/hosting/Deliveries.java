@@ -309,7 +309,8 @@ public final class Deliveries extends DataComponent {
         && !subscriptions.tryAdd(
             envelope.key(),
             message.callerSlot,
-            Codecs.fromBytes(Codecs.LONG, envelope.payload()))) {
+            Codecs.fromBytes(Codecs.LONG, envelope.payload()),
+            envelope.hasFlag(Envelope.FROM_ACTOR))) {
       return Refusal.OVERLOADED;
     }
     responder.sendOwner(actor, message.callerSlot, envelope);

@@ -31,7 +31,6 @@ public final class Effects extends DataComponent {
   private static final int MAX_BATCH_COUNT = 1_024;
   private static final int MAX_BATCH_BYTES = 8 << 20;
 
-  private static final String STORE_EFFECT_PREFIX = "kinetra.checkpoint.";
   private static final long SLOW_STORE_NANOS = 250_000_000;
   private static final long STORE_RECOVERY_NANOS = 5_000_000_000L;
 
@@ -88,7 +87,7 @@ public final class Effects extends DataComponent {
         timeout.cancel();
         pendingCount--;
         queue.failedCount += outcome instanceof Outcome.Ok ? 0 : 1;
-        if (!(outcome instanceof Outcome.Ok) && queue.name.startsWith(STORE_EFFECT_PREFIX)) {
+        if (!(outcome instanceof Outcome.Ok) && queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
           storeRecoveryEndNanos = time.getNowNanos() + STORE_RECOVERY_NANOS;
         }
         call.finish(outcome);
@@ -133,7 +132,7 @@ public final class Effects extends DataComponent {
             .noneMatch(
                 call ->
                     nowNanos - call.startNanos > SLOW_STORE_NANOS
-                        && call.queue.name.startsWith(STORE_EFFECT_PREFIX));
+                        && call.queue.name.startsWith(Call.STORE_EFFECT_PREFIX));
   }
 
   List<EffectStatus> getStatuses() {

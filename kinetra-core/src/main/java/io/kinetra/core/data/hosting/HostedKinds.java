@@ -94,6 +94,11 @@ final class HostedKinds implements ActorHost {
   }
 
   @Override
+  public boolean isWatchedByActor(ActorKey key) {
+    return getKind(key).runtime.subscriptions.hasActorSubscriber(key);
+  }
+
+  @Override
   public boolean isStoreResponsive() {
     return effects.isStoreResponsive();
   }

@@ -15,6 +15,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.DurationHistogram;
+import io.kinetra.core.data.migration.DepartureBuffers;
 import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.TokenFloor;
 import io.kinetra.core.data.routing.DeadLetters;
@@ -81,6 +82,7 @@ final class OutputDispatcher extends DataComponent {
   private final Activations activations;
   private final Mailboxes mailboxes;
   private final Admission admission;
+  private final DepartureBuffers buffers;
   private final Effects effects;
   private final Watches watches;
   private final Subscriptions subscriptions;
@@ -98,6 +100,7 @@ final class OutputDispatcher extends DataComponent {
     activations = runtime.activations;
     mailboxes = runtime.mailboxes;
     admission = runtime.admission;
+    buffers = runtime.buffers;
     effects = runtime.effects;
     watches = runtime.watches;
     subscriptions = runtime.subscriptions;
@@ -116,6 +119,7 @@ final class OutputDispatcher extends DataComponent {
       Delivery request = (Delivery) answer.request();
       if (source != null && canSend && request.hasCaller(cluster.getState())) {
         responder.reply(source, request.callerSlot, request.envelope.id(), answer.payload());
+        buffers.observeReply(source, request.envelope, request.queuedNanos);
       }
     } else if (output instanceof Call<?> call) {
       startCall(source, call, canSend);

@@ -30,6 +30,10 @@ final class Subscriptions extends DataComponent {
   /** The watchers of one activation and the sequence number of its last update. */
   private static final class Topic {
     final ObjectLinkedOpenHashSet<Subscriber> subscribers = new ObjectLinkedOpenHashSet<>(2);
+
+    /** Those of {@link #subscribers} that are actors. */
+    final ObjectLinkedOpenHashSet<Subscriber> actors = new ObjectLinkedOpenHashSet<>(0);
+
     long sequence;
   }
 
@@ -45,13 +49,16 @@ final class Subscriptions extends DataComponent {
     maxSubscriberCount = config.get(DataConfig.MAX_PENDING_REQUESTS);
   }
 
-  boolean tryAdd(ActorKey key, int slot, long watchId) {
+  boolean tryAdd(ActorKey key, int slot, long watchId, boolean isActor) {
     if (topicsBySubscriber.size() >= maxSubscriberCount) {
       return false;
     }
     Subscriber subscriber = new Subscriber(slot, watchId);
     Topic topic = topics.computeIfAbsent(key, unused -> new Topic());
     topic.subscribers.add(subscriber);
+    if (isActor) {
+      topic.actors.add(subscriber);
+    }
     topicsBySubscriber.put(subscriber, topic);
     return true;
   }
@@ -61,7 +68,13 @@ final class Subscriptions extends DataComponent {
     Topic topic = topicsBySubscriber.remove(subscriber);
     if (topic != null) {
       topic.subscribers.remove(subscriber);
+      topic.actors.remove(subscriber);
     }
+  }
+
+  boolean hasActorSubscriber(ActorKey key) {
+    Topic topic = topics.get(key);
+    return topic != null && !topic.actors.isEmpty();
   }
 
   /** Sends an update to each watcher whose link has room. */

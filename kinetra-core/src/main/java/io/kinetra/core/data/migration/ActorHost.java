@@ -19,6 +19,12 @@ public interface ActorHost {
   boolean isQuarantined(ActorKey key);
 
   /**
+   * Returns whether an actor watches the activation of {@code key}, and would take a move for its
+   * end.
+   */
+  boolean isWatchedByActor(ActorKey key);
+
+  /**
    * Adds an activation, in place of any record of {@code key}, that starts once it has the name.
    */
   void claim(ActorKey key, @Nullable Predecessor predecessor, PendingStart start);

@@ -27,9 +27,13 @@ public record BufferedMessage(int slot, int generation, Envelope envelope, long 
     return generation != 0 && view.getGeneration(slot) == generation;
   }
 
+  boolean isRequest() {
+    return envelope.type() != DataMessageType.TELL;
+  }
+
   /** Returns whether it is a one-way message, or a request whose caller can still be answered. */
   boolean isPending(View view) {
-    return envelope.type() == DataMessageType.TELL || hasCaller(view);
+    return !isRequest() || hasCaller(view);
   }
 
   BufferedMessage createRetry() {

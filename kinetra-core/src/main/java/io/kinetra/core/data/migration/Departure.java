@@ -44,6 +44,12 @@ final class Departure {
   int targetSlot;
   int targetGeneration;
 
+  /** The checks of PREPARING that have yet to pass. */
+  int preparationCount;
+
+  /** Whether a timer will look for buffered requests that have waited too long. */
+  boolean isExpiryScheduled;
+
   /** The size of all that was added to {@link #messages}. */
   long bufferedBytes;
 

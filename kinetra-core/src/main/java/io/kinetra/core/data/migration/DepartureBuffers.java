@@ -3,13 +3,14 @@ package io.kinetra.core.data.migration;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.HandOverRequest;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.Departure.Phase;
 import io.kinetra.core.data.routing.DeadLetters;
-import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
+import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -32,14 +33,82 @@ public final class DepartureBuffers extends DataComponent {
   private static final Outcome.Refused<?> BACKLOGGED =
       new Outcome.Refused<>(Refusal.OVERLOADED, "the actor stops too often to keep up");
 
+  private static final long EXPIRY_INTERVAL_NANOS = 10_000_000;
+
+  // The shares of its timeout for which a request may wait here, and by which it must be answered.
+  private static final double MIN_WAIT_SHARE = 0.05;
+  private static final double MAX_WAIT_SHARE = 0.5;
+  private static final double MAX_ANSWER_SHARE = 0.9;
+
   private final Arrivals arrivals;
-  private final long maxRequestWaitNanos;
+  private final long defaultTimeoutNanos;
+
+  /** The wait shares of the moving actors whose slow replies leave less than the maximum. */
+  private final Object2DoubleOpenHashMap<ActorKey> waitSharesByName =
+      new Object2DoubleOpenHashMap<>(0);
+
   private long bufferedBytes;
 
   public DepartureBuffers(DataContext context, Arrivals arrivals) {
     super(context);
     this.arrivals = arrivals;
-    maxRequestWaitNanos = config.get(DataConfig.REQUEST_TIMEOUT) / 2;
+    defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
+    waitSharesByName.defaultReturnValue(MAX_WAIT_SHARE);
+  }
+
+  /**
+   * Learns from a reply how long later requests can wait for a move, and still be answered in time.
+   */
+  public void observeReply(MovableActor actor, Envelope request, long receivedNanos) {
+    Departure departure = actor.departure;
+    if (departure == null && !cluster.isDraining()) {
+      return;
+    }
+    double waitShare =
+        Math.max(MIN_WAIT_SHARE, MAX_ANSWER_SHARE - getElapsedShare(request, receivedNanos));
+    if (waitShare < waitSharesByName.getDouble(actor.getKey())) {
+      waitSharesByName.put(actor.getKey(), waitShare);
+      if (departure != null) {
+        refuseExpiredRequests(departure);
+      }
+    }
+  }
+
+  private double getElapsedShare(Envelope request, long receivedNanos) {
+    double timeoutNanos =
+        request.timeoutMillis() == 0 ? (double) defaultTimeoutNanos : request.timeoutMillis() * 1e6;
+    return (time.getNowNanos() - receivedNanos) / timeoutNanos;
+  }
+
+  private void refuseExpiredRequests(Departure departure) {
+    if (!departure.isBufferOpen()) {
+      return;
+    }
+    double waitShare = waitSharesByName.getDouble(departure.actor.getKey());
+    departure.messages.removeIf(
+        message -> {
+          boolean isExpired =
+              message.isRequest()
+                  && getElapsedShare(message.envelope(), message.receivedNanos()) > waitShare;
+          if (isExpired) {
+            arrivals.refuse(message, OVERDUE);
+          }
+          return isExpired;
+        });
+  }
+
+  private void scheduleExpiry(Departure departure) {
+    departure.isExpiryScheduled = true;
+    time.scheduleAfter(
+        EXPIRY_INTERVAL_NANOS,
+        () -> {
+          departure.isExpiryScheduled = false;
+          refuseExpiredRequests(departure);
+          if (departure.isBufferOpen()
+              && departure.messages.stream().anyMatch(BufferedMessage::isRequest)) {
+            scheduleExpiry(departure);
+          }
+        });
   }
 
   /**
@@ -63,7 +132,10 @@ public final class DepartureBuffers extends DataComponent {
     }
   }
 
-  void handleFinish(Departure departure) {
+  void handleFinish(Departure departure, boolean hasActorLeft) {
+    if (hasActorLeft || !cluster.isDraining()) {
+      waitSharesByName.removeDouble(departure.actor.getKey());
+    }
     bufferedBytes -= departure.bufferedBytes;
   }
 
@@ -73,7 +145,7 @@ public final class DepartureBuffers extends DataComponent {
     departure.timer.cancel();
     departure.timer =
         time.scheduleAfter(
-            maxRequestWaitNanos,
+            (long) (defaultTimeoutNanos * MAX_WAIT_SHARE),
             () -> {
               departure.isOverdue = true;
               if (departure.isBufferOpen()) {
@@ -102,6 +174,9 @@ public final class DepartureBuffers extends DataComponent {
       deliverInOrder(departure, countBuffered(departure, message));
     } else if (!(departure.isOverdue && tryRefuseRequest(message))) {
       departure.messages.add(countBuffered(departure, message));
+      if (message.isRequest() && !departure.isExpiryScheduled) {
+        scheduleExpiry(departure);
+      }
     }
     return true;
   }
@@ -125,8 +200,9 @@ public final class DepartureBuffers extends DataComponent {
 
   /** Refuses {@code message} if it is a request without a longer timeout of its own. */
   private boolean tryRefuseRequest(BufferedMessage message) {
-    Envelope envelope = message.envelope();
-    boolean isRefused = envelope.type() != DataMessageType.TELL && envelope.timeoutMillis() == 0;
+    boolean isRefused =
+        message.isRequest()
+            && message.envelope().timeoutMillis() * 1_000_000L <= defaultTimeoutNanos;
     if (isRefused) {
       arrivals.refuse(message, OVERDUE);
     }

@@ -35,12 +35,6 @@ import org.jspecify.annotations.Nullable;
  * output is accepted, and then starts a successor, here or on another member, or releases the name.
  */
 public final class Departures extends DataComponent {
-  /** A move is postponed if a member that it needs does not answer within this time. */
-  private static final long PREPARATION_TIMEOUT_NANOS = 500_000_000;
-
-  /** The same outside a drain. Requests wait for several round trips, and must not be refused. */
-  private static final long OPTIONAL_PREPARATION_TIMEOUT_NANOS = 150_000_000;
-
   private static final HandOverRequest STOP_REQUEST =
       new HandOverRequest(
           HandOverRequest.Mode.MOVE_OR_SHUT_DOWN, HandOverRequest.Urgency.FORCED, 0, false);
@@ -116,12 +110,15 @@ public final class Departures extends DataComponent {
    * Starts to move a running actor that is not in transit. {@code listener} runs once.
    *
    * @param targetSlot the member to move it to; a drain takes any other if that fails or is -1
+   * @param preparationTimeoutNanos the move is postponed if a member that it needs takes longer to
+   *     answer
    */
   public void startMove(
       MovableActor actor,
       int targetSlot,
       MoveCause cause,
       HandOverRequest request,
+      long preparationTimeoutNanos,
       Consumer<MoveResult> listener) {
     if (actor.departure != null) {
       throw new IllegalStateException("actor=" + actor + " is already in transit");
@@ -129,24 +126,25 @@ public final class Departures extends DataComponent {
     Departure departure = add(new Departure(actor, cause, request, listener), targetSlot);
     departure.rejectingSlots.addAll(failedSlotsByName.getOrDefault(actor.getKey(), IntSet.of()));
     if (cause != MoveCause.DRAIN) {
-      outputs.addAnswer(
-          actor.getKey(), targetSlot); // The wait below then probes these members too.
+      // The wait below then also covers what this node has sent to the primary.
       outputs.addAnswer(actor.getKey(), cluster.getPrimary(actor.getKey()));
     }
-    if (request.urgency() != HandOverRequest.Urgency.FORCED) {
-      long timeoutNanos =
-          cause == MoveCause.DRAIN ? PREPARATION_TIMEOUT_NANOS : OPTIONAL_PREPARATION_TIMEOUT_NANOS;
-      departure.timer =
-          time.scheduleAfter(timeoutNanos, () -> finish(departure, MoveResult.POSTPONED));
+    departure.timer =
+        time.scheduleAfter(preparationTimeoutNanos, () -> finish(departure, MoveResult.POSTPONED));
+    // A state that is offered to a failed member may be lost, so the target must answer first.
+    boolean hasTarget = cluster.getView().isOccupied(targetSlot) && departure.needsTarget();
+    departure.preparationCount = hasTarget ? 2 : 1;
+    if (hasTarget) {
+      outputs.probeMember(targetSlot, () -> completePreparation(departure));
     }
-    outputs.awaitEarlierOutput(
-        actor.getKey(),
-        () -> {
-          if (departure.phase == Phase.PREPARING) {
-            departure.timer.cancel();
-            prepared.add(departure);
-          }
-        });
+    outputs.awaitEarlierOutput(actor.getKey(), () -> completePreparation(departure));
+  }
+
+  private void completePreparation(Departure departure) {
+    if (--departure.preparationCount == 0 && departure.phase == Phase.PREPARING) {
+      departure.timer.cancel();
+      prepared.add(departure);
+    }
   }
 
   /**
@@ -314,7 +312,9 @@ public final class Departures extends DataComponent {
   /** Asks the actor to stop; postpones the move instead if it could not complete now. */
   private void requestStop(Departure departure) {
     MovableActor actor = departure.actor;
-    if ((departure.cause != MoveCause.DRAIN && !host.isStoreResponsive())
+    if (departure.cause != MoveCause.DRAIN && host.isWatchedByActor(actor.getKey())) {
+      finish(departure, MoveResult.BUSY);
+    } else if ((departure.cause != MoveCause.DRAIN && !host.isStoreResponsive())
         || (departure.needsTarget()
             && (cluster.isUnresponsive(cluster.getPrimary(actor.getKey()))
                 || selectTarget(departure) < 0))) {
@@ -378,7 +378,9 @@ public final class Departures extends DataComponent {
     MovableActor actor = departure.actor;
     int target = selectTarget(departure);
     long length = departure.getStateLength() + departure.bufferedBytes;
-    if (target < 0 || length > Records.MAX_MESSAGE_LENGTH) {
+    if (target >= 0 && length > Records.MAX_MESSAGE_LENGTH) {
+      departure.rejectingSlots.add(target);
+    } else if (target < 0) {
       if (departure.state == null
           && !(departure.needsTarget() && hosts.hasHost(actor.getKey().getKindId()))) {
         discard(
@@ -504,10 +506,11 @@ public final class Departures extends DataComponent {
     departure.handOver.cancel();
     departure.actor.departure = null;
     pending.remove(departure);
-    if (result == MoveResult.MOVED || result == MoveResult.ENDED) {
+    boolean hasActorLeft = result == MoveResult.MOVED || result == MoveResult.ENDED;
+    if (hasActorLeft) {
       failedSlotsByName.remove(departure.actor.getKey());
     }
-    buffers.handleFinish(departure);
+    buffers.handleFinish(departure, hasActorLeft);
     departure.listener.accept(result);
   }
 

@@ -54,22 +54,34 @@ public final class Drain extends DataComponent {
   private static final long FIRST_WAIT_NANOS = 50_000_000;
   private static final int MAX_WAIT_SHIFT = 8;
 
-  /** From this time after it was first busy, an actor stops although it awaits an outcome. */
-  private static final long OUTCOME_TIMEOUT_NANOS = 3_000_000_000L;
+  /** It doubles with each postponement, because the members that a move needs may only be slow. */
+  private static final long FIRST_PREPARATION_NANOS = 500_000_000;
 
-  /** It stops after callers have waited for it, or no member has taken it, for this long. */
+  private static final int MAX_PREPARATION_SHIFT = 6;
+
+  /** From this time after it was first busy, an actor's timers and updates wait for the move. */
+  private static final long URGENT_DELAY_NANOS = 3_000_000_000L;
+
+  /** An actor stops after it has been busy, or no member has taken it, for this long. */
   private static final long MOVE_TIMEOUT_NANOS = 15_000_000_000L;
+
+  /**
+   * The end of that time, in which it gets no message at all, and so can finish what it has begun.
+   */
+  private static final long FORCED_WAIT_NANOS = MOVE_TIMEOUT_NANOS / 2;
 
   /** The failed attempts to move one name. Waiting for a link or a member starts no timeout. */
   private static final class Attempts {
     long firstBusyNanos = NOT_STARTED;
     long firstRejectionNanos = NOT_STARTED;
     int count;
+    int postponedCount;
     long retryNanos = Long.MIN_VALUE;
     boolean wasRejected;
 
     void add(long nowNanos, MoveResult result) {
       count += result == MoveResult.POSTPONED ? 0 : 1;
+      postponedCount += result == MoveResult.POSTPONED ? 1 : 0;
       wasRejected = result == MoveResult.REJECTED;
       if (result == MoveResult.BUSY && firstBusyNanos == NOT_STARTED) {
         firstBusyNanos = nowNanos;
@@ -233,18 +245,24 @@ public final class Drain extends DataComponent {
       return;
     }
     Urgency urgency = Urgency.NORMAL;
-    if (hasElapsed(attempts.firstBusyNanos, MOVE_TIMEOUT_NANOS)) {
+    if (hasElapsed(attempts.firstBusyNanos, MOVE_TIMEOUT_NANOS - FORCED_WAIT_NANOS)) {
       urgency = Urgency.FORCED;
-    } else if (hasElapsed(attempts.firstBusyNanos, OUTCOME_TIMEOUT_NANOS)) {
-      urgency = Urgency.IGNORE_OUTCOMES;
+    } else if (hasElapsed(attempts.firstBusyNanos, URGENT_DELAY_NANOS)) {
+      urgency = Urgency.URGENT;
     }
     long waitNanos =
         Math.min(maxWaitNanos, FIRST_WAIT_NANOS << Math.min(attempts.count, MAX_WAIT_SHIFT));
+    boolean isForced = urgency == Urgency.FORCED;
     departures.startMove(
         actor,
         targetSlot,
         MoveCause.DRAIN,
-        new HandOverRequest(selectMode(key, attempts), urgency, waitNanos, attempts.count % 2 == 1),
+        new HandOverRequest(
+            selectMode(key, attempts),
+            urgency,
+            isForced ? FORCED_WAIT_NANOS : waitNanos,
+            !isForced && attempts.count % 2 == 1),
+        FIRST_PREPARATION_NANOS << Math.min(attempts.postponedCount, MAX_PREPARATION_SHIFT),
         result -> {
           if (result == MoveResult.MOVED || result == MoveResult.ENDED) {
             attemptsByName.remove(key);
@@ -287,7 +305,7 @@ public final class Drain extends DataComponent {
       router.getOutputs().startLeaving(() -> havePeersStopped = true);
     }
     if (lastBarrier == null) {
-      if (havePeersStopped && router.getStatus().pendingRequestCount() == 0) {
+      if (havePeersStopped && !router.hasPendingNodeRequest()) {
         lastBarrier = links.createBarrier(/* isUrgent= */ true);
       }
     } else if (lastBarrier.isComplete()) {

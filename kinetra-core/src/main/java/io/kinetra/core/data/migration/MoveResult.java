@@ -4,7 +4,7 @@ package io.kinetra.core.data.migration;
 public enum MoveResult {
   /** The target has started the actor. */
   MOVED,
-  /** The actor still runs here, because it awaited an outcome or owed a reply. */
+  /** The actor still runs here, because it awaited an outcome, owed a reply or is watched. */
   BUSY,
   /** The actor still runs here, because its state is null or too large. */
   IMMOVABLE,

@@ -23,6 +23,9 @@ final class Mover extends DataComponent {
   private static final HandOverRequest CANARY_REQUEST =
       new HandOverRequest(REQUEST.mode(), REQUEST.urgency(), 500_000_000, false);
 
+  /** Requests wait for several round trips in a move, and must not be refused. */
+  private static final long PREPARATION_TIMEOUT_NANOS = 150_000_000;
+
   private static final long BUSY_REST_NANOS = 2_000_000_000;
   private static final long IMMOVABLE_REST_NANOS = 60_000_000_000L;
 
@@ -103,12 +106,23 @@ final class Mover extends DataComponent {
   /** Starts a move that {@link #canMove} has allowed. */
   void startMove(PlacedActor actor, int slot, MoveCause cause) {
     budget.spend();
-    departures.startMove(actor, slot, cause, REQUEST, result -> handleResult(actor, result));
+    departures.startMove(
+        actor,
+        slot,
+        cause,
+        REQUEST,
+        PREPARATION_TIMEOUT_NANOS,
+        result -> handleResult(actor, result));
   }
 
   void startCanaryMove(PlacedActor actor, int slot) {
     departures.startMove(
-        actor, slot, MoveCause.LOAD, CANARY_REQUEST, result -> handleResult(actor, result));
+        actor,
+        slot,
+        MoveCause.LOAD,
+        CANARY_REQUEST,
+        PREPARATION_TIMEOUT_NANOS,
+        result -> handleResult(actor, result));
   }
 
   private void handleResult(PlacedActor actor, MoveResult result) {

@@ -155,6 +155,15 @@ public final class OutputLog extends DataComponent {
     scheduleScan();
   }
 
+  /**
+   * Runs {@code callback} once the member in {@code slot} has answered a new {@code SYNC}, or is
+   * removed.
+   */
+  public void probeMember(int slot, Runnable callback) {
+    waiters.add(new Waiter(getMarkerSourceId(slot), routes.peekId() + 1, callback));
+    addMarker(slot);
+  }
+
   void awaitMarkers(int slot, Runnable callback) {
     waiters.add(new Waiter(getMarkerSourceId(slot), Long.MAX_VALUE, callback));
   }

@@ -74,6 +74,11 @@ public final class Router extends DataComponent {
     submitRequest(request, request.caller == null ? null : request.caller.getKey());
   }
 
+  /** Returns whether code outside actors awaits the outcome of a request. */
+  public boolean hasPendingNodeRequest() {
+    return !requests.findAll(request -> request.caller == null).isEmpty();
+  }
+
   public OutputLog getOutputs() {
     return outputs;
   }
@@ -200,7 +205,7 @@ public final class Router extends DataComponent {
   }
 
   private int getTimeoutMillis(@Nullable Call<?> request) {
-    return request == null || request.timeoutNanos <= defaultTimeoutNanos
+    return request == null || request.timeoutNanos == defaultTimeoutNanos
         ? 0
         : (int) Math.min(Integer.MAX_VALUE, request.timeoutNanos / 1_000_000 + 1);
   }

@@ -1,0 +1,218 @@
+package io.kinetra.sim.actor;
+
+import static io.kinetra.sim.actor.Ledger.getValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Placement;
+import io.kinetra.api.Reply;
+import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.sim.actor.Ledger.Append;
+import io.kinetra.sim.actor.Ledger.Command;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A drain ends no call as unknown, and drops no outcome or message. */
+class DrainCallTest {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(2);
+  private static final long NEVER = -1;
+
+  /** Replies after the milliseconds in a message. */
+  private final class Server implements Actor<Long, Long> {
+    @Override
+    public void onMessage(ActorContext<Long, Long> context, Long delayMillis, Reply<Long> reply) {
+      handledCount++;
+      if (delayMillis != NEVER) {
+        context.schedule(Duration.ofMillis(delayMillis), () -> reply.send(delayMillis));
+      }
+    }
+
+    @Override
+    public byte[] saveState() {
+      return new byte[0];
+    }
+  }
+
+  private final Ledger ledger = new Ledger();
+  private final MoveLog moves = new MoveLog();
+  private final ActorKind<Long, Long> serverKind =
+      ActorKind.of("server", Codecs.LONG, Codecs.LONG, Server::new);
+  private final ActorRef<Long, Long> server = serverKind.getRef("server");
+  private final ActorRef<Command, Long> client = ledger.onDemandKind.getRef("client");
+  private final SimulatedCluster cluster =
+      ledger
+          .createBuilder(1, 3)
+          .addApplication(builder -> builder.addKind(serverKind))
+          .addEventSink(node -> moves)
+          .start();
+  private final List<Outcome<Long>> outcomes = new ArrayList<>();
+  private int handledCount;
+  private boolean isCalling = true;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  private void repeatCall(ActorSystem system, long periodMillis, Runnable call) {
+    system.scheduleAtFixedRate(
+        periodMillis * 1_000_000,
+        (skippedCount, latenessNanos) -> {
+          if (isCalling) {
+            call.run();
+          }
+        });
+  }
+
+  private void askInLoop(ActorSystem system) {
+    if (isCalling) {
+      system.ask(
+          server,
+          900L,
+          outcome -> {
+            outcomes.add(outcome);
+            askInLoop(system);
+          });
+    }
+  }
+
+  private void createClient(Consumer<ActorContext<Command, Long>> startScript) {
+    getValue(cluster.create(0, server, Placement.LOCAL));
+    ledger.startScripts.put(client.getName(), startScript);
+    getValue(cluster.create(1, client, Placement.LOCAL));
+  }
+
+  /** Drains node 1, and then lets all calls end. */
+  private void drainWithin(int seconds) {
+    cluster.runFor(Duration.ofSeconds(1)).leave(1);
+    cluster.runUntil("node=1 to stop", Duration.ofSeconds(seconds), () -> !cluster.isRunning(1));
+    isCalling = false;
+    cluster.runFor(Duration.ofSeconds(10));
+  }
+
+  private void assertEveryHandledCallIsOk() {
+    assertThat(outcomes).noneMatch(Outcome.Unknown.class::isInstance);
+    assertThat(outcomes)
+        .filteredOn(Outcome.Ok.class::isInstance)
+        .isNotEmpty()
+        .hasSize(handledCount);
+    assertThat(moves.lostNames).isEmpty();
+  }
+
+  @Test
+  void deliversTheOutcomesOfOverlappingCalls() {
+    createClient(context -> repeatCall(context, 50, () -> context.ask(server, 80L, outcomes::add)));
+
+    drainWithin(6);
+
+    assertEveryHandledCallIsOk();
+    assertThat(outcomes).hasSize(handledCount);
+  }
+
+  @Test
+  void deliversTheOutcomesOfCallsThatEachStartAnother() {
+    createClient(this::askInLoop);
+
+    drainWithin(12);
+
+    assertEveryHandledCallIsOk();
+  }
+
+  @Test
+  void reportsAnOutcomeThatItCannotWaitForAndRunsTimersBetweenItsAttempts() {
+    List<Long> tickTimes = new ArrayList<>();
+    createClient(
+        context -> {
+          if (handledCount == 0) {
+            context.ask(server, NEVER, Duration.ofMinutes(1), outcomes::add);
+            repeatCall(context, 100, () -> tickTimes.add(context.getNanoTime()));
+          }
+        });
+
+    drainWithin(20);
+
+    assertThat(moves.lostNames).containsExactly("client");
+    assertThat(tickTimes.get(tickTimes.size() - 1) - tickTimes.get(0))
+        .isGreaterThan(Duration.ofSeconds(7).toNanos());
+  }
+
+  @ParameterizedTest(name = "delayMillis={0}, timeoutMillis={1}")
+  @CsvSource({"1000, 2000", "1500, 2000", "1800, 2000", "5000, 8000"})
+  void endsNoRequestToASlowActorAsUnknown(long delayMillis, long timeoutMillis) {
+    getValue(cluster.create(1, server, Placement.LOCAL));
+    Duration timeout = Duration.ofMillis(timeoutMillis);
+    cluster.execute(
+        0,
+        system ->
+            repeatCall(system, 100, () -> system.ask(server, delayMillis, timeout, outcomes::add)));
+    cluster.runFor(timeout);
+
+    drainWithin(16);
+
+    assertEveryHandledCallIsOk();
+  }
+
+  @Test
+  void endsNoRequestWithAShortTimeoutAsUnknown() {
+    createClient(context -> repeatCall(context, 50, () -> context.ask(server, 80L, outcome -> {})));
+    Duration timeout = Duration.ofMillis(300);
+    cluster.execute(
+        0,
+        system ->
+            repeatCall(
+                system, 20, () -> system.ask(client, new Append(1), timeout, outcomes::add)));
+
+    drainWithin(6);
+
+    assertThat(outcomes).isNotEmpty().noneMatch(Outcome.Unknown.class::isInstance);
+  }
+
+  @Test
+  void doesNotWaitForAReplyWhoseCallerHasGivenUp() {
+    getValue(cluster.create(1, server, Placement.LOCAL));
+    assertThat(cluster.ask(0, server, NEVER)).isInstanceOf(Outcome.Unknown.class);
+    handledCount = 0;
+    cluster
+        .runFor(DEFAULT_TIMEOUT)
+        .execute(0, system -> repeatCall(system, 500, () -> system.ask(server, 2L, outcomes::add)));
+
+    drainWithin(1);
+
+    assertEveryHandledCallIsOk();
+  }
+
+  @Test
+  void givesTheMessagesOfAnActorThatStopsOnArrivalToASuccessor() {
+    createClient(
+        context -> {
+          if (ledger.getLatestActor(client).callbacks.contains("start MIGRATED")) {
+            context.stop();
+          }
+        });
+    List<Boolean> acceptances = new ArrayList<>();
+    cluster.execute(
+        0,
+        system -> repeatCall(system, 1, () -> acceptances.add(system.tell(client, new Append(1)))));
+
+    drainWithin(1);
+
+    assertThat(moves.lostNames).isEmpty();
+    assertThat(ledger.deadLetters).isEmpty();
+    assertThat(
+            ledger.findActors(client).get(0).values.size()
+                + ledger.getLatestActor(client).values.size())
+        .isEqualTo(acceptances.size());
+  }
+}
