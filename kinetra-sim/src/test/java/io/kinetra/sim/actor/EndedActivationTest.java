@@ -1,4 +1,8 @@
 package io.kinetra.sim.actor;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
+import io.kinetra.api.Refusal;
+import org.junit.jupiter.api.Test;
 
 import static io.kinetra.sim.actor.Ledger.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -88,6 +92,24 @@ class EndedActivationTest {
 
     System.gc();
     assertThat(references).allMatch(reference -> reference.refersTo(null));
+  }
+
+  @Test
+  void letsAWatcherCreateItsNameLocallyWhenTheWatchTerminates() {
+    List<Outcome<Owner>> outcomes = new ArrayList<>();
+    var rooms = ledger.createOn(cluster, 1, "room", 12);
+    for (var room : rooms) {
+      cluster.execute(
+          0,
+          system -> system.watch(room, () -> system.create(room, Placement.LOCAL, outcomes::add)));
+      cluster.runFor(Duration.ofMillis(50));
+      getValue(cluster.ask(2, room, ledger.createScript(ActorContext::stop)));
+    }
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(outcomes).hasSameSizeAs(rooms).allMatch(Outcome.Ok.class::isInstance);
+    assertThat(cluster.create(2, rooms.get(0), Placement.LOCAL))
+        .isEqualTo(new Outcome.Refused<>(Refusal.ALREADY_EXISTS));
   }
 
   @ParameterizedTest(name = "stopsBeforeAttachment={0}")

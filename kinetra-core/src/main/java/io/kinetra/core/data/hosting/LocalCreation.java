@@ -10,6 +10,7 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.PendingStart;
+import io.kinetra.core.data.routing.Router;
 
 /**
  * One call of {@code create} with local placement. A claim is never withdrawn, so after a timeout
@@ -19,14 +20,16 @@ final class LocalCreation extends DataComponent implements PendingStart {
   private static final long RETRY_NANOS = 5_000_000;
 
   private final HostedKinds host;
+  private final Router router;
   private final ActorKey key;
   private final Call<?> call;
   private final Cancellable timeout;
   private boolean hasClaimed;
 
-  LocalCreation(DataContext context, HostedKinds host, Call<?> call) {
+  LocalCreation(DataContext context, HostedKinds host, Router router, Call<?> call) {
     super(context);
     this.host = host;
+    this.router = router;
     this.call = call;
     key = call.getTarget().key();
     timeout = time.scheduleAfter(call.timeoutNanos - call.timeoutNanos / 64, this::expire);
@@ -42,7 +45,27 @@ final class LocalCreation extends DataComponent implements PendingStart {
 
   @Override
   public void onRefused(Refusal refusal) {
-    complete(new Outcome.Refused<>(refusal));
+    hasClaimed = false;
+    if (refusal == Refusal.ALREADY_EXISTS && call.outcome == null) {
+      // The primary's entry outlasts the activation, so only the host knows whether it exists.
+      Call<?> lookup = new Call<>(Call.Type.LOOKUP, call.getTarget().pinTo(0), call.timeoutNanos);
+      lookup.listener = this::handleLookup;
+      router.sendRequest(lookup);
+    } else {
+      complete(new Outcome.Refused<>(refusal));
+    }
+  }
+
+  private void handleLookup(Call<?> lookup) {
+    if (!(lookup.outcome instanceof Outcome.Refused<?> refused)) {
+      complete(
+          new Outcome.Refused<>(
+              lookup.outcome instanceof Outcome.Ok ? Refusal.ALREADY_EXISTS : Refusal.UNAVAILABLE));
+    } else if (refused.reason() == Refusal.NOT_FOUND) {
+      time.scheduleAfter(RETRY_NANOS, this::tryClaim);
+    } else {
+      complete(refused);
+    }
   }
 
   void tryClaim() {

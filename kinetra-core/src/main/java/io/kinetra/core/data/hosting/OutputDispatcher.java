@@ -234,7 +234,7 @@ final class OutputDispatcher extends DataComponent {
         && cluster.isLeased()
         && !cluster.isDraining()
         && kinds.canHost(call.getTarget().key())) {
-      new LocalCreation(context, kinds, call).tryClaim();
+      new LocalCreation(context, kinds, router, call).tryClaim();
     } else {
       router.sendRequest(call);
       if (call.type == Call.Type.ASK) {
