@@ -1,6 +1,7 @@
 package io.kinetra.api;
 
 import io.kinetra.core.codec.ActorKey;
+import java.util.Objects;
 
 /**
  * An immutable, thread-safe reference to a name, obtained from {@link ActorKind#getRef}.
@@ -8,6 +9,11 @@ import io.kinetra.core.codec.ActorKey;
  * @param pinnedToken the fencing token of the only activation to reach, or 0 for the current owner
  */
 public record ActorRef<M, R>(ActorKind<M, R> kind, ActorKey key, long pinnedToken) {
+  public ActorRef {
+    Objects.requireNonNull(kind, "kind");
+    Objects.requireNonNull(key, "key");
+  }
+
   /** Returns the actor's name within its kind. */
   public String getName() {
     return key.getName();

@@ -1,6 +1,7 @@
 package io.kinetra.api;
 
 import java.time.Duration;
+import java.util.Objects;
 
 /**
  * A named I/O operation. Input and output are encoded, so the simulator can substitute the handler
@@ -19,6 +20,7 @@ public record Effect<I, O>(
 
   /** Validates the limits. */
   public Effect {
+    Objects.requireNonNull(name, "name");
     if (maxConcurrency < 0 || maxConcurrency > MAX_CONCURRENCY) {
       throw new IllegalArgumentException(
           "maxConcurrency=" + maxConcurrency + " must be between 0 and " + MAX_CONCURRENCY);

@@ -1,5 +1,6 @@
 package io.kinetra.api;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The end of a request: a reply, a refusal, or no knowledge of whether it was handled. */
@@ -18,6 +19,10 @@ public sealed interface Outcome<T> {
    * @param detail an explanation for logs, or empty; refusals with the same reason are equal
    */
   record Refused<T>(Refusal reason, String detail) implements Outcome<T> {
+    public Refused {
+      Objects.requireNonNull(reason, "reason");
+    }
+
     public Refused(Refusal reason) {
       this(reason, "");
     }

@@ -5,6 +5,7 @@ import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.actor.Turn;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
@@ -134,6 +135,12 @@ public final class DataLoop implements Loop {
   public void handleLeak(long nowNanos, Activation<?, ?> activation, Throwable evidence) {
     advanceTime(nowNanos);
     actors.handleLeak(activation, evidence);
+  }
+
+  /** Sets whether a running handler of {@code key} is about to exhaust the heap. */
+  public void setSuspected(long nowNanos, ActorKey key, boolean isSuspected) {
+    advanceTime(nowNanos);
+    actors.setSuspected(key, isSuspected);
   }
 
   /** Sets whether so little of the heap is free that no further actor may start. */

@@ -1,6 +1,7 @@
 package io.kinetra.node;
 
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.FailureText;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
@@ -60,7 +61,7 @@ final class FailureMonitor implements EventSink {
   @Override
   public synchronized void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
     exceptionCount++;
-    lastException = subject + ": " + failure;
+    lastException = subject + ": " + FailureText.describe(failure);
     if (exceptionSubjects.size() < MAX_FAILED_NAME_COUNT) {
       exceptionSubjects.add(subject);
     }
@@ -71,11 +72,11 @@ final class FailureMonitor implements EventSink {
 
   /** Omits the line number, which differs between releases. */
   private static String describeOrigin(Throwable failure) {
-    StackTraceElement[] frames = failure.getStackTrace();
+    List<StackTraceElement> frames = FailureText.listFrames(failure);
     return failure.getClass().getName()
-        + (frames.length == 0
+        + (frames.isEmpty()
             ? ""
-            : " in " + frames[0].getClassName() + "." + frames[0].getMethodName());
+            : " in " + frames.get(0).getClassName() + "." + frames.get(0).getMethodName());
   }
 
   synchronized NodeStatus.Failures getFailures() {

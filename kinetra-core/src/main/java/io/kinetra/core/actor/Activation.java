@@ -527,6 +527,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     } else {
       super.checkAccess();
     }
+    executor.probeStackIfDue();
   }
 
   private void checkOwnTurn() {

@@ -12,6 +12,14 @@ import org.jspecify.annotations.Nullable;
 public final class ActorExecutor {
   private static final int MAX_RETAINED_BUFFER_BYTES = 64 << 10;
 
+  /** The operations of one handler that precede the first stack probe, and those between two. */
+  private static final int FIRST_PROBE_OPERATION_COUNT = 64;
+
+  private static final int PROBE_STRIDE = 16;
+
+  /** At least 16 KiB of stack. */
+  private static final int PROBE_FRAME_COUNT = 1_024;
+
   final ExecutorEnvironment environment;
   final WireReader reader = new WireReader();
   WireWriter writer = new WireWriter();
@@ -27,6 +35,7 @@ public final class ActorExecutor {
 
   private final @Nullable DirectPort port;
   @Nullable Turn turn;
+  private int operationsUntilProbe;
 
   /** The only thread that may use this executor's buffers and scopes. */
   private volatile @Nullable Object thread;
@@ -65,6 +74,7 @@ public final class ActorExecutor {
           && (!input.isUrgent() || input instanceof Input.Resume)) {
         break;
       }
+      operationsUntilProbe = FIRST_PROBE_OPERATION_COUNT;
       activation.handleInput(input);
       next.handledCount++;
       nowNanos = environment.clock().readNanos();
@@ -82,12 +92,29 @@ public final class ActorExecutor {
   /** Makes the calling thread the only one that may use this executor. */
   public void bindThread() {
     if (!isCurrentThread()) {
-      thread = environment.currentThread().get();
+      thread = environment.threads().getCurrentThread();
     }
   }
 
   boolean isCurrentThread() {
-    return thread == environment.currentThread().get();
+    return thread == environment.threads().getCurrentThread();
+  }
+
+  /**
+   * Makes a handler that recurses around its operations overflow the stack here, and not while it
+   * changes the data loop's state.
+   */
+  void probeStackIfDue() {
+    if (turn != null && --operationsUntilProbe <= 0) {
+      operationsUntilProbe = PROBE_STRIDE;
+      pushFrames(PROBE_FRAME_COUNT);
+    }
+  }
+
+  private static void pushFrames(int frameCount) {
+    if (frameCount > 0) {
+      pushFrames(frameCount - 1);
+    }
   }
 
   DirectPort getPort() {

@@ -91,8 +91,8 @@ public final class ApplicationCatalog {
           return;
         }
         result = createResult(handler.handle(input), null);
-      } catch (Exception | AssertionError | LinkageError | StackOverflowError failure) {
-        result = EffectResult.ofFailure(failure.toString());
+      } catch (Throwable failure) {
+        result = EffectResult.ofFailure(FailureText.describe(failure));
       }
       callback.accept(result);
     }
@@ -100,12 +100,13 @@ public final class ApplicationCatalog {
     private EffectResult createResult(O output, @Nullable Throwable failure) {
       if (failure != null) {
         boolean isWrapped = failure instanceof CompletionException && failure.getCause() != null;
-        return EffectResult.ofFailure(String.valueOf(isWrapped ? failure.getCause() : failure));
+        return EffectResult.ofFailure(
+            FailureText.describe(isWrapped ? failure.getCause() : failure));
       }
       try {
         return new EffectResult(true, Codecs.toBytes(effect.outputCodec(), output));
-      } catch (RuntimeException codecFailure) {
-        return EffectResult.ofFailure(codecFailure.toString());
+      } catch (Throwable codecFailure) {
+        return EffectResult.ofFailure(FailureText.describe(codecFailure));
       }
     }
   }
@@ -129,7 +130,7 @@ public final class ApplicationCatalog {
                         .toList());
           } catch (PartialBatchException partial) {
             outputs = (List<O>) partial.getResults();
-            cause = String.valueOf(partial.getCause());
+            cause = FailureText.describe(partial.getCause());
           }
           EffectResult failure = EffectResult.ofFailure(cause);
           if (outputs.size() != inputs.size()) {
@@ -382,7 +383,7 @@ public final class ApplicationCatalog {
     try {
       kind.factory().get().restoreState(new byte[0]);
       return null;
-    } catch (RuntimeException | Error failure) {
+    } catch (Throwable failure) {
       return failure instanceof MissingValueException missing ? missing.getSchema() : null;
     }
   }

@@ -73,10 +73,10 @@ public final class Call<T> extends Input implements Output {
       Consumer<Outcome<T>> callback) {
 
     this.type = type;
-    this.target = target;
+    this.target = Objects.requireNonNull(target, "target");
     this.timeoutNanos = timeoutNanos;
     this.resultCodec = resultCodec;
-    this.callback = callback;
+    this.callback = Objects.requireNonNull(callback, "callback");
   }
 
   public ActorRef<?, ?> getTarget() {

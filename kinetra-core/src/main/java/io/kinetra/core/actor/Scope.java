@@ -112,6 +112,8 @@ abstract class Scope implements ActorSystem {
   @Override
   public final <R> Cancellable watch(ActorRef<?, R> target, Watcher<R> watcher) {
     checkAccess();
+    Objects.requireNonNull(target, "target");
+    Objects.requireNonNull(watcher, "watcher");
     Watch<R> watch = new Watch<>(this, target, watcher);
     emit(watch);
     return watch;
@@ -120,14 +122,17 @@ abstract class Scope implements ActorSystem {
   @Override
   public final Cancellable schedule(long delayNanos, Runnable task) {
     checkAccess();
-    return new Timer(this, 0, task)
-        .startAt(checkDuration("delayNanos", delayNanos, 0) + getNanoTime());
+    long dueNanos = checkDuration("delayNanos", delayNanos, 0) + getNanoTime();
+    return new Timer(this, 0, Objects.requireNonNull(task, "task")).startAt(dueNanos);
   }
 
   @Override
   public final Cancellable scheduleAtFixedRate(long periodNanos, Tick tick) {
     checkAccess();
-    return new Timer(this, checkDuration("periodNanos", periodNanos, 1), tick)
+    return new Timer(
+            this,
+            checkDuration("periodNanos", periodNanos, 1),
+            Objects.requireNonNull(tick, "tick"))
         .startAt(getNanoTime() + periodNanos);
   }
 
@@ -195,11 +200,13 @@ abstract class Scope implements ActorSystem {
     if (failure instanceof ThreadAbandonedError) {
       throw (Error) failure;
     }
+    if (failure instanceof OutOfMemoryError) {
+      executor.environment.threads().releaseHeapReserve();
+    }
     emit(new Output.Failure(subject, failure));
     return truncateCause(
-        failure instanceof StartFailedException
-            ? String.valueOf(failure.getCause())
-            : failure.toString());
+        FailureText.describe(
+            failure instanceof StartFailedException ? failure.getCause() : failure));
   }
 
   static String truncateCause(String cause) {

@@ -72,6 +72,11 @@ public final class Turn {
     return Objects.requireNonNull(activation);
   }
 
+  /** Returns the activation, or null between turns; any thread may call it. */
+  public @Nullable Activation<?, ?> findActivation() {
+    return activation;
+  }
+
   /** Returns the actor's kind and name, or null between turns; any thread may call it. */
   public @Nullable String describeActivation() {
     Activation<?, ?> current = activation;

@@ -57,7 +57,7 @@ class ActorExecutorTest {
                 }
               },
               ActivationObserver.Factory.NONE,
-              Thread::currentThread));
+              ThreadSupport.NONE));
   private final Activation<String, String> activation = startActivation(1);
 
   private final class ScriptedActor implements Actor<String, String> {

@@ -1,7 +1,6 @@
 package io.kinetra.node.log;
 
-import java.io.PrintWriter;
-import java.io.StringWriter;
+import io.kinetra.recording.actor.StackTraces;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
@@ -18,10 +17,7 @@ public final class LogText {
 
   /** Returns a stack trace whose lines are all indented, because messages may hold users' text. */
   public static String formatStackTrace(Throwable failure) {
-    StringWriter trace = new StringWriter();
-    failure.printStackTrace(new PrintWriter(trace));
-    return trace
-        .toString()
+    return StackTraces.format(failure)
         .lines()
         .limit(MAX_LINE_COUNT)
         .map(line -> "\n\t" + escapeInvisible(line.strip()))

@@ -1,14 +1,17 @@
 package io.kinetra.node.loop;
 
+import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.actor.ActorExecutor;
 import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.actor.Turn;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.data.hosting.ExecutorDriver;
 import io.kinetra.node.support.DaemonThreads;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -21,6 +24,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +58,9 @@ final class ActorThreads implements ExecutorDriver {
     /** An excused turn keeps the loop from reporting its progress, which is due. */
     void onExcusedInterval();
 
+    /** A handler of {@code key} is filling the heap, or that handler has ended. */
+    void onSuspicion(ActorKey key, boolean isSuspected);
+
     void onStuckTurn(Turn turn, Throwable evidence);
 
     /** The node cannot continue; {@code needsNotice} leaves it time to quarantine a name. */
@@ -68,7 +75,12 @@ final class ActorThreads implements ExecutorDriver {
     /** The checks that have seen this run; only the supervising thread uses it. */
     int checkCount;
 
-    Run(Turn turn, Thread thread) {
+    final ActorKey key;
+    final RunawayDetector runaway;
+
+    Run(Turn turn, ActorKey key, Thread thread) {
+      this.key = key;
+      runaway = new RunawayDetector(thread);
       this.turn = turn;
       this.thread = thread;
     }
@@ -112,6 +124,15 @@ final class ActorThreads implements ExecutorDriver {
 
   private long lastSequence;
   private int startedCount;
+
+  /** The turn that must stay out of the loop, so that the next check can take that over. */
+  private volatile long overdueSequence;
+
+  private volatile boolean isLoopDamaged;
+
+  private final List<Run> suspects = new ArrayList<>();
+  private volatile byte @Nullable [] heapReserve = createHeapReserve();
+
   private volatile long checkedSequence;
 
   /** The checks after the first that have seen the turn with {@link #checkedSequence}. */
@@ -172,6 +193,19 @@ final class ActorThreads implements ExecutorDriver {
     return Thread.currentThread();
   }
 
+  @Override
+  public void releaseHeapReserve() {
+    heapReserve = null;
+  }
+
+  /**
+   * G1 reuses only whole regions, each of which is at least 1 MiB and about 1/2,048 of the heap.
+   */
+  private static byte[] createHeapReserve() {
+    return new byte
+        [(int) Math.min(32 << 20, Math.max(1 << 20, Runtime.getRuntime().maxMemory() >> 10))];
+  }
+
   /** Makes the calling thread the loop's. */
   void adoptLoop() {
     inlineSequence = 0;
@@ -195,7 +229,9 @@ final class ActorThreads implements ExecutorDriver {
     inlineTurn = turn;
     inlineSequence = sequence;
     inlineState.lazySet(sequence + IN_HANDLER);
+    boolean unused = Thread.interrupted(); // Other application code may have left the flag set.
     heap.runTurn(executor, turn, nowNanos);
+    awaitTakeoverIfDue(sequence);
     if (!inlineState.compareAndSet(sequence + IN_HANDLER, sequence + ENDED)) {
       runs.remove(Thread.currentThread());
       complete(turn);
@@ -219,9 +255,29 @@ final class ActorThreads implements ExecutorDriver {
               + Thread.currentThread().getName()
               + "' is not the data loop's; use KinetraNode.execute");
     }
-    if (sequence != 0
-        && !inlineState.compareAndSet(sequence + IN_HANDLER, sequence + IN_LOOP_ACCESS)) {
-      throw new ThreadAbandonedError();
+    if (sequence != 0) {
+      awaitTakeoverIfDue(sequence);
+      if (!inlineState.compareAndSet(sequence + IN_HANDLER, sequence + IN_LOOP_ACCESS)) {
+        throw new ThreadAbandonedError();
+      }
+    }
+  }
+
+  /**
+   * Keeps the thread of an overdue turn out of the loop. A turn in which an error has interrupted
+   * the loop's own code counts as stuck too, because that code may have left its state half
+   * changed.
+   */
+  private void awaitTakeoverIfDue(long sequence) {
+    if (inlineState.get() == sequence + IN_LOOP_ACCESS) {
+      isLoopDamaged = true;
+      overdueSequence = sequence;
+      inlineState.set(sequence + IN_HANDLER);
+    }
+    while (overdueSequence == sequence
+        && inlineState.get() == sequence + IN_HANDLER
+        && !workers.isShutdown()) {
+      LockSupport.parkNanos(1_000_000);
     }
   }
 
@@ -264,6 +320,30 @@ final class ActorThreads implements ExecutorDriver {
       }
     }
     stuckThreads.removeIf(thread -> !thread.isAlive());
+    checkAllocations();
+  }
+
+  private void checkAllocations() {
+    for (Run suspect : List.copyOf(suspects)) {
+      if (!suspect.equals(runs.get(suspect.thread))) {
+        suspects.remove(suspect);
+        listener.onSuspicion(suspect.key, false);
+      }
+    }
+    long longLivedBytes = runs.isEmpty() ? 0 : heap.readLongLivedBytes();
+    for (Run run : runs.values()) {
+      if (longLivedBytes > 0
+          && !suspects.contains(run)
+          && run.runaway.isFillingHeap(longLivedBytes)) {
+        suspects.add(run);
+        listener.onSuspicion(run.key, true);
+      }
+    }
+    Runtime runtime = Runtime.getRuntime();
+    if (heapReserve == null
+        && runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() / 4 * 3) {
+      heapReserve = createHeapReserve();
+    }
   }
 
   /** Blocks the supervising thread for up to a second, if there is nothing to supervise. */
@@ -297,7 +377,7 @@ final class ActorThreads implements ExecutorDriver {
         executor = new ActorExecutor(environment);
         executors.set(executor);
       }
-      runs.put(thread, new Run(turn, thread));
+      runs.put(thread, new Run(turn, turn.getActivation().getKey(), thread));
       noteActivity();
       heap.runTurn(executor, turn, clock.getAsLong());
       runs.remove(thread);
@@ -326,12 +406,13 @@ final class ActorThreads implements ExecutorDriver {
     checkedSequence = sequence;
     Turn turn = inlineTurn;
     Thread thread = loopThread;
-    if (checkCount == 0 || turn == null || thread == null) {
+    Activation<?, ?> activation = turn == null ? null : turn.findActivation();
+    if (checkCount == 0 || turn == null || activation == null || thread == null) {
       return;
     }
     boolean isParallel = turn.isParallel();
     long runningNanos = checkCount * checkIntervalNanos;
-    if (!isParallel && runningNanos < serialTimeoutNanos) {
+    if (!isParallel && !isLoopDamaged && runningNanos < serialTimeoutNanos) {
       // The loop's own last report is up to one interval older than the turn.
       if (runningNanos < turn.maxExcusedNanos
           && (runningNanos + PROGRESS_INTERVAL_NANOS / 2) % PROGRESS_INTERVAL_NANOS
@@ -340,7 +421,8 @@ final class ActorThreads implements ExecutorDriver {
       }
       return;
     }
-    Run run = new Run(turn, thread);
+    overdueSequence = sequence;
+    Run run = new Run(turn, activation.getKey(), thread);
     runs.put(thread, run);
     if (!inlineState.compareAndSet(sequence + IN_HANDLER, sequence + ENDED)) {
       runs.remove(thread);
@@ -360,15 +442,16 @@ final class ActorThreads implements ExecutorDriver {
         new IllegalStateException(
             "a handler of actor "
                 + run.turn.describeActivation()
-                + " did not return within actor.handler_timeout="
-                + TimeUnit.NANOSECONDS.toMillis(timeoutNanos)
-                + "ms");
+                + (isLoopDamaged
+                    ? " exhausted the stack or the heap inside the data loop's code"
+                    : " did not return within actor.handler_timeout="
+                        + TimeUnit.NANOSECONDS.toMillis(timeoutNanos)
+                        + "ms"));
     evidence.setStackTrace(run.thread.getStackTrace());
     boolean isParallel = run.turn.isParallel();
     stuckThreads.add(run.thread);
     listener.onStuckTurn(run.turn, evidence);
-    if (!isParallel) {
-      listener.onFatalFailure(
+    if (!isParallel || isLoopDamaged) { listener.onFatalFailure(
           new IllegalStateException(
               "an actor of a kind without parallel execution is stuck, and may hold state that others share",
               evidence),

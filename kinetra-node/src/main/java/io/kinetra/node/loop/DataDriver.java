@@ -9,6 +9,7 @@ import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.actor.Turn;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.hosting.ActorLoad;
@@ -193,14 +194,7 @@ public final class DataDriver {
   private void runEffect(long effectId, String effectName, byte[] input) {
     Consumer<EffectResult> callback =
         result -> submitInput(nowNanos -> loop.handleEffectResult(nowNanos, effectId, result));
-    try {
-      catalog.executeEffect(effectName, input, callback);
-    } catch (Error failure) {
-      callback.accept(EffectResult.ofFailure(failure.toString()));
-      if (!(failure instanceof OutOfMemoryError)) {
-        throw failure;
-      }
-    }
+    catalog.executeEffect(effectName, input, callback);
   }
 
   private final class Output implements DataOutput, ActorThreads.Listener, HeapMonitor.Listener {
@@ -225,6 +219,11 @@ public final class DataDriver {
     @Override
     public void onExcusedInterval() {
       owner.submitCommands(List.of(new ControlCommand.ReportProgress()));
+    }
+
+    @Override
+    public void onSuspicion(ActorKey key, boolean isSuspected) {
+      submitInput(nowNanos -> loop.setSuspected(nowNanos, key, isSuspected));
     }
 
     @Override

@@ -127,6 +127,8 @@ public final class EventLoop {
       nowNanos = clock.getAsLong();
     }
     loop.poll(nowNanos);
+    // An interrupt flag that application code has left would end every sleep at once.
+    boolean unused = Thread.interrupted();
     socket.flush();
     iterationCount.incrementAndGet();
     long intervalNanos = batchPolicy.updateInterval(nowNanos);

@@ -53,6 +53,7 @@ final class HeapMonitor {
   private @Nullable MemoryPoolMXBean pool;
   private long trackedSinceBytes;
   private long liveBytes;
+
   private long nextCollectionNanos = System.nanoTime();
   private int lowCollectionCount;
   private long nextWindowNanos = System.nanoTime();
@@ -74,16 +75,27 @@ final class HeapMonitor {
     }
   }
 
+  /** Returns the used long-lived space, or 0 if most of the heap is free. */
+  long readLongLivedBytes() {
+    return isMostlyFree() ? 0 : getPool().getUsage().getUsed();
+  }
+
+  /** The management classes take time and memory to load, and most nodes never need them. */
+  private static boolean isMostlyFree() {
+    Runtime runtime = Runtime.getRuntime();
+    return runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() / 4;
+  }
+
   /** Runs on one thread, several times a second. */
   void checkHeap() {
     Runtime runtime = Runtime.getRuntime();
-    // The management classes take time and memory to load, and most nodes never need them.
-    if (tracker == null && runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() / 4) {
+    if (tracker == null && isMostlyFree()) {
       return;
     }
     MemoryUsage usage = getPool().getUsage();
     long maxBytes = usage.getMax() > 0 ? usage.getMax() : runtime.maxMemory();
     long usedBytes = usage.getUsed();
+
     boolean isFillingSoon = predictUsedBytes(usedBytes) >= COLLECTION_SHARE * maxBytes;
     if ((usedBytes < TRACKING_SHARE * maxBytes || !isFillingSoon) && lowCollectionCount == 0) {
       tracker = null;

@@ -170,7 +170,7 @@ public final class ActivationRecorder implements ActivationObserver {
     try {
       byte[] state = actor.saveSnapshot();
       return state == null ? null : ActivationSnapshot.take(activation, state, handles, locals);
-    } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError e) {
+    } catch (Throwable e) {
       LoggerFactory.getLogger(ActivationRecorder.class).debug("{} has no snapshot", activation, e);
       return null;
     }

@@ -1,9 +1,10 @@
 package io.kinetra.recording.actor;
 
+import io.kinetra.core.actor.FailureText;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 
-/** The text of an exception from application code, for a recording. */
+/** The text of an exception from application code, for a recording or a log. */
 public final class StackTraces {
   private static final int MAX_LENGTH = 16 << 10;
 
@@ -17,8 +18,10 @@ public final class StackTraces {
     StringWriter text = new StringWriter();
     try {
       failure.printStackTrace(new PrintWriter(text));
-    } catch (RuntimeException | StackOverflowError e) {
-      return failure.getClass().getName() + " (its text could not be produced)";
+    } catch (Throwable textFailure) {
+      text.getBuffer().setLength(0);
+      text.append(FailureText.describe(failure));
+      FailureText.listFrames(failure).forEach(frame -> text.append("\n\tat " + frame));
     }
     return text.getBuffer().substring(0, Math.min(MAX_LENGTH, text.getBuffer().length()));
   }

@@ -14,6 +14,7 @@ import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.NodeClock;
 import io.kinetra.core.actor.Output;
+import io.kinetra.core.actor.ThreadSupport;
 import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.codec.ActorKey;
@@ -72,7 +73,7 @@ final class ActivationRunner
                 process.id(),
                 this,
                 unused -> this,
-                () -> this),
+                ThreadSupport.NONE),
             this);
     activation = createActivation(kind);
   }

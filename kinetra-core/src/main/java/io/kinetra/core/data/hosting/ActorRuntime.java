@@ -9,6 +9,7 @@ import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Turn;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
@@ -133,7 +134,7 @@ public final class ActorRuntime extends DataComponent {
         SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL),
         driver,
         driver.getObservers(),
-        driver::getCurrentThread);
+        driver);
   }
 
   /** Runs {@code task} outside any actor; an exception is reported and has no other effect. */
@@ -182,6 +183,10 @@ public final class ActorRuntime extends DataComponent {
     if (!actor.isEnded()) {
       mailboxes.addFirst(actor, new Input.Stop(StopReason.FAILED, null));
     }
+  }
+
+  public void setSuspected(ActorKey key, boolean isSuspected) {
+    quarantine.setSuspected(key, isSuspected);
   }
 
   public void setHeapLow(boolean isHeapLow) {

@@ -4,13 +4,14 @@ import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.actor.ActorExecutor;
 import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.NodeClock;
+import io.kinetra.core.actor.ThreadSupport;
 import io.kinetra.core.actor.Turn;
 
 /**
  * The threads, clocks and memory of a process, real or simulated. The defaults suit a driver with
  * one thread.
  */
-public interface ExecutorDriver extends NodeClock {
+public interface ExecutorDriver extends NodeClock, ThreadSupport {
   /** A heap for which no default limit is lowered. */
   long LARGE_HEAP_BYTES = 4L << 30;
 
@@ -23,11 +24,6 @@ public interface ExecutorDriver extends NodeClock {
 
   default long getMaxHeapBytes() {
     return LARGE_HEAP_BYTES;
-  }
-
-  /** Returns an object that identifies the calling thread. */
-  default Object getCurrentThread() {
-    return this;
   }
 
   default ActivationObserver.Factory getObservers() {
@@ -67,6 +63,6 @@ public interface ExecutorDriver extends NodeClock {
    */
   default void beginLoopAccess() {}
 
-  /** Allows a takeover again. */
+  /** Allows a takeover again. An access that never ends was interrupted by an error. */
   default void endLoopAccess() {}
 }

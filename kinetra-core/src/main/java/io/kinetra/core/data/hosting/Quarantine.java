@@ -56,11 +56,24 @@ final class Quarantine extends DataComponent {
     }
   }
 
+  /**
+   * Quarantines {@code key} on the other members, or withdraws that. It precedes a failure that
+   * would leave this node no time to tell them, and does not affect the running activation.
+   */
+  void setSuspected(ActorKey key, boolean isSuspected) {
+    int remainingMillis = isSuspected ? (int) (durationNanos / 1_000_000) : 0;
+    for (int slot = 0; slot < cluster.getView().getSlotCount() && !contains(key); slot++) {
+      sendToPeer(slot, new HostingMessages.Quarantine(key, 1, remainingMillis));
+    }
+  }
+
   void handleMessage(HostingMessages.Quarantine message) {
     ActorKey key = message.key();
     Penalty previous = entries.get(key);
     long endNanos = time.getNowNanos() + message.remainingMillis() * 1_000_000L;
-    if (previous == null || endNanos > previous.endNanos()) {
+    if (message.remainingMillis() == 0) {
+      entries.remove(key);
+    } else if (previous == null || endNanos > previous.endNanos()) {
       store(key, new Penalty(message.strikeCount(), endNanos));
     }
   }
@@ -100,13 +113,17 @@ final class Quarantine extends DataComponent {
 
   private void send(int slot, ActorKey key, Penalty entry) {
     long remainingMillis = (entry.endNanos() - time.getNowNanos()) / 1_000_000;
-    if (remainingMillis > 0
-        && slot != cluster.getSelfSlot()
-        && cluster.getView().isOccupied(slot)) {
-      sender.send(
+    if (remainingMillis > 0) {
+      sendToPeer(
           slot,
           new HostingMessages.Quarantine(
               key, entry.strikeCount(), (int) Math.min(remainingMillis, Integer.MAX_VALUE)));
+    }
+  }
+
+  private void sendToPeer(int slot, HostingMessages.Quarantine message) {
+    if (slot != cluster.getSelfSlot() && cluster.getView().isOccupied(slot)) {
+      sender.send(slot, message);
     }
   }
 }
