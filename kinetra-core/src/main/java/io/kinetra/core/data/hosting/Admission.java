@@ -19,9 +19,13 @@ final class Admission extends DataComponent {
   private static final int ACTOR_SHARE_DIVISOR = 4;
   private static final int SHEDDING_DIVISOR = 16;
 
+  /** The part of its timeout that a reply may wait in its link. */
+  private static final int REPLY_WAIT_DIVISOR = 4;
+
   private final Mailboxes mailboxes;
   final Quarantine quarantine;
   private final long maxDelayNanos;
+  private final long requestTimeoutNanos;
   private final long maxBytes;
   private final int maxActorCount;
   private boolean isHeapLow;
@@ -30,6 +34,7 @@ final class Admission extends DataComponent {
     super(context);
     this.mailboxes = mailboxes;
     this.quarantine = quarantine;
+    requestTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
     maxDelayNanos = config.get(ExecutorConfig.MAX_MAILBOX_DELAY);
     maxBytes = config.get(ExecutorConfig.MAX_MAILBOX_SIZE);
     maxActorCount = config.get(DataConfig.MAX_ACTOR_COUNT);
@@ -56,7 +61,7 @@ final class Admission extends DataComponent {
     boolean isAdmitted =
         hasRoom(actor.mailbox)
             && (message.isRequest()
-                ? canAnswerInTime(actor, message) && !links.isBacklogged(message.callerSlot)
+                ? canAnswerInTime(actor, message) && canSendReplyInTime(message)
                 : !hasStandingQueue(actor));
     if (!isAdmitted) {
       actor.hostedKind.overloadedCount++;
@@ -94,6 +99,13 @@ final class Admission extends DataComponent {
         ? mailboxes.getByteCount() < maxBytes + maxBytes / 2
         : mailboxes.getByteCount() < maxBytes
             && mailbox.getByteCount() < maxBytes / ACTOR_SHARE_DIVISOR;
+  }
+
+  /** Small requests can ask for more large replies than the network carries. */
+  private boolean canSendReplyInTime(Delivery request) {
+    return !links.isBacklogged(request.callerSlot)
+        && links.estimateWaitNanos(request.callerSlot)
+            <= Math.max(requestTimeoutNanos, request.getTimeoutNanos()) / REPLY_WAIT_DIVISOR;
   }
 
   private boolean canAnswerInTime(HostedActor actor, Delivery request) {

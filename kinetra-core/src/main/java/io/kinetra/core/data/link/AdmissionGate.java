@@ -105,6 +105,11 @@ final class AdmissionGate {
             || isNodeBacklogged());
   }
 
+  long estimateWaitNanos(int slot) {
+    Link link = table.findLink(slot);
+    return link == null ? 0 : link.estimateWaitNanos(table.nowNanos);
+  }
+
   private int getLevel(int slot, @Nullable Link firstLink) {
     int level =
         Math.max(table.backlog.node.share.getLevel(table.nowNanos), table.getPeerLevel(slot));

@@ -163,6 +163,11 @@ public final class LinkLayer implements Loop {
     return table.backlog.node.getDelayNanos();
   }
 
+  /** Returns how long a new message to {@code slot} would wait behind earlier ones. */
+  public long estimateWaitNanos(int slot) {
+    return gate.estimateWaitNanos(slot);
+  }
+
   /** Returns whether the queue is so long that even replies and updates should be dropped. */
   public boolean isBacklogged(int slot) {
     return gate.isBacklogged(slot);

@@ -1,0 +1,62 @@
+package io.kinetra.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Placement;
+import io.kinetra.scenario.NetworkSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Small requests ask one host for three times the replies that its network carries. */
+class LargeReplyOverloadTest {
+  private static final long BYTES_PER_SECOND = 5_000_000;
+  private static final ActorKind<Long, byte[]> KIND =
+      ActorKind.of(
+          "download",
+          Codecs.LONG,
+          Codecs.BYTES,
+          () -> (context, length, reply) -> reply.send(new byte[length.intValue()]));
+
+  @ParameterizedTest(name = "replyBytes={0}")
+  @ValueSource(longs = {20_000, 80_000, 400_000})
+  void answersAtCapacityAndRefusesTheRest(long replyBytes) {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(1, 4)
+            .setMachineCount(4)
+            .setNetwork(
+                new NetworkSpec(
+                    500_000, 200_000, 0, 8 * BYTES_PER_SECOND, 512 << 10, 1_500, 0, List.of()))
+            .addApplication(builder -> builder.addKind(KIND))
+            .start();
+    ActorRef<Long, byte[]> target = KIND.getRef("file");
+    assertThat(cluster.create(0, target, Placement.LOCAL)).isInstanceOf(Outcome.Ok.class);
+    long capacityPerSecond = BYTES_PER_SECOND / replyBytes;
+    List<Class<?>> outcomeTypes = new ArrayList<>();
+    for (int node = 1; node <= 3; node++) {
+      cluster.execute(
+          node,
+          system ->
+              system.scheduleAtFixedRate(
+                  1_000_000_000 / capacityPerSecond,
+                  (skippedCount, latenessNanos) ->
+                      system.ask(
+                          target, replyBytes, outcome -> outcomeTypes.add(outcome.getClass()))));
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    outcomeTypes.clear();
+
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(Collections.frequency(outcomeTypes, Outcome.Ok.class) / 15.0)
+        .isGreaterThan(0.7 * capacityPerSecond);
+    assertThat(Collections.frequency(outcomeTypes, Outcome.Unknown.class)).isZero();
+  }
+}
