@@ -13,6 +13,7 @@ import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.cli.trace.CheckCommand;
 import io.kinetra.cli.trace.TraceCommand;
 import io.kinetra.config.BadInputException;
+import io.kinetra.node.log.NonBlockingOutput;
 import io.kinetra.node.support.Release;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -67,6 +68,9 @@ public final class KinetraCommand {
   }
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("node")) {
+      NonBlockingOutput.replaceStandardStreams();
+    }
     System.exit(execute(createWriter(System.out), createWriter(System.err), arguments));
   }
 
