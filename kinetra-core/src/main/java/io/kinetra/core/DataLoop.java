@@ -197,6 +197,11 @@ public final class DataLoop implements Loop {
     actors.reportRunningActors(sink);
   }
 
+  /** Returns the number of hosted names; another thread may read a stale value. */
+  public int getActorCount() {
+    return actors.getActorCount();
+  }
+
   public LinkCounters getLinkCounters() {
     return links.getCounters();
   }

@@ -157,6 +157,32 @@ class ContainmentProcessTest {
   }
 
   @Test
+  @Order(2)
+  void survivesAStackOverflowAroundTell() throws Exception {
+    for (int index = 0; index < 5; index++) {
+      ActorRef<String, String> target = HarmfulNode.SERIAL.getRef("recursive-" + index);
+      waitUntil(
+          () ->
+              client.ask(target, "recurse").join() instanceof Outcome.Unknown<String> unknown
+                  && unknown.cause().contains("StackOverflowError"));
+    }
+
+    assertNoHostIsHarmed();
+  }
+
+  @Test
+  @Order(2)
+  void passesNoInterruptFlagToTheNextTurn() throws Exception {
+    for (int index = 0; index < 2; index++) {
+      waitUntil(
+          () ->
+              client.ask(HarmfulNode.SERIAL.getRef("interrupter"), "interrupt").join()
+                      instanceof Outcome.Ok<String> ok
+                  && ok.value().equals("false"));
+    }
+  }
+
+  @Test
   @Order(4)
   void keepsServingBesideAStuckActorOfAParallelKind() throws Exception {
     ActorRef<String, String> stuck = HarmfulNode.PARALLEL.getRef("stuck");

@@ -46,6 +46,25 @@ final class HarmfulNode {
             leaked.add(new byte[8 << 20]);
           }
         }
+        case "fill slowly" -> {
+          while (true) {
+            IntStream.range(0, 1_000).forEach(index -> leaked.add(new byte[200]));
+            LockSupport.parkNanos(5_000_000);
+          }
+        }
+        case "hold" -> leaked.add(new byte[32 << 10]);
+        case "churn" ->
+            context.scheduleAtFixedRate(
+                Duration.ofMillis(10),
+                (skippedCount, latenessNanos) -> {
+                  leaked.clear();
+                  leaked.add(new byte[256 << 10]);
+                });
+        case "recurse" -> tellRecursively(context);
+        case "interrupt" -> {
+          reply.send(Boolean.toString(Thread.currentThread().isInterrupted()));
+          Thread.currentThread().interrupt();
+        }
         case "sleep" -> LockSupport.parkNanos(1_000_000);
         case "flood" -> {
           // 200 MB in all, to twenty actors that handle a thousand messages a second each.
@@ -70,6 +89,11 @@ final class HarmfulNode {
         default -> {}
       }
       reply.send(Thread.currentThread().getName());
+    }
+
+    private static void tellRecursively(ActorSystem system) {
+      system.tell(SERIAL.getRef("sink"), "ping");
+      tellRecursively(system);
     }
 
     private static void repeat(

@@ -233,8 +233,10 @@ final class ActorThreads implements ExecutorDriver {
     heap.runTurn(executor, turn, nowNanos);
     awaitTakeoverIfDue(sequence);
     if (!inlineState.compareAndSet(sequence + IN_HANDLER, sequence + ENDED)) {
-      runs.remove(Thread.currentThread());
-      complete(turn);
+      if (turn.isParallel() && !isLoopDamaged) { // Any other turn has been given up.
+        runs.remove(Thread.currentThread());
+        complete(turn);
+      }
       throw new ThreadAbandonedError();
     }
     inlineSequence = 0;
@@ -339,9 +341,7 @@ final class ActorThreads implements ExecutorDriver {
         listener.onSuspicion(run.key, true);
       }
     }
-    Runtime runtime = Runtime.getRuntime();
-    if (heapReserve == null
-        && runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() / 4 * 3) {
+    if (heapReserve == null && HeapMonitor.readHeapBytes() < getMaxHeapBytes() / 4 * 3) {
       heapReserve = createHeapReserve();
     }
   }
@@ -431,7 +431,7 @@ final class ActorThreads implements ExecutorDriver {
     loopThread = null;
     thread.setName("kinetra-actor");
     listener.onTakeover();
-    if (!isParallel) {
+    if (!isParallel || isLoopDamaged) {
       runs.remove(thread);
       abandon(run, serialTimeoutNanos);
     }
@@ -451,7 +451,8 @@ final class ActorThreads implements ExecutorDriver {
     boolean isParallel = run.turn.isParallel();
     stuckThreads.add(run.thread);
     listener.onStuckTurn(run.turn, evidence);
-    if (!isParallel || isLoopDamaged) { listener.onFatalFailure(
+    if (!isParallel || isLoopDamaged) {
+      listener.onFatalFailure(
           new IllegalStateException(
               "an actor of a kind without parallel execution is stuck, and may hold state that others share",
               evidence),

@@ -4,10 +4,12 @@ import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ActorExecutor;
 import io.kinetra.core.actor.Turn;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what the turns of each activation allocate. Any thread may call it. */
@@ -37,10 +39,19 @@ final class AllocationTracker {
   /** Turns that allocate less are not counted; it rises until the table has room. */
   private volatile long minTurnBytes = 256;
 
+  private final Map<Long, Long> startBytesByThread = readAllocatedBytes();
+
+  /** The usage of the young space at the start, whose promotion looks like growth. */
+  private final long youngBytes;
+
+  AllocationTracker(long youngBytes) {
+    this.youngBytes = youngBytes;
+  }
+
   void runTurn(ActorExecutor executor, Turn turn, long nowNanos) {
-    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    long turnStartBytes = threads.getCurrentThreadAllocatedBytes();
     executor.run(turn, nowNanos);
-    long byteCount = threads.getCurrentThreadAllocatedBytes() - startBytes;
+    long byteCount = threads.getCurrentThreadAllocatedBytes() - turnStartBytes;
     if (byteCount >= minTurnBytes) {
       totals.merge(
           turn.getActivation(), new Total(byteCount, Math.max(1, turn.handledCount)), Total::add);
@@ -52,13 +63,25 @@ final class AllocationTracker {
 
   /**
    * Returns the one activation that explains {@code growthBytes} of live objects, or null. A busy
-   * actor allocates much too, but little for each input.
+   * actor allocates much too, but little for each input. What it allocates may be garbage, so it
+   * must also hold half of the growth, unless all other code together has allocated less than that.
    */
   @Nullable Activation<?, ?> findSuspect(long growthBytes) {
+    long allBytes =
+        youngBytes
+            + readAllocatedBytes().entrySet().stream()
+                .mapToLong(
+                    entry -> entry.getValue() - startBytesByThread.getOrDefault(entry.getKey(), 0L))
+                .filter(byteCount -> byteCount > 0)
+                .sum();
     List<Map.Entry<Activation<?, ?>, Total>> candidates =
         totals.entrySet().stream()
             .filter(entry -> entry.getValue().byteCount() >= growthBytes / 2)
             .sorted(Comparator.comparingLong(entry -> -entry.getValue().getBytesPerInput()))
+            .filter(
+                entry ->
+                    allBytes - entry.getValue().byteCount() < growthBytes / 2
+                        || ReachableSize.mayHold(entry.getKey(), growthBytes / 2))
             .limit(2)
             .toList();
     boolean isClear =
@@ -67,6 +90,12 @@ final class AllocationTracker {
                 && candidates.get(0).getValue().getBytesPerInput()
                     >= LEAD_FACTOR * candidates.get(1).getValue().getBytesPerInput());
     return isClear ? candidates.get(0).getKey() : null;
+  }
+
+  private Map<Long, Long> readAllocatedBytes() {
+    return Arrays.stream(threads.getAllThreadIds())
+        .boxed()
+        .collect(Collectors.toMap(id -> id, id -> threads.getThreadAllocatedBytes(id)));
   }
 
   private synchronized void removeSmallest() {

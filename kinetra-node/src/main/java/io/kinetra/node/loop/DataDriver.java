@@ -72,7 +72,7 @@ public final class DataDriver {
     this.effectExecutor = effectExecutor;
     this.owner = owner;
     Output output = new Output();
-    heap = new HeapMonitor(output);
+    heap = new HeapMonitor(output, this::getActorCount);
     threads = new ActorThreads(config, stack.getClock(), wallClock, observers, heap, output);
     stack.getObserver().onStart(nowNanos, identity, config, new byte[0]);
     loop =
@@ -158,6 +158,10 @@ public final class DataDriver {
   /** Returns, on any thread, the actor whose callback is running on the loop's thread, or null. */
   public @Nullable String getRunningActorName() {
     return threads.getInlineActorName();
+  }
+
+  private int getActorCount() {
+    return loop.getActorCount();
   }
 
   private void startLoopThread(boolean isTakeover) {

@@ -9,6 +9,7 @@ import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
 import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ final class HeapMonitor {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int PREDICTED_WINDOW_COUNT = 6;
 
+  /** The actors count as more numerous once they have grown by one part in this many. */
+  private static final int ACTOR_GROWTH_DIVISOR = 16;
+
   /** Receives the decisions, on the monitoring thread. */
   interface Listener {
     void onHeapLow(boolean isLow);
@@ -49,10 +53,15 @@ final class HeapMonitor {
   }
 
   private final Listener listener;
+  private final IntSupplier actorCount;
   private volatile @Nullable AllocationTracker tracker;
   private @Nullable MemoryPoolMXBean pool;
   private long trackedSinceBytes;
   private long liveBytes;
+  private int measuredActorCount;
+
+  /** What the shares for a drain and an exit refer to. */
+  private long capacityBytes;
 
   private long nextCollectionNanos = System.nanoTime();
   private int lowCollectionCount;
@@ -62,7 +71,8 @@ final class HeapMonitor {
   private long windowBytes;
   private long previousWindowBytes;
 
-  HeapMonitor(Listener listener) {
+  HeapMonitor(Listener listener, IntSupplier actorCount) {
+    this.actorCount = actorCount;
     this.listener = listener;
   }
 
@@ -82,8 +92,21 @@ final class HeapMonitor {
 
   /** The management classes take time and memory to load, and most nodes never need them. */
   private static boolean isMostlyFree() {
-    Runtime runtime = Runtime.getRuntime();
-    return runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() / 4;
+    return readHeapBytes() < Runtime.getRuntime().maxMemory() / 4;
+  }
+
+  /** Returns the usage of the whole heap, garbage included. */
+  static long readHeapBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  /**
+   * Returns whether a young space of fixed size must count as live. While the actors do not become
+   * more, it is taken for garbage, so that a steady load causes no full collection.
+   */
+  private boolean mayOverflow(long maxBytes) {
+    return maxBytes < Runtime.getRuntime().maxMemory()
+        && actorCount.getAsInt() > measuredActorCount + measuredActorCount / ACTOR_GROWTH_DIVISOR;
   }
 
   /** Runs on one thread, several times a second. */
@@ -94,7 +117,7 @@ final class HeapMonitor {
     }
     MemoryUsage usage = getPool().getUsage();
     long maxBytes = usage.getMax() > 0 ? usage.getMax() : runtime.maxMemory();
-    long usedBytes = usage.getUsed();
+    long usedBytes = mayOverflow(maxBytes) ? readHeapBytes() : usage.getUsed();
 
     boolean isFillingSoon = predictUsedBytes(usedBytes) >= COLLECTION_SHARE * maxBytes;
     if ((usedBytes < TRACKING_SHARE * maxBytes || !isFillingSoon) && lowCollectionCount == 0) {
@@ -103,7 +126,7 @@ final class HeapMonitor {
     }
     boolean isGrowing = usedBytes > liveBytes + (maxBytes - liveBytes) / 3;
     if (tracker == null) {
-      restartTracking(usedBytes);
+      restartTracking(usage.getUsed(), readHeapBytes() - usage.getUsed());
     } else if ((usedBytes >= COLLECTION_SHARE * maxBytes && isGrowing)
         || (lowCollectionCount > 0 && System.nanoTime() - nextCollectionNanos >= 0)) {
       collect(maxBytes);
@@ -129,15 +152,24 @@ final class HeapMonitor {
             + Math.max(
                 TimeUnit.SECONDS.toNanos(1), COLLECTION_PAUSE_FACTOR * (endNanos - startNanos));
     // A full collection leaves live objects that did not fit in the young space.
-    liveBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
-    double share = (double) liveBytes / maxBytes;
-    lowCollectionCount = share >= LOW_SHARE ? lowCollectionCount + 1 : 0;
+    liveBytes = readHeapBytes();
+    measuredActorCount = actorCount.getAsInt();
+    lowCollectionCount = liveBytes >= LOW_SHARE * maxBytes ? lowCollectionCount + 1 : 0;
+    if (lowCollectionCount <= 1) {
+      // One promotion can pass every limit. The young space then holds the excess, and the node
+      // leaves only if refusing does not end the growth.
+      capacityBytes =
+          Math.max(
+              maxBytes,
+              Math.min((long) (liveBytes / COLLECTION_SHARE), Runtime.getRuntime().maxMemory()));
+    }
+    double share = (double) liveBytes / capacityBytes;
     listener.onHeapLow(lowCollectionCount > 0);
     String summary =
         "live objects take "
             + (liveBytes >> 20)
             + " of the "
-            + (maxBytes >> 20)
+            + (capacityBytes >> 20)
             + " MiB that the heap has for them";
     long growthBytes = liveBytes - trackedSinceBytes;
     Activation<?, ?> suspect =
@@ -158,12 +190,12 @@ final class HeapMonitor {
       listener.onHeapExhausted(new IllegalStateException(summary), share < EXIT_SHARE);
     }
     if (suspect != null || lowCollectionCount == 0) {
-      restartTracking(liveBytes);
+      restartTracking(liveBytes, 0);
     }
   }
 
-  private void restartTracking(long usedBytes) {
-    tracker = new AllocationTracker();
+  private void restartTracking(long usedBytes, long youngBytes) {
+    tracker = new AllocationTracker(youngBytes);
     trackedSinceBytes = usedBytes;
   }
 

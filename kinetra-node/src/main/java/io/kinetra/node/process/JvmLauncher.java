@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * are stopped; elsewhere a child calls {@link #exitWithParent}.
  */
 public final class JvmLauncher implements AutoCloseable {
+  /** Lets the log be written, and the actor that has filled the heap fail and be quarantined. */
+  private static final long HALT_DELAY_NANOS = 3_000_000_000L;
+
   /** Keep 30 nodes on one machine small; journal/node-footprint.md has the measurements. */
   private static final List<String> LEAN_OPTIONS =
       List.of(
@@ -259,6 +263,7 @@ public final class JvmLauncher implements AutoCloseable {
                 .error("Thread {} has ended", thread.getName(), failure);
           } finally {
             if (failure instanceof OutOfMemoryError) {
+              LockSupport.parkNanos(HALT_DELAY_NANOS);
               Runtime.getRuntime().halt(3);
             }
           }

@@ -1,8 +1,4 @@
 package io.kinetra.sim.actor;
-import io.kinetra.api.Outcome;
-import io.kinetra.api.Owner;
-import io.kinetra.api.Refusal;
-import org.junit.jupiter.api.Test;
 
 import static io.kinetra.sim.actor.Ledger.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +10,10 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.EffectHandler;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
+import io.kinetra.api.Refusal;
 import io.kinetra.sim.SimulatedCluster;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
