@@ -1,5 +1,8 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
 import { ACTOR_CHECKS } from "../lib/actors.js";
-import { testChecks } from "./support.js";
+import { checkRecord } from "../lib/verdicts.js";
+import { testChecks, testExpectedFailure } from "./support.js";
 
 /** @import { ActorEvent, Request, RunRecord, Update } from "../lib/record.js" */
 
@@ -169,3 +172,53 @@ const CORRUPTIONS = [
 ];
 
 testChecks(ACTOR_CHECKS, createRecord, CORRUPTIONS);
+
+/** @type {(record: RunRecord, promiseName: string) => void} */
+const assertViolated = (record, promiseName) =>
+  assert.equal(
+    checkRecord(record, ACTOR_CHECKS).find(({ name }) => name === promiseName)?.verdict,
+    "VIOLATED",
+  );
+
+/**
+ * The move from node 1 to node 2 ends in a blank start at 8.2 s. Node 3 is killed afterwards.
+ *
+ * @param {number} killMs
+ */
+function createLostMove(killMs) {
+  const { record, third } = createRecord();
+  third.detail = "ON_DEMAND";
+  record.faults.push({ kind: "kill", nodes: [3], startMs: killMs, endMs: 9_000 });
+  return record;
+}
+
+test("state-kept rejects a state that is lost 400 ms before a bystander is killed", () =>
+  assertViolated(createLostMove(8_600), "state-kept"));
+
+testExpectedFailure(
+  "state-kept rejects a state that is lost 100 ms before a bystander is killed",
+  "F98: a failure of any node within 250 ms excuses a lost state",
+  () => assertViolated(createLostMove(8_300), "state-kept"),
+);
+
+/**
+ * Every call to `actor` is refused for 20 s, without a fault.
+ *
+ * @param {string} actor
+ */
+function createOutage(actor) {
+  const { record, addRequest } = createRecord();
+  for (let sentMs = 10_000; sentMs <= 30_000; sentMs += 1_000) {
+    addRequest(sentMs, "call", actor, { outcome: "refused", reason: "unavailable" });
+  }
+  return record;
+}
+
+test("names-answer rejects 20 s of refusals for a plain name", () =>
+  assertViolated(createOutage("counter/0"), "names-answer"));
+
+testExpectedFailure(
+  "names-answer rejects 20 s of refusals for a durable name",
+  "F98: the check omits durable names",
+  () => assertViolated(createOutage("ledger/0"), "names-answer"),
+);

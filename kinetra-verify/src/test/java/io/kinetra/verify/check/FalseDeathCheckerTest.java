@@ -12,6 +12,7 @@ import io.kinetra.trace.ProcessEvent;
 import io.kinetra.verify.report.Report;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FalseDeathCheckerTest {
   private final ScriptedHistory history = new ScriptedHistory();
@@ -166,6 +167,29 @@ class FalseDeathCheckerTest {
   @Test
   void treatsBackToBackPausesAsOneLongPause() {
     history.pause(16, 18, 4).pause(18.1, 20, 4).markDead(20, 0, 4).assertAccepted(25);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F96: pauses that are less than 1.5 s apart add up",
+      withExceptions = AssertionError.class)
+  void rejectsAnEvictionAfterRepeatedShortPauses() {
+    history.evictLastNode(20).assertRejectedDespite(25, "S2", "was evicted", this::repeatPauses);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F96: pauses that are less than 1.5 s apart add up",
+      withExceptions = AssertionError.class)
+  void rejectsAVerdictAfterRepeatedShortPauses() {
+    history.markDead(20, 0, 4).assertRejectedDespite(25, "S2", "marked node=4", this::repeatPauses);
+  }
+
+  /** Node 4 alternates pauses of 0.7 s with 0.5 s of running. */
+  private void repeatPauses() {
+    for (int index = 0; index < 6; index++) {
+      history.pause(13 + 1.2 * index, 13.7 + 1.2 * index, 4);
+    }
   }
 
   @Test

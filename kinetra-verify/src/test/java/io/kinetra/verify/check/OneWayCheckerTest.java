@@ -14,12 +14,14 @@ import io.kinetra.core.model.Member;
 import io.kinetra.core.model.View;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.trace.EventType;
+import io.kinetra.trace.Impairment;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.verify.report.OneWayMessages;
 import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.report.Violation;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 tells an actor on node 1. */
 class OneWayCheckerTest {
@@ -262,6 +265,82 @@ class OneWayCheckerTest {
     IntStream.range(0, 5).forEach(node -> count(node, "accepted=100 handled=" + handledCount));
     history.process(3.5, 4, ProcessEvent.CRASH).evictLastNode(6);
     assertThat(history.check(45).verdict()).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F93: a drop as overloaded needs no overload",
+      withExceptions = AssertionError.class)
+  void rejectsTheDropOfTheOnlyMessageAsOverloadedAfterAShortPause() {
+    history.pause(1.9, 3.4, 1);
+    accept(2, 1);
+    drop(3.5, 1, Refusal.OVERLOADED);
+    history.assertRejected(20, "S10", "");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F93: an untraced drop as overloaded needs no overload",
+      withExceptions = AssertionError.class)
+  void rejectsTheDropOfTheOnlyUntracedMessageAsOverloaded() {
+    count(0, "accepted=1 message_hash=5");
+    count(1, "dropped_overloaded=1 message_hash=-5");
+    history.assertRejected(20, "S10", "");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F93: a slow node anywhere excuses every drop",
+      withExceptions = AssertionError.class)
+  void rejectsADropBesideASlowBystander() {
+    assertDropRejectedDespite(
+        Impairment.of(Impairment.Kind.SLOW, ScriptedHistory.range(4, 5), new BitSet(), 2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F93: a bad link anywhere excuses every drop",
+      withExceptions = AssertionError.class)
+  void rejectsADropBesideABystandersBadLink() {
+    assertDropRejectedDespite(
+        Impairment.of(
+            Impairment.Kind.LOSS, ScriptedHistory.range(4, 5), ScriptedHistory.range(3, 4), 0.1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F93: a slow node anywhere excuses every untraced drop",
+      withExceptions = AssertionError.class)
+  void rejectsAnUntracedDropBeforeABystanderSlowsDown() {
+    count(0, "accepted=1 message_hash=5");
+    count(1, "dropped_unavailable=1 message_hash=-5");
+    Impairment slowness =
+        Impairment.of(Impairment.Kind.SLOW, ScriptedHistory.range(4, 5), new BitSet(), 2);
+    history.assertRejectedDespite(
+        60, "S10", "were dropped", () -> history.impair(10, 11, slowness));
+  }
+
+  /** A crash can lose messages or its own counts, but node 4 has reported that it accepted none. */
+  @Test
+  @ExpectedToFail(
+      value = "F93: any failure turns off the balance of untraced messages",
+      withExceptions = AssertionError.class)
+  void rejectsASurplusOfUntracedEndsBeforeABystanderCrashes() {
+    count(0, "accepted=2 message_hash=5");
+    count(1, "handled=3 message_hash=-8");
+    count(4, "accepted=0");
+    history.assertRejectedDespite(
+        60,
+        "S10",
+        "3 were handled or dropped",
+        () -> history.process(10, 4, ProcessEvent.CRASH).evictLastNode(14));
+  }
+
+  private void assertDropRejectedDespite(Impairment impairment) {
+    accept(2, 1);
+    drop(2.1, 1, Refusal.UNAVAILABLE);
+    history.assertRejectedDespite(
+        60, "S10", "was dropped", () -> history.impair(1.5, 3, impairment));
   }
 
   /** Returns a name whose primary and backups are not on node 4. */

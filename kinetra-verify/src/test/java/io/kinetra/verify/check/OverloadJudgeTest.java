@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 calls one name, and node 3 or 4 is slow. */
 class OverloadJudgeTest {
@@ -74,6 +75,17 @@ class OverloadJudgeTest {
     slowNode(3, 40, 100).actor(1, 3, 1, ActorEvent.STARTED);
     callHost(3, 5, 35, 0, Refusal.OVERLOADED)
         .assertRejected(40, "S9", "300 of the 300 traced requests to slow hosts");
+  }
+
+  /** The host proves a capacity of 10 calls a second while it is slow, and then answers 1. */
+  @Test
+  @ExpectedToFail(
+      value = "F95: the 70% of S9 count admitted calls, not the capacity",
+      withExceptions = AssertionError.class)
+  void rejectsASlowHostThatAnswersATenthOfItsCapacity() {
+    slowNode(3, 70, 100).actor(1, 3, 1, ActorEvent.STARTED);
+    callHost(3, 5, 20, 10, Refusal.OVERLOADED);
+    callHost(3, 20, 65, 1, Refusal.OVERLOADED).assertRejected(70, "S9", "");
   }
 
   @Test

@@ -102,8 +102,12 @@ public final class ScriptedHistory {
   }
 
   public ScriptedHistory useSockets(double clockErrorSeconds) {
+    return useSockets(clockErrorSeconds, NODE_COUNT);
+  }
+
+  public ScriptedHistory useSockets(double clockErrorSeconds, int machineCount) {
     manifest =
-        RunManifest.of("scripted", RunManifest.SOCKETS, 1, NODE_COUNT, NODE_COUNT, true)
+        RunManifest.of("scripted", RunManifest.SOCKETS, 1, NODE_COUNT, machineCount, true)
             .withHost(0, 0, toNanos(clockErrorSeconds));
     return this;
   }
@@ -392,6 +396,23 @@ public final class ScriptedHistory {
                     .startsWith(invariant)
                     .contains(messagePart));
     return report;
+  }
+
+  /**
+   * Asserts that a violation is still reported after {@code irrelevantChange}.
+   *
+   * @throws IllegalStateException if it is not reported before the change, so that a wrong history
+   *     cannot pass for an expected failure
+   */
+  public void assertRejectedDespite(
+      double endSeconds, String invariant, String messagePart, Runnable irrelevantChange) {
+    try {
+      assertRejected(endSeconds, invariant, messagePart);
+    } catch (AssertionError e) {
+      throw new IllegalStateException("the control does not violate invariant=" + invariant, e);
+    }
+    irrelevantChange.run();
+    assertRejected(endSeconds, invariant, "");
   }
 
   public static BitSet range(int first, int limit) {

@@ -1,0 +1,142 @@
+package io.kinetra.verify.check;
+
+import static io.kinetra.verify.check.ScriptedHistory.toNanos;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.trace.DropReason;
+import io.kinetra.trace.ProcessEvent;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Failed calls that violate a promise whatever happens to other names, nodes and callers. */
+class CallStrictnessTest {
+  private static final long OTHER_NAME_ID = ScriptedHistory.NAME_ID + 1;
+
+  private final ScriptedHistory history = new ScriptedHistory();
+
+  @Test
+  @ExpectedToFail(
+      value = "F92: an overloaded refusal of any node and name explains a failure",
+      withExceptions = AssertionError.class)
+  void rejectsAFailureBesideAnotherNamesOverload() {
+    history.actor(1, 1, 1, ActorEvent.STARTED).refuse(41, 0, Refusal.UNAVAILABLE);
+    history.assertRejectedDespite(60, "P5", "did not answer", () -> refuseOtherName(42, 0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F92: a datagram that any node drops explains 16 failures",
+      withExceptions = AssertionError.class)
+  void rejectsFailuresBesideADroppedControlDatagramOfOtherNodes() {
+    history.actor(1, 1, 1, ActorEvent.STARTED);
+    for (int sequence = 0; sequence < 16; sequence++) {
+      history.refuse(41 + sequence / 100.0, sequence, Refusal.UNAVAILABLE);
+    }
+    history.assertRejectedDespite(60, "P5", "did not answer", () -> dropControlDatagram(43));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F92: the cluster's overload share discards a name's proven outage",
+      withExceptions = AssertionError.class)
+  void rejectsAnOutageBesideAnotherNamesOverload() {
+    beginOutage()
+        .assertRejectedDespite(
+            35,
+            "S7",
+            "name=session-7",
+            () -> {
+              // The burst lasts 1 s, so that it is no outage of the other name.
+              for (int sequence = 0; sequence < 200; sequence++) {
+                refuseOtherName(20 + sequence / 200.0, sequence);
+              }
+            });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F92: on real processes, any number of failures within 2 s passes",
+      withExceptions = AssertionError.class)
+  void rejectsTwoSecondsOfFailuresOnRealProcesses() {
+    history.actor(1, 1, 1, ActorEvent.STARTED);
+    for (int sequence = 0; sequence < 180; sequence++) {
+      history.refuse(41.1 + sequence / 100.0, sequence, Refusal.UNAVAILABLE);
+    }
+    history.assertRejectedDespite(60, "P5", "did not answer", () -> history.useSockets(0));
+  }
+
+  /** Nodes 0 to 2 are a well-connected quorum throughout. */
+  @Test
+  @ExpectedToFail(
+      value = "F94: a fault of any node restarts the clock of S7",
+      withExceptions = AssertionError.class)
+  void rejectsAnOutageAcrossAnotherNodesCrash() {
+    beginOutage()
+        .assertRejectedDespite(
+            33, "S7", "name=session-7", () -> history.process(20, 3, ProcessEvent.CRASH));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F94: an answer to another caller resets the clock of S7",
+      withExceptions = AssertionError.class)
+  void rejectsAnOutageForOneCallerOfTheQuorum() {
+    beginOutage().actor(1, 2, 1, ActorEvent.STARTED);
+    Outcome<String> reply = new Outcome.Ok<>("", ScriptedHistory.getAddress(2).toString(), 1);
+    history.assertRejectedDespite(
+        35,
+        "S7",
+        "name=session-7",
+        () -> {
+          history.atNode(20.495, 2, trace -> trace.recordHandled(toNanos(20.495), 3, 0, 1, 1));
+          endOtherCallersRequest(20.5, 0, ScriptedHistory.NAME_ID, reply);
+        });
+  }
+
+  /** The name refuses every call of node 0 for 18 s after the crash of node 4. */
+  private ScriptedHistory beginOutage() {
+    history.process(10, 4, ProcessEvent.CRASH).evictLastNode(16);
+    for (int sequence = 0; sequence <= 18; sequence++) {
+      history.refuse(11 + sequence, sequence, Refusal.UNAVAILABLE);
+    }
+    return history;
+  }
+
+  private void refuseOtherName(double seconds, long sequence) {
+    endOtherCallersRequest(
+        seconds, sequence, OTHER_NAME_ID, new Outcome.Refused<>(Refusal.OVERLOADED));
+  }
+
+  /** Ends a request of node 3 that took 10 ms. */
+  private void endOtherCallersRequest(
+      double seconds, long sequence, long nameId, Outcome<?> outcome) {
+    long startNanos = toNanos(seconds - 0.01);
+    history.atNode(
+        seconds,
+        3,
+        trace ->
+            trace.recordRequest(
+                toNanos(seconds), sequence, nameId, startNanos, startNanos, outcome, 1));
+  }
+
+  private void dropControlDatagram(double seconds) {
+    byte[] datagram = new byte[32];
+    history.add(
+        seconds,
+        4,
+        writer ->
+            writer.recordDropped(
+                toNanos(seconds),
+                4,
+                DropReason.RECEIVE_BUFFER_FULL,
+                Channel.CONTROL,
+                3,
+                4,
+                datagram,
+                0,
+                datagram.length));
+  }
+}

@@ -1,0 +1,79 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.StateChange;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An actor moves from node 4 to node 1 at 25 s, and S6 is violated while all nodes are healthy. */
+class MoveStrictnessTest {
+  private final ScriptedHistory history =
+      new ScriptedHistory()
+          .useWorkload()
+          .actor(1, 4, 1, ActorEvent.STARTED)
+          .stopActor(25, 4, 1, StopReason.MIGRATED)
+          .actor(25.1, 1, 2, ActorEvent.STARTED);
+
+  @Test
+  void rejectsAnUnknownOutcomeOfADrain() {
+    loseOutcome();
+    completeDrain().assertRejected(40, "S6", "ended as unknown");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F95: S6 judges requests only near a graceful stop",
+      withExceptions = AssertionError.class)
+  void rejectsAnUnknownOutcomeOfRebalancing() {
+    loseOutcome().assertRejected(40, "S6", "");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F95: S6 judges no request within 30 s after any fault",
+      withExceptions = AssertionError.class)
+  void rejectsAnUnknownOutcomeLongAfterAShortPause() {
+    loseOutcome();
+    completeDrain().assertRejectedDespite(40, "S6", "ended as unknown", this::pauseBystander);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F95: S6 judges no state within 30 s after any fault",
+      withExceptions = AssertionError.class)
+  void rejectsALostStateLongAfterAShortPause() {
+    history.assertRejectedDespite(40, "S6", "no activation began with it", this::pauseBystander);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F95: S6 judges no state within 10 s before any fault",
+      withExceptions = AssertionError.class)
+  void rejectsAStateThatWasLostBeforeABystanderCrashed() {
+    history.assertRejectedDespite(
+        40, "S6", "no activation began with it", () -> history.process(33, 3, ProcessEvent.CRASH));
+  }
+
+  /** The state arrives, but a request that is sent during the move times out. */
+  private ScriptedHistory loseOutcome() {
+    return history
+        .changeState(25.1, 1, 2, StateChange.Step.INHERITED, 0)
+        .endRequest(25, 27, 0, new Outcome.Unknown<>("timeout"), 0);
+  }
+
+  private ScriptedHistory completeDrain() {
+    return history
+        .evictLastNode(26)
+        .member(26, 0, 4, 1, 0, MemberStatus.LEFT, MemberCause.VIEW)
+        .process(26.1, 4, ProcessEvent.STOP);
+  }
+
+  private void pauseBystander() {
+    history.pause(5, 5.1, 3);
+  }
+}
