@@ -33,6 +33,7 @@ final class CheckpointSession implements ActorLocal {
   }
 
   private static final Codec<long[]> TOKENS_CODEC = Codecs.forType(long[].class);
+  private static final String TOO_LARGE = "the checkpoint exceeds actor.max_message_size";
   private static final int MAX_SOURCE_COUNT = 8;
 
   private final ActorContext<?, ?> context;
@@ -90,6 +91,19 @@ final class CheckpointSession implements ActorLocal {
 
   void discardUnknownComponents() {
     rewriter = new StateRewriter(null, new byte[0]);
+  }
+
+  /** Throws if a write of {@code state} could never succeed. */
+  void checkWritable(StoredState state, @Nullable WakeUp wakeUp) {
+    StoredState merged = addUnknownComponents(state);
+    long maxBytes = StoreClaim.getMaxWriteBytes(context);
+    // The exact size costs two more copies, so it is computed only near the limit.
+    if (merged.value().length + merged.reminders().length > maxBytes / 2) {
+      Write write = new Write(writer, sequence + 1, merged.toBytes(), wakeUp);
+      if (Codecs.toBytes(CheckpointStore.SAVE.inputCodec(), write).length > maxBytes) {
+        throw new IllegalArgumentException(TOO_LARGE);
+      }
+    }
   }
 
   /** Writes {@code state} and {@code wakeUp}, for which null means as in {@link Write}. */
@@ -248,7 +262,7 @@ final class CheckpointSession implements ActorLocal {
       throw new IllegalStateException("this node has no CheckpointStore among its applications");
     }
     if (reason == Refusal.TOO_LARGE) {
-      throw new IllegalArgumentException("the checkpoint exceeds actor.max_message_size");
+      throw new IllegalArgumentException(TOO_LARGE);
     }
     return "the node refused the call to the checkpoint store: " + reason;
   }

@@ -74,6 +74,10 @@ final class DurableState<S> {
         Codecs.toBytes(codec, value), StoredState.getSchema(codec), reminders.toBytes());
   }
 
+  StoredState encodeInitialValue() {
+    return StoredState.encode(codec, initialState.get());
+  }
+
   /** Takes the value and the reminders from a result of {@link #encodeValue}. */
   void revertTo(StoredState stored) {
     value = Codecs.fromBytes(codec, stored.value());

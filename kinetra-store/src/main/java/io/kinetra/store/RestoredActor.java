@@ -38,7 +38,12 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   private long armedWakeUpVersion = -1;
   private long lastActivityNanos;
   private boolean isPersistRequested;
+  private boolean isDeleteRequested;
   private boolean isStopping;
+
+  /** Throws the exception that fails this actor, once what was persisted before it is durable. */
+  private @Nullable Runnable deferredFailure;
+
   private boolean isFailing;
 
   RestoredActor(
@@ -54,7 +59,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
             context,
             state,
             () -> WakeUps.create(context, state.reminders, definition.isRestarted() && !isStopping),
-            this::updateGates);
+            this::updateGates, this::runGuarded);
     actor = Objects.requireNonNull(definition.factory().get(), "the factory returned null");
   }
 
@@ -118,56 +123,123 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       return;
     }
     lastActivityNanos = getNanoTime();
-    runCallback(() -> actor.onMessage(this, message, wrapReply(reply)));
+    runCallback(
+        () -> {
+          try {
+            actor.onMessage(this, message, wrapReply(reply));
+            requirePersistedVersion();
+          } catch (ThreadAbandonedError nodeFailure) {
+            throw nodeFailure;
+          } catch (Throwable failure) {
+            if (writer.hasPendingVersion()) {
+              reply.fail(failure.toString()); // The runtime gets the exception only later.
+            }
+            throw failure;
+          }
+        });
   }
 
   void handleStop(StopReason reason) {
     String cause = "the actor stopped as " + reason + " before its write was durable";
     gate.failReplies(cause);
     try {
-      actor.onStop(this, reason);
-      // After a failure the state may be half changed, and in a move it has already been sent.
-      if ((reason == StopReason.FINISHED || reason == StopReason.SHUTDOWN) && !isSaved()) {
+      if (reason == StopReason.FAILED) {
+        writer.freeze(); // The state may be half changed.
+      }
+      runGuarded(
+          () -> {
+            actor.onStop(this, reason);
+            if (reason != StopReason.FAILED && !isFailing) {
+              requirePersistedVersion();
+              gate.sealOutputs(writer.getRequiredVersion());
+            }
+          });
+      // In a move the state has already been sent.
+      if (reason != StopReason.MIGRATED && reason != StopReason.LOST && !isSaved()) {
         writer.startWrite();
       }
-      if (reason != StopReason.FAILED && !isPersistRequested) {
-        gate.sealOutputs(writer.getRequiredVersion());
-        gate.releaseOutputs(writer.getDurableVersion());
-      }
+      gate.releaseOutputs(writer.getDurableVersion());
+      throwDeferredFailure();
     } finally {
       gate.discardOutputs(cause);
     }
   }
 
   boolean isSaved() {
-    return writer.getDurableVersion() == state.getVersion();
+    return writer.isSaved();
   }
 
-  /** Returns what a successor must write before it restores, or no bytes. */
   byte[] encodeUnsavedState() {
-    return isSaved()
-        ? new byte[0]
-        : CheckpointSession.of(context).addUnknownComponents(state.encodeValue()).toBytes();
+    return writer.encodeUnsavedState();
   }
 
   @Override
   void runCallback(Runnable callback) {
-    if (isStopping || isFailing) {
-      return;
+    if (!isStopping && !isFailing) {
+      runGuarded(
+          () -> {
+            callback.run();
+            completeCallback();
+          });
     }
-    callback.run();
+  }
+
+  private void completeCallback() {
     if (isStopping) {
       addStopOutput();
     }
-    if (isPersistRequested) {
-      isPersistRequested = false;
-      writer.requireCurrentVersion();
-    }
+    requirePersistedVersion();
     gate.sealOutputs(writer.getRequiredVersion());
     writer.flush();
     updateGates();
     if (armedWakeUpVersion != state.getWakeUpVersion()) {
       armReminderTimer();
+    }
+  }
+
+  private void requirePersistedVersion() {
+    if (isDeleteRequested) {
+      isDeleteRequested = false;
+      CheckpointSession.of(context).discardUnknownComponents();
+    }
+    if (isPersistRequested) {
+      isPersistRequested = false;
+      writer.requireCurrentVersion();
+    }
+  }
+
+  /**
+   * If {@code step} throws, no further callback runs, and the actor fails once the changes of the
+   * earlier ones are durable and their outputs have left. Its messages wait for the successor.
+   */
+  private void runGuarded(Runnable step) {
+    try {
+      step.run();
+    } catch (ThreadAbandonedError nodeFailure) {
+      throw nodeFailure;
+    } catch (Throwable failure) {
+      if (!writer.hasPendingVersion()) {
+        throw failure;
+      }
+      writer.freeze();
+      gate.discardUnsealedOutputs("the callback threw " + failure.getClass().getName());
+      if (!isFailing) {
+        isFailing = true;
+        deferredFailure =
+            () -> {
+              throw failure;
+            };
+      }
+      writer.flush();
+      updateGates();
+    }
+  }
+
+  private void throwDeferredFailure() {
+    Runnable failure = deferredFailure;
+    deferredFailure = null;
+    if (failure != null) {
+      failure.run();
     }
   }
 
@@ -196,7 +268,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   @Override
   public void deleteState() {
     state.delete();
-    CheckpointSession.of(context).discardUnknownComponents();
+    isDeleteRequested = true;
     isPersistRequested = true;
   }
 
@@ -238,7 +310,10 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   }
 
   private void updateGates() {
-    gate.releaseOutputs(writer.getDurableVersion());
+    runGuarded(() -> gate.releaseOutputs(writer.getDurableVersion()));
+    if (!writer.hasPendingVersion()) {
+      throwDeferredFailure();
+    }
     String overdueCause = writer.findOverdueCause();
     if (overdueCause != null) {
       gate.failReplies(Outcome.Unknown.STORE_FAILURE_PREFIX + overdueCause);
@@ -276,35 +351,27 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     lastActivityNanos = getNanoTime();
     runCallback(() -> runReminder(reminder));
     // If the handler persisted nothing, its outputs leave before the removal is written.
-    writer.requireCurrentVersion();
-    writer.flush();
+    runCallback(() -> isPersistRequested = true);
   }
 
-  /**
-   * If the handler throws, the actor fails only after the earlier changes and the time of the next
-   * attempt are durable. So no request is lost to the failure, and the successor serves meanwhile.
-   */
+  /** If the handler throws, the time of the next attempt is persisted in place of its changes. */
   private void runReminder(Reminders.Reminder reminder) {
     StoredState previousState = state.encodeValue();
     state.reminders.remove(reminder.name());
     state.markWakeUpChanged();
     try {
       actor.onReminder(this, reminder.name(), reminder.dueTime());
+requirePersistedVersion();
     } catch (OutOfMemoryError | ThreadAbandonedError nodeFailure) {
       throw nodeFailure;
     } catch (Throwable failure) {
-      gate.discardUnsealedOutputs("the reminder's handler threw " + failure);
       state.revertTo(previousState);
       state.reminders.postpone(reminder, getWallTime());
       persistWakeUp();
       isStopping = false;
-      isFailing = true;
-      gate.addOutput(
-          () -> {
-            throw failure;
-          },
-          null,
-          0);
+isDeleteRequested = false;
+      requirePersistedVersion();
+      throw failure;
     }
   }
 

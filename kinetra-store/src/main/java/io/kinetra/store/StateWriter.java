@@ -1,5 +1,6 @@
 package io.kinetra.store;
 
+import java.util.function.Consumer;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Cancellable;
 import io.kinetra.core.codec.WireReader;
@@ -21,13 +22,21 @@ final class StateWriter {
 
   static final String NO_ANSWER = "the checkpoint store does not answer";
 
+  /** One encoded version; null components mean what they do in {@link CheckpointStore.Write}. */
+  private record EncodedVersion(long version, @Nullable StoredState state, @Nullable WakeUp wakeUp) {}
+
   private final ActorContext<?, ?> context;
   private final DurableState<?> state;
   private final Supplier<WakeUp> wakeUpSource;
   private final Runnable listener;
+  private final Consumer<Runnable> guard;
   private final CheckpointSession session;
   private List<CheckpointSession.WriteCallback> backgroundCallbacks = List.of();
   private @Nullable Cancellable migrationHold;
+
+  /** The required version until it is durable. A later callback may change the value, and throw. */
+  private @Nullable EncodedVersion pending;
+
   private String failure = NO_ANSWER;
   private long requiredVersion;
   private long durableVersion;
@@ -36,13 +45,15 @@ final class StateWriter {
   private boolean isBusy;
   private boolean isOverdue;
   private boolean isTimerArmed;
+  private boolean isFrozen;
 
-  /** {@code listener} runs when the durable version rises or the store becomes overdue. */
+  /** {@code listener} runs when the durable version rises or the store becomes overdue. {@code guard} runs a step that encodes the state, and handles its exception. */
   StateWriter(
       ActorContext<?, ?> context,
       DurableState<?> state,
       Supplier<WakeUp> wakeUpSource,
-      Runnable listener) {
+      Runnable listener, Consumer<Runnable> guard) {
+this.guard = guard;
     this.context = context;
     this.state = state;
     this.wakeUpSource = wakeUpSource;
@@ -63,9 +74,35 @@ final class StateWriter {
     return isOverdue ? failure : null;
   }
 
-  /** Makes the current version one that is written until it is durable. */
+  boolean hasPendingVersion() {
+    return pending != null;
+  }
+
+  /** Makes the current version one that is written until it is durable; throws if none can be. */
   void requireCurrentVersion() {
+    if (state.getVersion() > Math.max(requiredVersion, durableVersion)) {
+      pending = encodeCurrentVersion();
+    }
     requiredVersion = state.getVersion();
+  }
+
+  /** Excludes the changes since the required version from all further writes. */
+  void freeze() {
+    isFrozen = true;
+    backgroundCallbacks = List.of();
+  }
+
+  boolean isSaved() {
+    return isFrozen ? pending == null : durableVersion == state.getVersion();
+  }
+
+  /** Returns what a successor must write before it restores, or no bytes. */
+  byte[] encodeUnsavedState() {
+    if (isSaved()) {
+      return new byte[0];
+    }
+    StoredState unsaved = pending != null && isFrozen ? pending.state() : state.encode();
+    return session.addUnknownComponents(unsaved == null ? state.encodeInitialValue() : unsaved).toBytes();
   }
 
   void addBackgroundCallback(CheckpointSession.WriteCallback callback) {
@@ -90,17 +127,31 @@ final class StateWriter {
 
   /** Writes the current version, even behind a write in flight. */
   void startWrite() {
+    EncodedVersion encoded = encodeCurrentVersion();
+    long version = encoded.version();
     isBusy = true;
-    long version = state.getVersion();
     List<CheckpointSession.WriteCallback> callbacks = backgroundCallbacks;
     backgroundCallbacks = List.of();
     session.write(
-        state.encode(),
-        state.getWakeUpVersion() > durableVersion ? wakeUpSource.get() : null,
+        encoded.state(),
+        encoded.wakeUp(),
         cause -> {
           handleResult(version, cause);
           callbacks.forEach(callback -> callback.complete(cause));
         });
+  }
+
+  private EncodedVersion encodeCurrentVersion() {
+    if (pending != null && isFrozen) {
+      return pending;
+    }
+    WakeUp wakeUp = state.getWakeUpVersion() > durableVersion ? wakeUpSource.get() : null;
+    if (pending != null && pending.version() == state.getVersion()) {
+      return new EncodedVersion(pending.version(), pending.state(), wakeUp);
+    }
+    StoredState encoded = state.encode();
+    if (encoded != null) { session.checkWritable(encoded, wakeUp); }
+    return new EncodedVersion(state.getVersion(), encoded, wakeUp);
   }
 
   /** Returns whether no write is in flight or waits for a retry. */
@@ -132,6 +183,7 @@ final class StateWriter {
       return;
     }
     durableVersion = version;
+    pending = version >= requiredVersion ? null : pending;
     failure = NO_ANSWER;
     isOverdue = false;
     retryNanos = Checkpoints.MIN_RETRY_NANOS;
@@ -145,7 +197,7 @@ final class StateWriter {
 
   private void resumeWriting() {
     isBusy = false;
-    flush();
+    guard.accept(this::flush);
   }
 
   /** One timer serves many writes, so that a busy actor does not start and cancel one for each. */

@@ -1,5 +1,6 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 public final class StoreClaim implements ActorLocal {
   /** In the store's own encoding; null until the store has confirmed a claim. */
   public byte @Nullable [] encoded;
+
+  /** Returns the limit on the encoded input of a write by {@code context}. */
+  public static long getMaxWriteBytes(ActorContext<?, ?> context) {
+    return context instanceof Scope scope ? scope.executor.environment.maxMessageBytes() : Integer.MAX_VALUE;
+  }
 
   @Override
   public byte[] saveSnapshot() {

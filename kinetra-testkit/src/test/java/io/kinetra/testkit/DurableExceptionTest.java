@@ -1,0 +1,101 @@
+package io.kinetra.testkit;
+
+import static io.kinetra.testkit.ScriptedCluster.CREDIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.testkit.ScriptedCluster.Script;
+import java.time.Duration;
+
+/** An exception takes back only the callback that throws it. */
+class DurableExceptionTest {
+  private static final Script CREDIT_AND_THROW =
+      context -> {
+        context.getState()[0] += 1_000;
+        context.persist(context.getState());
+        throw new IllegalStateException("planted");
+      };
+
+  private final ScriptedCluster actors = new ScriptedCluster();
+
+  private void startCluster(SimulationRun run) {
+    run.allowApplicationFailures();
+    actors.start(run.buildCluster(3).setConfig("actor.max_message_size", "64KiB"));
+    actors.readBalance("a");
+  }
+
+  private void assertBalanceAfterOneFailure(long expectedBalance) {
+    actors.runSeconds(4);
+    assertThat(actors.readBalance("a")).isEqualTo(expectedBalance);
+    assertThat(actors.cluster.getEvents().getApplicationFailures()).hasSize(1);
+    assertThat(actors.deadLetters).isEmpty();
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsTheChangesAndOutputsOfEarlierMessages(SimulationRun run) {
+    startCluster(run);
+    long credit = actors.createMessage(CREDIT);
+    Script forward = context -> context.tell(actors.kind.getRef("b"), credit);
+
+    actors.tell("a", CREDIT, CREDIT, CREDIT, forward, CREDIT_AND_THROW, CREDIT);
+
+    assertBalanceAfterOneFailure(4);
+    assertThat(actors.readBalance("b")).isOne();
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsEarlierChangesIfATimerThrowsDuringAnOutage(SimulationRun run) {
+    startCluster(run);
+    actors.store.isDown = true;
+
+    actors.tell(
+        "a",
+        CREDIT,
+        CREDIT,
+        context -> context.schedule(0, () -> CREDIT_AND_THROW.accept(context)));
+    actors.runSeconds(5);
+    actors.tell("a", CREDIT);
+    actors.store.isDown = false;
+
+    assertBalanceAfterOneFailure(3);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void givesTheExceptionToItsCallerWhileEarlierChangesWait(SimulationRun run) {
+    startCluster(run);
+    actors.store.isDown = true;
+
+    actors.tell("a", CREDIT);
+    assertThat(actors.tryAsk("a", CREDIT_AND_THROW).toString()).contains("Unknown", "planted");
+    actors.store.isDown = false;
+
+    assertBalanceAfterOneFailure(1);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsLaterChangesIfAHeldOutputThrows(SimulationRun run) {
+    startCluster(run);
+    Script invalidAsk = context -> context.ask(context.getSelf(), 0L, Duration.ZERO, outcome -> {});
+
+    actors.tell("a", CREDIT, invalidAsk, CREDIT, CREDIT);
+
+    assertBalanceAfterOneFailure(3);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsEarlierChangesIfAStateIsTooLarge(SimulationRun run) {
+    startCluster(run);
+
+    actors.tell("a", CREDIT, CREDIT, context -> context.persist(new long[70_000]), CREDIT);
+
+    assertBalanceAfterOneFailure(3);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsEarlierChangesIfAnUnsavedStateIsTooLarge(SimulationRun run) {
+    startCluster(run);
+
+    actors.tell("a", CREDIT, CREDIT, context -> context.setState(new long[70_000]));
+
+    assertBalanceAfterOneFailure(2);
+  }
+}
