@@ -34,7 +34,6 @@ final class CheckpointSession implements ActorLocal {
 
   private static final Codec<long[]> TOKENS_CODEC = Codecs.forType(long[].class);
   private static final String TOO_LARGE = "the checkpoint exceeds actor.max_message_size";
-  private static final int MAX_SOURCE_COUNT = 8;
 
   private final ActorContext<?, ?> context;
   private final StoreClaim claim;
@@ -70,7 +69,7 @@ final class CheckpointSession implements ActorLocal {
       byte[] schema,
       BiConsumer<byte @Nullable [], StateRewriter> onLoaded,
       Consumer<String> onFailure) {
-    long[] unusedSourceTokens = beginClaim();
+    beginRestore();
     context.runEffect(
         CheckpointStore.LOAD,
         writer,
@@ -214,24 +213,42 @@ final class CheckpointSession implements ActorLocal {
   }
 
   /**
+   * Until its first restore has ended, the state in memory continues no checkpoint. If it moves
+   * then, it takes along the negated token, which holds no claim, so no successor can save it over
+   * a checkpoint without a restore of its own.
+   */
+  private void beginRestore() {
+    long[] tokens = decodeTokens();
+    if (tokens.length == 0) {
+      claim.encoded = Codecs.toBytes(TOKENS_CODEC, new long[] {-writer.fencingToken()});
+    } else if (tokens[0] > 0) {
+      long[] unusedSourceTokens = beginClaim();
+    }
+  }
+
+  /**
    * Returns the tokens of the predecessors whose claim this activation may take over, oldest first.
-   * Its own token joins them, because it may move on before it learns the result.
+   * Its own token joins them, because it may move on before it learns the result. Any of them may
+   * hold the claim, so none is dropped before the store has answered.
    */
   private long[] beginClaim() {
-    if (isClaimConfirmed || claim.encoded == null) {
+    if (isClaimConfirmed) {
       return new long[0];
     }
     long[] sourceTokens =
-        Arrays.stream(Codecs.fromBytes(TOKENS_CODEC, claim.encoded))
-            .filter(token -> token != writer.fencingToken())
+        Arrays.stream(decodeTokens())
+            .filter(token -> Math.abs(token) != writer.fencingToken())
             .toArray();
-    LongStream keptTokens =
-        Arrays.stream(sourceTokens).skip(Math.max(0, sourceTokens.length - MAX_SOURCE_COUNT));
     claim.encoded =
         Codecs.toBytes(
             TOKENS_CODEC,
-            LongStream.concat(keptTokens, LongStream.of(writer.fencingToken())).toArray());
+            LongStream.concat(Arrays.stream(sourceTokens), LongStream.of(writer.fencingToken()))
+                .toArray());
     return sourceTokens;
+  }
+
+  private long[] decodeTokens() {
+    return claim.encoded == null ? new long[0] : Codecs.fromBytes(TOKENS_CODEC, claim.encoded);
   }
 
   private void confirmClaim() {

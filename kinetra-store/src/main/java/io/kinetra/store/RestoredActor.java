@@ -59,7 +59,8 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
             context,
             state,
             () -> WakeUps.create(context, state.reminders, definition.isRestarted() && !isStopping),
-            this::updateGates, this::runGuarded);
+            this::updateGates,
+            this::runGuarded);
     actor = Objects.requireNonNull(definition.factory().get(), "the factory returned null");
   }
 
@@ -361,7 +362,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     state.markWakeUpChanged();
     try {
       actor.onReminder(this, reminder.name(), reminder.dueTime());
-requirePersistedVersion();
+      requirePersistedVersion();
     } catch (OutOfMemoryError | ThreadAbandonedError nodeFailure) {
       throw nodeFailure;
     } catch (Throwable failure) {
@@ -369,7 +370,7 @@ requirePersistedVersion();
       state.reminders.postpone(reminder, getWallTime());
       persistWakeUp();
       isStopping = false;
-isDeleteRequested = false;
+      isDeleteRequested = false;
       requirePersistedVersion();
       throw failure;
     }

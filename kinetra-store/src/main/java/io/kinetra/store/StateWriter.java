@@ -1,6 +1,5 @@
 package io.kinetra.store;
 
-import java.util.function.Consumer;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Cancellable;
 import io.kinetra.core.codec.WireReader;
@@ -9,6 +8,7 @@ import io.kinetra.store.CheckpointStore.WakeUp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,8 @@ final class StateWriter {
   static final String NO_ANSWER = "the checkpoint store does not answer";
 
   /** One encoded version; null components mean what they do in {@link CheckpointStore.Write}. */
-  private record EncodedVersion(long version, @Nullable StoredState state, @Nullable WakeUp wakeUp) {}
+  private record EncodedVersion(
+      long version, @Nullable StoredState state, @Nullable WakeUp wakeUp) {}
 
   private final ActorContext<?, ?> context;
   private final DurableState<?> state;
@@ -47,13 +48,17 @@ final class StateWriter {
   private boolean isTimerArmed;
   private boolean isFrozen;
 
-  /** {@code listener} runs when the durable version rises or the store becomes overdue. {@code guard} runs a step that encodes the state, and handles its exception. */
+  /**
+   * {@code listener} runs when the durable version rises or the store becomes overdue. {@code
+   * guard} runs a step that encodes the state, and handles its exception.
+   */
   StateWriter(
       ActorContext<?, ?> context,
       DurableState<?> state,
       Supplier<WakeUp> wakeUpSource,
-      Runnable listener, Consumer<Runnable> guard) {
-this.guard = guard;
+      Runnable listener,
+      Consumer<Runnable> guard) {
+    this.guard = guard;
     this.context = context;
     this.state = state;
     this.wakeUpSource = wakeUpSource;
@@ -102,7 +107,9 @@ this.guard = guard;
       return new byte[0];
     }
     StoredState unsaved = pending != null && isFrozen ? pending.state() : state.encode();
-    return session.addUnknownComponents(unsaved == null ? state.encodeInitialValue() : unsaved).toBytes();
+    return session
+        .addUnknownComponents(unsaved == null ? state.encodeInitialValue() : unsaved)
+        .toBytes();
   }
 
   void addBackgroundCallback(CheckpointSession.WriteCallback callback) {
@@ -150,7 +157,9 @@ this.guard = guard;
       return new EncodedVersion(pending.version(), pending.state(), wakeUp);
     }
     StoredState encoded = state.encode();
-    if (encoded != null) { session.checkWritable(encoded, wakeUp); }
+    if (encoded != null) {
+      session.checkWritable(encoded, wakeUp);
+    }
     return new EncodedVersion(state.getVersion(), encoded, wakeUp);
   }
 

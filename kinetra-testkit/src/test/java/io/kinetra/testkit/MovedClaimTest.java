@@ -9,6 +9,7 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
+import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
@@ -89,7 +90,7 @@ class MovedClaimTest {
 
     @Override
     public byte[] saveState() {
-      return Codecs.toBytes(Codecs.LONG, sum);
+      return Codecs.toBytes(Codecs.LONG, sum == null ? 0L : sum);
     }
 
     @Override
@@ -170,6 +171,22 @@ class MovedClaimTest {
     cluster = run.startCluster(3, store, builder -> builder.addKind(SAVING_ON_STOP));
 
     assertThat(moveTwiceAndSave(SAVING_ON_STOP, false)).isEqualTo(109);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void savesNoStateThatMovedBeforeItsRestoreEnded(SimulationRun run) {
+    cluster = run.startCluster(3, store, builder -> builder.addKind(PLAIN));
+    store.rows.save(
+        new Write(new Writer(PLAIN.name(), "a", 1), 1, Codecs.toBytes(Codecs.LONG, 100L)));
+    cluster.create(2, PLAIN.getRef("a"), Placement.LOCAL);
+
+    store.isDown = true;
+    add(PLAIN, 0);
+    cluster.leave(2).runUntil("the drain", Duration.ofSeconds(20), () -> !cluster.isRunning(2));
+    store.isDown = false;
+
+    assertThat(add(PLAIN, 1)).isInstanceOf(Outcome.Unknown.class);
+    assertThat(read(PLAIN).value()).isEqualTo(100);
   }
 
   @SimulationTest(seedCount = 2)

@@ -11,7 +11,9 @@ public final class StoreClaim implements ActorLocal {
 
   /** Returns the limit on the encoded input of a write by {@code context}. */
   public static long getMaxWriteBytes(ActorContext<?, ?> context) {
-    return context instanceof Scope scope ? scope.executor.environment.maxMessageBytes() : Integer.MAX_VALUE;
+    return context instanceof Scope scope
+        ? scope.executor.environment.maxMessageBytes()
+        : Integer.MAX_VALUE;
   }
 
   @Override
