@@ -26,6 +26,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
   final ActorContext<M, R> context;
   final OutputGate gate = new OutputGate();
   private int pendingCallCount;
+  private boolean isStarting;
 
   GatedContext(ActorContext<M, R> context) {
     this.context = context;
@@ -123,7 +124,8 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
   @Override
   public final <U> Cancellable watch(ActorRef<?, U> target, Watcher<U> watcher) {
     GatedWatch<U> watch = new GatedWatch<>(watcher);
-    gate.addOutput(() -> watch.start(target), null, 0);
+    Runnable start = () -> watch.start(target);
+    gate.addOutput(isStarting ? () -> context.runAsStart(start) : start, null, 0);
     return watch;
   }
 
@@ -161,7 +163,13 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
 
   @Override
   public final void runAsStart(Runnable task) {
-    context.runAsStart(task);
+    boolean wasStarting = isStarting;
+    isStarting = true;
+    try {
+      context.runAsStart(task);
+    } finally {
+      isStarting = wasStarting;
+    }
   }
 
   @Override

@@ -8,13 +8,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The reminders of one actor. Encoding: for each, its name and its due time, and after a failed
- * attempt its name again with the time of the next one.
+ * attempt its name twice more, with the times of the first failure and of the next attempt. Release
+ * 0.2.0 omits the middle entry, and ignores it.
  */
 final class Reminders {
   private static final int MAX_COUNT = 1_024;
@@ -23,8 +25,12 @@ final class Reminders {
   private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(1);
   private static final Codec<Instant> TIME_CODEC = Codecs.forType(Instant.class);
 
-  /** {@code attemptTime} is the due time until an attempt has failed. */
-  record Reminder(String name, Instant dueTime, Instant attemptTime) {}
+  /** The last two times are the due time until an attempt has failed. */
+  record Reminder(String name, Instant dueTime, Instant firstFailureTime, Instant attemptTime) {
+    boolean hasFailed() {
+      return !attemptTime.equals(dueTime);
+    }
+  }
 
   private final SortedMap<String, Reminder> remindersByName = new TreeMap<>();
 
@@ -38,19 +44,28 @@ final class Reminders {
     while (reader.getRemaining() > 0) {
       String name = reader.readString();
       Instant time = TIME_CODEC.decode(reader);
-      Reminder first = remindersByName.get(name);
-      remindersByName.put(name, new Reminder(name, first == null ? time : first.dueTime(), time));
+      Reminder earlier = remindersByName.get(name);
+      remindersByName.put(
+          name,
+          earlier == null
+              ? new Reminder(name, time, time, time)
+              : new Reminder(name, earlier.dueTime(), earlier.attemptTime(), time));
     }
   }
 
-  /** Delays the next attempt by as much as the reminder is overdue, so the delays double. */
+  /** Delays the next attempt by as long as the reminder has been failing, so the delays double. */
   void postpone(Reminder reminder, Instant now) {
-    Instant dueTime = reminder.dueTime();
+    Instant firstFailureTime =
+        reminder.hasFailed() && reminder.firstFailureTime().isBefore(now)
+            ? reminder.firstFailureTime()
+            : now;
     Instant attemptTime =
-        dueTime.isBefore(now.minus(MAX_RETRY_DELAY))
+        firstFailureTime.isBefore(now.minus(MAX_RETRY_DELAY))
             ? now.plus(MAX_RETRY_DELAY)
-            : now.plus(Duration.between(dueTime, now)).plus(MIN_RETRY_DELAY);
-    remindersByName.put(reminder.name(), new Reminder(reminder.name(), dueTime, attemptTime));
+            : now.plus(Duration.between(firstFailureTime, now)).plus(MIN_RETRY_DELAY);
+    remindersByName.put(
+        reminder.name(),
+        new Reminder(reminder.name(), reminder.dueTime(), firstFailureTime, attemptTime));
   }
 
   void set(String name, Instant dueTime) {
@@ -61,7 +76,7 @@ final class Reminders {
     if (remindersByName.size() >= MAX_COUNT && !remindersByName.containsKey(name)) {
       throw new IllegalArgumentException("an actor may have at most " + MAX_COUNT + " reminders");
     }
-    remindersByName.put(name, new Reminder(name, dueTime, dueTime));
+    remindersByName.put(name, new Reminder(name, dueTime, dueTime, dueTime));
   }
 
   /** Returns whether the reminder existed. */
@@ -77,6 +92,18 @@ final class Reminders {
     SortedMap<String, Instant> copy = new TreeMap<>();
     remindersByName.forEach((name, reminder) -> copy.put(name, reminder.dueTime()));
     return Collections.unmodifiableSortedMap(copy);
+  }
+
+  boolean contains(Reminder reminder) {
+    return reminder.equals(remindersByName.get(reminder.name()));
+  }
+
+  /** Returns the reminders whose attempt is due at {@code now}, earliest first. */
+  List<Reminder> listDue(Instant now) {
+    return remindersByName.values().stream()
+        .filter(reminder -> !reminder.attemptTime().isAfter(now))
+        .sorted(Comparator.comparing(Reminder::attemptTime))
+        .toList();
   }
 
   @Nullable Reminder findEarliest() {
@@ -102,7 +129,8 @@ final class Reminders {
     WireWriter writer = new WireWriter(32 * remindersByName.size());
     for (Reminder reminder : remindersByName.values()) {
       TIME_CODEC.encode(reminder.dueTime(), writer.writeString(reminder.name()));
-      if (!reminder.attemptTime().equals(reminder.dueTime())) {
+      if (reminder.hasFailed()) {
+        TIME_CODEC.encode(reminder.firstFailureTime(), writer.writeString(reminder.name()));
         TIME_CODEC.encode(reminder.attemptTime(), writer.writeString(reminder.name()));
       }
     }

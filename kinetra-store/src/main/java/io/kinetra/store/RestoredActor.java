@@ -11,8 +11,10 @@ import io.kinetra.core.actor.ActorFields;
 import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.store.CheckpointStore.WakeUp;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -37,6 +39,10 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   private @Nullable Cancellable reminderTimer;
   private long armedWakeUpVersion = -1;
   private long lastActivityNanos;
+
+  /** The reminders that were due at the start; null once one has fired or none is near. */
+  private @Nullable List<Reminders.Reminder> startReminders;
+
   private boolean isPersistRequested;
   private boolean isDeleteRequested;
   private boolean isStopping;
@@ -55,12 +61,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     this.state = state;
     inputGate = new InputGate(context, () -> {});
     writer =
-        new StateWriter(
-            context,
-            state,
-            () -> WakeUps.create(context, state.reminders, definition.isRestarted() && !isStopping),
-            this::updateGates,
-            this::runGuarded);
+        new StateWriter(context, state, this::createWakeUp, this::updateGates, this::runGuarded);
     actor = Objects.requireNonNull(definition.factory().get(), "the factory returned null");
   }
 
@@ -69,6 +70,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     if (definition.isRestarted() || (reason == StartReason.CREATED && !isReminderNear())) {
       persistWakeUp();
     }
+    startReminders = isReminderNear() ? state.reminders.listDue(getWallTime()) : null;
     startIdleTimer();
     runAsStart(() -> runCallback(() -> actor.onStart(this, reason)));
   }
@@ -91,9 +93,11 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
         });
   }
 
-  /** Returns null while a write is under way or the actor is stopping. */
+  /**
+   * Returns null while a write is under way, the actor is stopping, or a first reminder is near.
+   */
   byte @Nullable [] saveSnapshot() {
-    if (!writer.isIdle() || isStopping || isFailing) {
+    if (!writer.isIdle() || isStopping || isFailing || startReminders != null) {
       return null;
     }
     WireWriter snapshot = new WireWriter();
@@ -187,6 +191,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   private void completeCallback() {
     if (isStopping) {
+      runStartReminders();
       addStopOutput();
     }
     requirePersistedVersion();
@@ -296,6 +301,26 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     isStopping = true;
   }
 
+  /** An actor that stops before its first timer, as in {@code onStart}, would never fire these. */
+  private void runStartReminders() {
+    if (startReminders == null) {
+      return;
+    }
+    for (Reminders.Reminder reminder : startReminders) {
+      if (state.reminders.contains(reminder)) {
+        requirePersistedVersion();
+        gate.sealOutputs(writer.getRequiredVersion());
+        runReminder(reminder);
+      }
+    }
+  }
+
+  private WakeUp createWakeUp() {
+    return isStopping && startReminders != null && isReminderNear()
+        ? WakeUps.createWithoutLead(context, state.reminders)
+        : WakeUps.create(context, state.reminders, definition.isRestarted() && !isStopping);
+  }
+
   private void addStopOutput() {
     // A near reminder's wake-up may have been taken, and found this activation running.
     if (definition.isRestarted() || isReminderNear()) {
@@ -330,6 +355,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   private void armReminderTimer() {
     armedWakeUpVersion = state.getWakeUpVersion();
+    startReminders = isReminderNear() ? startReminders : null;
     if (reminderTimer != null) {
       reminderTimer.cancel();
       reminderTimer = null;
@@ -350,6 +376,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       return;
     }
     lastActivityNanos = getNanoTime();
+    startReminders = null;
     runCallback(() -> runReminder(reminder));
     // If the handler persisted nothing, its outputs leave before the removal is written.
     runCallback(() -> isPersistRequested = true);

@@ -26,8 +26,18 @@ final class WakeUps {
   private WakeUps() {}
 
   static WakeUp create(ActorSystem system, Reminders reminders, boolean isRestarted) {
+    return createWithLead(system, reminders, isRestarted, LEAD_MILLIS);
+  }
+
+  /** Returns the wake-up of an actor that would stop again if it were started early. */
+  static WakeUp createWithoutLead(ActorSystem system, Reminders reminders) {
+    return createWithLead(system, reminders, false, 0);
+  }
+
+  private static WakeUp createWithLead(
+      ActorSystem system, Reminders reminders, boolean isRestarted, long leadMillis) {
     long earliestMillis = reminders.getEarliestMillis();
-    long dueMillis = earliestMillis == WakeUp.NEVER ? WakeUp.NEVER : earliestMillis - LEAD_MILLIS;
+    long dueMillis = earliestMillis == WakeUp.NEVER ? WakeUp.NEVER : earliestMillis - leadMillis;
     return isRestarted
         ? new WakeUp(
             dueMillis,
