@@ -26,6 +26,7 @@ final class ActorLog implements ActivationObserver.Factory {
           .mapToObj(index -> new Stripe(index, this::offerBlock))
           .toList();
   private @Nullable SegmentHeader header;
+  private volatile @Nullable SegmentHeader firstHeader;
   private long flushNanos;
 
   ActorLog(Config config, BlockQueue queue, HeaderFactory headers) {
@@ -45,7 +46,14 @@ final class ActorLog implements ActivationObserver.Factory {
   }
 
   void start(long nowNanos, NodeIdentity identity) {
-    beginSegment(headers.createFirst(identity, config, Channel.DATA, true, nowNanos));
+    SegmentHeader first = headers.createFirst(identity, config, Channel.DATA, true, nowNanos);
+    firstHeader = first;
+    beginSegment(first);
+  }
+
+  /** Returns the header with which this process began, or null before its start. */
+  @Nullable SegmentHeader findFirstHeader() {
+    return firstHeader;
   }
 
   /** Runs after each poll of the data loop. */

@@ -14,7 +14,10 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
 
@@ -101,40 +104,41 @@ public final class Recorder implements Closeable {
    */
   public List<Path> selectSegments(String argument) throws IOException {
     SegmentQuery query = SegmentQuery.parse(argument);
-    Map<Ring, Map<Path, Long>> rings = new EnumMap<>(Ring.class);
+    Map<Ring, Map<Path, SegmentHeader>> rings = new EnumMap<>(Ring.class);
     for (Ring ring : Ring.values()) {
-      rings.put(ring, readStartTimes(ring));
+      rings.put(ring, readHeaders(ring));
     }
-    long startMillis =
-        rings.values().stream()
-            .flatMap(starts -> starts.values().stream())
-            .min(Long::compare)
-            .orElse(0L);
     long nowMillis = wallClockMillis.getAsLong();
-    List<Path> files = new ArrayList<>();
-    rings.forEach(
-        (ring, starts) ->
-            query
-                .selectFiles(starts, nowMillis, startMillis)
-                .forEach(file -> files.addAll(ring.listFiles(file))));
-    return files;
+    long wallOffsetNanos = TimeUnit.MILLISECONDS.toNanos(nowMillis) - headers.clock().getAsLong();
+    Set<Path> files =
+        new TreeSet<>(query.selectFiles(rings, SegmentTimes::getRecordedStarts, nowMillis));
+    // A step of the wall clock looks like a suspension of the monotonic one, so both datings count.
+    SegmentHeader first = actors.findFirstHeader();
+    if (first != null) {
+      files.addAll(
+          query.selectFiles(
+              rings,
+              ring -> SegmentTimes.computeCorrectedStarts(ring, first, wallOffsetNanos),
+              nowMillis));
+    }
+    return List.copyOf(files);
   }
 
   public Path getDirectory() {
     return directory;
   }
 
-  private Map<Path, Long> readStartTimes(Ring ring) throws IOException {
-    Map<Path, Long> startsByFile = new LinkedHashMap<>();
+  private Map<Path, SegmentHeader> readHeaders(Ring ring) throws IOException {
+    Map<Path, SegmentHeader> headersByFile = new LinkedHashMap<>();
     for (Path file : SegmentRing.listSegments(directory, ring)) {
       try {
-        startsByFile.put(file, ring.readHeader(file).startEpochMillis());
+        headersByFile.put(file, ring.readHeader(file));
       } catch (IOException e) {
         LoggerFactory.getLogger(Recorder.class)
             .debug("{} is deleted or has no header yet", file, e);
       }
     }
-    return startsByFile;
+    return headersByFile;
   }
 
   /** Queues the last writes; the loops have ended before. */

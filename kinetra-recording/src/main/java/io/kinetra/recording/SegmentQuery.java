@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** The period for which a collector asks a node, in terms that need no common clock. */
 public record SegmentQuery(Limit from, Limit to) {
@@ -35,11 +36,34 @@ public record SegmentQuery(Limit from, Limit to) {
   }
 
   /**
+   * Returns the segments that reach into the period, and the files that belong to them.
+   *
+   * @param startTimes dates the segments of one ring
+   */
+  List<Path> selectFiles(
+      Map<Ring, Map<Path, SegmentHeader>> headersByRing,
+      Function<Map<Path, SegmentHeader>, Map<Path, Long>> startTimes,
+      long nowMillis) {
+    long startMillis =
+        headersByRing.values().stream()
+            .flatMap(headers -> startTimes.apply(headers).values().stream())
+            .min(Long::compare)
+            .orElse(0L);
+    List<Path> files = new ArrayList<>();
+    headersByRing.forEach(
+        (ring, headers) ->
+            selectSegments(startTimes.apply(headers), nowMillis, startMillis)
+                .forEach(file -> files.addAll(ring.listFiles(file))));
+    return files;
+  }
+
+  /**
    * Returns the files of one ring that reach into the period.
    *
    * @param startsByFile the wall time at which each began, oldest first
    */
-  List<Path> selectFiles(Map<Path, Long> startsByFile, long nowMillis, long startMillis) {
+  private List<Path> selectSegments(
+      Map<Path, Long> startsByFile, long nowMillis, long startMillis) {
     List<Path> selected = new ArrayList<>();
     startsByFile.forEach(
         (file, fileStartMillis) -> {
@@ -50,6 +74,10 @@ public record SegmentQuery(Limit from, Limit to) {
             selected.add(file);
           }
         });
+    // An undated segment may belong to any period.
+    startsByFile.keySet().stream()
+        .filter(file -> startsByFile.getOrDefault(file, 0L) == SegmentTimes.UNDATED)
+        .forEach(selected::add);
     return selected;
   }
 }

@@ -9,6 +9,7 @@ import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.admin.FileTransfer;
+import io.kinetra.recording.CollectedFiles;
 import io.kinetra.recording.Recorder;
 import io.kinetra.recording.SegmentQuery;
 import io.kinetra.trace.Period;
@@ -120,13 +121,18 @@ public final class RecordingsCommand {
 
     private boolean tryCollect(AdminClient admin, NodeAddress address) {
       try {
-        FileTransfer.fetch(
-            admin,
-            address,
-            Recorder.ADMIN_COMMAND,
-            createQuery().format(),
-            outputDirectory.resolve(address.toString().replace(':', '-')));
-        return true;
+        int fileCount =
+            CollectedFiles.addFiles(
+                outputDirectory.resolve(address.toString().replace(':', '-')),
+                directory ->
+                    FileTransfer.fetch(
+                        admin, address, Recorder.ADMIN_COMMAND, createQuery().format(), directory));
+        if (fileCount == 0) {
+          spec.commandLine()
+              .getErr()
+              .println("missing: " + address + " has no recording of this period");
+        }
+        return fileCount > 0;
       } catch (IOException e) {
         spec.commandLine().getErr().println("missing: " + e.getMessage());
         return false;
