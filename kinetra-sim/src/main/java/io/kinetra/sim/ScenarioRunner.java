@@ -73,11 +73,14 @@ public final class ScenarioRunner {
     int partitionCount = Fabric.getPartitionCount(scenario.cluster());
     long lookaheadNanos = Fabric.getLookaheadNanos(scenario.network());
     // All nodes share the checkpoint store, so its calls need one order.
+    int threadCount =
+        options.threadCount() == 1 || workload.hasApplicationStore()
+            ? 1
+            : options.getMachineThreadCount();
     Scheduler scheduler =
         scenario.workload().needsStore()
             ? Scheduler.createSequential(partitionCount, lookaheadNanos)
-            : Scheduler.createParallel(
-                partitionCount, lookaheadNanos, options.getMachineThreadCount());
+            : Scheduler.createParallel(partitionCount, lookaheadNanos, threadCount);
     try (Simulation simulation =
         new Simulation(
             scenario,

@@ -78,6 +78,11 @@ final class WorkloadDriver implements NodeSoftware {
     return storeScope;
   }
 
+  /** Returns whether the applications bring a store, which all simulated nodes then share. */
+  boolean hasApplicationStore() {
+    return storeScope.callTask(() -> ApplicationCatalog.of(options.applications()).hasStore());
+  }
+
   @Override
   public List<Application> createApplications(SimulatedProcess process) {
     int node = process.getNode().getIndex();

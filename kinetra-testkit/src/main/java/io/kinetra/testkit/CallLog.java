@@ -49,7 +49,22 @@ final class CallLog {
     add(new Call(clock.getAsLong(), node, action, 0, ""));
   }
 
+  /** Never throws for {@code value}, since a run that is not logged would not throw here. */
   <T> void add(int node, String action, Codec<T> codec, T value) {
+    try {
+      addValue(node, action, codec, value);
+    } catch (RuntimeException | StackOverflowError e) {
+      add(node, action + " a value that cannot be logged (" + e.getClass().getName() + ")");
+    }
+  }
+
+  private void add(Call call) {
+    if (calls.size() < MAX_CALL_COUNT) {
+      calls.add(call);
+    }
+  }
+
+  private <T> void addValue(int node, String action, Codec<T> codec, T value) {
     WireWriter writer = new WireWriter();
     codec.encode(value, writer);
     String bytes = HexFormat.of().formatHex(writer.toByteArray());
@@ -60,12 +75,6 @@ final class CallLog {
             action,
             bytes.hashCode(),
             abbreviate(String.valueOf(value)) + " (encoded " + abbreviate(bytes) + ")"));
-  }
-
-  private void add(Call call) {
-    if (calls.size() < MAX_CALL_COUNT) {
-      calls.add(call);
-    }
   }
 
   private static String abbreviate(String text) {

@@ -3,6 +3,8 @@ package io.kinetra.testkit;
 import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.Application;
+import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
@@ -16,7 +18,14 @@ record LoggedActor<M, R>(Actor<M, R> actor, ActorKind<M, R> kind, int node, Call
     implements Actor<M, R> {
   /** A record, so that a kind that two applications add still equals itself. */
   record Factory<M, R>(ActorKind<M, R> kind, int node, CallLog log)
-      implements Supplier<Actor<M, R>> {
+      implements Supplier<Actor<M, R>>, Application {
+    @Override
+    public void configure(ApplicationBuilder builder) {
+      if (kind.factory() instanceof Application parts) {
+        new LoggedApplication(parts, node, log).configure(builder);
+      }
+    }
+
     @Override
     public Actor<M, R> get() {
       return new LoggedActor<>(kind.factory().get(), kind, node, log);
@@ -90,5 +99,20 @@ record LoggedActor<M, R>(Actor<M, R> actor, ActorKind<M, R> kind, int node, Call
   @Override
   public void restoreState(byte[] state) {
     actor.restoreState(state);
+  }
+
+  @Override
+  public byte @Nullable [] saveSnapshot() {
+    return actor.saveSnapshot();
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    actor.restoreSnapshot(snapshot);
+  }
+
+  @Override
+  public Object getStateView() {
+    return actor.getStateView();
   }
 }

@@ -7,10 +7,12 @@ import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.AsyncEffectHandler;
 import io.kinetra.api.BatchEffectHandler;
+import io.kinetra.api.Codec;
 import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Effect;
 import io.kinetra.api.EffectHandler;
 import io.kinetra.api.FencedStore;
+import io.kinetra.api.Service;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -32,9 +34,18 @@ record LoggedApplication(Application application, int node, CallLog log) impleme
     @Override
     public ApplicationBuilder addKind(ActorKind<?, ?> kind) {
       target.addKind(wrapKind(kind));
-      if (kind.factory() instanceof Application parts) {
-        parts.configure(this);
-      }
+      return this;
+    }
+
+    @Override
+    public ApplicationBuilder addSharedType(String name, Codec<?> codec) {
+      target.addSharedType(name, codec);
+      return this;
+    }
+
+    @Override
+    public ApplicationBuilder addService(Service service) {
+      target.addService(service);
       return this;
     }
 

@@ -7,10 +7,12 @@ import io.kinetra.node.NodeConfig;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.ScenarioReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -52,6 +54,20 @@ final class ScenarioOptions {
     } catch (IllegalArgumentException e) {
       throw new BadInputException("--app: " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Returns a factory that loads the jars anew for each call. Every run of a search thus starts,
+   * like {@code kinetra run}, with fresh instance fields and static fields.
+   */
+  Supplier<List<Application>> createApplicationFactory() {
+    return () -> {
+      try {
+        return loadApplications();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
   }
 
   /** Returns {@code --threads}, or else as many as there are cores, up to {@code usefulCount}. */

@@ -67,7 +67,7 @@ public final class SearchCommand implements Callable<Integer> {
     Search search =
         new Search(
             spaceOptions.createSpace(options.readScenario()),
-            options.loadApplications(),
+            options.createApplicationFactory(),
             options.getThreadCount((int) Math.min(Integer.MAX_VALUE, seedCount)),
             maxFailureCount);
     if (outputDirectory != null) {
@@ -88,7 +88,7 @@ public final class SearchCommand implements Callable<Integer> {
     spec.commandLine()
         .getErr()
         .println(
-            "To reduce a failure, run shrink with the same scenario, --set, --nodes and --own-faults, and --seed "
+            "To reduce a failure, run shrink with the same scenario, --set, --app, --nodes and --own-faults, and --seed "
                 + summary.getFailures().firstKey());
     return ExitStatus.VIOLATION;
   }

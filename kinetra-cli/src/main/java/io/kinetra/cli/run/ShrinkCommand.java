@@ -8,12 +8,14 @@ import io.kinetra.sim.search.SearchSpace;
 import io.kinetra.sim.search.SeedExplorer;
 import io.kinetra.sim.search.Shrinker;
 import io.kinetra.sim.search.Trial;
+import io.kinetra.verify.report.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,7 +51,7 @@ public final class ShrinkCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Scenario base = options.readScenario();
     SearchSpace space = spaceOptions.createSpace(base);
-    List<Application> applications = options.loadApplications();
+    Supplier<List<Application>> applications = options.createApplicationFactory();
     Shrinker shrinker =
         new Shrinker(applications, options.getThreadCount(Integer.MAX_VALUE), this::recordFailure);
     if (outputFile != null && Files.isDirectory(outputFile)) {
@@ -62,7 +64,10 @@ public final class ShrinkCommand implements Callable<Integer> {
           .println(
               "seed "
                   + failure.scenario().seed()
-                  + " violates no invariant, so there is nothing to reduce");
+                  + " violates no invariant, so there is nothing to reduce"
+                  + (failure.getVerdict() == Verdict.INCONCLUSIVE
+                      ? "; its run is inconclusive"
+                      : ""));
       return ExitStatus.SUCCESS;
     }
     recordFailure(failure);
@@ -70,9 +75,10 @@ public final class ShrinkCommand implements Callable<Integer> {
     return ExitStatus.VIOLATION;
   }
 
-  private static Trial findFailure(SearchSpace space, long seed, List<Application> applications) {
+  private static Trial findFailure(
+      SearchSpace space, long seed, Supplier<List<Application>> applications) {
     if (space.nodeCounts() == null) {
-      Trial plain = Trial.run(space.base().withSeed(seed), applications);
+      Trial plain = Trial.run(space.base().withSeed(seed), applications.get());
       if (plain.violation() != null || !space.isGenerating()) {
         return plain;
       }

@@ -10,10 +10,14 @@ import java.util.function.Supplier;
 /**
  * Explores a range of seeds, one for each thread at a time.
  *
+ * @param applications gives each run, on its thread, applications that share no state with others
  * @param maxFailureCount the number of failed seeds after which no further seed is started
  */
 public record Search(
-    SearchSpace space, List<Application> applications, int threadCount, long maxFailureCount) {
+    SearchSpace space,
+    Supplier<List<Application>> applications,
+    int threadCount,
+    long maxFailureCount) {
   /** Receives the results; calls come from the worker threads, one at a time. */
   @FunctionalInterface
   public interface Listener {

@@ -6,6 +6,7 @@ import io.kinetra.scenario.Scenario;
 import io.kinetra.verify.report.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Runs the schedule of one seed, then reruns it with each of its aimed faults added. If the faults
@@ -22,9 +23,9 @@ public final class SeedExplorer {
 
   /** Returns the runs of {@code seed} in order; only the last one can have failed. */
   public static List<Trial> exploreSeed(
-      SearchSpace space, long seed, List<Application> applications) {
+      SearchSpace space, long seed, Supplier<List<Application>> applications) {
     if (!space.isGenerating()) {
-      return List.of(Trial.run(space.base().withSeed(seed), applications));
+      return List.of(Trial.run(space.base().withSeed(seed), applications.get()));
     }
     Draws draws = new Draws(seed);
     Scenario scenario = generateSchedule(space, seed, draws);
@@ -36,12 +37,13 @@ public final class SeedExplorer {
     long earliestNanos = 0;
     while (true) {
       ViewLog log = new ViewLog();
-      Trial trial = Trial.run(scenario, applications, log);
+      Trial trial = Trial.run(scenario, applications.get(), log);
       trials.add(trial);
       if (trial.getVerdict() == Verdict.INCONCLUSIVE && trials.size() > aimedCount) {
         trials.add(
             Trial.run(
-                ScheduleGenerator.addRepair(scenario, log.computeTokenFloor()), applications));
+                ScheduleGenerator.addRepair(scenario, log.computeTokenFloor()),
+                applications.get()));
       }
       if (trial.violation() != null || trials.size() > aimedCount) {
         return trials;

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * such simplification in a fixed order, so the result does not depend on the thread count.
  */
 public final class Shrinker {
-  private final List<Application> applications;
+  private final Supplier<List<Application>> applications;
   private final int threadCount;
   private final Consumer<Trial> onImprovement;
   private final Set<String> testedFiles = new TreeSet<>();
@@ -29,7 +29,8 @@ public final class Shrinker {
   /**
    * {@code onImprovement} receives each smaller failure, so that an interrupted shrink keeps it.
    */
-  public Shrinker(List<Application> applications, int threadCount, Consumer<Trial> onImprovement) {
+  public Shrinker(
+      Supplier<List<Application>> applications, int threadCount, Consumer<Trial> onImprovement) {
     this.applications = applications;
     this.threadCount = threadCount;
     this.onImprovement = onImprovement;
@@ -80,7 +81,7 @@ public final class Shrinker {
   private Supplier<Optional<Trial>> createTask(Scenario candidate) {
     return testedFiles.contains(ScenarioWriter.write(candidate)) || !isValid(candidate)
         ? Optional::empty
-        : () -> Optional.of(Trial.run(candidate, applications));
+        : () -> Optional.of(Trial.run(candidate, applications.get()));
   }
 
   /** A simplification may leave an empty selection, which the file format refuses. */

@@ -32,7 +32,7 @@ final class PatchedBuild implements AutoCloseable {
           new SearchSpace(
               ScenarioReader.readText(base), new SearchSpace.NodeCountRange(3, 50), true);
       TreeMap<Long, String> files = new TreeMap<>();
-      new Search(space, List.of(), threadCount, 1)
+      new Search(space, List::of, threadCount, 1)
           .exploreSeeds(
               firstSeed,
               lastSeed,

@@ -50,7 +50,7 @@ class SearchTest {
   @Test
   void findsNoViolationInAFixedRangeOfSeeds() throws InterruptedException {
     SearchSummary summary =
-        new Search(createSpace(50), List.of(), THREAD_COUNT, 10)
+        new Search(createSpace(50), List::of, THREAD_COUNT, 10)
             .exploreSeeds(1, LAST_SEED, (trial, progress) -> {});
     assertThat(summary.getFailures()).isEmpty();
     assertThat(summary.getSeedCount()).isEqualTo(LAST_SEED);
@@ -95,7 +95,7 @@ class SearchTest {
   void writesEachRunAsAFileThatReproducesItsTrace() {
     List<Trial> trials =
         LongStream.range(1, 6)
-            .mapToObj(seed -> SeedExplorer.exploreSeed(createSpace(5), seed, List.of()))
+            .mapToObj(seed -> SeedExplorer.exploreSeed(createSpace(5), seed, List::of))
             .flatMap(List::stream)
             .toList();
     assertThat(trials).as("runs, which include those with aimed faults").hasSizeGreaterThan(5);
@@ -127,7 +127,7 @@ class SearchTest {
             List.of());
     assertThat(failure.violation().invariant()).isEqualTo("S2");
 
-    Trial smallest = new Shrinker(List.of(), 1, trial -> {}).shrink(failure);
+    Trial smallest = new Shrinker(List::of, 1, trial -> {}).shrink(failure);
 
     assertThat(smallest.violation().invariant()).isEqualTo("S2");
     assertThat(smallest.scenario().faults())
@@ -136,7 +136,7 @@ class SearchTest {
         .isEqualTo("pause");
     assertThat(smallest.scenario().cluster().nodeCount()).isLessThanOrEqualTo(3);
     assertThat(smallest.scenario().workload().actorCount()).isLessThanOrEqualTo(1);
-    assertThat(new Shrinker(List.of(), 3, trial -> {}).shrink(failure).toScenarioFile())
+    assertThat(new Shrinker(List::of, 3, trial -> {}).shrink(failure).toScenarioFile())
         .isEqualTo(smallest.toScenarioFile());
   }
 }
