@@ -9,7 +9,10 @@
   <artifactId>kinetra-gateway</artifactId>
   <description>HTTP and WebSocket access to actors, health endpoints and metrics.</description>
 
-  <properties><skipTests>${skipRealTimeTests}</skipTests></properties>
+  <properties>
+    <skipTests>${skipRealTimeTests}</skipTests>
+    <argLine>-XX:MaxDirectMemorySize=256m</argLine>
+  </properties>
 
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId></dependency>

@@ -290,6 +290,24 @@ export class KinetraClient {
     });
   }
 
+  /**
+   * The timeout grows with each failure, so that a slow token service succeeds at last.
+   *
+   * @param {() => string | Promise<string>} getToken
+   * @returns {Promise<string>}
+   */
+  #fetchToken(getToken) {
+    const timeoutMillis = this.#options.requestTimeoutMillis * (1 + this.#failureCount);
+    const token = Promise.resolve(getToken());
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(
+        () => reject(new Error(`no token within ${timeoutMillis} ms`)),
+        timeoutMillis,
+      );
+      void token.then(resolve, reject).finally(() => clearTimeout(timer));
+    });
+  }
+
   async #connect() {
     const { token, player, silenceTimeoutMillis, WebSocket } = this.#options;
     try {
@@ -299,7 +317,7 @@ export class KinetraClient {
         accept_parts: true,
         count_tells: true,
         watch_gateways: this.#options.discoversGateways,
-        token: typeof token === "function" ? await token() : token,
+        token: typeof token === "function" ? await this.#fetchToken(token) : token,
       };
       if (this.#isClosed) {
         return;

@@ -363,3 +363,12 @@ test("prefers a gateway again some time after it failed", (context) => {
   context.mock.timers.tick(15_000);
   assert.equal(gateways.tryPrefer("http://b.test"), true);
 });
+
+test("asks for a token again if the first request never ends", async (context) => {
+  let callCount = 0;
+  const { client } = await startFixture(context, {
+    token: () => (callCount++ === 0 ? new Promise(() => {}) : "valid"),
+    requestTimeoutMillis: 100,
+  });
+  await waitUntil(() => client.isConnected);
+});

@@ -153,4 +153,16 @@ class AuthorizationTest implements GatewayApplication {
     authorizer = ALLOW;
     assertThat(socket.takeMessage().path("value").asText()).isEqualTo("second");
   }
+
+  @Test
+  void refusesARequestThatAwaitsTheHookWhenItsNodeDrains() throws Exception {
+    authorizer = access -> new CompletableFuture<>();
+    socket.send("{'id':100,'op':'lookup','actor':'table/b'}");
+    socket.request("'op':'ping'");
+
+    node.drain().join();
+
+    assertThat(socket.takeMessage("result").path("message").asText()).contains("draining");
+    assertThat(socket.takeMessage("close").path("code").asInt()).isEqualTo(4503);
+  }
 }

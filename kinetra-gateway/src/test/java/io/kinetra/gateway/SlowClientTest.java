@@ -101,4 +101,19 @@ class SlowClientTest {
       gateway.send("POST /v1/actors/room/a/post", "{\"text\":\"x\",\"repeatCount\":500000}");
     }
   }
+
+  /** The module's tests run with 256 MiB of direct memory. */
+  @Test
+  void disconnectsAClientThatReadsNoneOfItsLargeReplies() throws Exception {
+    TestGateway gateway = new TestGateway(node, Gateway.builder());
+    gateway.createRoom("a");
+    TestWebSocket stalled = gateway.openWebSocket("'player':'stalled'");
+    for (int id = 100; id < 130; id++) {
+      stalled.send("{'id':" + id + ",'op':'call','actor':'broken/large','method':'delay'}");
+    }
+
+    EmbeddedCluster.waitUntil(
+        () -> gateway.send("GET /metrics", "").body().contains("kinetra_gateway_connections 1.0"));
+    assertThat(gateway.send("POST /v1/actors/broken/large/name", "").status()).isEqualTo(200);
+  }
 }

@@ -85,6 +85,7 @@ final class TestApplication implements GatewayApplication {
     routes.expose(UNREADABLE).addMethod("name", caller -> "name");
     routes
         .expose(BROKEN)
+        .addMethod("delay", caller -> "delay")
         .addMethod("name", caller -> "name")
         .addMethod(
             "fail",
@@ -100,7 +101,7 @@ final class TestApplication implements GatewayApplication {
             name ->
                 switch (name) {
                   case "error" -> throw new AssertionError("secret detail");
-                  case "large" -> "x".repeat(LARGE_REPLY_LENGTH);
+                  case "large", "delayed" -> "x".repeat(LARGE_REPLY_LENGTH);
                   default -> new Object();
                 });
   }

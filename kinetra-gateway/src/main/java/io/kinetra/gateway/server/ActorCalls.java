@@ -13,6 +13,8 @@ import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
 import io.kinetra.node.KinetraNode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -29,14 +31,17 @@ import org.jspecify.annotations.Nullable;
  * or later runs its callback once, on the I/O thread.
  */
 final class ActorCalls {
+  private final GatewayContext gateway;
   private final KinetraNode node;
   private final IoThread ioThread;
   private final Authenticator authenticator;
   private final FailureLog failures;
   private final long authorizationTimeoutNanos;
+  private final List<CompletableFuture<Boolean>> pendingDecisions = new ArrayList<>();
 
   ActorCalls(GatewayContext gateway, IoThread ioThread) {
     this.ioThread = ioThread;
+    this.gateway = gateway;
     node = gateway.node;
     authenticator = gateway.authenticator;
     failures = gateway.failures;
@@ -136,12 +141,21 @@ final class ActorCalls {
                     decision.completeExceptionally(failure);
                   }
                 });
+    pendingDecisions.add(decision);
     var unused =
         decision
             .orTimeout(authorizationTimeoutNanos, TimeUnit.NANOSECONDS)
             .whenCompleteAsync(
-                (isAllowed, failure) -> callback.accept(convertDecision(isAllowed, failure)),
+                (isAllowed, failure) -> {
+                  pendingDecisions.removeIf(CompletableFuture::isDone);
+                  callback.accept(convertDecision(isAllowed, failure));
+                },
                 ioThread);
+  }
+
+  /** Refuses the requests that await a hook, none of which has been sent. */
+  void refusePendingAuthorizations() {
+    pendingDecisions.forEach(decision -> decision.completeExceptionally(createNotReadyRefusal()));
   }
 
   private Result.@Nullable Refused convertDecision(
@@ -206,11 +220,15 @@ final class ActorCalls {
 
   /** A draining node takes no new requests, so that none is pending when it stops. */
   void checkReady() {
-    if (!node.isReady()) {
-      throw new RefusedException(
-          Reason.UNAVAILABLE,
-          "this node is joining, draining or without a quorum; try another gateway");
+    if (!node.isReady() || gateway.isClosing) {
+      throw createNotReadyRefusal();
     }
+  }
+
+  private static RefusedException createNotReadyRefusal() {
+    return new RefusedException(
+        Reason.UNAVAILABLE,
+        "this node is joining, draining or without a quorum; try another gateway");
   }
 
   private void submitTask(Consumer<Result> callback, Consumer<ActorSystem> task) {

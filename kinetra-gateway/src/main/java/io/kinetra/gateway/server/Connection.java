@@ -83,10 +83,14 @@ abstract class Connection<T> extends SimpleChannelInboundHandler<T> {
   }
 
   /** Runs repeatedly while the node is not ready. */
-  void handleNodeUnavailable() {}
+  void handleNodeUnavailable() {
+    calls.refusePendingAuthorizations();
+  }
 
   /** Runs once before the gateway closes this connection. */
-  void handleGatewayClose() {}
+  void handleGatewayClose() {
+    calls.refusePendingAuthorizations();
+  }
 
   final void closeChannel() {
     var unused = channel.flush().close();

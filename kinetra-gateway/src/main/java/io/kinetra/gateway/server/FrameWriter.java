@@ -24,6 +24,7 @@ final class FrameWriter {
 
   private final Channel channel;
   private final IoThread ioThread;
+  private final OutputBudget budget;
   private final Runnable flush = this::flushOutput;
 
   /** Empty whenever the channel is writable. */
@@ -35,7 +36,8 @@ final class FrameWriter {
   private boolean usesParts;
   private boolean isFlushDeferred;
 
-  FrameWriter(Channel channel, IoThread ioThread) {
+  FrameWriter(Channel channel, IoThread ioThread, OutputBudget budget) {
+    this.budget = budget;
     this.channel = channel;
     this.ioThread = ioThread;
   }
@@ -47,6 +49,7 @@ final class FrameWriter {
   /** Updates alone can keep the channel unwritable, so only a backlog stops the reading. */
   void handleWritable() {
     backlogLength = 0;
+    budget.releaseChannel(channel);
     channel.config().setAutoRead(true);
     writeUpdateParts();
   }
@@ -117,6 +120,9 @@ final class FrameWriter {
       channel.config().setAutoRead(backlogLength <= MAX_BACKLOG_LENGTH);
     }
     var unused = channel.write(output, channel.voidPromise());
+    if (!channel.isWritable() && channel.isActive()) {
+      budget.setUnsentLength(channel, channel.bytesBeforeWritable());
+    }
     if (!isFlushDeferred) {
       isFlushDeferred = true;
       ioThread.deferFlush(flush);

@@ -9,6 +9,7 @@ import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
 import io.kinetra.gateway.route.RouteTable;
 import io.kinetra.node.KinetraNode;
+import io.netty.util.internal.PlatformDependent;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,6 +27,7 @@ final class GatewayContext {
 
   final StaticFiles staticFiles;
   final RateLimiter addressLimiter;
+  final OutputBudget outputBudget = new OutputBudget(PlatformDependent.maxDirectMemory() / 4);
   final FailureLog failures = new FailureLog();
 
   final Set<Connection<?>> connections = ConcurrentHashMap.newKeySet();

@@ -48,7 +48,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
 
   WebSocketConnection(GatewayContext gateway, Channel channel) {
     super(WebSocketFrame.class, gateway, channel);
-    writer = new FrameWriter(channel, ioThread);
+    writer = new FrameWriter(channel, ioThread, gateway.outputBudget);
   }
 
   @Override
@@ -208,6 +208,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
 
   @Override
   void handleNodeUnavailable() {
+    super.handleNodeUnavailable();
     // A connection without a hello stays open, so that its hello gets an explicit refusal.
     isLeaving |= session != null;
     closeIfLeaving();
@@ -215,6 +216,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
 
   @Override
   void handleGatewayClose() {
+    super.handleGatewayClose();
     isLeaving = true;
     if (!isClosing) {
       setTimeout(CLOSE_TIMEOUT_NANOS);
@@ -280,6 +282,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     super.handlerRemoved(context);
+    gateway.outputBudget.releaseChannel(channel);
     isClosing = true;
     closeSession();
   }

@@ -1,0 +1,24 @@
+# Stalled WebSocket readers exhausted the gateway's memory
+
+**Found by** an independent model-run test of the clients and connectors.
+
+## Symptom
+
+Ten clients each left 250 replies of 1 MB unread. Other clients' calls got no response.
+
+## Cause
+
+Pending requests were limited by count, and unsent output not at all.
+
+## Fix
+
+`OutputBudget` limits the unsent output of all WebSockets to a quarter of the direct memory, and disconnects the largest holder. Disconnecting the client
+whose write exceeds the limit would hit bystanders.
+
+## Test
+
+`SlowClientTest.disconnectsAClientThatReadsNoneOfItsLargeReplies`, which fails on the parent commit. The original reproduction passes.
+
+## Cost
+
+A lock for each write to a full channel. The disconnected client's pending calls are `unknown`.
