@@ -161,20 +161,11 @@ public interface CheckpointStore extends Application, FencedStore {
 
   /**
    * Claims each name only if the source, or already the writer, holds it, and returns whether the
-   * writer holds it now. This default takes two steps, so a store should replace it with an atomic
-   * one.
+   * writer holds it now. A name without a claim is claimed too. The comparison and the claim must
+   * be one atomic step, or else a moved state can overwrite what another activation saves between
+   * them.
    */
-  default List<Boolean> transferAll(List<Transfer> transfers) throws Exception {
-    List<Boolean> results = new ArrayList<>();
-    for (Transfer transfer : transfers) {
-      Writer writer = transfer.writer();
-      long token = load(new Writer(writer.kind(), writer.name(), 0)).fencingToken();
-      results.add(
-          (token == 0 || token == transfer.sourceToken() || token == writer.fencingToken())
-              && load(writer).isOwner());
-    }
-    return results;
-  }
+  List<Boolean> transferAll(List<Transfer> transfers) throws Exception;
 
   /** Performs {@link #load} for each writer. After an exception, any of them may have happened. */
   default List<Loaded> loadAll(List<Writer> writers) throws Exception {

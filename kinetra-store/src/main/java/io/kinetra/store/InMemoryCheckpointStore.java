@@ -34,8 +34,16 @@ public final class InMemoryCheckpointStore implements CheckpointStore {
   }
 
   @Override
-  public synchronized List<Boolean> transferAll(List<Transfer> transfers) throws Exception {
-    return CheckpointStore.super.transferAll(transfers);
+  public synchronized List<Boolean> transferAll(List<Transfer> transfers) {
+    return transfers.stream().map(this::transferClaim).toList();
+  }
+
+  private boolean transferClaim(Transfer transfer) {
+    Writer writer = transfer.writer();
+    Write stored = writes.get(getKey(writer));
+    long token = stored == null ? 0 : stored.writer().fencingToken();
+    return (token == 0 || token == transfer.sourceToken() || token == writer.fencingToken())
+        && load(writer).isOwner();
   }
 
   @Override

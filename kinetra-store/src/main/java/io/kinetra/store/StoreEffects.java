@@ -5,6 +5,8 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.Write;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.List;
 
 /** Connects a {@link CheckpointStore} to a node. */
@@ -48,6 +50,7 @@ final class StoreEffects {
   private StoreEffects() {}
 
   static void addEffects(CheckpointStore configured, ApplicationBuilder builder) {
+    requireTransfers(configured);
     CheckpointStore store = SimulatedStoreScope.selectStore(configured);
     builder
         .addBatchEffect(CheckpointStore.LOAD, store::loadAll)
@@ -63,6 +66,17 @@ final class StoreEffects {
         .addBatchEffect(TRANSFER_AND_SAVE, writes -> FirstSaves.saveAll(store, writes))
         .addEffect(TAKE_WAKE_UPS, poll -> takeWakeUps(store, poll))
         .setFencedStore(store);
+  }
+
+  /** A class that was compiled without the method would otherwise fail only in the first drain. */
+  private static void requireTransfers(CheckpointStore store) {
+    for (Method method : store.getClass().getMethods()) {
+      if (method.getName().equals("transferAll") && Modifier.isAbstract(method.getModifiers())) {
+        throw new IllegalArgumentException(
+            store.getClass().getName()
+                + " must implement CheckpointStore.transferAll, as one atomic step");
+      }
+    }
   }
 
   /** All nodes lease by the store's clock, so that one node's wrong clock delays nothing. */

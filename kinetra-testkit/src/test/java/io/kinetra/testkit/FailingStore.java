@@ -27,6 +27,11 @@ final class FailingStore implements CheckpointStore {
   }
 
   @Override
+  public List<Boolean> transferAll(List<Transfer> transfers) throws IOException {
+    return getRows().transferAll(transfers);
+  }
+
+  @Override
   public long getHighestToken() throws IOException {
     return getRows().getHighestToken();
   }

@@ -37,6 +37,11 @@ final class MatchNode {
     }
 
     @Override
+    public List<Boolean> transferAll(List<Transfer> transfers) throws Exception {
+      return store.transferAll(transfers);
+    }
+
+    @Override
     public boolean save(Write write) throws Exception {
       if (!holdsNextSave) {
         return store.save(write);
