@@ -31,7 +31,7 @@ final class Database implements Service, AutoCloseable {
 
   final StoreMonitor monitor = new StoreMonitor();
 
-  private final StoreVerifier verifier = new StoreVerifier();
+  final StoreVerifier verifier = new StoreVerifier();
   private final ConnectionPools.Opener opener;
   private final boolean ownsPool;
   private final boolean opensBeforeJoin;

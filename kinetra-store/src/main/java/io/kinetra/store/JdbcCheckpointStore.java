@@ -99,7 +99,13 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
 
   @Override
   public List<Boolean> saveAll(List<Write> writes) throws SQLException {
+    ConfirmedSaves confirmedSaves = database.verifier.confirmedSaves;
+    long startCount = confirmedSaves.getConfirmedCount();
     List<@Nullable Boolean> results = batches.run(writes, SqlDialect::saveAll);
+    int lastIndex = results.lastIndexOf(true);
+    if (lastIndex >= 0) {
+      confirmedSaves.addSave(startCount, writes.get(lastIndex));
+    }
     database.monitor.recordRows(
         0, Collections.frequency(results, true), Collections.frequency(results, false));
     return requireUnlocked(results);

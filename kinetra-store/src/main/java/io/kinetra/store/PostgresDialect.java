@@ -113,6 +113,10 @@ final class PostgresDialect implements SqlDialect {
           + " OR (stored.kind, stored.name, stored.fencing_token)"
           + " IN (SELECT kind, name, (?::bigint[])[number] FROM input)) RETURNING kind, name)"
           + LIST_REJECTED_SQL;
+  private static final String INSTANCE_ID_SQL =
+      "(extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint"
+          + " + to_regclass('kinetra_checkpoint_v1')::oid::bigint";
+
   private static final WakeUp UNCHANGED = new WakeUp(0, 0, "");
 
   /** Aborts a transaction in another process than the parameter's, before its second statement. */
@@ -146,14 +150,21 @@ final class PostgresDialect implements SqlDialect {
             + FROM_ID_ROW_SQL
             + "AND name = '' AND sequence = "
             + identity.storeId()
+ + " AND state IS NULL AND " + INSTANCE_ID_SQL + " = " + identity.instanceId()
             + "), 'another checkpoint store')::int;";
   }
 
   @Override
   public Identity readIdentity(Connection connection) throws SQLException {
-    return isTrue(connection, "to_regclass('kinetra_checkpoint_v1') IS NULL")
-        ? Identity.NONE
-        : new Identity(queryNumber(connection, "SELECT sequence" + FROM_ID_ROW_SQL));
+    if (isTrue(connection, "to_regclass('kinetra_checkpoint_v1') IS NULL")) {
+      return Identity.NONE;
+    }
+    List<Identity> identities =
+        query(
+            connection,
+            "SELECT sequence, " + INSTANCE_ID_SQL + ", state IS NOT NULL" + FROM_ID_ROW_SQL,
+            row -> new Identity(row.getLong(1), row.getLong(2), row.getBoolean(3)));
+    return identities.isEmpty() ? Identity.NONE : identities.get(0);
   }
 
   @Override

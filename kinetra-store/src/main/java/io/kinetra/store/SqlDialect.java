@@ -60,9 +60,15 @@ interface SqlDialect {
    * Which data a connection leads to.
    *
    * @param storeId the store's id, or 0 if the database has none
+   * @param instanceId changes when the server restarts or fails over, or its table is restored
+   * @param isRolledBack whether a node has marked the store as lacking confirmed saves
    */
-  record Identity(long storeId) {
+  record Identity(long storeId, long instanceId, boolean isRolledBack) {
     static final Identity NONE = new Identity(0);
+
+    Identity(long storeId) {
+      this(storeId, 0, false);
+    }
   }
 
   /** Reads the current row of a result. */

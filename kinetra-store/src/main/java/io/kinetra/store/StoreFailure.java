@@ -15,6 +15,9 @@ final class StoreFailure extends SQLException {
   /** PostgreSQL's "invalid text representation", which the identity's guard provokes. */
   static final String OTHER_IDENTITY_STATE = "22P02";
 
+  /** In a class that the standard leaves to implementations. */
+  static final String ROLLED_BACK_STATE = "KR001";
+
   private static final String MISSING_TABLE_STATE = "42P01";
   private static final long serialVersionUID = 1;
   private static final String READ_ONLY_STATE = "25006";
@@ -41,6 +44,9 @@ final class StoreFailure extends SQLException {
     SQLException driverFailure = cause.getCause() instanceof SQLException inner ? inner : outer;
     String state = getState(driverFailure);
     int code = driverFailure.getErrorCode();
+    if (state.equals(ROLLED_BACK_STATE)) {
+      return new StoreFailure("has lost confirmed saves", true, driverFailure);
+    }
     if (state.startsWith("28") || state.equals("42501")) {
       return new StoreFailure("denies access", true, driverFailure);
     }
@@ -50,21 +56,23 @@ final class StoreFailure extends SQLException {
     if (code == SQLITE_READONLY || code == SQLITE_CANTOPEN || code == SQLITE_NOTADB) {
       return new StoreFailure("has a file that cannot be written", true, driverFailure);
     }
-    String problem;
+    return new StoreFailure(describeOutage(state, code), false, driverFailure);
+  }
+
+  private static String describeOutage(String state, int code) {
     if (state.equals(READ_ONLY_STATE)) {
-      problem = "is read-only";
+      return "is read-only";
     } else if (state.equals(LOCKED_STATE)) {
-      problem = "has another client that locks this actor's row";
+      return "has another client that locks this actor's row";
     } else if (state.equals(UNREPLICATED_STATE)) {
-      problem = "has no synchronous standby that confirms its writes";
+      return "has no synchronous standby that confirms its writes";
     } else if (state.equals("53100") || code == SQLITE_FULL) {
-      problem = "has a full disk";
+      return "has a full disk";
     } else if (state.isEmpty() || state.startsWith("08") || state.startsWith("57")) {
-      problem = "does not answer";
+      return "does not answer";
     } else {
-      problem = "failed with SQLSTATE " + state;
+      return "failed with SQLSTATE " + state;
     }
-    return new StoreFailure(problem, false, driverFailure);
   }
 
   /** Returns whether {@code failure} calls for reading the database's identity again. */

@@ -10,14 +10,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs operations only on the expected store: the cluster's, or until that is known, the first that
  * answered. It creates tables and an id only while it expects no store.
+ *
+ * <p>It also refuses a store that has lost confirmed saves, and marks it so that all nodes do.
  */
 final class StoreVerifier {
   private static final String INSERT_ID_SQL =
       SqlDialect.INSERT_SQL + "VALUES ('kinetra.store_id', ?, 0, ?, NULL) ON CONFLICT DO NOTHING";
 
+  private static final String MARK_ROLLBACK_SQL =
+      "UPDATE kinetra_checkpoint_v1 SET state = 'rolled back' WHERE kind = 'kinetra.store_id'";
+
   /** {@code dialect} fails on a database with another {@code identity}. */
   private record Verified(Identity identity, SqlDialect dialect) {}
 
+  final ConfirmedSaves confirmedSaves = new ConfirmedSaves();
   private volatile @Nullable Verified verified;
   private volatile long clusterStoreId;
 
@@ -61,6 +67,7 @@ final class StoreVerifier {
     if (expectedId != 0 && identity.storeId() != expectedId) {
       throw new StoreMismatchException(identity.storeId(), expectedId, null);
     }
+    checkRollback(dialect, connection, identity);
     if (verified == null) {
       dialect.prepareTables(connection);
       // An empty batch fails as a full one does if the user may not write.
@@ -74,5 +81,22 @@ final class StoreVerifier {
     SqlDialect guarded = dialect.withIdentity(identity);
     verified = new Verified(identity, guarded);
     return guarded;
+  }
+
+  private void checkRollback(SqlDialect dialect, Connection connection, Identity identity)
+      throws SQLException {
+    if (!identity.isRolledBack()) {
+      if (confirmedSaves.areAllStored(dialect, connection)) {
+        return;
+      }
+      dialect.withIdentity(identity).executeDurably(connection, MARK_ROLLBACK_SQL);
+    }
+    // The mark now stands for these saves, and the operator who removes it accepts their loss.
+    confirmedSaves.clearSaves();
+    throw new SQLException(
+        "the database failed over to an asynchronous standby, or was restored while nodes ran;"
+            + " bring back the server that has the saves, or accept their loss with:"
+            + " UPDATE kinetra_checkpoint_v1 SET state = NULL WHERE kind = 'kinetra.store_id'",
+        StoreFailure.ROLLED_BACK_STATE);
   }
 }

@@ -1,0 +1,95 @@
+package io.kinetra.system;
+
+import static io.kinetra.node.EmbeddedCluster.waitUntil;
+import static io.kinetra.system.StoreFaultTest.getService;
+import static io.kinetra.system.StoreFaultTest.save;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.store.CheckpointStore.Writer;
+import io.kinetra.store.JdbcCheckpointStore;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A failover to an asynchronous standby that lacks a confirmed save. */
+@Execution(ExecutionMode.CONCURRENT)
+class StoreRollbackTest {
+  @AutoClose private final PostgresServer primary = new PostgresServer();
+  @AutoClose private final PostgresServer standby;
+  @AutoClose private final JdbcCheckpointStore writer;
+  @AutoClose private final JdbcCheckpointStore reader;
+
+  StoreRollbackTest() throws Exception {
+    try (JdbcCheckpointStore creator = JdbcCheckpointStore.open(primary.getUrl())) {
+      save(creator, "a", 1);
+    }
+    standby = new PostgresServer(primary);
+    standby.crash();
+    String url = primary.getUrl().replace("//", "//" + standby.getAddress() + ",");
+    writer = JdbcCheckpointStore.open(url);
+    reader = JdbcCheckpointStore.open(url);
+  }
+
+  @BeforeEach
+  void loseTheSecondSave() throws Exception {
+    reader.getHighestToken();
+    assertThat(save(writer, "a", 2)).isTrue();
+    primary.crash();
+    standby.start();
+    standby.promote();
+  }
+
+  /** Returns the restored state or the failure, once {@code store} has connected again. */
+  private static String describeLoad(JdbcCheckpointStore store) throws Exception {
+    AtomicReference<String> result = new AtomicReference<>();
+    waitUntil(
+        () -> {
+          try {
+            result.set(Arrays.toString(store.load(new Writer("test", "a", 2)).state()));
+          } catch (SQLException failure) {
+            result.set(failure.getMessage());
+          }
+          return !result.get().contains("does not answer");
+        });
+    return result.get();
+  }
+
+  @Test
+  void servesNothingOnAnyNodeUntilTheOperatorAcceptsTheLoss() throws Exception {
+    assertThat(describeLoad(writer)).contains("has lost confirmed saves");
+    assertThat(describeLoad(reader)).contains("has lost confirmed saves");
+    assertThat(getService(reader).findProblem()).isNotNull();
+
+    standby.execute(
+        "UPDATE kinetra_checkpoint_v1 SET state = NULL WHERE kind = 'kinetra.store_id'");
+
+    assertThat(describeLoad(writer)).isEqualTo("[1]");
+    assertThat(describeLoad(reader)).isEqualTo("[1]");
+  }
+
+  @Test
+  void servesTheSaveWhenTheFormerPrimaryIsBack() throws Exception {
+    assertThat(describeLoad(writer)).contains("has lost confirmed saves");
+
+    standby.crash();
+    primary.start();
+
+    assertThat(describeLoad(writer)).isEqualTo("[2]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F19: only the process that made a save can tell that the database has lost it",
+      withExceptions = AssertionError.class)
+  void servesNoOlderStateIfTheWriterEndedWithThePrimary() throws Exception {
+    writer.close();
+
+    assertThat(describeLoad(reader)).isNotEqualTo("[1]");
+  }
+}
