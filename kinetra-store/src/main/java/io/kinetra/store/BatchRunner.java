@@ -3,6 +3,7 @@ package io.kinetra.store;
 import io.kinetra.store.CheckpointStore.Write;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class BatchRunner {
   /** How long after a lock timeout each batch first looks for locked rows. */
   private static final long LOCK_CHECK_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final Duration ABANDONMENT_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   /** Gives one result for each of {@code rows}, whose names are distinct. */
   interface Operation<T> {
@@ -60,10 +63,11 @@ final class BatchRunner {
   private <T> List<@Nullable T> runBatch(
       SqlDialect dialect, Connection connection, List<Write> rows, Operation<T> operation)
       throws SQLException {
-    BitSet lockedIndexes =
-        System.nanoTime() - lockCheckEndNanos < 0
-            ? dialect.findLockedRows(connection, rows)
-            : new BitSet();
+    BitSet lockedIndexes = new BitSet();
+    if (System.nanoTime() - lockCheckEndNanos < 0) {
+      dialect.endAbandonedTransactions(connection, ABANDONMENT_CHECK_INTERVAL);
+      lockedIndexes.or(dialect.findLockedRows(connection, rows));
+    }
     List<Write> unlockedRows =
         IntStream.range(0, rows.size())
             .filter(index -> !lockedIndexes.get(index))

@@ -6,6 +6,7 @@ import io.kinetra.store.CheckpointStore.Write;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -18,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A batch is one auto-committed statement with a small result, so a node that freezes holds no
- * lock. Rows are locked in the order of their keys, so two batches cannot deadlock.
+ * lock, unless the batch's last bytes are missing. Rows are locked in the order of their keys, so
+ * two batches cannot deadlock.
  *
  * <p>A named statement belongs to one server process, so behind a transaction pooler its name can
  * denote another client's statement. Names are therefore used only while every transaction runs in
@@ -117,6 +119,23 @@ final class PostgresDialect implements SqlDialect {
       "(extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint"
           + " + to_regclass('kinetra_checkpoint_v1')::oid::bigint";
 
+  /** Begins each statement, so that no other client's transaction is taken for a node's. */
+  private static final String STATEMENT_TAG = "/* kinetra-store */";
+
+  /**
+   * The server commits at the Sync message that follows a statement, and none of its timeouts runs
+   * while it waits for that. Nothing has been confirmed by then, so a rollback is safe.
+   */
+  private static final String END_ABANDONED_SQL =
+      "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity"
+          + " WHERE usename = session_user AND datname = current_database()"
+          + " AND backend_xid IS NOT NULL AND wait_event IN ('ClientRead', 'ClientWrite')"
+          + " AND query LIKE '"
+          + STATEMENT_TAG
+          + "%' AND query_start < now() - interval '"
+          + STATEMENT_TIMEOUT_SECONDS
+          + " seconds'";
+
   private static final WakeUp UNCHANGED = new WakeUp(0, 0, "");
 
   /** Aborts a transaction in another process than the parameter's, before its second statement. */
@@ -134,6 +153,7 @@ final class PostgresDialect implements SqlDialect {
   private final String identityGuardSql;
 
   private volatile boolean usesNames;
+  private volatile long abandonmentCheckNanos = System.nanoTime();
 
   PostgresDialect(Connection connection) throws SQLException {
     driver = new PostgresDriver(connection);
@@ -150,7 +170,10 @@ final class PostgresDialect implements SqlDialect {
             + FROM_ID_ROW_SQL
             + "AND name = '' AND sequence = "
             + identity.storeId()
- + " AND state IS NULL AND " + INSTANCE_ID_SQL + " = " + identity.instanceId()
+            + " AND state IS NULL AND "
+            + INSTANCE_ID_SQL
+            + " = "
+            + identity.instanceId()
             + "), 'another checkpoint store')::int;";
   }
 
@@ -243,6 +266,22 @@ final class PostgresDialect implements SqlDialect {
   }
 
   @Override
+  public void endAbandonedTransactions(Connection connection, Duration interval) {
+    if (System.nanoTime() - abandonmentCheckNanos < interval.toNanos()) {
+      return;
+    }
+    abandonmentCheckNanos = System.nanoTime();
+    try {
+      long endedCount = queryNumber(connection, END_ABANDONED_SQL);
+      if (endedCount > 0) {
+        LOGGER.warn("Ended {} transactions that lost nodes had left open in the store", endedCount);
+      }
+    } catch (SQLException e) {
+      LOGGER.warn("Cannot end the store's transactions of lost nodes: {}", e.toString());
+    }
+  }
+
+  @Override
   public <T> List<T> query(
       Connection connection, String sql, RowReader<T> reader, Object... parameters)
       throws SQLException {
@@ -291,7 +330,8 @@ final class PostgresDialect implements SqlDialect {
         Runnable::run, Math.max(poolTimeoutMillis, NETWORK_TIMEOUT_SECONDS * 1_000));
     boolean isNamed = usesNames;
     // The driver keeps a name for each text, so the two modes must not share a text.
-    String text = settingsSql + (isNamed ? PID_GUARD_SQL : "") + ";" + identityGuardSql + sql;
+    String text =
+        settingsSql + (isNamed ? PID_GUARD_SQL : "") + ";" + identityGuardSql + STATEMENT_TAG + sql;
     try (PreparedStatement statement = connection.prepareStatement(text)) {
       if (!isNamed) {
         driver.disableNaming(statement);

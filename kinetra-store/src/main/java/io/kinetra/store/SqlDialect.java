@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -105,6 +106,12 @@ interface SqlDialect {
 
   /** Returns the indexes of the existing {@code rows} that another transaction has locked. */
   BitSet findLockedRows(Connection connection, List<Write> rows) throws SQLException;
+
+  /**
+   * Ends the transactions that lost nodes have left open, unless this dialect has done so within
+   * {@code interval}.
+   */
+  default void endAbandonedTransactions(Connection connection, Duration interval) {}
 
   void executeDurably(Connection connection, String sql, Object... parameters) throws SQLException;
 

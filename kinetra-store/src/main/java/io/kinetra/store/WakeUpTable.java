@@ -1,5 +1,6 @@
 package io.kinetra.store;
 
+import java.time.Duration;
 import io.kinetra.store.CheckpointStore.Poll;
 import io.kinetra.store.CheckpointStore.WakeUp;
 import java.nio.charset.StandardCharsets;
@@ -35,6 +36,9 @@ final class WakeUpTable {
       " ON CONFLICT (kind, name) DO UPDATE SET due_millis = excluded.due_millis,"
           + " wake_millis = excluded.wake_millis, host = excluded.host";
 
+  /** A poll skips locked rows, so no timeout reveals those that a lost node's poll holds. */
+  private static final Duration ABANDONMENT_CHECK_INTERVAL = Duration.ofSeconds(10);
+
   private final SqlDialect dialect;
   private final Connection connection;
   private final Poll poll;
@@ -47,6 +51,7 @@ final class WakeUpTable {
 
   /** {@code previousMillis} is the time of this store's previous successful poll of the kind. */
   List<String> takeWakeUps(long previousMillis) throws SQLException {
+    dialect.endAbandonedTransactions(connection, ABANDONMENT_CHECK_INTERVAL);
     if (WakeUps.hasClockSteppedBack(previousMillis, poll.nowMillis())) {
       executeUpdate(
           createUpdate(

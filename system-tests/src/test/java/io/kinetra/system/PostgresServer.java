@@ -53,6 +53,10 @@ final class PostgresServer implements AutoCloseable {
     return directory;
   }
 
+  int getPort() {
+    return port;
+  }
+
   String getAddress() {
     return "127.0.0.1:" + port;
   }

@@ -41,7 +41,7 @@ class StoreFaultTest {
     return store.save(new Write(new Writer("test", name, 1), value, new byte[] {(byte) value}));
   }
 
-  private static boolean trySave(JdbcCheckpointStore store, String name, int value) {
+  static boolean trySave(JdbcCheckpointStore store, String name, int value) {
     try {
       return save(store, name, value);
     } catch (SQLException e) {
