@@ -1,6 +1,7 @@
 package io.kinetra.api;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,13 +14,26 @@ import org.jspecify.annotations.Nullable;
  * @param storeId gives the {@link FencedStore#getStoreId} that the members use, or 0 until they
  *     know it
  * @param isFromFirstRelease whether release 0.1.0 was the last to use {@code dataDirectory}
+ * @param address the node's advertised {@code host:port}
+ * @param seeds the {@code host:port} of each seed whose address is known at the start
  */
 public record NodeEnvironment(
     @Nullable Path dataDirectory,
     boolean isLoopback,
     LongSupplier clusterId,
     LongSupplier storeId,
-    boolean isFromFirstRelease) {
+    boolean isFromFirstRelease,
+    String address,
+    List<String> seeds) {
+  public NodeEnvironment(
+      @Nullable Path dataDirectory,
+      boolean isLoopback,
+      LongSupplier clusterId,
+      LongSupplier storeId,
+      boolean isFromFirstRelease) {
+    this(dataDirectory, isLoopback, clusterId, storeId, isFromFirstRelease, "", List.of());
+  }
+
   public NodeEnvironment(@Nullable Path dataDirectory, boolean isLoopback, LongSupplier clusterId) {
     this(dataDirectory, isLoopback, clusterId, () -> 0, false);
   }

@@ -177,7 +177,9 @@ final class NodeRuntime {
             settings.identity().address().isLoopback(),
             () -> serviceClusterId,
             storeIds::getClusterStoreId,
-            StoredState.isFormat1(hint));
+            StoredState.isFormat1(hint),
+            settings.identity().address().toString(),
+            settings.seeds().getAddresses().stream().map(NodeAddress::toString).toList());
     for (Service service : services) {
       service.start(environment);
       resources.register(() -> service.stop(environment));

@@ -1,5 +1,6 @@
 package io.kinetra.store;
 
+import org.jspecify.annotations.Nullable;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import java.io.IOException;
@@ -66,6 +67,11 @@ final class ConnectionPools {
       }
       return new SqlitePool(config, file);
     };
+  }
+
+  /** Returns the file of an SQLite URL, or null for another URL. */
+  static @Nullable Path findSqliteFile(String url) {
+    return url.startsWith(SQLITE_PREFIX) ? getSqliteFile(url) : null;
   }
 
   private static Path getSqliteFile(String url) {

@@ -4,26 +4,36 @@ import io.kinetra.api.NodeEnvironment;
 import io.kinetra.api.Service;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import javax.sql.DataSource;
 import org.slf4j.LoggerFactory;
 
 /** Opens the default store's file for the nodes of this process that use it. */
 final class DefaultStore implements Service {
-  private final List<DefaultStoreFile> nodeFiles = new CopyOnWriteArrayList<>();
+  private final Map<NodeEnvironment, DefaultStoreFile> nodeFiles = new LinkedHashMap<>();
 
   @Override
-  public void start(NodeEnvironment environment) throws IOException {
-    nodeFiles.add(
+  public synchronized void start(NodeEnvironment environment) throws IOException {
+    DefaultStoreFile nodeFile =
         new DefaultStoreFile(
             environment,
             Path.of("").toAbsolutePath(),
-            Path.of(System.getProperty("java.io.tmpdir"))));
+            Path.of(System.getProperty("java.io.tmpdir")));
+    nodeFile.announceFile();
+    nodeFiles.put(environment, nodeFile);
   }
 
-  DataSource open(boolean mayCreate) throws IOException {
-    for (DefaultStoreFile nodeFile : nodeFiles) {
+  @Override
+  public synchronized void stop(NodeEnvironment environment) throws IOException {
+    DefaultStoreFile nodeFile = nodeFiles.remove(environment);
+    if (nodeFile != null) {
+      nodeFile.deleteAnnouncement();
+    }
+  }
+
+  synchronized DataSource open(boolean mayCreate) throws IOException {
+    for (DefaultStoreFile nodeFile : nodeFiles.values()) {
       if (nodeFile.getClusterId() != 0) {
         Path file = nodeFile.resolveFile();
         LoggerFactory.getLogger(JdbcCheckpointStore.class)

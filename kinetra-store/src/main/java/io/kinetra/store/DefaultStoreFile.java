@@ -2,16 +2,21 @@ package io.kinetra.store;
 
 import io.kinetra.api.NodeEnvironment;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Finds the one SQLite file of a cluster on loopback.
@@ -20,6 +25,9 @@ import java.util.Set;
  * anew. The first node of a cluster publishes its file under the cluster's id, in a link in the
  * machine's temporary directory, and the others' own paths become links to that file. Two existing
  * files are never reconciled: the node refuses, and names both.
+ *
+ * <p>A node that already has a file also announces it under its address, from its start. All seeds
+ * run when a cluster is founded, so a founder without a file takes theirs and creates none.
  */
 final class DefaultStoreFile {
   static final String FILE_NAME = "kinetra-checkpoints.db";
@@ -56,7 +64,7 @@ final class DefaultStoreFile {
               + (Files.exists(existing) ? existing + ", which holds checkpoints" : "FILE"));
     }
     if (Files.exists(workingFile)) {
-      linkOwnPath(workingFile.toRealPath());
+      linkOwnPath(workingFile.toRealPath(), "");
       restrictToOwner(workingFile.toRealPath());
     } else if (environment.isFromFirstRelease() && !Files.exists(ownPath)) {
       throw new IllegalArgumentException(
@@ -66,6 +74,20 @@ final class DefaultStoreFile {
               + ownPath
               + " to begin without them");
     }
+  }
+
+  /** Announces this node's existing file, in place of what an earlier process announced. */
+  void announceFile() throws IOException {
+    for (Path link : listAnnouncements(environment.address())) {
+      Files.deleteIfExists(link);
+    }
+    if (Files.exists(ownPath)) {
+      createLink(getAnnouncement(), ownPath.toRealPath());
+    }
+  }
+
+  void deleteAnnouncement() throws IOException {
+    Files.deleteIfExists(getAnnouncement());
   }
 
   long getClusterId() {
@@ -80,16 +102,23 @@ final class DefaultStoreFile {
       throw new IOException(
           ownPath + " links to " + Files.readSymbolicLink(ownPath) + ", which no longer exists");
     }
-    createLink(link, ownPath);
-    if (!Files.getOwner(link, LinkOption.NOFOLLOW_LINKS).equals(getProcessOwner())) {
+    Path candidate = Files.exists(ownPath) ? ownPath : findSeedFile().orElse(ownPath);
+    createLink(link, candidate);
+    if (!isOwnLink(link)) {
       throw new IOException(link + " belongs to another user, whose store this node cannot share");
+    }
+    if (!Files.exists(link) && Files.exists(candidate) && isOutdated(link)) {
+      // Each node of a moved directory does this, so the link is replaced in one step.
+      Path replacement = link.resolveSibling(getAnnouncement().getFileName() + ".new");
+      Files.move(
+          Files.createSymbolicLink(replacement, candidate), link, StandardCopyOption.ATOMIC_MOVE);
     }
     Path clusterPath = Files.readSymbolicLink(link);
     if (environment.storeId().getAsLong() == 0) {
       createPrivateFile(clusterPath);
     }
     Path file = clusterPath.toRealPath();
-    linkOwnPath(file);
+    linkOwnPath(file, "; if the first is a copy, and no node uses the second, delete " + link);
     return file;
   }
 
@@ -114,6 +143,50 @@ final class DefaultStoreFile {
     }
   }
 
+  /** Tells a dangling {@code link} from one whose publisher is about to create the file. */
+  private boolean isOutdated(Path link) throws IOException {
+    return environment.storeId().getAsLong() != 0
+        || !Files.exists(Files.readSymbolicLink(link).resolveSibling("."));
+  }
+
+  private Optional<Path> findSeedFile() throws IOException {
+    for (String seed : environment.seeds()) {
+      for (Path link : listAnnouncements(seed)) {
+        String pid = link.toString().substring(link.toString().lastIndexOf('-') + 1);
+        if (ProcessHandle.of(Long.parseLong(pid)).isPresent() && Files.exists(link)) {
+          return Optional.of(link.toRealPath());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Path getAnnouncement() {
+    return linkDirectory.resolve(
+        getAnnouncementPrefix(environment.address()) + ProcessHandle.current().pid());
+  }
+
+  private static String getAnnouncementPrefix(String address) {
+    return "kinetra-store-" + address.replaceAll("\\W", "_") + "-";
+  }
+
+  private List<Path> listAnnouncements(String address) throws IOException {
+    Pattern name = Pattern.compile(getAnnouncementPrefix(address) + "\\d{1,10}");
+    List<Path> links = new ArrayList<>();
+    try (DirectoryStream<Path> entries =
+        Files.newDirectoryStream(
+            linkDirectory,
+            entry ->
+                name.matcher(String.valueOf(entry.getFileName())).matches() && isOwnLink(entry))) {
+      entries.forEach(links::add);
+    }
+    return links;
+  }
+
+  private boolean isOwnLink(Path link) throws IOException {
+    return Files.getOwner(link, LinkOption.NOFOLLOW_LINKS).equals(getProcessOwner());
+  }
+
   private Object getProcessOwner() throws IOException {
     Path probe = Files.createTempFile(linkDirectory, "kinetra-store-", null);
     try {
@@ -123,7 +196,7 @@ final class DefaultStoreFile {
     }
   }
 
-  private void linkOwnPath(Path file) throws IOException {
+  private void linkOwnPath(Path file, String furtherAdvice) throws IOException {
     Files.createDirectories(Objects.requireNonNull(ownPath.getParent()));
     createLink(ownPath, file);
     if (!Files.exists(ownPath) || !Files.isSameFile(ownPath, file)) {
@@ -134,7 +207,8 @@ final class DefaultStoreFile {
               + file
               + "; remove one, or choose one with "
               + JdbcCheckpointStore.URL_VARIABLE
-              + "=jdbc:sqlite:FILE on every node");
+              + "=jdbc:sqlite:FILE on every node"
+              + furtherAdvice);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.kinetra.store;
 
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.PartialBatchException;
 import io.kinetra.api.Service;
@@ -68,6 +70,23 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
     return new JdbcCheckpointStore(
         new Database(
             ConnectionPools.createOpener(url), /* ownsPool= */ true, /* opensBeforeJoin= */ true));
+  }
+
+  /**
+   * Returns a URL that names the store of {@code url} from any working directory.
+   *
+   * @throws NoSuchFileException if {@code mustExist} and {@code url} has a relative path to no file
+   */
+  public static String toAbsoluteUrl(String url, boolean mustExist) throws NoSuchFileException {
+    Path file = ConnectionPools.findSqliteFile(url);
+    if (file == null || file.isAbsolute()) {
+      return url;
+    }
+    if (mustExist && !Files.exists(file)) {
+      throw new NoSuchFileException(file.toAbsolutePath().toString());
+    }
+    int parameterIndex = url.indexOf('?');
+    return ConnectionPools.toUrl(file) + (parameterIndex < 0 ? "" : url.substring(parameterIndex));
   }
 
   @Override

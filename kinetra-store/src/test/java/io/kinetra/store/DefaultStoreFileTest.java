@@ -100,4 +100,13 @@ class DefaultStoreFileTest {
         .hasMessageContaining("start once from that directory");
     assertThat(new DefaultStoreFile(node, file.getParent(), root).resolveFile()).isEqualTo(file);
   }
+
+  @Test
+  void followsAClusterDirectoryThatHasMoved() throws IOException {
+    startNode(1, "a/data", "checkout").resolveFile();
+    Path moved = Files.move(root.resolve("a"), root.resolve("moved")).toRealPath();
+
+    assertThat(startNode(1, "moved/data", "checkout").resolveFile()).hasParent(moved);
+    assertThat(startNode(1, "b/data", "checkout").resolveFile()).hasParent(moved);
+  }
 }

@@ -1,5 +1,7 @@
 package io.kinetra.system;
 
+import io.kinetra.api.FencedStore;
+import java.util.concurrent.CountDownLatch;
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -108,6 +110,40 @@ class StoreOnNodesTest {
           assertThat(exchange(nodes.get(1), name, founding + 1)).isEqualTo(founding + 1);
         }
       }
+    }
+  }
+
+  @Test
+  @DisabledIfEnvironmentVariable(named = JdbcCheckpointStore.URL_VARIABLE, matches = ".+")
+  void takesTheDefaultStoreOfASeedWhenANodeInANewDirectoryFoundsTheCluster() throws Exception {
+    Path seedFile = Files.createDirectory(directory.resolve("node-1")).resolve("kinetra-checkpoints.db");
+    Files.createFile(seedFile);
+    AtomicInteger index = new AtomicInteger();
+    // The seed starts its store but is slower to use it, so the founder decides alone.
+    CountDownLatch founderDecision = new CountDownLatch(1);
+    Application slowStore =
+        builder ->
+            builder.setFencedStore(
+                new FencedStore() {
+                  @Override
+                  public long getStoreId() throws InterruptedException {
+                    founderDecision.await();
+                    return 0;
+                  }
+                });
+    try (EmbeddedCluster cluster =
+        new EmbeddedCluster(2, builder -> JdbcCheckpointStore.openDefault().configure(builder))) {
+      KinetraNode founder =
+          cluster.startAll(
+              builder -> {
+                builder.dataDirectory(directory.resolve("node-" + index.get()).resolve("data"));
+                return index.getAndIncrement() == 0 ? builder : builder.addApplication(slowStore);
+              }).get(0);
+      waitUntil(() -> founder.findServiceProblems().isEmpty());
+      founderDecision.countDown();
+
+      assertThat(directory.resolve("node-0/kinetra-checkpoints.db").toRealPath())
+          .isEqualTo(seedFile.toRealPath());
     }
   }
 

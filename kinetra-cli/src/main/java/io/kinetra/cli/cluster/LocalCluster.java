@@ -12,7 +12,6 @@ import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.node.storage.FileTrees;
 import io.kinetra.store.JdbcCheckpointStore;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -165,14 +164,13 @@ final class LocalCluster {
 
   /** The cluster remembers its store, so that no node starts with another one than its peers. */
   private Map<String, String> getStoreVariables() throws IOException {
-    Path file = getDirectory().resolve("store.url");
-    String url = System.getenv().getOrDefault(JdbcCheckpointStore.URL_VARIABLE, "");
-    if (!url.isBlank() && findProcesses().isEmpty()) {
-      PrivateFiles.replace(file, url.getBytes(StandardCharsets.UTF_8));
-    }
-    return Files.exists(file)
-        ? Map.of(JdbcCheckpointStore.URL_VARIABLE, PrivateFiles.readText(file).strip())
-        : Map.of();
+    String newUrl = System.getenv().getOrDefault(JdbcCheckpointStore.URL_VARIABLE, "").strip();
+    String url = getStoreUrlFile().updateUrl(findProcesses().isEmpty() ? newUrl : "");
+    return url.isEmpty() ? Map.of() : Map.of(JdbcCheckpointStore.URL_VARIABLE, url);
+  }
+
+  StoreUrlFile getStoreUrlFile() {
+    return new StoreUrlFile(getDirectory().resolve("store.url"));
   }
 
   /**
@@ -209,7 +207,11 @@ final class LocalCluster {
   /** Throws, with the end of the node's log, if {@code process} has exited. */
   void checkRunning(int index, Process process) throws IOException {
     if (!process.isAlive()) {
-      List<String> lines = Files.readAllLines(getLogFile(index));
+      // An indented line is a frame of a stack trace.
+      List<String> lines =
+          Files.readAllLines(getLogFile(index)).stream()
+              .filter(line -> !line.startsWith("\t"))
+              .toList();
       String message =
           "node "
               + index

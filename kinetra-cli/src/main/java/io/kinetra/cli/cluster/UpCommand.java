@@ -83,6 +83,7 @@ final class UpCommand implements Callable<Integer> {
     spec.commandLine()
         .getErr()
         .println("Starting " + nodeCount + " nodes; their logs are in " + cluster.getDirectory());
+    String previousStoreUrl = cluster.getStoreUrlFile().readUrl();
     try (JvmLauncher launcher = new JvmLauncher()) {
       List<Process> processes = new ArrayList<>();
       for (int index = 0; index < nodeCount; index++) {
@@ -96,6 +97,11 @@ final class UpCommand implements Callable<Integer> {
           status ->
               ClusterClient.isServingNames(status) && status.path("members").size() == nodeCount);
       launcher.releaseChildren();
+    } catch (IOException | BadInputException e) {
+      if (storedStates.stream().anyMatch(state -> state.clusterId() != 0)) {
+        cluster.getStoreUrlFile().writeUrl(previousStoreUrl);
+      }
+      throw e;
     }
     ClusterReport.collect(client).print(spec.commandLine().getOut());
     String scheme =
