@@ -1,11 +1,13 @@
 package io.kinetra.store;
 
-import java.time.Duration;
 import io.kinetra.store.CheckpointStore.Poll;
 import io.kinetra.store.CheckpointStore.WakeUp;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -81,26 +83,36 @@ final class WakeUpTable {
         poll.nowMillis());
   }
 
+  /** One statement for all, because a poll that outlasts its leases would postpone nothing. */
   private void postponeRunningActors() throws SQLException {
+    List<Poll.Running> actors = poll.runningActors();
+    if (actors.isEmpty()) {
+      return;
+    }
     long checkMillis = poll.nowMillis() + WakeUps.CHECK_INTERVAL_MILLIS;
-    String sql =
+    List<Object> parameters = new ArrayList<>(List.of(checkMillis, checkMillis, poll.kind()));
+    actors.forEach(actor -> parameters.add(actor.name().getBytes(StandardCharsets.UTF_8)));
+    for (Poll.Running actor : actors) {
+      Collections.addAll(
+          parameters,
+          actor.name().getBytes(StandardCharsets.UTF_8),
+          actor.leaseEndMillis(),
+          actor.host(),
+          actor.fencingToken());
+    }
+    executeUpdate(
         createUpdate(
             "kinetra_wake_up_v1",
             "wake_millis = CASE WHEN due_millis < ? THEN due_millis ELSE ? END",
-            "kind = ? AND name = ? AND wake_millis = ? AND due_millis > wake_millis"
-                + " AND host = ? AND ? = (SELECT fencing_token FROM kinetra_checkpoint_v1"
-                + " WHERE kind = kinetra_wake_up_v1.kind AND name = kinetra_wake_up_v1.name)");
-    for (Poll.Running running : poll.runningActors()) {
-      executeUpdate(
-          sql,
-          checkMillis,
-          checkMillis,
-          poll.kind(),
-          running.name().getBytes(StandardCharsets.UTF_8),
-          running.leaseEndMillis(),
-          running.host(),
-          running.fencingToken());
-    }
+            "kind = ? AND name IN (?"
+                + ", ?".repeat(actors.size() - 1)
+                + ") AND due_millis > wake_millis"
+                + " AND (name, wake_millis, host, (SELECT fencing_token FROM kinetra_checkpoint_v1"
+                + " WHERE kind = kinetra_wake_up_v1.kind AND name = kinetra_wake_up_v1.name))"
+                + " IN (VALUES (?, ?, ?, ?)"
+                + ", (?, ?, ?, ?)".repeat(actors.size() - 1)
+                + ")"),
+        parameters.toArray());
   }
 
   private void wakeStoppedActors() throws SQLException {

@@ -1,5 +1,8 @@
 package io.kinetra.system;
 
+import io.kinetra.store.CheckpointStore.Poll;
+import io.kinetra.store.CheckpointStore.WakeUp;
+import java.util.stream.IntStream;
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -115,6 +118,34 @@ class StoreFaultTest {
 
       waitUntil(() -> getService(store).findProblem() == null);
       assertThat(save(store, "granted", 1)).isTrue();
+    }
+  }
+
+  @Test
+  void postponesAFullPollOfRunningActorsInOneStatement() throws Exception {
+    try (PostgresServer server = new PostgresServer();
+        JdbcCheckpointStore store = JdbcCheckpointStore.open(server.getUrl())) {
+      WakeUp wakeUp = new WakeUp(WakeUp.NEVER, 0, "host");
+      store.saveAll(
+          IntStream.range(0, 256)
+              .mapToObj(index -> new Write(new Writer("test", "n" + index, 1), 1, null, wakeUp))
+              .toList());
+      List<Poll.Running> actors =
+          store.takeWakeUps(new Poll("test", 1_000, "host", true, List.of())).stream()
+              .map(name -> new Poll.Running(name, 3_000, "host", 1))
+              .toList();
+      server.execute(
+          "CREATE SEQUENCE updates",
+          "CREATE FUNCTION count_update() RETURNS trigger LANGUAGE plpgsql"
+              + " AS $$BEGIN PERFORM nextval('updates'); RETURN NULL; END$$",
+          "CREATE TRIGGER counter AFTER UPDATE ON kinetra_wake_up_v1 EXECUTE FUNCTION count_update()");
+
+      assertThat(store.takeWakeUps(new Poll("test", 4_000, "host", false, actors))).isEmpty();
+
+      assertThat(actors).hasSize(256);
+      assertThat(server.queryNumber("SELECT last_value FROM updates"))
+          .as("the statements that postpone and take wake-ups")
+          .isEqualTo(2);
     }
   }
 
