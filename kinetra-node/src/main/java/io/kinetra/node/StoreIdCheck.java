@@ -49,7 +49,7 @@ final class StoreIdCheck implements ApplicationCatalog.StoreGuard {
 
   /** Throws if the store answers with another id than the data directory's. */
   void checkBeforeJoin() throws IOException {
-    if (store == null || expectedId == 0) {
+    if (store == null) {
       return;
     }
     long ownId;
@@ -58,7 +58,7 @@ final class StoreIdCheck implements ApplicationCatalog.StoreGuard {
     } catch (Exception unavailable) {
       return; // A node starts while its store is down, and each operation repeats the check.
     }
-    if (ownId != expectedId) {
+    if (expectedId != 0 && ownId != expectedId) {
       throw createMismatch("this node's checkpoint store", ownId);
     }
   }

@@ -1,6 +1,5 @@
 package io.kinetra.store;
 
-import org.jspecify.annotations.Nullable;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the pool for a JDBC URL. No message here repeats the URL, which may hold a password. */
 final class ConnectionPools {
@@ -62,11 +62,21 @@ final class ConnectionPools {
     config.addDataSourceProperty("synchronous", "FULL");
     config.addDataSourceProperty("busy_timeout", SQLITE_BUSY_TIMEOUT_SECONDS + "000");
     return mayCreate -> {
+      loadSqliteLibrary();
       if (mayCreate) {
         DefaultStoreFile.createPrivateFile(file);
       }
       return new SqlitePool(config, file);
     };
+  }
+
+  /** A connection tries this only once per process, even if the temporary directory was full. */
+  private static void loadSqliteLibrary() throws IOException {
+    try {
+      Class.forName("org.sqlite.SQLiteJDBCLoader").getMethod("initialize").invoke(null);
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("cannot load SQLite's library through the temporary directory", e);
+    }
   }
 
   /** Returns the file of an SQLite URL, or null for another URL. */

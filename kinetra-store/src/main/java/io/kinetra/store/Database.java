@@ -40,6 +40,9 @@ final class Database implements Service, AutoCloseable {
   private @Nullable DataSource dataSource;
   private volatile boolean isClosed;
 
+  /** A node asks its store for the id at its start, but never a store that another has replaced. */
+  private volatile boolean isUsed;
+
   /** Whether the last of the nodes has stopped, so that no probe may open the database again. */
   private volatile boolean isStopped;
 
@@ -69,12 +72,14 @@ final class Database implements Service, AutoCloseable {
 
   /** Like {@link #execute}, unless the other members of the cluster use another store. */
   <T> T executeForCluster(Operation<T> operation) throws SQLException {
+    isUsed = true;
     updateClusterStoreId();
     return execute(operation);
   }
 
   /** Returns the id of this database, which is 0 if it is empty and the cluster has a store. */
   long getStoreId() throws SQLException {
+    isUsed = true;
     if (!opensBeforeJoin && nodes.stream().allMatch(node -> node.clusterId().getAsLong() == 0)) {
       throw new SQLException("the default store is chosen when a node has joined a cluster");
     }
@@ -132,12 +137,14 @@ final class Database implements Service, AutoCloseable {
 
   @Override
   public @Nullable String findProblem() {
-    return monitor.findProblem();
+    return isUsed ? monitor.findProblem() : null;
   }
 
   @Override
   public void collectMetrics(MetricSink sink) {
-    monitor.collectMetrics(sink);
+    if (isUsed) {
+      monitor.collectMetrics(sink);
+    }
   }
 
   @Override

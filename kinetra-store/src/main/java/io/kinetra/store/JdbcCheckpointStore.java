@@ -1,10 +1,10 @@
 package io.kinetra.store;
 
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.PartialBatchException;
 import io.kinetra.api.Service;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -165,12 +165,18 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
   @Override
   public List<String> takeWakeUps(Poll poll) throws SQLException {
     long previousMillis = pollMillisByKind.getOrDefault(poll.kind(), 0L);
-    List<String> names =
-        database.executeForCluster(
-            (dialect, connection) ->
-                new WakeUpTable(dialect, connection, poll).takeWakeUps(previousMillis));
-    pollMillisByKind.put(poll.kind(), poll.nowMillis());
-    return names;
+    try {
+      List<String> names =
+          database.executeForCluster(
+              (dialect, connection) ->
+                  new WakeUpTable(dialect, connection, poll).takeWakeUps(previousMillis));
+      pollMillisByKind.put(poll.kind(), poll.nowMillis());
+      database.monitor.recordPollResult(null);
+      return names;
+    } catch (StoreFailure failure) {
+      database.monitor.recordPollResult(failure);
+      throw failure;
+    }
   }
 
   @Override

@@ -12,6 +12,10 @@ final class StoreMonitor {
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private @Nullable StoreFailure failure;
+
+  /** Only polls use every table, so no other operation's success ends their misconfiguration. */
+  private @Nullable StoreFailure pollMisconfiguration;
+
   private boolean hasSucceeded;
   private boolean isFailureLogged;
   private long nextLogNanos = System.nanoTime();
@@ -46,6 +50,12 @@ final class StoreMonitor {
     }
   }
 
+  synchronized void recordPollResult(@Nullable StoreFailure pollFailure) {
+    if (pollFailure == null || pollFailure.isMisconfiguration()) {
+      pollMisconfiguration = pollFailure;
+    }
+  }
+
   synchronized void recordRows(int loadedCount, int savedCount, int rejectedCount) {
     loadCount += loadedCount;
     saveCount += savedCount;
@@ -72,6 +82,9 @@ final class StoreMonitor {
     if (failure != null && (failure.isMisconfiguration() || !hasSucceeded)) {
       return failure.getMessage();
     }
+    if (pollMisconfiguration != null) {
+      return pollMisconfiguration.getMessage();
+    }
     return hasSucceeded ? null : "the checkpoint store has not answered yet";
   }
 
@@ -79,7 +92,7 @@ final class StoreMonitor {
     sink.addGauge(
         "kinetra_store_up",
         "1 if the latest operation on the checkpoint store succeeded.",
-        hasSucceeded && failure == null ? 1 : 0);
+        hasSucceeded && failure == null && pollMisconfiguration == null ? 1 : 0);
     sink.addCounter(
         "kinetra_store_failures_total",
         "Operations on the store that failed.",
@@ -111,10 +124,10 @@ final class StoreMonitor {
   }
 
   private void clearFailure() {
-    if (isFailureLogged) {
+    if (isFailureLogged && pollMisconfiguration == null) {
       LOGGER.info("The checkpoint store works again");
+      isFailureLogged = false;
     }
     failure = null;
-    isFailureLogged = false;
   }
 }

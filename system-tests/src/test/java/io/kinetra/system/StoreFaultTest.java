@@ -1,14 +1,13 @@
 package io.kinetra.system;
 
-import io.kinetra.store.CheckpointStore.Poll;
-import io.kinetra.store.CheckpointStore.WakeUp;
-import java.util.stream.IntStream;
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.api.Service;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.store.CheckpointStore.Poll;
+import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.store.JdbcCheckpointStore;
@@ -19,6 +18,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -146,6 +146,24 @@ class StoreFaultTest {
       assertThat(server.queryNumber("SELECT last_value FROM updates"))
           .as("the statements that postpone and take wake-ups")
           .isEqualTo(2);
+    }
+  }
+
+  @Test
+  void staysUnreadyWhileOnlyPollsFail() throws Exception {
+    try (PostgresServer server = new PostgresServer();
+        JdbcCheckpointStore store = JdbcCheckpointStore.open(server.getUrl())) {
+      Poll poll = new Poll("test", 1, "", false, List.of());
+      save(store, "a", 1);
+      server.execute("ALTER TABLE kinetra_wake_up_v1 RENAME TO absent");
+
+      assertThatThrownBy(() -> store.takeWakeUps(poll)).hasMessageContaining("no such");
+      save(store, "a", 2);
+      assertThat(getService(store).findProblem()).contains("no such");
+
+      server.execute("ALTER TABLE absent RENAME TO kinetra_wake_up_v1");
+      store.takeWakeUps(poll);
+      assertThat(getService(store).findProblem()).isNull();
     }
   }
 

@@ -93,6 +93,7 @@ class StoreIdentityTest {
       assertThat(other.getHighestToken()).isZero();
 
       postgres.execute("DROP SCHEMA public CASCADE", "ALTER SCHEMA volume RENAME TO public");
+      store.takeWakeUps(new Poll("test", 1, "host", true, List.of()));
       waitUntil(() -> getService(store).findProblem() == null);
       assertThat(store.load(new Writer("test", "a", 2)).state()).containsExactly(1);
     }

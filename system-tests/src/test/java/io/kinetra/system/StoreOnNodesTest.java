@@ -1,7 +1,5 @@
 package io.kinetra.system;
 
-import io.kinetra.api.FencedStore;
-import java.util.concurrent.CountDownLatch;
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +9,7 @@ import io.kinetra.api.Application;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
+import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.gateway.Gateway;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
@@ -116,34 +115,53 @@ class StoreOnNodesTest {
   @Test
   @DisabledIfEnvironmentVariable(named = JdbcCheckpointStore.URL_VARIABLE, matches = ".+")
   void takesTheDefaultStoreOfASeedWhenANodeInANewDirectoryFoundsTheCluster() throws Exception {
-    Path seedFile = Files.createDirectory(directory.resolve("node-1")).resolve("kinetra-checkpoints.db");
+    Path seedFile =
+        Files.createDirectory(directory.resolve("node-1")).resolve("kinetra-checkpoints.db");
     Files.createFile(seedFile);
     AtomicInteger index = new AtomicInteger();
-    // The seed starts its store but is slower to use it, so the founder decides alone.
-    CountDownLatch founderDecision = new CountDownLatch(1);
-    Application slowStore =
+    // The seed starts its store but does not use it yet, so the founder decides alone.
+    Application idleStore =
         builder ->
-            builder.setFencedStore(
-                new FencedStore() {
-                  @Override
-                  public long getStoreId() throws InterruptedException {
-                    founderDecision.await();
-                    return 0;
-                  }
-                });
-    try (EmbeddedCluster cluster =
-        new EmbeddedCluster(2, builder -> JdbcCheckpointStore.openDefault().configure(builder))) {
+            ApplicationCatalog.of(List.of(JdbcCheckpointStore.openDefault()))
+                .getServices()
+                .forEach(builder::addService);
+    try (EmbeddedCluster cluster = new EmbeddedCluster(2, builder -> {})) {
       KinetraNode founder =
-          cluster.startAll(
-              builder -> {
-                builder.dataDirectory(directory.resolve("node-" + index.get()).resolve("data"));
-                return index.getAndIncrement() == 0 ? builder : builder.addApplication(slowStore);
-              }).get(0);
+          cluster
+              .startAll(
+                  builder ->
+                      builder
+                          .dataDirectory(directory.resolve("node-" + index.get()).resolve("data"))
+                          .addApplication(
+                              index.getAndIncrement() == 0
+                                  ? JdbcCheckpointStore.openDefault()
+                                  : idleStore))
+              .get(0);
+
       waitUntil(() -> founder.findServiceProblems().isEmpty());
-      founderDecision.countDown();
 
       assertThat(directory.resolve("node-0/kinetra-checkpoints.db").toRealPath())
           .isEqualTo(seedFile.toRealPath());
+    }
+  }
+
+  @Test
+  @DisabledIfEnvironmentVariable(named = JdbcCheckpointStore.URL_VARIABLE, matches = ".+")
+  void isReadyIfTwoApplicationsAddTheDefaultStore() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, builder -> builder.addKind(REGISTER))) {
+      KinetraNode node =
+          cluster
+              .startAll(
+                  builder ->
+                      builder
+                          .addApplication(JdbcCheckpointStore.openDefault())
+                          .addApplication(JdbcCheckpointStore.openDefault())
+                          .dataDirectory(directory.resolve("data")))
+              .get(0);
+
+      exchange(node, 0, 1);
+
+      assertThat(node.findServiceProblems()).isEmpty();
     }
   }
 
