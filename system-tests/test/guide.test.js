@@ -89,13 +89,52 @@ describe("while all nodes run", { concurrency: true }, () => {
       [`player=${"x".repeat(300)}`, "This link does not work", "between 1 and 255"],
       [`match=${"x".repeat(300)}`, "This link does not work", "255"],
       ["gateways=localhost:7402", "This link does not work", "must be a URL"],
-      ["gateways=http://127.0.0.1:7401", "cannot be reached", "none"],
     ])) {
       const page = await openPage(`${ORIGIN}/?${query}`);
       await waitForText(page, "#notice", notice);
       await waitForError(page, error);
       await page.close();
     }
+  });
+
+  test("falls back to the page's own gateway", async () => {
+    const page = await openPage(`${ORIGIN}/?match=fallback&gateways=http://127.0.0.1:7401`);
+    await waitForText(page, "#status", "playing");
+    await page.close();
+  });
+
+  test("explains that no gateway can be reached", async () => {
+    const page = await openPage(ORIGIN, {}, (page) =>
+      page.routeWebSocket(/websocket/, (socket) => socket.close()),
+    );
+    await waitForText(page, "#notice", "cannot be reached");
+    await waitForError(page, "none");
+    await page.close();
+  });
+
+  test("tells a player who returns after losing the seat", async () => {
+    let isOffline = false;
+    /** @type {import("playwright-core").WebSocketRoute[]} */
+    const sockets = [];
+    const page = await openPage(`${ORIGIN}/?match=absence`, {}, (page) =>
+      page.routeWebSocket(/websocket/, (socket) =>
+        isOffline ? socket.close() : sockets.push(socket, socket.connectToServer()),
+      ),
+    );
+    const { frame } = await waitForFrame(page, "frame.you?.window > 0");
+    await waitForFrame(page, `frame.savedTick > ${frame.arena.tick}`);
+    assert.equal(await page.isVisible("#seat-notice"), false);
+
+    isOffline = true;
+    await Promise.all(sockets.map((socket) => socket.close()));
+    const show = `curl -X POST -H 'Kinetra-Player: bob' ${ORIGIN}/v1/actors/match/absence/show`;
+    await runShell(
+      `for i in $(seq 120); do ${show} | grep -qF '"players":[]' && exit; sleep 1; done; exit 1`,
+    );
+    isOffline = false;
+
+    await waitForText(page, "#seat-notice", "your score starts again");
+    await page.close();
   });
 
   // A game takes three minutes, so this edits real frames; MatchSimulationTest plays one through.
@@ -163,6 +202,16 @@ test("both documented pages play on when the node of one's gateway is killed", a
   const { port } = new URL(socketUrls.at(-1) ?? "");
   assert.equal(new URL(owner.gateway).port, port, "the page has moved to the match's node");
   const { fencingToken } = await waitForFrame(pages[0] ?? assert.fail());
+  const hostedPage = await openPage(`${owner.gateway}/?player=eve`);
+  const seated = (await waitForFrame(hostedPage, "frame.you?.window > 0")).frame;
+  await hostedPage.keyboard.down("ArrowDown");
+  const moved = (await waitForFrame(hostedPage, `frame.you.y > ${seated.you.y}`)).frame;
+  await hostedPage.keyboard.up("ArrowDown");
+  await waitForFrame(hostedPage, `frame.savedTick > ${moved.arena.tick}`);
+  await hostedPage.evaluate(
+    "void navigator.serviceWorker.ready.then(() => (window.isCached = true))",
+  );
+  await hostedPage.waitForFunction("window.isCached");
 
   await runShell(`./kinetra cluster kill ${(Number(port) - 7402) / 3}`);
 
@@ -173,4 +222,11 @@ test("both documented pages play on when the node of one's gateway is killed", a
     await waitForFrame(page, "frame.you.directionX === 1");
     await waitForText(page, "#status", "playing");
   }
+
+  // The killed node served this page. A new seat would be at the starting point.
+  await hostedPage.waitForFunction(
+    `sessionStorage.gateway && sessionStorage.gateway !== "${owner.gateway}"`,
+  );
+  await hostedPage.reload();
+  assert.ok((await waitForFrame(hostedPage, "frame.you")).frame.you.y >= moved.you.y);
 });

@@ -57,7 +57,8 @@ public final class Match implements DurableActor<Arena, Command, Frame> {
     } else if (command instanceof Command.Arrive arrive) {
       context.setState(arena.admit(arrive.player()));
     } else if (command instanceof Command.Leave leave) {
-      context.setState(arena.update(leave.player(), player -> player.steer(0, 0, 0)));
+      context.setState(
+          arena.update(leave.player(), player -> player.steer(0, 0, 0).markSeen(arena.tick())));
     }
     reply.send(createFrame(context.getState()));
   }

@@ -95,6 +95,18 @@ class MatchSimulationTest {
   }
 
   @SimulationTest(seedCount = 1)
+  void keepsASeatFor16SecondsAfterTheConnectionEnds(SimulationRun run) {
+    SimulatedCluster cluster = run.startCluster(3, backend);
+    cluster.ask(0, MATCH, new Command.Arrive("ada"));
+    cluster.runFor(Duration.ofSeconds(4)).ask(0, MATCH, new Command.Leave("ada"));
+
+    cluster.runFor(Duration.ofMillis(15_500));
+    assertThat(showMatch(cluster, 0).value().arena().findPlayer("ada")).isPresent();
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(showMatch(cluster, 0).value().arena().findPlayer("ada")).isEmpty();
+  }
+
+  @SimulationTest(seedCount = 1)
   void savesTheResultAndBeginsAnotherGame(SimulationRun run) {
     SimulatedCluster cluster = startCluster(run).runFor(Duration.ofSeconds(185));
     Outcome.Ok<Frame> result = showMatch(cluster, 0);

@@ -2,6 +2,8 @@
 import { KinetraClient } from "/kinetra/index.js";
 import { describeResult, drawArena, getElement, setText, showScores } from "./board.js";
 import { getDirection, listenToControls } from "./controls.js";
+import { cachePage, listStoredGateways, storeGateway } from "./reload.js";
+import { checkSeat } from "./seat.js";
 import { hasStatus, showError, showRefusal, showStatus } from "./status.js";
 
 /** @import { Frame } from "./board.js" */
@@ -111,8 +113,10 @@ function watchMatch(client) {
       drawArena(frame);
       showScores(frame);
       showProgress(frame);
+      checkSeat(frame);
       if (fencingToken !== latest.fencingToken) {
         setText("token", fencingToken);
+        void storeGateway(client, actor);
         void client.moveNear(actor);
       }
       latest = { fencingToken, sequence };
@@ -139,9 +143,14 @@ async function explainWaiting(client) {
 }
 
 setText("match", matchName);
+addEventListener("load", () => cachePage().catch(console.warn));
 try {
   const client = new KinetraClient({
-    urls: parameters.get("gateways")?.split(",") ?? [location.origin],
+    urls: [
+      ...(parameters.get("gateways")?.split(",") ?? []),
+      location.origin,
+      ...listStoredGateways(),
+    ],
     ...(token === null ? { player } : { token }),
     onRefused: showRefusal,
   });
