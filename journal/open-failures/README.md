@@ -1,6 +1,9 @@
 # Open failures
 
-Each schedule here fails with `./kinetra run FILE`. Its first line is the violation. Once it is fixed, it moves to `scenarios/regressions`.
+Each schedule here has failed with `./kinetra run FILE`; after a change of timing it may need another `--seed`. Its first line is the violation. Once it is fixed, it moves to `scenarios/regressions`.
+
+`./kinetra test sim -Dtest=OpenFailureTest` runs them as the expected failures of [expected.txt](expected.txt), except the four with 1,000 nodes.
+[Expected failures](../expected-failures.md) has the present failure rates, and describes the schedules that have a name in place of a seed.
 
 | Seeds | Promise | What is known |
 |---|---|---|

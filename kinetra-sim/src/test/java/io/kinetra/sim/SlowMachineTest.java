@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Overload stays on the host that has it, and ends with the excess. */
 class SlowMachineTest {
@@ -190,6 +191,29 @@ class SlowMachineTest {
 
     assertThat(large.measure(Duration.ofSeconds(3)).answeredShare()).isBetween(0.2, 0.5);
     assertThat(small.getAnsweredShare()).isGreaterThan(0.999);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F89: a node that 1 MiB requests overload answers under 70% of its capacity (S9)",
+      withExceptions = AssertionError.class)
+  void answersMostOfItsCapacityInLargeRequests() {
+    startCluster(false);
+    SlowMachineLoad load = new SlowMachineLoad(cluster, 1 << 20, 12);
+    cluster.setCpuFactor(12, 20);
+    double capacity = load.measureCapacity(4);
+
+    List<Double> shares = new ArrayList<>();
+    for (int excess : List.of(3, 10, 30)) {
+      load.setRate(excess * capacity);
+      shares.add(load.measure(Duration.ofSeconds(20)).answeredPerSecond() / capacity);
+      load.setRate(0);
+      cluster.runFor(Duration.ofSeconds(5));
+    }
+    Report report = cluster.finish();
+
+    assertThat(shares).allMatch(share -> share > 0.7);
+    assertThat(report.violations()).isEmpty();
   }
 
   @Test

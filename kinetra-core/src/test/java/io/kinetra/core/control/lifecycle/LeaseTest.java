@@ -123,7 +123,11 @@ class LeaseTest {
 
   @Test
   void keepsSettlingUnderLossPausesAndRestarts() {
-    ControlCluster cluster = ControlCluster.startFormed(1, 100);
+    assertSettlesUnderLossPausesAndRestarts(1);
+  }
+
+  static void assertSettlesUnderLossPausesAndRestarts(long seed) {
+    ControlCluster cluster = ControlCluster.startFormed(seed, 100);
     cluster.lossRate = 0.05;
     cluster.pauseContinuously(100 * MILLISECOND, 60 * SECOND);
     for (int round = 0; round < 6; round++) {

@@ -1,0 +1,40 @@
+package io.kinetra.core.control.lifecycle;
+
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Runs tests of other classes with more seeds. Each range begins with a seed that is known to fail,
+ * and is long enough to hold another one after a change of timing.
+ */
+class SeedRangeTest {
+  private static final int BATCH_SIZE = 8;
+
+  @Test
+  @ExpectedToFail(
+      value = "F90: no view settles for 10 s, in 1 of 150 seeds",
+      withExceptions = AssertionError.class)
+  void keepsSettlingUnderLossPausesAndRestarts() {
+    runSeeds(20, 1_000, LeaseTest::assertSettlesUnderLossPausesAndRestarts);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F90: the quorum's side takes over 15 s or loses a lease, in 6 of 150 seeds",
+      withExceptions = AssertionError.class)
+  void evictsOneSideOfASplitInOneViewAndTakesItBack() {
+    runSeeds(
+        16,
+        300,
+        seed -> new EvictionTest().evictsOneSideOfASplitInOneViewAndTakesItBack(seed, 0, 99));
+  }
+
+  /** Ends with the first batch that has a failure. */
+  private static void runSeeds(long firstSeed, long endSeed, LongConsumer test) {
+    for (long seed = firstSeed; seed < endSeed; seed += BATCH_SIZE) {
+      LongStream.range(seed, seed + BATCH_SIZE).parallel().forEach(test);
+    }
+  }
+}

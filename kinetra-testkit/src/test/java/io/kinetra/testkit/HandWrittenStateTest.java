@@ -1,0 +1,176 @@
+package io.kinetra.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Placement;
+import io.kinetra.api.Reply;
+import io.kinetra.sim.SimulatedCluster;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A state visits another release, unless that release is refused, and must return unchanged. */
+class HandWrittenStateTest {
+  private static final Duration STEP_DURATION = Duration.ofSeconds(3);
+  private static final Wallet WALLET = new Wallet(5, 9);
+
+  /** How an actor's {@code saveState} and {@code restoreState} use the codec. */
+  private enum Encoding {
+    DIRECT,
+    /** The first message decodes the state. */
+    DEFERRED,
+    /** A version byte precedes the record. */
+    PREFIXED
+  }
+
+  interface Balance {
+    long coins();
+  }
+
+  record Wallet(long coins, long gems) implements Balance {}
+
+  record ReorderedWallet(long gems, long coins) implements Balance {}
+
+  record OldWallet(long coins) implements Balance {}
+
+  private static final class WalletActor<S extends Balance> implements Actor<String, String> {
+    private final Class<S> type;
+    private final Encoding encoding;
+    private final int prefixLength;
+    private byte[] encodedState;
+    private S state;
+
+    WalletActor(Class<S> type, Encoding encoding) {
+      this.type = type;
+      this.encoding = encoding;
+      prefixLength = encoding == Encoding.PREFIXED ? 1 : 0;
+    }
+
+    @Override
+    public void onMessage(
+        ActorContext<String, String> context, String command, Reply<String> reply) {
+      if (command.equals("fill")) {
+        state = type.cast(WALLET);
+      }
+      reply.send(
+          command.equals("coins") ? Long.toString(getState().coins()) : getState().toString());
+    }
+
+    @Override
+    public byte[] saveState() {
+      byte[] body = Codecs.toBytes(Codecs.forType(type), getState());
+      byte[] bytes = new byte[prefixLength + body.length];
+      System.arraycopy(body, 0, bytes, prefixLength, body.length);
+      return bytes;
+    }
+
+    @Override
+    public void restoreState(byte[] bytes) {
+      encodedState =
+          prefixLength == 0 ? bytes : Arrays.copyOfRange(bytes, prefixLength, bytes.length);
+      if (encoding != Encoding.DEFERRED) {
+        getState();
+      }
+    }
+
+    private S getState() {
+      if (state == null) {
+        state = Codecs.fromBytes(Codecs.forType(type), encodedState);
+      }
+      return state;
+    }
+  }
+
+  private final ActorKind<?, ?>[] kindsByNode = new ActorKind<?, ?>[2];
+  private SimulatedCluster cluster;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void doesNotMisreadAStateThatIsDecodedDirectly() {
+    assertStateSurvives(ReorderedWallet.class, Encoding.DIRECT);
+  }
+
+  @Test
+  void keepsAnAppendedComponentThatIsDecodedDirectly() {
+    assertStateSurvives(OldWallet.class, Encoding.DIRECT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F25: the schema check misses a deferred decoding",
+      withExceptions = AssertionError.class)
+  void doesNotMisreadAStateThatIsDecodedLater() {
+    assertStateSurvives(ReorderedWallet.class, Encoding.DEFERRED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F25: the schema check misses a state behind a prefix",
+      withExceptions = AssertionError.class)
+  void doesNotMisreadAStateBehindAPrefix() {
+    assertStateSurvives(ReorderedWallet.class, Encoding.PREFIXED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F25: a rollback drops components if decoding is deferred",
+      withExceptions = AssertionError.class)
+  void keepsAnAppendedComponentThatIsDecodedLater() {
+    assertStateSurvives(OldWallet.class, Encoding.DEFERRED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F25: a rollback drops components behind a prefix",
+      withExceptions = AssertionError.class)
+  void keepsAnAppendedComponentBehindAPrefix() {
+    assertStateSurvives(OldWallet.class, Encoding.PREFIXED);
+  }
+
+  private void assertStateSurvives(Class<? extends Balance> otherType, Encoding encoding) {
+    ActorKind<String, String> kind = createKind(Wallet.class, encoding);
+    Arrays.fill(kindsByNode, kind);
+    cluster =
+        SimulatedCluster.builder(1, 2)
+            .addNodeApplication(node -> builder -> builder.addKind(kindsByNode[node]))
+            .start();
+    cluster.runUntilConverged(Duration.ofSeconds(10)).create(0, kind.getRef("a"), Placement.LOCAL);
+    askWallet(0, "fill");
+
+    kindsByNode[1] = createKind(otherType, encoding);
+    cluster.leave(1).runFor(STEP_DURATION).restart(1).runFor(STEP_DURATION);
+    if (cluster.getProcess(1).getClusterState().isMember()) {
+      cluster.leave(0).runFor(STEP_DURATION);
+      assertThat(askWallet(1, "coins")).isEqualTo(Long.toString(WALLET.coins()));
+      cluster.restart(0).runFor(STEP_DURATION).leave(1).runFor(STEP_DURATION);
+    }
+
+    assertThat(askWallet(0, "show")).isEqualTo(WALLET.toString());
+  }
+
+  private String askWallet(int node, String command) {
+    Outcome<String> outcome =
+        cluster.ask(node, createKind(Wallet.class, Encoding.DIRECT).getRef("a"), command);
+    if (outcome instanceof Outcome.Ok<String> ok) {
+      return ok.value();
+    }
+    throw new IllegalStateException("command=" + command + " ended in " + outcome);
+  }
+
+  private static ActorKind<String, String> createKind(
+      Class<? extends Balance> type, Encoding encoding) {
+    return ActorKind.of(
+        "wallet", Codecs.STRING, Codecs.STRING, () -> new WalletActor<>(type, encoding));
+  }
+}
