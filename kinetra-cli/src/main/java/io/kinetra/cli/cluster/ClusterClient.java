@@ -9,6 +9,7 @@ import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.admin.OtherReleaseException;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -87,6 +88,7 @@ public record ClusterClient(AdminClient admin, List<NodeAddress> seeds) {
           .objectNode()
           .put("address", address.toString())
           .put("error", e.getMessage())
+          .put("has_timed_out", e.getCause() instanceof SocketTimeoutException)
           .put("is_other_release", e instanceof OtherReleaseException);
     }
   }

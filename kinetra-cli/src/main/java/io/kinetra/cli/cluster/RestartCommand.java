@@ -145,18 +145,16 @@ final class RestartCommand implements Callable<Integer> {
     HealthWatch watch = new HealthWatch(client, client.queryNodes(members));
     List<NodeAddress> addresses =
         nodes.isEmpty()
-            ? Stream.concat(
-                    client.queryNodes(client.seeds()).stream()
-                        .filter(ClusterClient::isIncompatible)
-                        .map(ClusterClient::getAddress),
-                    members.stream())
-                .distinct()
-                .toList()
+            ? listRemainingNodes(client)
             : nodes.stream().map(ClusterCommand::resolveNode).toList();
     try {
-      for (NodeAddress address : sortUnhealthyFirst(client, watch, addresses)) {
-        restartSupervisedNode(client, address);
-        watchNode(watch, address);
+      while (!addresses.isEmpty()) {
+        for (NodeAddress address : sortUnhealthyFirst(client, watch, addresses)) {
+          restartSupervisedNode(client, address);
+          watchNode(watch, address);
+        }
+        // A node that was evicted at the start may have returned with the previous release.
+        addresses = nodes.isEmpty() ? listRemainingNodes(client) : List.of();
       }
     } catch (IOException e) {
       throw restarted.isEmpty()
@@ -164,6 +162,41 @@ final class RestartCommand implements Callable<Integer> {
           : addRollback(
               e,
               "To roll back, install the previous release there and run, with the same options, `kinetra cluster restart");
+    }
+    if (nodes.isEmpty()) {
+      checkSilentSeeds(client);
+    }
+  }
+
+  /** Lists the members, and the seeds that run outside the view, that have not been restarted. */
+  private List<NodeAddress> listRemainingNodes(ClusterClient client) throws IOException {
+    ClusterClient.Contact contact = client.findContact();
+    return Stream.concat(
+            contact.seedStatuses().stream()
+                .filter(
+                    status -> ClusterClient.isReachable(status) && !ClusterClient.isLeased(status))
+                .map(ClusterClient::getAddress),
+            ClusterClient.listMembers(contact.status()).stream())
+        .distinct()
+        .filter(address -> !restarted.contains(address))
+        .toList();
+  }
+
+  /**
+   * A seed that refuses connections has no process, but one that is silent may be paused or cut
+   * off.
+   */
+  private static void checkSilentSeeds(ClusterClient client) throws IOException {
+    List<NodeAddress> silentSeeds =
+        client.queryNodes(client.seeds()).stream()
+            .filter(status -> status.path("has_timed_out").asBoolean())
+            .map(ClusterClient::getAddress)
+            .toList();
+    if (!silentSeeds.isEmpty()) {
+      throw new IOException(
+          "all members have restarted, but seeds "
+              + silentSeeds
+              + " do not answer and may return with the previous release; restart them, or remove them from the seeds");
     }
   }
 

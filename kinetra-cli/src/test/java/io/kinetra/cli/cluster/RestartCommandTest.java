@@ -16,6 +16,8 @@ import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.process.JvmLauncher;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -203,6 +205,35 @@ class RestartCommandTest {
       cluster.startNode(1, builder -> builder);
 
       assertThat(output.join()).contains("has restarted");
+    }
+  }
+
+  @Test
+  void restartsANodeThatJoinsMeanwhileAndNamesASilentSeed() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> {});
+        ServerSocket pausedNode = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      List<KinetraNode> nodes = cluster.startAll(builder -> builder);
+      nodes.get(2).drain().join();
+      nodes.forEach(
+          node -> node.addAdminCommand(NodeCommand.PREPARE_RESTART, (argument, response) -> {}));
+      String silentSeed = "127.0.0.1:" + pausedNode.getLocalPort();
+      String restart = "restart --watch=0s --seeds=" + cluster.getAddress(0) + "," + silentSeed;
+
+      CompletableFuture<String> output =
+          CompletableFuture.supplyAsync(() -> runCommand(ExitStatus.FAILURE, restart));
+      CompletableFuture.anyOf(nodes.get(0).getTermination(), nodes.get(1).getTermination()).join();
+      int firstIndex = nodes.get(0).getTermination().isDone() ? 0 : 1;
+      KinetraNode joiner = cluster.startNode(2, builder -> builder);
+      joiner.addAdminCommand(NodeCommand.PREPARE_RESTART, (argument, response) -> {});
+      waitUntil(joiner::isReady);
+      cluster.startNode(firstIndex, builder -> builder);
+      nodes.get(1 - firstIndex).getTermination().join();
+      cluster.startNode(1 - firstIndex, builder -> builder);
+      CompletableFuture.anyOf(output, joiner.getTermination()).join();
+      cluster.startNode(2, builder -> builder);
+
+      assertThat(output.join())
+          .contains(cluster.getAddress(2) + " has restarted", silentSeed + "] do not answer");
     }
   }
 }
