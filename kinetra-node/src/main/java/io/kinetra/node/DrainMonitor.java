@@ -19,7 +19,7 @@ final class DrainMonitor implements EventSink {
   private final CompletableFuture<@Nullable Void> result;
   private final long timeoutNanos;
   private final List<String> listedLosses = new ArrayList<>();
-  private boolean isDraining;
+  private volatile boolean isDraining;
   private int lossCount;
 
   /** The activations that have started and not ended. */
@@ -45,7 +45,7 @@ final class DrainMonitor implements EventSink {
     startTimer(endNanos - nowNanos + timeoutNanos);
   }
 
-  synchronized boolean isDraining() {
+  boolean isDraining() {
     return isDraining;
   }
 

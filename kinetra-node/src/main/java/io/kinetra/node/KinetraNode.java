@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,19 +86,22 @@ public final class KinetraNode implements AutoCloseable {
 
   /** Sends a request with the configured {@code actor.request_timeout}. */
   public <M, R> CompletableFuture<Outcome<R>> ask(ActorRef<M, R> target, M message) {
-    return submitRequest((system, callback) -> system.ask(target, message, callback));
+    ActorRef<M, R> bound = EncodedMessage.bindTo(target, message);
+    return submitRequest((system, callback) -> system.ask(bound, message, callback));
   }
 
   /** Sends a request; {@code timeout} begins when the data loop takes it from the queue. */
   public <M, R> CompletableFuture<Outcome<R>> ask(
       ActorRef<M, R> target, M message, Duration timeout) {
-    return submitRequest((system, callback) -> system.ask(target, message, timeout, callback));
+    ActorRef<M, R> bound = EncodedMessage.bindTo(target, message);
+    return submitRequest((system, callback) -> system.ask(bound, message, timeout, callback));
   }
 
   /** Sends a one-way message; the result is false only if it is certainly not handled. */
   public <M> CompletableFuture<Boolean> tell(ActorRef<M, ?> target, M message) {
+    ActorRef<M, ?> bound = EncodedMessage.bindTo(target, message);
     return submitCall(
-        (system, callback) -> callback.accept(system.tell(target, message)),
+        (system, callback) -> callback.accept(system.tell(bound, message)),
         refusal -> false,
         /* resultAfterStop= */ true);
   }
@@ -221,6 +225,14 @@ public final class KinetraNode implements AutoCloseable {
   /** Serves {@code command} on the admin endpoint, to those who have the cluster key. */
   public void addAdminCommand(String command, AdminHandler handler) {
     runtime.adminServer.addCommand(command, handler);
+  }
+
+  /**
+   * Runs {@code task} when a drain is requested, once {@link #isReady} is false. The node still
+   * sends messages until the task's result is complete, or for one second. The task must not block.
+   */
+  public void runBeforeDrain(Supplier<CompletableFuture<?>> task) {
+    runtime.drainTasks.add(task);
   }
 
   /** Closes {@code resource} after the loops have stopped and before {@link #getTermination}. */

@@ -34,11 +34,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +68,7 @@ final class NodeRuntime {
   final FailureMonitor failures = new FailureMonitor();
   final BlockerLog blockerLog;
   final RestartReservation restartReservation;
+  final List<Supplier<CompletableFuture<?>>> drainTasks = new CopyOnWriteArrayList<>();
 
   /** Completes when the node is to stop: normally for a close or a completed drain. */
   final CompletableFuture<@Nullable Void> stopRequest = new CompletableFuture<>();
@@ -343,7 +346,11 @@ final class NodeRuntime {
   /** Starts a drain, which ends in a stop request at the latest after the drain timeout. */
   void startDrain() {
     drainMonitor.start();
-    submitCommand(new ControlCommand.Drain());
+    var unused =
+        CompletableFuture.allOf(
+                drainTasks.stream().map(Supplier::get).toArray(CompletableFuture<?>[]::new))
+            .orTimeout(1, TimeUnit.SECONDS)
+            .whenComplete((result, failure) -> submitCommand(new ControlCommand.Drain()));
   }
 
   /** Returns whether a drain has been announced or started, which no view need show yet. */
@@ -364,7 +371,7 @@ final class NodeRuntime {
     return state.isMember()
         && state.isLeased(clock.getAsLong())
         && clock.getAsLong() >= readyNanos
-        && !state.view().isDraining(state.selfSlot())
+        && !drainMonitor.isDraining()
         && !stopRequest.isDone();
   }
 

@@ -198,6 +198,7 @@ class KinetraNodeTest {
       createLocally(node);
       CompletableFuture<Outcome<String>> pending =
           node.ask(TARGET, "ignore", Duration.ofMinutes(5));
+      getValue(node.ask(TARGET, "increment").join()); // So the first request has been handled.
       assertThatThrownBy(() -> cluster.startNode(0, builder -> builder))
           .hasMessageContaining("cannot bind");
       node.close();
@@ -252,6 +253,32 @@ class KinetraNodeTest {
       assertThat(outcome.join()).isEqualTo(new Outcome.Refused<>(Refusal.UNAVAILABLE));
     } finally {
       blocker.release();
+    }
+  }
+
+  @Test
+  void encodesAMessageBeforeTheCallReturns() throws Exception {
+    ActorKind<byte[], byte[]> echo =
+        ActorKind.<byte[], byte[]>of(
+                "echo",
+                Codecs.BYTES,
+                Codecs.BYTES,
+                () -> (context, message, reply) -> reply.send(message))
+            .withActivationOnDemand();
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, builder -> builder.addKind(echo))) {
+      KinetraNode node = cluster.startAll(builder -> builder).get(0);
+      byte[] message = {1};
+      waitUntil(() -> node.ask(echo.getRef("a"), message).join() instanceof Outcome.Ok);
+      Semaphore blocker = new Semaphore(0);
+      node.execute(system -> blocker.acquireUninterruptibly());
+
+      CompletableFuture<Outcome<byte[]>> outcome = node.ask(echo.getRef("a"), message);
+      message[0] = 2;
+      blocker.release();
+
+      assertThat(getValue(outcome.join())).containsExactly(1);
+      assertThat(node.ask(echo.getRef("a"), null).join())
+          .isEqualTo(new Outcome.Refused<>(Refusal.MALFORMED));
     }
   }
 }
