@@ -265,4 +265,16 @@ class GameClientTest {
     assertThatThrownBy(() -> KinetraNode.builder().gatewayUrl(template))
         .hasMessageContaining("{port+N}");
   }
+
+  @Test
+  void sendsTheDisconnectOfAClientWithAPendingRequestInADrain() throws Exception {
+    TestWebSocket socket = gateway.openWebSocket("'player':'ida'");
+    socket.request("'op':'watch','actor':'table/drained'");
+    socket.send("{'id':99,'op':'call','actor':'table/silent','method':'say','body':'x'}");
+    socket.request("'op':'ping'");
+
+    nodes.get(0).drain().join();
+
+    waitUntil(() -> listEvents("drained").contains("-ida"));
+  }
 }

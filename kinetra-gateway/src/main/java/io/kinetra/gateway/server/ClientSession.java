@@ -251,6 +251,11 @@ final class ClientSession {
     }
   }
 
+  /** Ends the watches and presences, but lets the pending requests finish. */
+  void endWatches() {
+    watches.removeAll();
+  }
+
   void close() {
     if (!isClosed) {
       isClosed = true;

@@ -87,6 +87,9 @@ abstract class Connection<T> extends SimpleChannelInboundHandler<T> {
     calls.refusePendingAuthorizations();
   }
 
+  /** Runs when a drain is requested, while the node still sends messages. */
+  void handleDrain() {}
+
   /** Runs once before the gateway closes this connection. */
   void handleGatewayClose() {
     calls.refusePendingAuthorizations();

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -88,6 +89,7 @@ public final class GatewayServer {
       scheduleTask(workers, () -> reloadCertificate(tlsFiles), reloadMillis);
     }
     scheduleTask(ioGroup, this::checkReadiness, READINESS_CHECK_MILLIS);
+    node.runBeforeDrain(this::prepareDrain);
   }
 
   private void bindPort(InetSocketAddress address, boolean isMonitoringPort) throws IOException {
@@ -159,6 +161,17 @@ public final class GatewayServer {
     if (!gateway.node.isReady()) {
       forEachConnection(Connection::handleNodeUnavailable);
     }
+  }
+
+  /** Completes once the node has queued the disconnect messages, which it would later refuse. */
+  private CompletableFuture<?> prepareDrain() {
+    forEachConnection(Connection::handleDrain);
+    return CompletableFuture.allOf(
+        gateway.connections.stream()
+            .map(connection -> connection.ioThread)
+            .distinct()
+            .map(IoThread::flushToNode)
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private void forEachConnection(Consumer<Connection<?>> action) {

@@ -4,6 +4,7 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.node.KinetraNode;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -50,6 +51,15 @@ final class IoThread implements Executor {
   void deferFlush(Runnable flush) {
     flushes.add(flush);
     scheduleDeferredWork();
+  }
+
+  /**
+   * Completes when the node has run what this thread's queued tasks submit; any thread may call it.
+   */
+  CompletableFuture<Boolean> flushToNode() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    execute(() -> submitToNode(system -> result.complete(true)));
+    return result;
   }
 
   private void scheduleDeferredWork() {

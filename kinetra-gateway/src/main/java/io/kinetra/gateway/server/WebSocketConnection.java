@@ -215,6 +215,14 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   }
 
   @Override
+  void handleDrain() {
+    if (session != null) {
+      session.endWatches();
+    }
+    handleNodeUnavailable();
+  }
+
+  @Override
   void handleGatewayClose() {
     super.handleGatewayClose();
     isLeaving = true;
