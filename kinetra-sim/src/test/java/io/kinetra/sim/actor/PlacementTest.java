@@ -175,6 +175,18 @@ class PlacementTest {
   }
 
   @Test
+  void followsAnAnchorThatStartsMuchLater() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 3).start()) {
+      ActorRef<Command, Long> session = ledger.createOn(cluster, 2, "session-", 1).get(0);
+      placeNear(cluster, session, ledger.explicitKind.getRef("match-0"));
+
+      ledger.createOn(cluster.runFor(Duration.ofSeconds(20)), 1, "match-", 1);
+
+      assertThat(findHost(cluster.runFor(Duration.ofSeconds(2)), session)).isEqualTo(1);
+    }
+  }
+
+  @Test
   void letsAMatchFinishWithItsSessionsWhileADrainMovesTheRest() {
     try (SimulatedCluster cluster = ledger.createBuilder(1, 3).start()) {
       List<ActorRef<Command, Long>> refs = ledger.createOn(cluster, 1, "actor-", 4);

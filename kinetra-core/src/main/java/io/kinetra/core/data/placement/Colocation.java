@@ -198,13 +198,16 @@ final class Colocation extends DataComponent {
       traffic.anchorCheckCount = 0;
       traffic.anchorCheckNanos = nowNanos + 2 * FIRST_ANCHOR_INTERVAL_NANOS;
     } else if (actor.isRunning() && traffic.restUntilNanos <= nowNanos && canPropose(actor)) {
-      traffic.anchorCheckNanos =
-          nowNanos + (FIRST_ANCHOR_INTERVAL_NANOS << traffic.anchorCheckCount);
-      traffic.anchorCheckCount = (byte) Math.min(MAX_BACKOFF_SHIFT, traffic.anchorCheckCount + 1);
+      // Only proposals back off, because an anchor that does not run may start at any time.
+      traffic.anchorCheckNanos = nowNanos + 2 * FIRST_ANCHOR_INTERVAL_NANOS;
       proposalBudget.spend();
       router.findHost(
           anchor,
           slot -> {
+            traffic.anchorCheckNanos =
+                nowNanos + (FIRST_ANCHOR_INTERVAL_NANOS << traffic.anchorCheckCount);
+            traffic.anchorCheckCount =
+                (byte) Math.min(MAX_BACKOFF_SHIFT, traffic.anchorCheckCount + 1);
             if (slot != cluster.getSelfSlot()) {
               sendProposal(slot, actor, anchor.key(), null);
             }
