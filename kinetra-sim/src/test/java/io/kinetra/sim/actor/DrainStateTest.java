@@ -8,8 +8,10 @@ import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
+import io.kinetra.api.StopReason;
 import io.kinetra.api.Watcher;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.model.NodeAddress;
@@ -22,6 +24,7 @@ import io.kinetra.sim.actor.Ledger.Append;
 import io.kinetra.sim.actor.Ledger.Command;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,10 +41,21 @@ class DrainStateTest {
   private static final class Buffer implements Actor<Long, Long> {
     private long length;
 
+    /** How often it sends itself one more byte when it stops; a negative message adds to it. */
+    private long finalMessageCount;
+
     @Override
     public void onMessage(ActorContext<Long, Long> context, Long byteCount, Reply<Long> reply) {
-      length += byteCount;
+      length += Math.max(0, byteCount);
+      finalMessageCount += Math.max(0, -byteCount);
       reply.send(length);
+    }
+
+    @Override
+    public void onStop(ActorContext<Long, Long> context, StopReason reason, Owner winner) {
+      for (int index = 0; index < finalMessageCount; index++) {
+        context.tellOrDrop(context.getSelf(), 1L);
+      }
     }
 
     @Override
@@ -257,6 +271,55 @@ class DrainStateTest {
       waitForExit(cluster.leave(1));
 
       assertStatesKept(cluster.heal().runFor(Duration.ofSeconds(1)), refs);
+    }
+  }
+
+  /** The longer state and the backlog together exceed what one offer can carry. */
+  @ParameterizedTest(name = "stateLength={0}")
+  @ValueSource(longs = {0, 16_000_000})
+  void movesAnActorWhoseLargeBacklogIsAddressedToItself(long stateLength) {
+    long messageCount = 20_000;
+    try (SimulatedCluster cluster = createBuilder().start()) {
+      ActorRef<Long, Long> ref = BUFFER.getRef("worker");
+      getValue(cluster.create(1, ref, Placement.LOCAL));
+      getValue(cluster.ask(1, ref, stateLength));
+      getValue(cluster.ask(1, ref, -messageCount));
+
+      cluster
+          .leave(1)
+          .runUntil("node=1 to stop", Duration.ofSeconds(3), () -> !cluster.isRunning(1));
+
+      assertThat(moves.lostNames).isEmpty();
+      assertThat(ledger.deadLetters).isEmpty();
+      assertThat(getValue(cluster.runFor(Duration.ofSeconds(5)).ask(0, ref, 0L)))
+          .isEqualTo(stateLength + messageCount);
+    }
+  }
+
+  @Test
+  void movesAnActorWhoseMessagesAlwaysAwaitARedirect() {
+    try (SimulatedCluster cluster = createBuilder().start()) {
+      List<ActorRef<Command, Long>> refs = ledger.createOn(cluster, 1, "actor-", 1);
+      Iterator<ActorRef<Command, Long>> tasks =
+          ledger.createOn(cluster, 2, "immovable-", 4_000).iterator();
+      getValue(cluster.ask(1, refs.get(0), new Append(1)));
+      Command dispatch =
+          ledger.createScript(
+              context ->
+                  context.scheduleAtFixedRate(
+                      1_000_000,
+                      (skippedCount, latenessNanos) -> {
+                        ActorRef<Command, Long> task = tasks.next();
+                        IntStream.range(0, 2).forEach(i -> context.tell(task, new Append(i)));
+                      }));
+      cluster.inject(new FaultEffect.Delay(20_000_000, 0, Selection.ALL, Selection.ALL));
+      getValue(cluster.ask(1, refs.get(0), dispatch));
+
+      cluster
+          .leave(1)
+          .runUntil("node=1 to stop", Duration.ofSeconds(3), () -> !cluster.isRunning(1));
+
+      assertStatesKept(cluster, refs);
     }
   }
 }

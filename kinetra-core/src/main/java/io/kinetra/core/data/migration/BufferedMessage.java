@@ -4,6 +4,7 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.HostingMessages.MovedMessage;
+import java.nio.charset.StandardCharsets;
 
 /**
  * A message that this node has accepted for an actor that is ending.
@@ -12,8 +13,11 @@ import io.kinetra.core.wire.HostingMessages.MovedMessage;
  * @param generation the caller's generation, or 0 if it has left
  */
 public record BufferedMessage(int slot, int generation, Envelope envelope, long receivedNanos) {
-  /** At least the encoded length, and roughly the memory, beyond the payload. */
+  /** Roughly the memory beyond the payload. */
   private static final int OVERHEAD_BYTES = 320;
+
+  /** The encoded length beyond the payload and the name, at most. */
+  private static final int MAX_HEADER_LENGTH = 64;
 
   BufferedMessage(MovedMessage moved, long receivedNanos) {
     this(moved.slot(), moved.generation(), moved.envelope(), receivedNanos);
@@ -39,6 +43,12 @@ public record BufferedMessage(int slot, int generation, Envelope envelope, long 
   BufferedMessage createRetry() {
     return new BufferedMessage(
         slot, generation, envelope.createRetry(envelope.id(), 0), receivedNanos);
+  }
+
+  int getMaxEncodedLength() {
+    return envelope.payload().length
+        + envelope.key().getName().getBytes(StandardCharsets.UTF_8).length
+        + MAX_HEADER_LENGTH;
   }
 
   int getSize() {

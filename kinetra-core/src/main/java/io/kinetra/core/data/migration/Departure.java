@@ -53,6 +53,9 @@ final class Departure {
   /** The size of all that was added to {@link #messages}. */
   long bufferedBytes;
 
+  /** The part of {@link #bufferedBytes} that was accepted beyond the limits. */
+  long overflowBytes;
+
   /** When the actor's messages began to be buffered. */
   long stopNanos;
 
@@ -70,6 +73,9 @@ final class Departure {
 
   /** Whether one of {@link #rejectingSlots} is there only because its link had no capacity. */
   boolean hasFoundLinkFull;
+
+  /** Whether the state and the messages were too long for an offer. */
+  boolean hasExcessBacklog;
 
   /** The view in which the state was sent to {@link #targetSlot}. */
   int offerViewNumber;
@@ -91,6 +97,12 @@ final class Departure {
     return state == null ? 0 : state.length;
   }
 
+  /** Returns a bound on the encoded length of the state and the messages. */
+  long computeOfferLength() {
+    return getStateLength()
+        + messages.stream().mapToLong(BufferedMessage::getMaxEncodedLength).sum();
+  }
+
   /** Returns whether no other member has a copy of {@link #messages}. */
   boolean isBufferOpen() {
     return phase == Phase.STOPPING || phase == Phase.STOPPED || phase == Phase.FLUSHED;
@@ -103,6 +115,9 @@ final class Departure {
   }
 
   MoveResult getResultWithoutTarget() {
+    if (hasExcessBacklog) {
+      return MoveResult.BUSY;
+    }
     return rejectingSlots.isEmpty() || hasFoundLinkFull
         ? MoveResult.POSTPONED
         : MoveResult.REJECTED;

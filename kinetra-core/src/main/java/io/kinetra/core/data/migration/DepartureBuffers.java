@@ -26,12 +26,20 @@ public final class DepartureBuffers extends DataComponent {
 
   private static final long MAX_TOTAL_BUFFER_BYTES = 32 << 20;
 
+  private static final long OVERFLOW_DELAY_NANOS = 200_000_000;
+
   /** A backlog that is both older and longer than this is no burst, pause or stall of the store. */
   private static final long MAX_BACKLOG_NANOS = 8_000_000_000L;
 
   private static final int MIN_BACKLOG_COUNT = 32;
   private static final Outcome.Refused<?> BACKLOGGED =
       new Outcome.Refused<>(Refusal.OVERLOADED, "the actor stops too often to keep up");
+
+  /** Leaves room for all that one sender may hold, which counts less overhead for each message. */
+  private static final int OVERFLOW_FACTOR = 3;
+
+  private static final Outcome.Refused<?> EXCESSIVE =
+      new Outcome.Refused<>(Refusal.OVERLOADED, "the actor's backlog is too large to move");
 
   private static final long EXPIRY_INTERVAL_NANOS = 10_000_000;
 
@@ -47,12 +55,15 @@ public final class DepartureBuffers extends DataComponent {
   private final Object2DoubleOpenHashMap<ActorKey> waitSharesByName =
       new Object2DoubleOpenHashMap<>(0);
 
+  private final long maxOverflowBytes;
   private long bufferedBytes;
+  private long overflowBytes;
 
   public DepartureBuffers(DataContext context, Arrivals arrivals) {
     super(context);
     this.arrivals = arrivals;
     defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
+    maxOverflowBytes = config.get(DataConfig.MAX_HELD_SIZE) * OVERFLOW_FACTOR;
     waitSharesByName.defaultReturnValue(MAX_WAIT_SHARE);
   }
 
@@ -132,11 +143,21 @@ public final class DepartureBuffers extends DataComponent {
     }
   }
 
+  /** Refuses the newest messages until they and the state take at most {@code maxLength} bytes. */
+  void truncateMessages(Departure departure, int maxLength) {
+    long length = departure.computeOfferLength();
+    while (length > maxLength && !departure.messages.isEmpty()) {
+      length -= departure.messages.getLast().getMaxEncodedLength();
+      arrivals.refuse(departure.messages.removeLast(), EXCESSIVE);
+    }
+  }
+
   void handleFinish(Departure departure, boolean hasActorLeft) {
     if (hasActorLeft || !cluster.isDraining()) {
       waitSharesByName.removeDouble(departure.actor.getKey());
     }
     bufferedBytes -= departure.bufferedBytes;
+    overflowBytes -= departure.overflowBytes;
   }
 
   /** Starts the time limit of the requests that {@code departure} buffers. */
@@ -160,10 +181,7 @@ public final class DepartureBuffers extends DataComponent {
    */
   public boolean tryBuffer(MovableActor actor, BufferedMessage message) {
     Departure departure = actor.departure;
-    if (departure == null
-        || !departure.isBufferOpen()
-        || departure.bufferedBytes >= MAX_BUFFER_BYTES
-        || bufferedBytes >= MAX_TOTAL_BUFFER_BYTES) {
+    if (departure == null || !departure.isBufferOpen() || !tryReserveBytes(departure, message)) {
       return false;
     }
     if (!actor.tryAcceptInOrder(cluster.getView(), message.slot(), message.envelope())) {
@@ -178,6 +196,24 @@ public final class DepartureBuffers extends DataComponent {
         scheduleExpiry(departure);
       }
     }
+    return true;
+  }
+
+  /**
+   * A buffer empties only after its actor's output is accepted. If that takes long, the output may
+   * itself be waiting for this buffer or another full one, so the buffer then grows past its limit.
+   */
+  private boolean tryReserveBytes(Departure departure, BufferedMessage message) {
+    if (departure.bufferedBytes < MAX_BUFFER_BYTES && bufferedBytes < MAX_TOTAL_BUFFER_BYTES) {
+      return true;
+    }
+    if (departure.phase != Phase.STOPPED
+        || time.getNowNanos() - departure.stopNanos < OVERFLOW_DELAY_NANOS
+        || overflowBytes >= maxOverflowBytes) {
+      return false;
+    }
+    departure.overflowBytes += message.getSize();
+    overflowBytes += message.getSize();
     return true;
   }
 

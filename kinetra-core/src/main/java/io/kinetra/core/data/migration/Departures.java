@@ -377,9 +377,9 @@ public final class Departures extends DataComponent {
   private void startSuccessor(Departure departure) {
     MovableActor actor = departure.actor;
     int target = selectTarget(departure);
-    long length = departure.getStateLength() + departure.bufferedBytes;
+    long length = departure.computeOfferLength();
     if (target >= 0 && length > Records.MAX_MESSAGE_LENGTH) {
-      departure.rejectingSlots.add(target);
+      handleExcessBacklog(departure);
     } else if (target < 0) {
       if (departure.state == null
           && !(departure.needsTarget() && hosts.hasHost(actor.getKey().getKindId()))) {
@@ -404,6 +404,20 @@ public final class Departures extends DataComponent {
     } else if (departure.isOverdue) {
       departure.hasFoundLinkFull = true;
       departure.rejectingSlots.add(target);
+    }
+  }
+
+  /** Lets the actor work off the messages that no offer can carry, as long as a drain can wait. */
+  private void handleExcessBacklog(Departure departure) {
+    if (departure.state != null
+        && departure.request.urgency() == HandOverRequest.Urgency.FORCED
+        && !departure.messages.isEmpty()) {
+      reportLoss(departure, "its waiting messages were too large to move with it");
+      buffers.truncateMessages(departure, Records.MAX_MESSAGE_LENGTH);
+      startSuccessor(departure);
+    } else {
+      departure.hasExcessBacklog = true;
+      restartLocally(departure, 0);
     }
   }
 

@@ -63,6 +63,16 @@ public final class OutputLog extends DataComponent {
   /** Waits for the entries of {@code source} below {@code endId}, and for its held messages. */
   private record Waiter(int source, long endId, Runnable callback) {}
 
+  /** The held messages of a running actor from {@code startId} on, which its waiter ignores. */
+  private static final class LaterMessages {
+    final long startId;
+    int heldCount;
+
+    LaterMessages(long startId) {
+      this.startId = startId;
+    }
+  }
+
   /** How far one member has confirmed the output to it. */
   private static final class Peer {
     long ackedId;
@@ -86,6 +96,9 @@ public final class OutputLog extends DataComponent {
   private final LongArrayList entries = new LongArrayList(0);
   private final Int2ObjectOpenHashMap<Peer> peers = new Int2ObjectOpenHashMap<>(0);
   private final Int2IntOpenHashMap heldCounts = new Int2IntOpenHashMap(0);
+
+  private final Int2ObjectOpenHashMap<LaterMessages> laterMessagesBySource =
+      new Int2ObjectOpenHashMap<>(0);
 
   /** The lower halves of the one-way messages among the first {@link #indexedCount} entries. */
   private final IntOpenHashSet oneWayTargets = new IntOpenHashSet(0);
@@ -122,7 +135,9 @@ public final class OutputLog extends DataComponent {
    * again.
    */
   public void awaitEarlierOutput(ActorKey source, Runnable callback) {
-    waiters.add(new Waiter(getSourceId(source), routes.allocateId(), callback));
+    Waiter waiter = new Waiter(getSourceId(source), routes.allocateId(), callback);
+    waiters.add(waiter);
+    laterMessagesBySource.put(waiter.source(), new LaterMessages(waiter.endId()));
     scheduleScan();
   }
 
@@ -198,8 +213,15 @@ public final class OutputLog extends DataComponent {
   }
 
   /** Counts the messages of {@code source} that wait here for a new route. */
-  void addHeldCount(int source, int delta) {
-    if (heldCounts.addTo(source, delta) + delta == 0) {
+  void addHeldCount(int source, Envelope message, int delta) {
+    int count = heldCounts.addTo(source, delta) + delta;
+    LaterMessages later = laterMessagesBySource.get(source);
+    if (later != null && message.firstId() >= later.startId) {
+      later.heldCount += delta;
+    } else if (later != null && count == later.heldCount) {
+      scheduleScan();
+    }
+    if (count == 0) {
       heldCounts.remove(source);
       scheduleScan();
     }
@@ -234,6 +256,7 @@ public final class OutputLog extends DataComponent {
         (long entry) -> isRemoved.test(getSlot(entry)) ? entry | TO_REMOVED_MEMBER : entry);
     if (!cluster.getState().isMember()) {
       waiters.clear();
+      laterMessagesBySource.clear();
       isLeaving = false;
     } else if (cluster.isDraining() && !isLeaving) {
       // A joiner assumes that it has missed this node's last exchange.
@@ -359,9 +382,15 @@ public final class OutputLog extends DataComponent {
     waiters = new ArrayList<>(0);
     for (Waiter waiter : scanned) {
       long oldestId = oldestIds.get(waiter.source());
-      if (heldCounts.containsKey(waiter.source()) || oldestId < waiter.endId()) {
+      LaterMessages later = laterMessagesBySource.get(waiter.source());
+      later = later != null && later.startId == waiter.endId() ? later : null;
+      if (heldCounts.get(waiter.source()) > (later == null ? 0 : later.heldCount)
+          || oldestId < waiter.endId()) {
         waiters.add(waiter);
       } else {
+        if (later != null) {
+          laterMessagesBySource.remove(waiter.source());
+        }
         waiter.callback().run();
       }
     }

@@ -358,14 +358,14 @@ final class RouteChanges extends DataComponent {
       return false;
     }
     heldBytes += getSize(held);
-    outputs.addHeldCount(held.source(), 1);
+    outputs.addHeldCount(held.source(), held.envelope(), 1);
     return queue.add(held);
   }
 
   /** Stops counting {@code held}, which the caller sends or refuses. */
   private Envelope take(Held held) {
     heldBytes -= getSize(held);
-    outputs.addHeldCount(held.source(), -1);
+    outputs.addHeldCount(held.source(), held.envelope(), -1);
     return held.envelope();
   }
 
