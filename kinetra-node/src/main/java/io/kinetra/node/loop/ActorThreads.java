@@ -175,7 +175,8 @@ final class ActorThreads implements ExecutorDriver {
 
   @Override
   public int getCoreCount() {
-    return Runtime.getRuntime().availableProcessors();
+    // Without a worker, a slow parallel actor would take the loop's thread.
+    return Math.max(2, Runtime.getRuntime().availableProcessors());
   }
 
   @Override

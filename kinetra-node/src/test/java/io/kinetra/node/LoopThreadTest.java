@@ -1,0 +1,70 @@
+package io.kinetra.node;
+
+import static io.kinetra.node.EmbeddedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A parallel actor that has been cheap so far blocks its thread. */
+@Timeout(120)
+class LoopThreadTest {
+  private final Semaphore blocker = new Semaphore(0);
+  private final ActorKind<Boolean, Long> serialKind = createKind("serial");
+  private final ActorKind<Boolean, Long> parallelKind =
+      createKind("parallel").withParallelExecution();
+
+  private ActorKind<Boolean, Long> createKind(String name) {
+    return ActorKind.<Boolean, Long>of(
+            name,
+            Codecs.BOOLEAN,
+            Codecs.LONG,
+            () ->
+                (context, isBlocking, reply) -> {
+                  if (isBlocking) {
+                    blocker.acquireUninterruptibly();
+                  }
+                  reply.send(Thread.currentThread().getId());
+                })
+        .withActivationOnDemand();
+  }
+
+  private static long getThreadId(KinetraNode node, ActorRef<Boolean, Long> target) {
+    Outcome<Long> outcome = node.ask(target, false, Duration.ofSeconds(30)).join();
+    assertThat(outcome).isInstanceOf(Outcome.Ok.class);
+    return ((Outcome.Ok<Long>) outcome).value();
+  }
+
+  @ParameterizedTest(name = "isBystanderSerial={0}")
+  @ValueSource(booleans = {true, false})
+  void servesOtherActorsAndKeepsTheThreadOfSerialOnes(boolean isBystanderSerial) throws Exception {
+    ActorRef<Boolean, Long> bystander =
+        (isBystanderSerial ? serialKind : parallelKind).getRef("bystander");
+    ActorRef<Boolean, Long> slow = parallelKind.getRef("slow");
+    try (EmbeddedCluster cluster =
+        new EmbeddedCluster(1, builder -> builder.addKind(serialKind).addKind(parallelKind))) {
+      KinetraNode node = cluster.startAll(builder -> builder).get(0);
+      waitUntil(() -> node.ask(bystander, false).join() instanceof Outcome.Ok);
+      long loopThreadId = getThreadId(node, bystander);
+      IntStream.range(0, 2_000).forEach(index -> getThreadId(node, slow));
+
+      var unused = node.ask(slow, true, Duration.ofSeconds(30));
+      waitUntil(blocker::hasQueuedThreads);
+
+      long threadId = getThreadId(node, bystander);
+      if (isBystanderSerial) {
+        assertThat(threadId).isEqualTo(loopThreadId);
+      }
+    } finally {
+      blocker.release();
+    }
+  }
+}
