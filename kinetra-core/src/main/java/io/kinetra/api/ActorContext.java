@@ -11,7 +11,10 @@ public interface ActorContext<M, R> extends ActorSystem {
   /** Returns a number greater than the token of every earlier activation of this name. */
   long getFencingToken();
 
-  /** Sends {@code update} to every watcher; a watcher behind a full link skips it. */
+  /**
+   * Sends {@code update} to every watcher; a watcher behind a full link or mailbox skips to the
+   * newest update.
+   */
   void publish(R update);
 
   /**

@@ -10,7 +10,7 @@ public interface Watcher<R> {
 
   /**
    * Runs once, last: the activation stopped, its host or this node left the view, or the watch
-   * could not be attached.
+   * could not be attached or has exceeded a limit.
    */
   void onTerminated();
 }

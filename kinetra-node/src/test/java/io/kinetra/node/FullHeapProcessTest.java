@@ -11,12 +11,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Hosts with the serial collector and the proportions of {@code deploy/kubernetes}: half of the
@@ -77,6 +79,20 @@ class FullHeapProcessTest {
     waitUntil(
         () -> ask("match", "ping") instanceof Outcome.Ok<String> ok && ok.fencingToken() == token);
     assertThat(hosts).allMatch(Process::isAlive);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F46: a handler that keeps the heap full ends its own node",
+      withExceptions = AssertionError.class)
+  void survivesAParallelHandlerThatKeepsTheHeapFull() throws Exception {
+    startCluster(1);
+
+    var unused = client.ask(HarmfulNode.PARALLEL.getRef("filler"), "fill and retry");
+
+    assertThat(hosts.get(0).waitFor(60, TimeUnit.SECONDS))
+        .as("whether the host has exited")
+        .isFalse();
   }
 
   @Test

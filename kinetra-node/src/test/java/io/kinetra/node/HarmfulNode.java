@@ -33,6 +33,7 @@ final class HarmfulNode {
 
   private static final class HarmfulActor implements Actor<String, String> {
     private final List<byte[]> leaked = new ArrayList<>();
+    private Object[] chain;
 
     @Override
     public void onMessage(
@@ -50,6 +51,16 @@ final class HarmfulNode {
           while (true) {
             IntStream.range(0, 1_000).forEach(index -> leaked.add(new byte[200]));
             LockSupport.parkNanos(5_000_000);
+          }
+        }
+        case "fill and retry" -> {
+          while (true) {
+            try {
+              chain = new Object[] {chain, new byte[200]};
+            } catch (OutOfMemoryError expected) {
+              // The retries make it certain that one of the node's own threads runs out of memory
+              // too.
+            }
           }
         }
         case "hold" -> leaked.add(new byte[32 << 10]);

@@ -166,9 +166,9 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
       return;
     }
     Refusal refusal = encode(kind.replyCodec(), update);
-    if (refusal == null) {
+    if (refusal == null || refusal == Refusal.OVERLOADED) {
       emit(new Output.Publish(executor.takeEncoded()));
-    } else if (refusal != Refusal.OVERLOADED) {
+    } else {
       throw new IllegalArgumentException("the update cannot be published: " + refusal);
     }
   }

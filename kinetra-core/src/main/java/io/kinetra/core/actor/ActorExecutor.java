@@ -136,7 +136,16 @@ public final class ActorExecutor {
   }
 
   void addOutput(Output output) {
-    Objects.requireNonNull(turn).outputs.add(output);
+    Turn running = Objects.requireNonNull(turn);
+    if (output instanceof Output.Publish && isOutputFull()) {
+      // Beyond the limit, a turn keeps only its newest update.
+      if (running.excessUpdateIndex >= 0) {
+        running.outputs.set(running.excessUpdateIndex, output);
+        return;
+      }
+      running.excessUpdateIndex = running.outputs.size();
+    }
+    running.outputs.add(output);
   }
 
   boolean isOutputFull() {

@@ -24,6 +24,10 @@ public final class Turn {
   public int handledCount;
 
   long outputBytes;
+
+  /** The index in {@link #outputs} of the one update beyond their limit, or -1. */
+  int excessUpdateIndex = -1;
+
   long clusterId;
   long leaseExpiryNanos;
   long wallOffsetNanos;
@@ -97,6 +101,7 @@ public final class Turn {
   public void clearOutputs() {
     outputs.clear();
     outputBytes = 0;
+    excessUpdateIndex = -1;
   }
 
   /** Returns the clock reading that followed the last handler. */

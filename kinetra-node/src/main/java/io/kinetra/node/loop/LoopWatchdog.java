@@ -1,5 +1,6 @@
 package io.kinetra.node.loop;
 
+import io.kinetra.node.log.LogQueue;
 import io.kinetra.node.log.LogText;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,7 @@ public final class LoopWatchdog {
   private final Supplier<@Nullable Thread> thread;
   private final Supplier<@Nullable String> runningActorName;
   private final long thresholdNanos;
+  private final LogQueue logQueue = new LogQueue();
   private long lastIteration = -1;
   private volatile int busyCheckCount;
   private long nextWarningNanos = System.nanoTime();
@@ -65,13 +67,17 @@ public final class LoopWatchdog {
             .limit(MAX_FRAME_COUNT)
             .map(frame -> "\n\tat " + frame)
             .collect(Collectors.joining());
-    LOGGER.warn(
-        "The data loop has been blocked for over {} ms, {}{}",
-        TimeUnit.NANOSECONDS.toMillis(thresholdNanos),
-        actorName == null
-            ? "outside any actor: a task or callback blocks, or the thread gets too little CPU time."
-            : "now in actor " + LogText.quote(actorName) + ". Move blocking work to an effect.",
-        frames);
+    logQueue.submit(
+        () ->
+            LOGGER.warn(
+                "The data loop has been blocked for over {} ms, {}{}",
+                TimeUnit.NANOSECONDS.toMillis(thresholdNanos),
+                actorName == null
+                    ? "outside any actor: a task or callback blocks, or the thread gets too little CPU time."
+                    : "now in actor "
+                        + LogText.quote(actorName)
+                        + ". Move blocking work to an effect.",
+                frames));
   }
 
   /** Returns how long the current iteration has lasted, in whole check intervals. */

@@ -181,7 +181,7 @@ final class OutputDispatcher extends DataComponent {
   }
 
   private void releaseActorOutput(HostedActor source, Output output) {
-    if (output instanceof Output.Publish publish && source.isRunning()) {
+    if (output instanceof Output.Publish publish) {
       subscriptions.publish(source, publish.payload());
     } else if (output instanceof Output.Rejection rejection && source.isRunning()) {
       reject((Delivery) rejection.request(), rejection.outcome());

@@ -37,7 +37,7 @@ final class Subscriptions extends DataComponent {
     long sequence;
   }
 
-  private final Responder responder;
+  private final UpdateSender updates;
   private final int maxSubscriberCount;
   private final Object2ObjectOpenHashMap<ActorKey, Topic> topics = new Object2ObjectOpenHashMap<>();
   private final Object2ObjectLinkedOpenHashMap<Subscriber, Topic> topicsBySubscriber =
@@ -45,7 +45,7 @@ final class Subscriptions extends DataComponent {
 
   Subscriptions(DataContext context, Responder responder) {
     super(context);
-    this.responder = responder;
+    updates = new UpdateSender(context, responder);
     maxSubscriberCount = config.get(DataConfig.MAX_PENDING_REQUESTS);
   }
 
@@ -64,6 +64,7 @@ final class Subscriptions extends DataComponent {
   }
 
   void remove(int slot, long watchId) {
+    updates.discardWatch(slot, watchId);
     Subscriber subscriber = new Subscriber(slot, watchId);
     Topic topic = topicsBySubscriber.remove(subscriber);
     if (topic != null) {
@@ -77,7 +78,7 @@ final class Subscriptions extends DataComponent {
     return topic != null && !topic.actors.isEmpty();
   }
 
-  /** Sends an update to each watcher whose link has room. */
+  /** Sends an update to each watcher. */
   void publish(HostedActor publisher, byte[] body) {
     Topic topic = topics.get(publisher.getKey());
     if (topic == null) {
@@ -86,13 +87,11 @@ final class Subscriptions extends DataComponent {
     topic.sequence++;
 
     for (Subscriber subscriber : topic.subscribers) {
-      if (links.hasCapacity(subscriber.slot(), body.length)) {
-        responder.sendAnswer(
-            publisher,
-            subscriber.slot(),
-            new WatchMessages.Update(
-                subscriber.watchId(), publisher.getFencingToken(), topic.sequence, body));
-      }
+      updates.sendUpdate(
+          publisher,
+          subscriber.slot(),
+          new WatchMessages.Update(
+              subscriber.watchId(), publisher.getFencingToken(), topic.sequence, body));
     }
   }
 
@@ -102,14 +101,14 @@ final class Subscriptions extends DataComponent {
     if (topic != null) {
       for (Subscriber subscriber : topic.subscribers) {
         topicsBySubscriber.remove(subscriber);
-        responder.sendAnswer(
-            publisher, subscriber.slot(), new WatchMessages.Terminated(subscriber.watchId()));
+        updates.sendTermination(publisher, subscriber.slot(), subscriber.watchId());
       }
     }
   }
 
   /** Removes the watchers on members that {@code previous} had and the current view lacks. */
   void handleView(ShardTable previous) {
+    updates.handleView(previous);
     for (Subscriber subscriber : new ArrayList<>(topicsBySubscriber.keySet())) {
       if (!cluster.getShards().hasSameMember(subscriber.slot(), previous)) {
         remove(subscriber.slot(), subscriber.watchId());

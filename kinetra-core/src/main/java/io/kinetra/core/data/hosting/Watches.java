@@ -13,12 +13,19 @@ import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.wire.WatchMessages;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The watcher's side of {@code watch}. */
 final class Watches extends DataComponent {
   private static final int NOT_ATTACHED = -1;
+  private static final long RETRY_NANOS = 10_000_000;
+
+  /** Keeps the retries below about a tenth of the loop's time. */
+  private static final long RETRY_NANOS_PER_WATCH = 1_000;
+
+  private record HeldUpdate(long token, long sequence, SharedPayloads.Entry payload) {}
 
   /** The data loop's side of one watch. */
   private final class Attachment extends InputSource {
@@ -26,6 +33,9 @@ final class Watches extends DataComponent {
 
     final Watch<?> watch;
     int attachedSlot = NOT_ATTACHED;
+
+    /** The newest update, while the watcher's mailbox has no room for it. */
+    @Nullable HeldUpdate heldUpdate;
 
     Attachment(@Nullable HostedActor watcher, Watch<?> watch) {
 
@@ -35,6 +45,7 @@ final class Watches extends DataComponent {
 
     @Override
     void releaseResources() {
+      setHeldUpdate(null);
       if (attachments.remove(watchId) != null && attachedSlot != NOT_ATTACHED) {
         sendUnwatch(attachedSlot, watchId);
       }
@@ -56,12 +67,45 @@ final class Watches extends DataComponent {
     }
 
     void handleUpdate(long token, long sequence, byte[] payload) {
+
       if (admission.admitsUpdate(owner)) {
+        setHeldUpdate(null);
         mailboxes.add(owner, new Input.Update(watch, token, sequence, payload));
+        return;
+      }
+      setHeldUpdate(new HeldUpdate(token, sequence, heldPayloads.addReference(payload)));
+      if (heldPayloads.getByteCount() > maxHeldBytes) {
+        // An end tells the watcher to watch again, whereas a missing update would go unnoticed.
+        cancel();
+        terminate();
+      }
+    }
+
+    void setHeldUpdate(@Nullable HeldUpdate update) {
+      if (heldUpdate != null) {
+        heldPayloads.removeReference(heldUpdate.payload());
+      }
+      if (update != null) {
+        holders.add(this);
+        scheduleRetry();
+      } else if (heldUpdate != null) {
+        holders.remove(this);
+      }
+      heldUpdate = update;
+    }
+
+    void deliverHeldUpdate() {
+      if (heldUpdate != null) {
+        mailboxes.add(
+            owner,
+            new Input.Update(
+                watch, heldUpdate.token(), heldUpdate.sequence(), heldUpdate.payload().bytes));
+        setHeldUpdate(null);
       }
     }
 
     void terminate() {
+      deliverHeldUpdate();
       removeFromOwner();
       attachments.remove(watchId);
       mailboxes.add(owner, new Input.WatchChange(watch, null));
@@ -75,6 +119,10 @@ final class Watches extends DataComponent {
   private final long timeoutNanos;
   private final Long2ObjectLinkedOpenHashMap<Attachment> attachments =
       new Long2ObjectLinkedOpenHashMap<>();
+  private final long maxHeldBytes;
+  private final ObjectLinkedOpenHashSet<Attachment> holders = new ObjectLinkedOpenHashSet<>(0);
+  private final SharedPayloads heldPayloads = new SharedPayloads();
+  private boolean isRetryScheduled;
   private long nextId = 1;
 
   Watches(DataContext context, Router router, Mailboxes mailboxes, Admission admission) {
@@ -84,6 +132,7 @@ final class Watches extends DataComponent {
     this.admission = admission;
     maxWatchCount = config.get(DataConfig.MAX_PENDING_REQUESTS);
     timeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
+    maxHeldBytes = config.get(ExecutorConfig.MAX_MAILBOX_SIZE);
   }
 
   /** Starts {@code watch}, or terminates it at once unless {@code canSend}. */
@@ -126,6 +175,24 @@ final class Watches extends DataComponent {
         attachment.terminate();
       }
     }
+  }
+
+  private void scheduleRetry() {
+    if (!isRetryScheduled && !holders.isEmpty()) {
+      isRetryScheduled = true;
+      time.scheduleAfter(
+          RETRY_NANOS + RETRY_NANOS_PER_WATCH * holders.size(), this::deliverHeldUpdates);
+    }
+  }
+
+  private void deliverHeldUpdates() {
+    for (Attachment attachment : new ArrayList<>(holders)) {
+      if (admission.admitsUpdate(attachment.owner)) {
+        attachment.deliverHeldUpdate();
+      }
+    }
+    isRetryScheduled = false;
+    scheduleRetry();
   }
 
   private void sendUnwatch(int slot, long id) {

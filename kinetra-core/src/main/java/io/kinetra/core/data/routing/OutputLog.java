@@ -96,6 +96,7 @@ public final class OutputLog extends DataComponent {
   private final LongArrayList entries = new LongArrayList(0);
   private final Int2ObjectOpenHashMap<Peer> peers = new Int2ObjectOpenHashMap<>(0);
   private final Int2IntOpenHashMap heldCounts = new Int2IntOpenHashMap(0);
+  private final Int2IntOpenHashMap unsentCounts = new Int2IntOpenHashMap(0);
 
   private final Int2ObjectOpenHashMap<LaterMessages> laterMessagesBySource =
       new Int2ObjectOpenHashMap<>(0);
@@ -210,6 +211,14 @@ public final class OutputLog extends DataComponent {
       }
     }
     return NODE_SOURCE;
+  }
+
+  /** Counts the unsent updates of {@code source}, for which only {@link #awaitAllOutput} waits. */
+  void addUnsentCount(int source, int delta) {
+    if (unsentCounts.addTo(source, delta) + delta == 0) {
+      unsentCounts.remove(source);
+      scheduleScan();
+    }
   }
 
   /** Counts the messages of {@code source} that wait here for a new route. */
@@ -385,6 +394,7 @@ public final class OutputLog extends DataComponent {
       LaterMessages later = laterMessagesBySource.get(waiter.source());
       later = later != null && later.startId == waiter.endId() ? later : null;
       if (heldCounts.get(waiter.source()) > (later == null ? 0 : later.heldCount)
+          || (waiter.endId() == Long.MAX_VALUE && unsentCounts.containsKey(waiter.source()))
           || oldestId < waiter.endId()) {
         waiters.add(waiter);
       } else {

@@ -67,6 +67,11 @@ public final class Responder extends DataComponent {
     outputs.addAnswer(source.getKey(), slot);
   }
 
+  /** Counts the answers of {@code source} that wait to be sent, and so delay its successor. */
+  public void addUnsentCount(Registration source, int delta) {
+    outputs.addUnsentCount(OutputLog.getSourceId(source.getKey()), delta);
+  }
+
   public void refuse(int slot, Envelope envelope, Refusal refusal) {
     reject(slot, envelope, new Outcome.Refused<>(refusal));
   }
