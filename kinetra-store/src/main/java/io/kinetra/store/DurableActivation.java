@@ -115,7 +115,21 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
   public void onStop(ActorContext<M, R> context, StopReason reason, @Nullable Owner winner) {
     if (restored != null) {
       restored.handleStop(reason);
+    } else if (reason == StopReason.SHUTDOWN && migratedState.length > 0) {
+      writeMigratedState(context, failure -> {});
     }
+  }
+
+  /** The bytes are written as they came, so even a release that cannot read them loses nothing. */
+  private void writeMigratedState(
+      ActorContext<M, R> context, CheckpointSession.WriteCallback callback) {
+    CheckpointSession session = CheckpointSession.of(context);
+    session.discardUnknownComponents();
+    StoredState state = StoredState.fromBytes(migratedState);
+    session.write(
+        state,
+        WakeUps.create(context, new Reminders(state.reminders()), definition.isRestarted()),
+        callback);
   }
 
   /** The attempts to restore. Messages wait for them in an {@link InputGate}. */
@@ -154,12 +168,8 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
         session.load(StoredState.getSchema(definition.stateCodec()), this::complete, this::retry);
         return;
       }
-      // The bytes are written as they came, so even a release that cannot read them loses nothing.
-      session.discardUnknownComponents();
-      StoredState state = StoredState.fromBytes(migratedState);
-      session.write(
-          state,
-          WakeUps.create(context, new Reminders(state.reminders()), definition.isRestarted()),
+      writeMigratedState(
+          context,
           failure -> {
             if (failure == null) {
               migratedState = NO_STATE;

@@ -27,6 +27,9 @@ public interface DurableActor<S, M, R> {
    */
   default void onReminder(DurableContext<S, M, R> context, String name, Instant dueTime) {}
 
-  /** Runs last, if {@link #onStart} has run. Nothing waits for a write that begins here. */
+  /**
+   * Runs last, if {@link #onStart} has run. Its changes are saved, unless {@code reason} is {@code
+   * FAILED} or {@code LOST}. In a move or a shutdown, outputs that would wait for them are dropped.
+   */
   default void onStop(DurableContext<S, M, R> context, StopReason reason) {}
 }

@@ -8,6 +8,8 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.ActorFields;
+import io.kinetra.core.actor.FailureText;
+import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -46,6 +48,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   private boolean isPersistRequested;
   private boolean isDeleteRequested;
   private boolean isStopping;
+  private boolean hasRunStopCallback;
 
   /** Throws the exception that fails this actor, once what was persisted before it is durable. */
   private @Nullable Runnable deferredFailure;
@@ -137,7 +140,8 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
             throw nodeFailure;
           } catch (Throwable failure) {
             if (writer.hasPendingVersion()) {
-              reply.fail(failure.toString()); // The runtime gets the exception only later.
+              // The runtime gets the exception only later.
+              reply.fail(FailureText.describe(failure));
             }
             throw failure;
           }
@@ -147,26 +151,49 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   void handleStop(StopReason reason) {
     String cause = "the actor stopped as " + reason + " before its write was durable";
     gate.failReplies(cause);
+    if (reason == StopReason.FAILED) {
+      isFailing = true;
+      writer.freeze(); // The state may be half changed.
+    }
     try {
-      if (reason == StopReason.FAILED) {
-        writer.freeze(); // The state may be half changed.
+      if (reason != StopReason.MIGRATED) {
+        saveFinalState(reason); // Before the callback too, which may throw.
       }
-      runGuarded(
-          () -> {
-            actor.onStop(this, reason);
-            if (reason != StopReason.FAILED && !isFailing) {
-              requirePersistedVersion();
-              gate.sealOutputs(writer.getRequiredVersion());
-            }
-          });
-      // In a move the state has already been sent.
-      if (reason != StopReason.MIGRATED && reason != StopReason.LOST && !isSaved()) {
-        writer.startWrite();
+      long savedVersion = state.getVersion();
+      runStopCallback(reason);
+      if (state.getVersion() != savedVersion && !isFailing) {
+        saveFinalState(reason);
+      }
+      if (!isFailing && !isPersistRequested) {
+        gate.sealOutputs(writer.getRequiredVersion());
       }
       gate.releaseOutputs(writer.getDurableVersion());
       throwDeferredFailure();
     } finally {
       gate.discardOutputs(cause);
+    }
+  }
+
+  private void runStopCallback(StopReason reason) {
+    if (!hasRunStopCallback) {
+      hasRunStopCallback = true;
+      actor.onStop(this, reason);
+    }
+  }
+
+  /** Passes unsaved changes to the successor, or to the node, which repeats a failed write. */
+  private void saveFinalState(StopReason reason) {
+    StoreClaim claim = context.getLocal(StoreClaim.class, StoreClaim::new);
+    claim.loss = null;
+    try {
+      if (reason == StopReason.MIGRATED) {
+        writer.checkWritable();
+        claim.finalState = encodeUnsavedState();
+      } else if ((reason == StopReason.SHUTDOWN || reason == StopReason.FAILED) && !isSaved()) {
+        writer.startWrite();
+      }
+    } catch (RuntimeException e) {
+      claim.loss = "its last state cannot be written: " + e;
     }
   }
 
@@ -327,7 +354,19 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       persistWakeUp();
     }
     isPersistRequested |= !isSaved();
+    gate.addOutput(this::finishStop, null, 0);
+  }
+
+  /**
+   * The stop waits for what {@code onStop} changes, because a successor would fence a later write.
+   */
+  private void finishStop() {
+    runStopCallback(StopReason.FINISHED);
+    isPersistRequested = true;
+    requirePersistedVersion();
     gate.addOutput(context::stop, null, 0);
+    gate.sealOutputs(writer.getRequiredVersion());
+    writer.flush();
   }
 
   private void persistWakeUp() {

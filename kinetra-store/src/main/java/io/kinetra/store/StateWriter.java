@@ -148,6 +148,11 @@ final class StateWriter {
         });
   }
 
+  /** Throws if the current version could never be written. */
+  void checkWritable() {
+    EncodedVersion unusedVersion = encodeCurrentVersion();
+  }
+
   private EncodedVersion encodeCurrentVersion() {
     if (pending != null && isFrozen) {
       return pending;

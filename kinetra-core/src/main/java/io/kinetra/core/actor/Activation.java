@@ -266,7 +266,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     return getSelf().toString();
   }
 
-  boolean isEnded() {
+  public boolean isEnded() {
     return phase == ENDED;
   }
 
@@ -463,10 +463,10 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     if (stopping != null) {
       runStopCallback(() -> stopping.onStop(this, reason, winner));
     }
-    byte[] claim = null;
+    StoreClaim claim = null;
     for (int index = 0; extras != null && index < extras.locals.size(); index++) {
       runStopCallback(extras.locals.get(index)::onStop);
-      claim = extras.locals.get(index) instanceof StoreClaim local ? local.encoded : claim;
+      claim = extras.locals.get(index) instanceof StoreClaim local ? local : claim;
     }
     canSend = false;
     actor = null;

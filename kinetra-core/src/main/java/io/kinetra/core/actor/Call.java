@@ -91,6 +91,13 @@ public final class Call<T> extends Input implements Output {
     return type == Type.EFFECT && getEffect().name().startsWith(STORE_EFFECT_PREFIX);
   }
 
+  /** Returns a call with the same target and payload, and with neither outcome nor callback. */
+  public Call<T> copyRequest() {
+    Call<T> copy = new Call<>(type, target, timeoutNanos, resultCodec, unused -> {});
+    copy.payload = payload;
+    return copy;
+  }
+
   /** Returns the payload and drops it, because the call outlives its sending. */
   public byte[] takePayload() {
     byte[] taken = payload;

@@ -48,10 +48,13 @@ public interface Output {
    * @param state the saved state if {@code reason} is {@code MIGRATED}
    * @param cause the exception's text if {@code reason} is {@code FAILED}, what a hand-over has
    *     lost, or null
-   * @param claim the content of its {@link StoreClaim}
+   * @param claim its claim in the checkpoint store, if it has used one
    */
   record Stopped(
-      StopReason reason, byte @Nullable [] state, @Nullable String cause, byte @Nullable [] claim)
+      StopReason reason,
+      byte @Nullable [] state,
+      @Nullable String cause,
+      @Nullable StoreClaim claim)
       implements Output {}
 
   /** The actor keeps running after a {@link HandOver}: it is busy, or its state cannot move. */

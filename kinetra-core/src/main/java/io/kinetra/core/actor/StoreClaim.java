@@ -9,6 +9,12 @@ public final class StoreClaim implements ActorLocal {
   /** In the store's own encoding; null until the store has confirmed a claim. */
   public byte @Nullable [] encoded;
 
+  /** The state that moves, if the stop callback has changed it since it was saved. */
+  public byte @Nullable [] finalState;
+
+  /** Why a stop for a drain has lost changes, if it has. */
+  public @Nullable String loss;
+
   /** Returns the limit on the encoded input of a write by {@code context}. */
   public static long getMaxWriteBytes(ActorContext<?, ?> context) {
     return context instanceof Scope scope

@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The effects that have no result yet. Each effect has its own queue, concurrency and memory, so a
@@ -31,6 +32,7 @@ public final class Effects extends DataComponent {
   private static final int MAX_BATCH_COUNT = 1_024;
   private static final int MAX_BATCH_BYTES = 8 << 20;
 
+  private static final String STORE_WRITE_SUFFIX = "save";
   private static final long SLOW_STORE_NANOS = 250_000_000;
   private static final long STORE_RECOVERY_NANOS = 5_000_000_000L;
 
@@ -95,6 +97,7 @@ public final class Effects extends DataComponent {
     }
   }
 
+  final FinalWrites finalWrites;
   private final String nodeAddress;
   private final int maxPendingCount;
   private final int maxWaitingCount;
@@ -109,6 +112,7 @@ public final class Effects extends DataComponent {
   Effects(DataContext context, ApplicationCatalog catalog, String nodeAddress) {
     super(context);
     this.nodeAddress = nodeAddress;
+    finalWrites = new FinalWrites(context, this);
     maxPendingCount = config.get(DataConfig.MAX_PENDING_EFFECTS);
     maxWaitingCount = config.get(ExecutorConfig.EFFECT_QUEUE_CAPACITY);
     maxBytes = config.get(ExecutorConfig.MAX_EFFECT_SIZE);
@@ -139,14 +143,31 @@ public final class Effects extends DataComponent {
     return queues.values().stream().map(EffectQueue::getStatus).toList();
   }
 
+  /** Returns whether {@code call} writes to this node's checkpoint store. */
+  boolean isStoreWrite(Call<?> call) {
+    String name = call.type == Call.Type.EFFECT ? call.getEffect().name() : "";
+    return name.startsWith(Call.STORE_EFFECT_PREFIX)
+        && name.endsWith(STORE_WRITE_SUFFIX)
+        && queues.containsKey(name);
+  }
+
+  /** Returns whether {@link #start} would accept {@code call}, whose effect this node must have. */
+  boolean hasCapacity(Call<?> call) {
+    return hasCapacity(Objects.requireNonNull(queues.get(call.getEffect().name())));
+  }
+
+  private boolean hasCapacity(EffectQueue queue) {
+    return pendingCount < maxPendingCount
+        && queue.waiting.size() < maxWaitingCount
+        && queue.byteCount < maxBytes;
+  }
+
   /** Starts or queues {@code call}. */
   void start(Call<?> call) {
     EffectQueue queue = queues.get(call.getEffect().name());
     if (queue == null) {
       call.finish(new Outcome.Refused<>(Refusal.UNKNOWN_KIND));
-    } else if (pendingCount >= maxPendingCount
-        || queue.waiting.size() >= maxWaitingCount
-        || queue.byteCount >= maxBytes) {
+    } else if (!hasCapacity(queue)) {
       queue.failedCount++;
       call.finish(
           new Outcome.Refused<>(
@@ -191,6 +212,7 @@ public final class Effects extends DataComponent {
           new Outcome.Refused<>(
               Refusal.OVERLOADED, "effect '" + queue.name + "' did not start within its timeout"));
       startWaiting(queue);
+      finalWrites.startWaiting();
       return;
     }
     invocation.complete(
@@ -212,6 +234,7 @@ public final class Effects extends DataComponent {
           time.getNowNanos() - invocation.deadlineNanos + invocation.call.timeoutNanos);
     }
     startWaiting(queue);
+    finalWrites.startWaiting();
   }
 
   private void startWaiting(EffectQueue queue) {

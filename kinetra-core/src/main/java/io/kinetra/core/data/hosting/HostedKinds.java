@@ -110,7 +110,7 @@ final class HostedKinds implements ActorHost {
 
   @Override
   public boolean areEffectsComplete() {
-    return effects.getPendingCount() == 0;
+    return effects.getPendingCount() == 0 && effects.finalWrites.getCount() == 0;
   }
 
   private HostedKind getKind(ActorKey key) {

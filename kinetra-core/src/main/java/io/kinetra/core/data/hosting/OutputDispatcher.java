@@ -9,6 +9,7 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Output;
+import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.ActorKey;
@@ -190,11 +191,7 @@ final class OutputDispatcher extends DataComponent {
     } else if (output instanceof Output.Started) {
       activations.handleStarted(source);
     } else if (output instanceof Output.Stopped stopped) {
-      activations.end(
-          source,
-          stopped.reason(),
-          source.hostedKind.movedStates.wrapState(source, stopped.state(), stopped.claim()),
-          stopped.cause());
+      endActivation(source, stopped);
     } else if (output instanceof Output.Declined declined) {
       activations.handleDeclined(source, declined.isBusy());
     } else if (output instanceof Output.PlaceNear near) {
@@ -204,6 +201,16 @@ final class OutputDispatcher extends DataComponent {
     } else if (output instanceof Output.StopRequest) {
       mailboxes.addFirst(source, new Input.Stop(StopReason.FINISHED, null));
     }
+  }
+
+  private void endActivation(HostedActor actor, Output.Stopped stopped) {
+    StoreClaim claim = stopped.claim() == null ? new StoreClaim() : stopped.claim();
+    byte[] state = claim.finalState == null ? stopped.state() : claim.finalState;
+    activations.end(
+        actor,
+        stopped.reason(),
+        actor.hostedKind.movedStates.wrapState(actor, state, claim.encoded),
+        stopped.cause() == null ? claim.loss : stopped.cause());
   }
 
   private void refuseRequests(HostedActor actor, @Nullable String detail) {
@@ -226,6 +233,8 @@ final class OutputDispatcher extends DataComponent {
     call.listener = source == null ? outcomeListener : new PendingCall(source, call);
     if (call.outcome != null) {
       queueOutcome(call);
+    } else if (source != null && source.activation.isEnded() && effects.isStoreWrite(call)) {
+      effects.finalWrites.add(source, call);
     } else if (!canSend) {
       call.finish(new Outcome.Refused<>(Refusal.UNAVAILABLE));
     } else if (call.type == Call.Type.EFFECT) {

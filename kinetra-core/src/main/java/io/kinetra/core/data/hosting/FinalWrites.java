@@ -1,0 +1,106 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
+import java.util.ArrayDeque;
+
+/**
+ * The writes to the checkpoint store that activations start as they end. No callback can repeat
+ * them, so the node does: they wait for room in their effect's queue, and a drain waits for them.
+ * The store's fencing orders them against a successor's writes.
+ */
+final class FinalWrites extends DataComponent {
+  private static final long RETRY_NANOS = 250_000_000;
+
+  /** Longer than a database's failover. In a drain, {@code node.drain_timeout} applies instead. */
+  private static final long TIMEOUT_NANOS = 30_000_000_000L;
+
+  /** {@code call} keeps the payload, and each attempt is a copy of it. */
+  private record Write(HostedActor actor, Call<?> call, long deadlineNanos) {}
+
+  private final Effects effects;
+  private final long maxBytes;
+  private final ArrayDeque<Write> waiting = new ArrayDeque<>(0);
+  private int count;
+  private long byteCount;
+  private boolean isRetryScheduled;
+
+  FinalWrites(DataContext context, Effects effects) {
+    super(context);
+    this.effects = effects;
+    maxBytes = config.get(ExecutorConfig.MAX_EFFECT_SIZE);
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  /**
+   * A draining node starts no actors, and each write replaces one in memory, so it needs no limit.
+   */
+  void add(HostedActor actor, Call<?> call) {
+    Write write = new Write(actor, call, time.getNowNanos() + TIMEOUT_NANOS);
+    if (!actor.isRunning()) {
+      reportLoss(write, "its node had no lease");
+    } else if (byteCount >= maxBytes && !cluster.isDraining()) {
+      reportLoss(write, "the waiting writes of stopped actors exceed actor.max_effect_size");
+    } else {
+      count++;
+      byteCount += call.payload.length;
+      waiting.add(write);
+      startWaiting();
+    }
+  }
+
+  /** Starts the writes for which there is room, unless one has just failed. */
+  void startWaiting() {
+    while (!isRetryScheduled
+        && !waiting.isEmpty()
+        && effects.hasCapacity(waiting.element().call())) {
+      Write write = waiting.remove();
+      Call<?> attempt = write.call().copyRequest();
+      attempt.listener = finished -> handleOutcome(write, finished);
+      effects.start(attempt);
+    }
+  }
+
+  private void handleOutcome(Write write, Call<?> attempt) {
+    boolean hasFailed = !(attempt.outcome instanceof Outcome.Ok);
+    if (hasFailed && (cluster.isDraining() || time.getNowNanos() < write.deadlineNanos())) {
+      waiting.add(write);
+      scheduleRetry();
+      return;
+    }
+    count--;
+    byteCount -= write.call().payload.length;
+    if (hasFailed) {
+      reportLoss(write, String.valueOf(attempt.outcome));
+    }
+  }
+
+  private void scheduleRetry() {
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      time.scheduleAfter(
+          RETRY_NANOS,
+          () -> {
+            isRetryScheduled = false;
+            startWaiting();
+          });
+    }
+  }
+
+  private void reportLoss(Write write, String cause) {
+    HostedActor actor = write.actor();
+    String reason = "its last write did not reach the checkpoint store: " + cause;
+    if (cluster.isDraining()) {
+      events.onMoveFailure(
+          time.getNowNanos(), actor.getKindName(), actor.getKey(), actor.getFencingToken(), reason);
+    } else {
+      events.onApplicationFailure(
+          time.getNowNanos(), actor.toString(), new IllegalStateException(reason));
+    }
+  }
+}

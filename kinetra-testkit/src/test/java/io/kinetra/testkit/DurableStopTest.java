@@ -1,0 +1,126 @@
+package io.kinetra.testkit;
+
+import static io.kinetra.testkit.ScriptedCluster.CREDIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.store.DurableContext;
+import io.kinetra.testkit.ScriptedCluster.Script;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The last changes of an activation reach the store, or the drain reports their loss. */
+class DurableStopTest {
+  private static final Script SET_SEVEN = context -> context.setState(new long[] {7});
+
+  private final ScriptedCluster actors = new ScriptedCluster();
+
+  private void restartAfterExit() {
+    actors.waitForExit(0, 1, 2);
+    actors.cluster.restart(0, 1, 2).runUntilConverged(Duration.ofSeconds(60));
+    actors.runSeconds(5);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void writesMoreStatesAtTheClustersStopThanTheEffectQueueHolds(SimulationRun run) {
+    actors.start(run.buildCluster(3).setConfig("node.effect_queue_capacity", "8"));
+    List<String> names = IntStream.range(0, 200).mapToObj(index -> "a" + index).toList();
+    names.forEach(name -> actors.ask(name, SET_SEVEN));
+
+    actors.cluster.leave(0, 1, 2);
+    restartAfterExit();
+
+    assertThat(names).map(actors::readBalance).containsOnly(7L);
+    assertThat(actors.drainLosses).isEmpty();
+  }
+
+  @SimulationTest(seedCount = 2)
+  void repeatsTheLastWriteDuringAnOutage(SimulationRun run) {
+    actors.start(run.buildCluster(3));
+    actors.ask("a", SET_SEVEN);
+    actors.stopScript = CREDIT;
+
+    actors.store.isDown = true;
+    actors.cluster.leave(0, 1, 2).runFor(Duration.ofSeconds(20));
+    actors.store.isDown = false;
+    restartAfterExit();
+
+    assertThat(actors.readBalance("a")).isEqualTo(8);
+    assertThat(actors.drainLosses).isEmpty();
+  }
+
+  @SimulationTest(seedCount = 2)
+  void writesAMovedStateThatWaitsForTheStoreAtTheClustersStop(SimulationRun run) {
+    actors.start(run.buildCluster(3));
+    int host = actors.cluster.findNode(actors.ask("a", SET_SEVEN).host());
+
+    actors.store.isDown = true;
+    actors.cluster.leave(host).runFor(Duration.ofSeconds(3));
+    actors.cluster.leave((host + 1) % 3, (host + 2) % 3).runFor(Duration.ofSeconds(5));
+    actors.store.isDown = false;
+    restartAfterExit();
+
+    assertThat(actors.readBalance("a")).isEqualTo(7);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void reportsALastStateThatIsTooLarge(SimulationRun run) {
+    run.allowApplicationFailures();
+    actors.start(run.buildCluster(3).setConfig("actor.max_message_size", "64KiB"));
+    actors.ask("a", context -> context.setState(new long[70_000]));
+
+    actors.cluster.leave(0, 1, 2);
+    restartAfterExit();
+
+    assertThat(actors.drainLosses).singleElement().asString().contains("actor.max_message_size");
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsWhatOnStopPersistsInAMove(SimulationRun run) {
+    actors.start(run.buildCluster(3));
+    int host = actors.cluster.findNode(actors.ask("a", CREDIT).host());
+    actors.stopScript = CREDIT;
+
+    actors.cluster.leave(host);
+    actors.waitForExit(host);
+
+    assertThat(actors.readBalance("a")).isEqualTo(2);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsWhatOnStopPersistsWhileMessagesWaitForTheSuccessor(SimulationRun run) {
+    actors.start(run.buildCluster(3));
+    long credit = actors.createMessage(CREDIT);
+    actors.stopScript =
+        context -> {
+          CREDIT.accept(context);
+          context.tell(actors.kind.getRef("b"), credit);
+        };
+
+    for (int count = 0; count < 20; count++) {
+      actors.tell("a", DurableContext::stop);
+    }
+    actors.runSeconds(3);
+
+    assertThat(List.of("a", "b")).map(actors::readBalance).containsOnly(20L);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsAMovedStateThroughTwelveMovesInOneOutage(SimulationRun run) {
+    actors.start(run.buildCluster(3));
+    actors.ask("a", SET_SEVEN);
+
+    actors.store.isDown = true;
+    for (int count = 0; count < 12; count++) {
+      var changes = actors.cluster.getEvents().getActorChanges();
+      int host = changes.get(changes.size() - 1).node();
+      actors.cluster.leave(host);
+      actors.waitForExit(host);
+      actors.cluster.restart(host).runUntilConverged(Duration.ofSeconds(30));
+    }
+    actors.store.isDown = false;
+    actors.runSeconds(3);
+
+    assertThat(actors.readBalance("a")).isEqualTo(7);
+  }
+}
