@@ -52,6 +52,7 @@ final class CheckpointSession implements ActorLocal {
   private CheckpointSession(ActorContext<?, ?> context) {
     this.context = context;
     claim = context.getLocal(StoreClaim.class, StoreClaim::new);
+    claim.checker = () -> checkClaim(Checkpoints.MIN_RETRY_NANOS);
     writer =
         new Writer(
             context.getSelf().kind().name(),
@@ -80,6 +81,30 @@ final class CheckpointSession implements ActorLocal {
             StateRewriter loadedRewriter = new StateRewriter(ok.value().state(), schema);
             rewriter = rewriter == null || !rewriter.hasSchema(schema) ? loadedRewriter : rewriter;
             onLoaded.accept(ok.value().state(), loadedRewriter);
+          }
+        });
+  }
+
+  /** Replaces {@link #checkClaim}. */
+  void setClaimChecker(Runnable checker) {
+    claim.checker = checker;
+  }
+
+  /** A moved state is checked by its first save instead, because a load would take the claim. */
+  private void checkClaim(long retryNanos) {
+    if (decodeTokens().length == 0 || listSourceTokens().length > 0) {
+      return;
+    }
+    context.runEffect(
+        CheckpointStore.LOAD,
+        writer,
+        outcome -> {
+          if (!(outcome instanceof Outcome.Ok<Loaded> ok)) {
+            context.schedule(
+                retryNanos,
+                () -> checkClaim(Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS)));
+          } else if (!ok.value().isOwner()) {
+            context.stop();
           }
         });
   }
@@ -235,16 +260,19 @@ final class CheckpointSession implements ActorLocal {
     if (isClaimConfirmed) {
       return new long[0];
     }
-    long[] sourceTokens =
-        Arrays.stream(decodeTokens())
-            .filter(token -> Math.abs(token) != writer.fencingToken())
-            .toArray();
+    long[] sourceTokens = listSourceTokens();
     claim.encoded =
         Codecs.toBytes(
             TOKENS_CODEC,
             LongStream.concat(Arrays.stream(sourceTokens), LongStream.of(writer.fencingToken()))
                 .toArray());
     return sourceTokens;
+  }
+
+  private long[] listSourceTokens() {
+    return Arrays.stream(decodeTokens())
+        .filter(token -> Math.abs(token) != writer.fencingToken())
+        .toArray();
   }
 
   private long[] decodeTokens() {

@@ -9,6 +9,7 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
@@ -117,6 +118,9 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
       restored.handleStop(reason);
     } else if (reason == StopReason.SHUTDOWN && migratedState.length > 0) {
       writeMigratedState(context, failure -> {});
+    } else if (reason == StopReason.FINISHED && migratedState.length > 0) {
+      context.getLocal(StoreClaim.class, StoreClaim::new).loss =
+          "another activation has claimed its checkpoint";
     }
   }
 

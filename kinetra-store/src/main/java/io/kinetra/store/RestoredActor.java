@@ -40,6 +40,10 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   private final DurableActor<S, M, R> actor;
   private @Nullable Cancellable reminderTimer;
   private long armedWakeUpVersion = -1;
+
+  /** Messages wait until this version is durable, which proves that the claim still holds. */
+  private long claimCheckVersion;
+
   private long lastActivityNanos;
 
   /** The reminders that were due at the start; null once one has fired or none is near. */
@@ -66,6 +70,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     writer =
         new StateWriter(context, state, this::createWakeUp, this::updateGates, this::runGuarded);
     actor = Objects.requireNonNull(definition.factory().get(), "the factory returned null");
+    CheckpointSession.of(context).setClaimChecker(() -> runCallback(this::checkClaim));
   }
 
   void start(StartReason reason) {
@@ -369,6 +374,12 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     writer.flush();
   }
 
+  /** If the store rejects the write, this activation stops, and its successor gets the messages. */
+  private void checkClaim() {
+    persistWakeUp();
+    claimCheckVersion = state.getVersion();
+  }
+
   private void persistWakeUp() {
     state.markWakeUpChanged();
     isPersistRequested = true;
@@ -384,7 +395,11 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       gate.failReplies(Outcome.Unknown.STORE_FAILURE_PREFIX + overdueCause);
       inputGate.setStoreOverdue(overdueCause);
     } else {
-      inputGate.setClosed(isStopping || isFailing || gate.isBacklogged());
+      inputGate.setClosed(
+          isStopping
+              || isFailing
+              || gate.isBacklogged()
+              || writer.getDurableVersion() < claimCheckVersion);
     }
   }
 

@@ -41,6 +41,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     @Nullable SeededRandom random;
     @Nullable ActivationObserver observer;
     @Nullable HandOver handOver;
+    @Nullable StoreClaim claim;
     int holdCount;
     int messageHoldCount;
     int unmovableSubscriptionCount;
@@ -112,6 +113,14 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   public boolean isSuspended() {
     return phase == SUSPENDED;
+  }
+
+  /**
+   * During a turn, the data loop may miss a claim, but only one whose first call is yet to start.
+   */
+  public boolean hasStoreClaim() {
+    Extras state = extras;
+    return state != null && state.claim != null;
   }
 
   public boolean isHoldingMessages() {
@@ -258,6 +267,9 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     ActivationObserver observer = getExtras().observer;
     T created = observer == null ? factory.get() : observer.createLocal(factory);
     getExtras().locals.add(created);
+    if (created instanceof StoreClaim claim) {
+      getExtras().claim = claim;
+    }
     return created;
   }
 
@@ -426,6 +438,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     } else if (input instanceof Input.HandOverTimeout timeout && !timeout.handOver.isFinished()) {
       timeout.handOver.isOverdue = true;
       getExtras().handOver = timeout.handOver;
+    } else if (input instanceof Input.ClaimCheck && extras != null && extras.claim != null) {
+      extras.claim.checker.run();
     } else if (input instanceof Input.Suspend && phase == RUNNING) {
       setPhase(SUSPENDED);
       Objects.requireNonNull(actor).onSuspend(this);
@@ -463,17 +477,16 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     if (stopping != null) {
       runStopCallback(() -> stopping.onStop(this, reason, winner));
     }
-    StoreClaim claim = null;
     for (int index = 0; extras != null && index < extras.locals.size(); index++) {
       runStopCallback(extras.locals.get(index)::onStop);
-      claim = extras.locals.get(index) instanceof StoreClaim local ? local : claim;
     }
     canSend = false;
     actor = null;
-    emit(new Output.Stopped(reason, state, cause, claim));
+    emit(new Output.Stopped(reason, state, cause, extras == null ? null : extras.claim));
     if (extras != null) {
       // A pending call or a departure still references this activation.
       extras.locals.clear();
+      extras.claim = null;
       extras.observer = null;
       extras.deferredInputs = null;
     }

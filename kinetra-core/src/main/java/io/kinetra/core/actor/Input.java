@@ -88,6 +88,9 @@ public abstract class Input {
   /** The lease is back, and the name had no other owner. */
   public static final class Resume extends Input {}
 
+  /** An activation on another side of a split may have taken this one's {@link StoreClaim}. */
+  public static final class ClaimCheck extends Input {}
+
   /** Ends the activation without saving its state. */
   public static final class Stop extends Input {
     public final StopReason reason;

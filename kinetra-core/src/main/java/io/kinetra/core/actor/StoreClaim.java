@@ -9,6 +9,9 @@ public final class StoreClaim implements ActorLocal {
   /** In the store's own encoding; null until the store has confirmed a claim. */
   public byte @Nullable [] encoded;
 
+  /** Handles an {@link Input.ClaimCheck}. */
+  public Runnable checker = () -> {};
+
   /** The state that moves, if the stop callback has changed it since it was saved. */
   public byte @Nullable [] finalState;
 

@@ -40,7 +40,12 @@ public record RecordedInput(
     RESULT,
     EXPIRY,
     WATCH_CHANGE,
-    UPDATE
+    UPDATE,
+    CLAIM_CHECK;
+
+    boolean isCallback() {
+      return this == RESULT || this == EXPIRY || this == WATCH_CHANGE || this == UPDATE;
+    }
   }
 
   private static final List<Type> TYPES = List.of(Type.values());
@@ -84,6 +89,7 @@ public record RecordedInput(
       case SUSPEND -> new Input.Suspend();
       case RESUME -> new Input.Resume();
       case STOP -> new Input.Stop(StopReason.valueOf(body.readString()), readOwner(body));
+      case CLAIM_CHECK -> new Input.ClaimCheck();
       case HAND_OVER -> null;
       case RESULT, EXPIRY, WATCH_CHANGE, UPDATE ->
           toCallback(handles.findObject(body.readVarLong()), handles);
@@ -92,7 +98,7 @@ public record RecordedInput(
 
   /** Returns the number of the call, timer or watch, without consuming the body. */
   public long peekHandle() {
-    return type.compareTo(Type.RESULT) < 0
+    return !type.isCallback()
         ? Handles.NONE
         : new WireReader()
             .wrap(body.getBuffer(), body.getPosition(), body.getRemaining())
@@ -148,6 +154,8 @@ public record RecordedInput(
       return Type.STOP;
     } else if (input instanceof Input.Suspend) {
       return Type.SUSPEND;
+    } else if (input instanceof Input.ClaimCheck) {
+      return Type.CLAIM_CHECK;
     }
     return input instanceof Input.Resume ? Type.RESUME : Type.HAND_OVER;
   }
@@ -178,7 +186,7 @@ public record RecordedInput(
       }
     } else if (input instanceof Input.Stop stop) {
       writeOwner(writer.writeString(stop.reason.name()), stop.winner);
-    } else if (type.compareTo(Type.RESULT) >= 0) {
+    } else if (type.isCallback()) {
       writeCallback(writer.writeVarLong(takeHandle(input, handles)), input);
     }
   }

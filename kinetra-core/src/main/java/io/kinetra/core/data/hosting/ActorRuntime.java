@@ -48,6 +48,7 @@ public final class ActorRuntime extends DataComponent {
 
   private final ApplicationCatalog catalog;
   private final StoreInspector storeInspector;
+  private final ClaimChecks claimChecks;
   final Registrar<HostedActor> registrar;
   final Mailboxes mailboxes;
   private final Quarantine quarantine;
@@ -91,6 +92,7 @@ public final class ActorRuntime extends DataComponent {
     this.directory = directory;
 
     mailboxes = new Mailboxes(context);
+    claimChecks = new ClaimChecks(context, registrar, mailboxes);
     quarantine = new Quarantine(context);
     admission = new Admission(context, mailboxes, quarantine);
     prefetcher = new ActorPrefetcher(cluster, router, registrar);
@@ -213,6 +215,7 @@ public final class ActorRuntime extends DataComponent {
       drain.handleView(previous);
       placement.handleView(previous, hasLostShards);
       quarantine.handleView(previous);
+      claimChecks.handleView(previous);
       if (catalog.hasStore()) {
         ClusterState state = cluster.getState();
         time.defer(() -> execute(system -> storeInspector.handleState(system, state)));

@@ -1,0 +1,21 @@
+# A fenced activation survived a merge (F14)
+
+**Found by** two independent model-run tests, of the store and of the clients' history. Under `available`, the small side of a split
+confirmed saves and reminders. After the heal, the large side's activations served their old state for 170 s, no reminder fired, and
+57 of 57 one-way credits vanished.
+
+**Cause.** The merge keeps the large side's activation, but the claim in the store belongs to whichever restored last. An activation
+learned of that only at its next write.
+
+**Fix.** When a view under `available` admits a member, `ClaimChecks` puts an `Input.ClaimCheck` before the messages of each activation
+that uses the store. A durable actor holds its messages and writes, and a plain one loads. A rejection stops either. The effect's
+queue and the writers' backoff pace the checks.
+
+Comparing tokens in the registry would miss a duplicate that has stopped. Checking only for members that this node saw evicted would
+miss those that joined the other side, or nodes that joined this one. Only the return of an address that has drained is exempt.
+
+**Test.** `DurableMergeTest`.
+
+**Cost.** Under `available`, such a join costs one store operation for each activation, and durable actors refuse requests if the
+store is down then. Recordings have a new input type. If the other side is lost for good and no node ever joins, a fenced activation
+still learns of it only at its next write.
