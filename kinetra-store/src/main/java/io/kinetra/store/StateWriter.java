@@ -2,6 +2,7 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Cancellable;
+import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.WakeUp;
@@ -32,6 +33,7 @@ final class StateWriter {
   private final Runnable listener;
   private final Consumer<Runnable> guard;
   private final CheckpointSession session;
+  private final StoreClaim claim;
   private List<CheckpointSession.WriteCallback> backgroundCallbacks = List.of();
   private @Nullable Cancellable migrationHold;
 
@@ -64,6 +66,7 @@ final class StateWriter {
     this.wakeUpSource = wakeUpSource;
     this.listener = listener;
     session = CheckpointSession.of(context);
+    claim = context.getLocal(StoreClaim.class, StoreClaim::new);
   }
 
   long getRequiredVersion() {
@@ -124,6 +127,7 @@ final class StateWriter {
     boolean isRequired = requiredVersion > durableVersion;
     if (isRequired && migrationHold == null) {
       migrationHold = context.holdMigration();
+      claim.isHoldingMigration = true;
       waitStartNanos = context.getNanoTime();
       armTimer();
     }
@@ -192,7 +196,7 @@ final class StateWriter {
   private void handleResult(long version, @Nullable String cause) {
     if (cause != null) {
       failure = cause;
-      context.schedule(retryNanos, this::resumeWriting);
+      context.schedule(retryNanos, (StoreClaim.Task) this::resumeWriting);
       retryNanos = Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS);
       return;
     }
@@ -204,6 +208,7 @@ final class StateWriter {
     if (migrationHold != null) {
       migrationHold.cancel();
       migrationHold = null;
+      claim.isHoldingMigration = false;
     }
     listener.run();
     resumeWriting();
@@ -220,7 +225,7 @@ final class StateWriter {
       isTimerArmed = true;
       long delayNanos = waitStartNanos + MAX_WAIT_NANOS - context.getNanoTime();
       // The timer outlasts its write, and must not keep the actor from moving.
-      context.runAsStart(() -> context.schedule(delayNanos, this::checkOverdue));
+      context.runAsStart(() -> context.schedule(delayNanos, (StoreClaim.Task) this::checkOverdue));
     }
   }
 

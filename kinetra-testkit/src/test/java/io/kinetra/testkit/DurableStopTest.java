@@ -3,10 +3,12 @@ package io.kinetra.testkit;
 import static io.kinetra.testkit.ScriptedCluster.CREDIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.Placement;
 import io.kinetra.store.DurableContext;
 import io.kinetra.testkit.ScriptedCluster.Script;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** The last changes of an activation reach the store, or the drain reports their loss. */
@@ -103,6 +105,35 @@ class DurableStopTest {
     actors.runSeconds(3);
 
     assertThat(List.of("a", "b")).map(actors::readBalance).containsOnly(20L);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void drainsAnActorThatPersistsFasterThanTheStoreConfirms(SimulationRun run) {
+    actors.start(run.buildCluster(3).setConfig("placement.enabled", "false"));
+    AtomicLong tickCount = new AtomicLong();
+    AtomicLong receivedCount = new AtomicLong();
+    long message = actors.createMessage(context -> receivedCount.incrementAndGet());
+    actors.cluster.create(0, actors.kind.getRef("b"), Placement.LOCAL);
+    actors.cluster.create(2, actors.kind.getRef("a"), Placement.LOCAL);
+    actors.ask(
+        "a",
+        context ->
+            context.scheduleAtFixedRate(
+                Duration.ofNanos(400_000),
+                (skippedCount, latenessNanos) -> {
+                  tickCount.incrementAndGet();
+                  CREDIT.accept(context);
+                  context.tell(actors.kind.getRef("b"), message);
+                }));
+
+    actors.cluster.leave(2).runFor(Duration.ofSeconds(2));
+    actors.store.isDown = true; // The writer's retries are timers too.
+    actors.runSeconds(8);
+    actors.store.isDown = false;
+    actors.waitForExit(2);
+
+    assertThat(actors.drainLosses).isEmpty();
+    assertThat(actors.readBalance("a")).isEqualTo(tickCount.get()).isEqualTo(receivedCount.get());
   }
 
   @SimulationTest(seedCount = 2)

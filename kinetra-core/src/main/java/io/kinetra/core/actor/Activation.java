@@ -315,8 +315,18 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
    * move.
    */
   boolean isOwingReply() {
+    return hasHoldOrCaller(0);
+  }
+
+  /** Like {@link #isOwingReply()}, except for a hold that only the store's answer ends. */
+  boolean mayNeedTimers() {
+    return hasHoldOrCaller(
+        extras != null && extras.claim != null && extras.claim.isHoldingMigration ? 1 : 0);
+  }
+
+  private boolean hasHoldOrCaller(int ignoredHoldCount) {
     return extras != null
-        && (extras.holdCount > 0
+        && (extras.holdCount > ignoredHoldCount
             || (extras.openReplies != null
                 && extras.openReplies.hasWaitingCaller(executor.nowNanos)));
   }

@@ -51,7 +51,7 @@ public final class HandOver extends Input {
 
   /** A reply that the actor owes may need a timer or a further call, so both then go on. */
   private boolean isQuiescing(Activation<?, ?> activation) {
-    return !isFinished && isUrgentRequest() && !activation.isOwingReply();
+    return !isFinished && isUrgentRequest() && !activation.mayNeedTimers();
   }
 
   private boolean isUrgentRequest() {
@@ -64,7 +64,8 @@ public final class HandOver extends Input {
 
   boolean tryDeferInput(Activation<?, ?> activation, Input input) {
     boolean isDeferred =
-        (input instanceof Input.Expiry
+        ((input instanceof Input.Expiry expiry
+                    && !StoreClaim.Task.class.isAssignableFrom(expiry.timer.getCallbackClass()))
                 || input instanceof Input.Update
                 || input instanceof Input.WatchChange
                 || retriedCalls.contains(input))

@@ -6,6 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The claims in a store that an actor's state in memory continues. They move with that state. */
 public final class StoreClaim implements ActorLocal {
+  /** The callback of a timer that a write needs, and that a drain therefore never defers. */
+  public interface Task extends Runnable {}
+
+  /** Whether one of the activation's migration holds waits for a write. */
+  public boolean isHoldingMigration;
+
   /** In the store's own encoding; null until the store has confirmed a claim. */
   public byte @Nullable [] encoded;
 
