@@ -62,11 +62,9 @@ final class ContainerFormats {
       int start = writer.getLength();
       for (Object item : elements) {
         header.writeElement(list.element(), item, writer, depth);
-        encodings.add(Arrays.copyOfRange(writer.getBuffer(), start, writer.getLength()));
-        writer.truncate(start);
+        encodings.add(takeEncoding(writer, start));
       }
-      encodings.sort(Arrays::compareUnsigned);
-      encodings.forEach(bytes -> writer.writeRawBytes(bytes, 0, bytes.length));
+      writeSorted(encodings, writer);
     }
 
     @Override
@@ -84,6 +82,18 @@ final class ContainerFormats {
     public Object getDefault() {
       return new LinkedHashSet<>();
     }
+  }
+
+  /** Removes the bytes from offset {@code start} on, and returns them. */
+  private static byte[] takeEncoding(WireWriter writer, int start) {
+    byte[] bytes = Arrays.copyOfRange(writer.getBuffer(), start, writer.getLength());
+    writer.truncate(start);
+    return bytes;
+  }
+
+  private static void writeSorted(List<byte[]> encodings, WireWriter writer) {
+    encodings.sort(Arrays::compareUnsigned);
+    encodings.forEach(bytes -> writer.writeRawBytes(bytes, 0, bytes.length));
   }
 
   record OptionalFormat(ValueFormat element) implements ValueFormat {
@@ -107,16 +117,31 @@ final class ContainerFormats {
     }
   }
 
-  /** Keeps the iteration order of the sender's map. */
+  /** Keeps the iteration order of the sender's map, unless that changes with each JVM. */
   record MapFormat(ValueFormat keyFormat, ValueFormat valueFormat) implements ValueFormat {
+    /**
+     * The class behind {@code Map.of} and {@code Map.copyOf}, whose entries are sorted like a
+     * set's.
+     */
+    private static final String RANDOMIZED_MAP_CLASS = "java.util.ImmutableCollections$MapN";
+
     @Override
     public void write(Object value, WireWriter writer, int depth) {
       Map<?, ?> map = (Map<?, ?>) value;
       boolean hasNulls = containsNull(map.keySet()) || containsNull(map.values());
       ContainerHeader header = new ContainerHeader(map.size(), hasNulls).write(writer);
+      List<byte[]> encodings =
+          map.getClass().getName().equals(RANDOMIZED_MAP_CLASS) ? new ArrayList<>() : null;
+      int start = writer.getLength();
       for (Map.Entry<?, ?> entry : map.entrySet()) {
         header.writeElement(keyFormat, entry.getKey(), writer, depth);
         header.writeElement(valueFormat, entry.getValue(), writer, depth);
+        if (encodings != null) {
+          encodings.add(takeEncoding(writer, start));
+        }
+      }
+      if (encodings != null) {
+        writeSorted(encodings, writer);
       }
     }
 
