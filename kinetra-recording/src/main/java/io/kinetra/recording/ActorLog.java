@@ -28,6 +28,7 @@ final class ActorLog implements ActivationObserver.Factory {
   private @Nullable SegmentHeader header;
   private volatile @Nullable SegmentHeader firstHeader;
   private long flushNanos;
+  private long framesLength;
 
   ActorLog(Config config, BlockQueue queue, HeaderFactory headers) {
     this.config = config;
@@ -63,7 +64,7 @@ final class ActorLog implements ActivationObserver.Factory {
     }
     SegmentHeader current = Objects.requireNonNull(header);
     if (isRotationDue(current, nowNanos)) {
-      Stripe.rotateAll(stripes, () -> beginSegment(headers.createNext(current, 0, nowNanos)));
+      Stripe.rotateAll(stripes, () -> beginNextSegment(current, nowNanos));
     } else if (Math.max(nowNanos, loop.getNextDeadlineNanos())
         >= flushNanos + EntryLog.FLUSH_INTERVAL_NANOS) {
       flushNanos = nowNanos;
@@ -83,7 +84,14 @@ final class ActorLog implements ActivationObserver.Factory {
     header = next;
   }
 
+  /** Creates the file even if no actor runs, since only its header reveals a gap before it. */
+  private synchronized void beginNextSegment(SegmentHeader current, long nowNanos) {
+    beginSegment(headers.createNext(current, framesLength, nowNanos));
+    offerBlock(Stripe.createEmptyBlock());
+  }
+
   private synchronized void offerBlock(byte[] block) {
+    framesLength += ActorSegmentWriter.computeFrameLength(block);
     queue.offer(Objects.requireNonNull(header), block);
   }
 }

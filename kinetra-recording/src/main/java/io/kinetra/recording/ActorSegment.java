@@ -18,8 +18,12 @@ import java.nio.file.Path;
  * header, and each other a {@link Stripe}'s number and records. Nothing is compressed, which would
  * cost more than handling the message. The index file beside it lists the hash of each activation's
  * name.
+ *
+ * @param header its {@code firstEntryIndex} is the length of the frames that the process produced
+ *     for earlier segments, written or not; 0 in release 0.2.0
+ * @param framesLength the length of the file after the header, in bytes
  */
-public record ActorSegment(Path file, SegmentHeader header) {
+public record ActorSegment(Path file, SegmentHeader header, long framesLength) {
   public static final String EXTENSION = ".kact";
 
   /** The bytes "KACT". */
@@ -52,6 +56,14 @@ public record ActorSegment(Path file, SegmentHeader header) {
     return false;
   }
 
+  /**
+   * Returns whether frames are missing between this segment and its process's later one, {@code
+   * next}.
+   */
+  public boolean hasGapBefore(SegmentHeader next) {
+    return header.firstEntryIndex() + framesLength < next.firstEntryIndex();
+  }
+
   /** Reads the header; the exception's message says why there is none. */
   public static ActorSegment open(Path file) throws IOException {
     try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
@@ -63,8 +75,11 @@ public record ActorSegment(Path file, SegmentHeader header) {
         throw new IOException(
             "format version=" + version + " is not supported; expected " + FORMAT_VERSION);
       }
+      int headerLength = input.readInt();
       return new ActorSegment(
-          file, SegmentHeader.read(readFrame(input, input.readInt(), input.readInt(), -1)));
+          file,
+          SegmentHeader.read(readFrame(input, headerLength, input.readInt(), -1)),
+          Files.size(file) - 2 * Long.BYTES - headerLength);
     } catch (EOFException | MalformedMessageException e) {
       throw new IOException("the header is incomplete", e);
     }

@@ -33,9 +33,18 @@ final class ActorSegmentWriter implements BlockSink {
    */
   @Override
   public void writeBlock(byte[] block) throws IOException {
-    int indexLength = Integer.BYTES * ByteBuffer.wrap(block).getInt();
+    int indexLength = getIndexLength(block);
     index.write(block, Integer.BYTES, indexLength);
     writeFrame(block, Integer.BYTES + indexLength, block.length - Integer.BYTES - indexLength);
+  }
+
+  /** Returns by how many bytes {@code block} extends a segment. */
+  static int computeFrameLength(byte[] block) {
+    return Long.BYTES + block.length - Integer.BYTES - getIndexLength(block);
+  }
+
+  private static int getIndexLength(byte[] block) {
+    return Integer.BYTES * ByteBuffer.wrap(block).getInt();
   }
 
   private void writeFrame(byte[] bytes, int offset, int length) throws IOException {

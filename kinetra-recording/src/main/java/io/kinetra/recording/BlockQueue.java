@@ -35,6 +35,7 @@ final class BlockQueue {
 
   private @Nullable SegmentHeader openSegment;
   private boolean isFailing;
+  private boolean isOverflowing;
 
   BlockQueue(SegmentRing ring, Executor writerThread) {
     this.ring = ring;
@@ -53,8 +54,14 @@ final class BlockQueue {
   /** Queues the next block of {@code segment}. */
   void offer(SegmentHeader segment, byte[] block) {
     if (segment == overflowedSegment || queuedBytes.get() > MAX_QUEUED_BYTES) {
+      if (!isOverflowing) {
+        LOG.warn(
+            "The recording has a gap, because over {} bytes wait for the disk", MAX_QUEUED_BYTES);
+      }
+      isOverflowing = true;
       overflowedSegment = segment;
     } else {
+      isOverflowing = false;
       queuedBytes.addAndGet(block.length);
       submit(() -> write(segment, block));
     }

@@ -91,7 +91,7 @@ class ActorDebuggingTest {
             recordings,
             "--seeds",
             address);
-      } while (!replay(faulty).out().contains("1 exceptions"));
+      } while (!replay(faulty).out().matches("(?s).*(PASS|FAIL): [^\n]* 1 exceptions.*"));
     }
   }
 

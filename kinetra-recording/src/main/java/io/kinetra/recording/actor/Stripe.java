@@ -64,6 +64,11 @@ public final class Stripe {
     return Math.floorMod(nameHash, COUNT);
   }
 
+  /** Returns a block of stripe 0 without names or records. */
+  public static byte[] createEmptyBlock() {
+    return new byte[Integer.BYTES + 1];
+  }
+
   /** Visits the records that follow a block's stripe. */
   public static void readRecords(WireReader block, RecordVisitor visitor) {
     WireReader body = new WireReader();

@@ -15,11 +15,9 @@ import io.kinetra.recording.actor.RecordedOutput;
 import io.kinetra.replay.merge.Interval;
 import io.kinetra.trace.ActorStep;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -167,8 +165,8 @@ final class ActivationReplayer {
     if (runner != null) {
       return available == null
           ? ""
-          : compareState(
-              knownKind, runner, available.state(), Actor::saveSnapshot, Actor::restoreSnapshot);
+          : StateComparator.SNAPSHOT.findDifference(
+              knownKind, runner.getActivation().getActor(), available.state(), result);
     } else if (input.type() == RecordedInput.Type.START) {
       runner = new ActivationRunner(knownKind, header, result.getProcess(), context.text());
     } else if (available != null) {
@@ -228,9 +226,7 @@ final class ActivationReplayer {
     if (!difference.isEmpty() || (isInPeriod() && (context.isDetailed() || !exception.isEmpty()))) {
       addStep(
           context.text().describeInput(knownKind, recorded.type(), input, handle),
-          outputs.stream()
-              .map(output -> context.text().describeOutput(knownKind, output, nowNanos))
-              .toList(),
+          describeOutputs(knownKind, outputs, mayBeCutOff),
           actor != null ? actor : current.getActivation().getActor(),
           exception,
           difference);
@@ -258,8 +254,8 @@ final class ActivationReplayer {
     }
     String difference =
         reason == StopReason.MIGRATED
-            ? compareState(
-                knownKind, current, last.payload(), Actor::saveState, Actor::restoreState)
+            ? StateComparator.MOVE.findDifference(
+                knownKind, current.getActivation().getActor(), last.payload(), result)
             : "";
     int doneCount = Math.min(outputs.size(), recordedOutputs.size());
     outputs.addAll(
@@ -272,6 +268,10 @@ final class ActivationReplayer {
 
   private String compareOutputs(
       ActorKind<?, ?> knownKind, List<RecordedOutput> outputs, boolean mayBeCutOff) {
+    if (mayBeCutOff && outputs.size() > recordedOutputs.size() && isInPeriod()) {
+      result.addUncompared(
+          "A recording ends inside a step, as when its handler hung or its node was killed, so the step's last outputs could not be compared.");
+    }
     int count =
         mayBeCutOff ? recordedOutputs.size() : Math.max(outputs.size(), recordedOutputs.size());
     for (int index = 0; index < count; index++) {
@@ -280,53 +280,45 @@ final class ActivationReplayer {
       if (recorded == null || replayed == null || !recorded.matches(replayed)) {
         OutputDifference difference =
             OutputDifference.describe(context.text(), knownKind, recorded, replayed, nowNanos);
-        if (!difference.isInEncoding() || !context.isOtherVersion()) {
+        if (!tryExplain(difference.extent())) {
           return difference.text();
         }
-        result.hasUncomparedOutputs = true;
-        result.notes.add(
-            "The two versions encode some outputs differently, so only their decoded fields are compared.");
       }
     }
     return "";
   }
 
-  /** Decodes two states that differ by restoring each into a new actor. */
-  private static String compareState(
-      ActorKind<?, ?> knownKind,
-      ActivationRunner current,
-      byte[] recordedState,
-      Function<Actor<?, ?>, byte @Nullable []> saver,
-      BiConsumer<Actor<?, ?>, byte[]> restorer) {
-    Actor<?, ?> actor = current.getActivation().getActor();
-    try {
-      byte[] state = actor == null ? null : saver.apply(actor);
-      if (Arrays.equals(state, recordedState)) {
-        return "";
-      }
-      List<String> fields =
-          StepText.compareFields(
-              decodeState(knownKind, recordedState, restorer),
-              decodeState(knownKind, state, restorer));
-      // The same fields in another encoding are the same state.
-      return fields.isEmpty()
-          ? ""
-          : "the saved state differs (recorded -> replayed):\n" + String.join("\n", fields);
-    } catch (RuntimeException e) {
-      return "the saved state cannot be compared: " + e;
+  /** Notes a difference that the same code can produce, and returns false for any other. */
+  private boolean tryExplain(OutputDifference.Extent extent) {
+    Actor<?, ?> actor = runner == null ? null : runner.getActivation().getActor();
+    if (extent == OutputDifference.Extent.MAP_ORDER) {
+      result.notes.add(
+          "Some outputs have the recorded map entries in another order, which is no difference.");
+    } else if (extent != OutputDifference.Extent.CONTENT && context.isOtherVersion()) {
+      result.addUncompared(
+          "Some outputs could be compared only by their decoded fields, because another version wrote them.");
+    } else if (extent == OutputDifference.Extent.BYTE_ORDER
+        && actor != null
+        && ValueComparison.containsMap(actor.getStateView())) {
+      result.addUncompared(
+          "Some outputs could not be compared: they have the recorded bytes in another order, which a map in the state may explain.");
+    } else {
+      return false;
     }
+    return true;
   }
 
-  private static Map<String, String> decodeState(
-      ActorKind<?, ?> knownKind,
-      byte @Nullable [] state,
-      BiConsumer<Actor<?, ?>, byte[]> restorer) {
-    if (state == null) {
-      return Map.of();
-    }
-    Actor<?, ?> actor = knownKind.factory().get();
-    restorer.accept(actor, state);
-    return ValueText.flatten(actor.getStateView());
+  /** Marks the outputs that follow the end of the recording, which may never have happened. */
+  private List<String> describeOutputs(
+      ActorKind<?, ?> knownKind, List<RecordedOutput> outputs, boolean mayBeCutOff) {
+    return IntStream.range(0, outputs.size())
+        .mapToObj(
+            index ->
+                context.text().describeOutput(knownKind, outputs.get(index), nowNanos)
+                    + (mayBeCutOff && index >= recordedOutputs.size()
+                        ? " [not in the recording]"
+                        : ""))
+        .toList();
   }
 
   private void addStep(

@@ -23,11 +23,11 @@ public final class ActivationResult {
   final List<TimedStep> steps = new ArrayList<>();
   private final List<MissingSteps> missingSteps = new ArrayList<>();
   final Set<String> notes = new LinkedHashSet<>();
+  final Set<String> uncomparedReasons = new LinkedHashSet<>();
   long replayedCount;
   long skippedCount;
   boolean hasDifference;
   boolean hasSnapshotStart;
-  boolean hasUncomparedOutputs;
 
   /** Whether inputs could not run although an earlier input of this activation did. */
   boolean isInterrupted;
@@ -77,6 +77,12 @@ public final class ActivationResult {
     }
   }
 
+  /** Makes the replay inconclusive, with the sentence {@code reason}. */
+  void addUncompared(String reason) {
+    uncomparedReasons.add(reason);
+    notes.add(reason);
+  }
+
   List<String> listNotes() {
     return Stream.concat(notes.stream(), missingSteps.stream().map(MissingSteps::describe))
         .toList();
@@ -88,6 +94,8 @@ public final class ActivationResult {
    */
   boolean isIncomplete() {
     return !hasDifference
-        && (isInterrupted || hasUncomparedOutputs || (replayedCount == 0 && skippedCount > 0));
+        && (isInterrupted
+            || !uncomparedReasons.isEmpty()
+            || (replayedCount == 0 && skippedCount > 0));
   }
 }

@@ -23,13 +23,16 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -55,6 +58,7 @@ public final class ActorReplay {
   private final String version;
   private final IntSet nameHashes = new IntOpenHashSet();
   private final Warnings warnings = new Warnings();
+  private final Set<Path> tornFiles = new HashSet<>();
 
   /** Prepares the replay of {@code selector}'s actor, or of all if it is null. */
   public ActorReplay(List<Application> applications, @Nullable ActorSelector selector) {
@@ -95,31 +99,12 @@ public final class ActorReplay {
   public ActorReport run(List<Path> directories, Function<SegmentHeader, Interval> periods)
       throws IOException {
     List<ActivationResult> results = new ArrayList<>();
+    boolean hasGap = false;
     for (List<ActorSegment> segments : findSegments(directories)) {
       Interval period = periods.apply(segments.get(0).header());
-      List<ActorSegment> begun =
-          segments.stream()
-              .filter(segment -> segment.header().startNanos() < period.endNanos())
-              .toList();
-      int first =
-          (int)
-              Math.max(
-                  0,
-                  begun.stream()
-                          .filter(segment -> segment.header().startNanos() <= period.startNanos())
-                          .count()
-                      - 1);
-      List<ActivationResult> found = replayProcess(begun.subList(first, begun.size()), period);
-      // A snapshot holds less than the earlier inputs do, so they decide wherever it falls short.
-      if (first > 0
-          && found.stream()
-              .anyMatch(
-                  result ->
-                      result.skippedCount > 0
-                          || (result.hasDifference && result.hasSnapshotStart))) {
-        found = replayProcess(begun, period);
-      }
-      results.addAll(found);
+      List<ActorSegment> needed = segments.parallelStream().filter(this::isNeeded).toList();
+      results.addAll(replayPeriod(needed, period));
+      hasGap |= reportGaps(segments, period) && !needed.isEmpty();
     }
     results.removeIf(
         result -> result.replayedCount + result.skippedCount == 0 && !result.hasDifference);
@@ -127,7 +112,61 @@ public final class ActorReplay {
         Comparator.comparing((ActivationResult result) -> result.getActor().toString())
             .thenComparingLong(ActivationResult::getFencingToken));
     return new ActorReport(
-        selector, results, results.isEmpty() && hasOnlyOldFormats(directories), warnings.toList());
+        selector,
+        results,
+        results.isEmpty() && hasOnlyOldFormats(directories),
+        hasGap,
+        warnings.toList());
+  }
+
+  /** Warns of each gap that may reach into {@code period}, and returns whether there is one. */
+  private boolean reportGaps(List<ActorSegment> segments, Interval period) {
+    boolean hasGap = false;
+    for (int i = 1; i < segments.size(); i++) {
+      ActorSegment previous = segments.get(i - 1);
+      SegmentHeader next = segments.get(i).header();
+      if (previous.hasGapBefore(next)
+          && next.startNanos() > period.startNanos()
+          && previous.header().startNanos() < period.endNanos()) {
+        hasGap = true;
+        if (!tornFiles.contains(previous.file())) {
+          warnings.add(
+              "gap in the recorded actors of "
+                  + next.process().address()
+                  + " from the end of "
+                  + previous.file()
+                  + " to "
+                  + Instant.ofEpochMilli(next.startEpochMillis()));
+        }
+      }
+    }
+    return hasGap;
+  }
+
+  private List<ActivationResult> replayPeriod(List<ActorSegment> segments, Interval period)
+      throws IOException {
+    List<ActorSegment> begun =
+        segments.stream()
+            .filter(segment -> segment.header().startNanos() < period.endNanos())
+            .toList();
+    int first =
+        (int)
+            Math.max(
+                0,
+                begun.stream()
+                        .filter(segment -> segment.header().startNanos() <= period.startNanos())
+                        .count()
+                    - 1);
+    List<ActivationResult> found = replayProcess(begun.subList(first, begun.size()), period);
+    // A snapshot holds less than the earlier inputs do, so they decide wherever it falls short.
+    if (first > 0
+        && found.stream()
+            .anyMatch(
+                result ->
+                    result.skippedCount > 0 || (result.hasDifference && result.hasSnapshotStart))) {
+      found = replayProcess(begun, period);
+    }
+    return found;
   }
 
   private static boolean hasOnlyOldFormats(List<Path> directories) throws IOException {
@@ -149,7 +188,7 @@ public final class ActorReplay {
   private Collection<List<ActorSegment>> findSegments(List<Path> directories) throws IOException {
     Map<ProcessKey, Map<Long, ActorSegment>> segmentsByProcess = new LinkedHashMap<>();
     RecordingSet.listFiles(directories, ActorSegment.EXTENSION).parallelStream()
-        .flatMap(file -> Stream.ofNullable(openIfNeeded(file)))
+        .flatMap(file -> Stream.ofNullable(tryOpen(file)))
         .forEachOrdered(
             segment ->
                 segmentsByProcess
@@ -167,11 +206,17 @@ public final class ActorReplay {
         .toList();
   }
 
-  private @Nullable ActorSegment openIfNeeded(Path file) {
+  private boolean isNeeded(ActorSegment segment) {
     try {
-      return selector == null || ActorSegment.mayContain(file, nameHashes)
-          ? ActorSegment.open(file)
-          : null;
+      return selector == null || ActorSegment.mayContain(segment.file(), nameHashes);
+    } catch (IOException e) {
+      return true; // The index only saves time.
+    }
+  }
+
+  private @Nullable ActorSegment tryOpen(Path file) {
+    try {
+      return ActorSegment.open(file);
     } catch (IOException e) {
       warnings.add("unreadable file " + file + ": " + e.getMessage());
       return null;
@@ -231,6 +276,7 @@ public final class ActorReplay {
               }
             });
     if (!isIntact) {
+      tornFiles.add(segment.file());
       warnings.add("torn file " + segment.file() + ": its intact part is used");
     }
   }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +23,13 @@ import org.jspecify.annotations.Nullable;
  * @param selector the chosen actor, or null for all
  * @param activations in the order of their names and fencing tokens
  * @param hasOnlyOldFormats whether the recordings are too old for any actor to be re-executed
+ * @param hasGap whether a process that ran a selected actor lost records of the period
  */
 public record ActorReport(
     @Nullable ActorSelector selector,
     List<ActivationResult> activations,
     boolean hasOnlyOldFormats,
+    boolean hasGap,
     List<String> warnings) {
   private static final int MAX_LISTED_COUNT = 20;
   private static final WallClock UNIX_CLOCK = new WallClock(Instant.EPOCH, 0);
@@ -36,7 +39,9 @@ public record ActorReport(
     if (countDifferences() > 0) {
       return Verdict.FAIL;
     }
-    return activations.isEmpty() || activations.stream().anyMatch(ActivationResult::isIncomplete)
+    return hasGap
+            || activations.isEmpty()
+            || activations.stream().anyMatch(ActivationResult::isIncomplete)
         ? Verdict.INCONCLUSIVE
         : Verdict.PASS;
   }
@@ -112,9 +117,14 @@ public record ActorReport(
         countSkippedInputs(),
         countExceptions(),
         countDifferences(),
-        activations.stream().anyMatch(result -> result.hasUncomparedOutputs)
-            ? " Some outputs could not be compared, because another version wrote them."
-            : "");
+        Stream.concat(
+                activations.stream().flatMap(result -> result.uncomparedReasons.stream()),
+                hasGap
+                    ? Stream.of("A gap in the recordings may hide further inputs.")
+                    : Stream.empty())
+            .distinct()
+            .map(reason -> " " + reason)
+            .collect(Collectors.joining()));
   }
 
   private String describeAbsence() {

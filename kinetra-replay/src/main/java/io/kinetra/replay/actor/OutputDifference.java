@@ -6,16 +6,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * How a replayed output differs from the recorded one.
- *
- * @param isInEncoding whether they differ only in bytes that are not decoded, such as a checkpoint
- *     with its schema, or a field that the replayed version lacks
- */
-record OutputDifference(String text, boolean isInEncoding) {
+/** How a replayed output differs from the recorded one. */
+record OutputDifference(String text, Extent extent) {
+  /** What differs. */
+  enum Extent {
+    /** Only the order of a map's entries, which can change with each JVM. */
+    MAP_ORDER,
+    /** Only the order of bytes that are not decoded, such as a checkpoint's. */
+    BYTE_ORDER,
+    /**
+     * Only bytes that are not decoded, such as a checkpoint with its schema, or a field that the
+     * replayed version lacks.
+     */
+    ENCODING,
+    CONTENT
+  }
+
   /** Describes two outputs that do not match; null stands for no output. */
   static OutputDifference describe(
       StepText text,
@@ -33,22 +41,34 @@ record OutputDifference(String text, boolean isInEncoding) {
             looksEqual
                 ? List.of("within (recorded -> replayed): " + recordedLine)
                 : List.of("recorded: " + recordedLine, "replayed: " + replayedLine));
-    boolean isInEncoding = false;
+    Extent extent = Extent.CONTENT;
     if (recorded != null && replayed != null) {
       if (recorded.matchesExceptPayload(replayed)) {
-        Map<String, String> before = text.decodeFields(kind, recorded);
-        Map<String, String> after = text.decodeFields(kind, replayed);
+        ValueComparison fields = text.comparePayloads(kind, recorded, replayed);
         lines.addAll(
-            before.equals(after)
+            fields == null || fields.getDifferences().isEmpty()
                 ? List.of(compareEncodings(recorded.payload(), replayed.payload()))
-                : StepText.compareFields(before, after));
-        isInEncoding =
-            StepText.findChanges(before, after).values().stream().allMatch(ValueText::isByteArray);
+                : fields.getDifferences());
+        extent =
+            findExtent(
+                fields, ValueComparison.isPermutation(recorded.payload(), replayed.payload()));
       } else if (looksEqual) {
         lines.add(describeAttributes(recorded) + " -> " + describeAttributes(replayed));
       }
     }
-    return new OutputDifference(String.join("\n", lines), isInEncoding);
+    return new OutputDifference(String.join("\n", lines), extent);
+  }
+
+  private static Extent findExtent(@Nullable ValueComparison fields, boolean isPermutation) {
+    if (fields != null && !fields.isInByteArraysOnly()) {
+      return Extent.CONTENT;
+    }
+    if (fields == null || !isPermutation) {
+      return Extent.ENCODING;
+    }
+    return fields.isComplete() && fields.getDifferences().isEmpty()
+        ? Extent.MAP_ORDER
+        : Extent.BYTE_ORDER;
   }
 
   private static String compareEncodings(byte[] recorded, byte[] replayed) {

@@ -111,15 +111,20 @@ final class StepText {
     };
   }
 
-  /** Returns the fields of an output's payload by their paths; none if no codec is known. */
-  Map<String, String> decodeFields(ActorKind<?, ?> kind, RecordedOutput output) {
-    Codec<?> codec = findCodec(kind, output);
+  /** Compares the decoded payloads of two outputs of one type; null if no codec is known. */
+  @Nullable ValueComparison comparePayloads(
+      ActorKind<?, ?> kind, RecordedOutput recorded, RecordedOutput replayed) {
+    Codec<?> codec = findCodec(kind, recorded);
+    return codec == null
+        ? null
+        : ValueComparison.compare(decodeValue(codec, recorded), decodeValue(codec, replayed));
+  }
+
+  private static @Nullable Object decodeValue(Codec<?> codec, RecordedOutput output) {
     try {
-      return codec == null
-          ? Map.of()
-          : ValueText.flatten(Codecs.fromBytes(codec, output.payload()));
+      return Codecs.fromBytes(codec, output.payload());
     } catch (RuntimeException e) {
-      return Map.of("", "undecodable (" + e.getMessage() + ")");
+      return output.payload();
     }
   }
 

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,6 @@ final class ValueText {
   private static final int MAX_FIELD_COUNT = 2_000;
   private static final int MAX_TEXT_LENGTH = 400;
   private static final String ELLIPSIS = "...";
-  private static final Pattern BYTE_ARRAY = Pattern.compile("\\d+ bytes ");
 
   private static final ClassValue<List<Field>> FIELDS =
       new ClassValue<>() {
@@ -45,14 +43,14 @@ final class ValueText {
   /** Returns text such as {@code Steer(player="alice", x=1)}. */
   static String format(@Nullable Object value) {
     StringBuilder text = new StringBuilder();
-    append(text, value, 0);
+    append(text, value, 0, MAX_TEXT_LENGTH);
     return text.length() > MAX_TEXT_LENGTH
         ? text.substring(0, MAX_TEXT_LENGTH) + ELLIPSIS
         : text.toString();
   }
 
   /** Ends a text that is cut with a hash of all of it, so that different values look different. */
-  private static String formatField(@Nullable Object value) {
+  static String formatField(@Nullable Object value) {
     String text = format(value);
     return text.length() > MAX_TEXT_LENGTH
         ? text + formatHash(formatScalar(value).hashCode())
@@ -63,9 +61,59 @@ final class ValueText {
     return " (hash " + HexFormat.of().toHexDigits(hash) + ")";
   }
 
-  /** Returns whether {@code field}, a value of {@link #flatten}, shows a byte array. */
-  static boolean isByteArray(String field) {
-    return BYTE_ARRAY.matcher(field).lookingAt();
+  static String extendPath(String path, String key) {
+    return path + (path.isEmpty() || key.startsWith("[") ? "" : ".") + key;
+  }
+
+  /** Returns a name that all maps share, as do all sets and all other collections. */
+  static String getTypeName(@Nullable Object value) {
+    if (value == null) {
+      return "null";
+    }
+    return Stream.<Class<?>>of(Map.class, Set.class, Collection.class)
+        .filter(type -> type.isInstance(value))
+        .findFirst()
+        .orElse(value.getClass())
+        .getName();
+  }
+
+  /**
+   * Returns whether {@link #formatScalar} shows the content of {@code scalar}, and not its
+   * identity.
+   */
+  static boolean hasReadableContent(@Nullable Object scalar) {
+    return scalar == null
+        || scalar instanceof CharSequence
+        || scalar instanceof Enum
+        || scalar instanceof ActorRef
+        || (scalar.getClass().getModule().isNamed()
+            && !scalar.getClass().isHidden()
+            && !String.valueOf(scalar).startsWith(scalar.getClass().getName() + "@"));
+  }
+
+  /**
+   * Like {@link #listChildren}, but complete. The whole content of a key or a set's element names
+   * it.
+   */
+  static @Nullable Map<String, @Nullable Object> listAllChildren(@Nullable Object value) {
+    Map<String, @Nullable Object> children = new LinkedHashMap<>();
+    if (value instanceof Map<?, ?> map) {
+      map.forEach((key, child) -> addKeyedChild(children, key, child));
+    } else if (value instanceof Set<?> set) {
+      set.forEach(element -> addKeyedChild(children, element, element));
+    } else {
+      return listChildren(value, Integer.MAX_VALUE);
+    }
+    return children;
+  }
+
+  /** Keys with the same text are numbered, so that none hides another's value. */
+  private static void addKeyedChild(
+      Map<String, @Nullable Object> children, @Nullable Object key, @Nullable Object child) {
+    StringBuilder text = new StringBuilder("[");
+    append(text, key, 0, Integer.MAX_VALUE);
+    String name = text + "]";
+    children.put(children.containsKey(name) ? name + "#" + children.size() : name, child);
   }
 
   /** Returns the text of each scalar in {@code value} by its path, such as {@code players[0].x}. */
@@ -75,8 +123,8 @@ final class ValueText {
     return fields;
   }
 
-  private static void append(StringBuilder text, @Nullable Object value, int depth) {
-    Map<String, @Nullable Object> children = listChildren(value);
+  private static void append(StringBuilder text, @Nullable Object value, int depth, int maxLength) {
+    Map<String, @Nullable Object> children = listChildren(value, maxLength);
     if (value == null || children == null) {
       text.append(formatScalar(value));
       return;
@@ -86,7 +134,7 @@ final class ValueText {
     text.append(isContainer ? "[" : value.getClass().getSimpleName() + "(");
     String separator = "";
     for (Map.Entry<String, @Nullable Object> child : children.entrySet()) {
-      if (text.length() > MAX_TEXT_LENGTH || depth == MAX_DEPTH) {
+      if (text.length() > maxLength || depth == MAX_DEPTH) {
         text.append(ELLIPSIS);
         break;
       }
@@ -96,7 +144,7 @@ final class ValueText {
               value instanceof Map
                   ? key.substring(1, key.length() - 1) + "="
                   : isContainer ? "" : key + "=");
-      append(text, child.getValue(), depth + 1);
+      append(text, child.getValue(), depth + 1, maxLength);
       separator = ", ";
     }
     text.append(isContainer ? "]" : ")");
@@ -104,7 +152,7 @@ final class ValueText {
 
   private static void addFields(
       Map<String, String> fields, String path, @Nullable Object value, Set<Object> ancestors) {
-    Map<String, @Nullable Object> children = listChildren(value);
+    Map<String, @Nullable Object> children = listChildren(value, MAX_FIELD_COUNT);
     if (fields.size() >= MAX_FIELD_COUNT) {
       fields.put(ELLIPSIS, "further fields are not shown");
     } else if (value == null || children == null || children.isEmpty()) {
@@ -112,13 +160,7 @@ final class ValueText {
     } else if (ancestors.size() == MAX_DEPTH || !ancestors.add(value)) {
       fields.put(path, ELLIPSIS);
     } else {
-      children.forEach(
-          (key, child) ->
-              addFields(
-                  fields,
-                  path + (path.isEmpty() || key.startsWith("[") ? "" : ".") + key,
-                  child,
-                  ancestors));
+      children.forEach((key, child) -> addFields(fields, extendPath(path, key), child, ancestors));
       ancestors.remove(value);
     }
   }
@@ -127,7 +169,8 @@ final class ValueText {
    * Returns the elements by {@code [index]} or {@code [key]}, the fields by name, or null for a
    * scalar.
    */
-  private static @Nullable Map<String, @Nullable Object> listChildren(@Nullable Object value) {
+  private static @Nullable Map<String, @Nullable Object> listChildren(
+      @Nullable Object value, int maxCount) {
     if (value == null
         || value instanceof Number
         || value instanceof CharSequence
@@ -138,14 +181,14 @@ final class ValueText {
     Map<String, @Nullable Object> children = new LinkedHashMap<>();
     if (value instanceof Map<?, ?> map) {
       map.entrySet().stream()
-          .limit(MAX_FIELD_COUNT)
+          .limit(maxCount)
           .forEach(entry -> children.put("[" + format(entry.getKey()) + "]", entry.getValue()));
     } else if (value instanceof Collection<?> collection) {
       collection.stream()
-          .limit(MAX_FIELD_COUNT)
+          .limit(maxCount)
           .forEach(element -> children.put("[" + children.size() + "]", element));
     } else if (value.getClass().isArray()) {
-      IntStream.range(0, Math.min(MAX_FIELD_COUNT, Array.getLength(value)))
+      IntStream.range(0, Math.min(maxCount, Array.getLength(value)))
           .forEach(i -> children.put("[" + i + "]", Array.get(value, i)));
     } else if (value instanceof Optional<?> optional) {
       optional.ifPresent(content -> children.put("value", content));
@@ -171,7 +214,7 @@ final class ValueText {
             && !type.isRecord());
   }
 
-  private static String formatScalar(@Nullable Object value) {
+  static String formatScalar(@Nullable Object value) {
     if (value instanceof CharSequence text) {
       return "\"" + text + "\"";
     } else if (value instanceof byte[] bytes) {

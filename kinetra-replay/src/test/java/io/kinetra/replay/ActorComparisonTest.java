@@ -1,0 +1,162 @@
+package io.kinetra.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Application;
+import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Reply;
+import io.kinetra.node.storage.FileTrees;
+import io.kinetra.replay.actor.ActorReplay;
+import io.kinetra.replay.actor.ActorReport;
+import io.kinetra.trace.ActorSelector;
+import io.kinetra.trace.Period;
+import io.kinetra.verify.report.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A replay of actors passes only for what it has compared. */
+class ActorComparisonTest {
+  record Tiles(Map<Integer, Long> gold) {}
+
+  /** How the replayed code differs from the recorded one. */
+  enum Change {
+    NONE,
+    MAP_ORDER,
+    LATE_STATE_FIELD,
+    LATE_REPLY_FIELD,
+    SWAPPED_VALUES
+  }
+
+  private static final Codec<Tiles> CODEC = Codecs.forType(Tiles.class);
+  private static final int TILE_COUNT = 3_000;
+  private static final String SCENARIO =
+      "{duration: 12s, cluster: {nodes: 1}, config: {recording.actor_kinds: world, recording.segment_duration: 2s}}";
+
+  @TempDir static Path recorded;
+  @TempDir Path directory;
+
+  private record World(Change change, Map<Integer, Long> gold) implements Actor<Long, Tiles> {
+    @Override
+    public void onMessage(ActorContext<Long, Tiles> context, Long amount, Reply<Tiles> reply) {
+      Map<Integer, Long> prices = new LinkedHashMap<>();
+      for (int index = 0; index < TILE_COUNT; index++) {
+        int tile = change == Change.MAP_ORDER ? TILE_COUNT - 1 - index : index;
+        boolean isLast = tile == TILE_COUNT - 1;
+        gold.merge(tile, isLast && change == Change.LATE_STATE_FIELD ? -amount : amount, Long::sum);
+        prices.put(
+            change == Change.SWAPPED_VALUES ? tile ^ 1 : tile,
+            isLast && change == Change.LATE_REPLY_FIELD ? 0L : tile);
+      }
+      reply.send(new Tiles(prices));
+    }
+
+    @Override
+    public byte[] saveState() {
+      return Codecs.toBytes(CODEC, new Tiles(gold));
+    }
+
+    @Override
+    public void restoreState(byte[] state) {
+      gold.putAll(Codecs.fromBytes(CODEC, state).gold());
+    }
+
+    @Override
+    public Object getStateView() {
+      return gold.size();
+    }
+  }
+
+  /** Calls the actor for its first 6 s. */
+  private static Application createApplication(Change change) {
+    ActorKind<Long, Tiles> kind =
+        ActorKind.of("world", Codecs.LONG, CODEC, () -> new World(change, new TreeMap<>()))
+            .withActivationOnDemand();
+    return builder ->
+        builder
+            .addKind(kind)
+            .addStartTask(
+                system -> {
+                  for (int millis = 500; millis < 5_500; millis += 500) {
+                    system.schedule(
+                        Duration.ofMillis(millis),
+                        () -> system.ask(kind.getRef("w"), 10L, outcome -> {}));
+                  }
+                });
+  }
+
+  @BeforeAll
+  static void recordRun() {
+    Recordings.record(recorded, SCENARIO, createApplication(Change.NONE));
+  }
+
+  private static ActorReport replay(Path input, Application application, Period period)
+      throws IOException {
+    return new ActorReplay(List.of(application), new ActorSelector("w"))
+        .run(List.of(input), period);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, PASS, 0 differences",
+    "MAP_ORDER, PASS, in another order",
+    "LATE_STATE_FIELD, FAIL, gold[2999]: ",
+    "LATE_REPLY_FIELD, FAIL, gold[2999]: 2999 -> 0",
+    "SWAPPED_VALUES, FAIL, gold[0]: 0 -> 1"
+  })
+  void comparesWholeValuesExceptForTheOrderOfMaps(
+      Change change, Verdict expected, String expectedText) throws IOException {
+    ActorReport report = replay(recorded, createApplication(change), Period.WHOLE);
+    assertThat(report.getVerdict()).isEqualTo(expected);
+    assertThat(report.toText()).contains(expectedText);
+  }
+
+  @Test
+  void gapAfterTheLastRecordedInputIsInconclusive() throws IOException {
+    Path input = directory.resolve("input");
+    FileTrees.copy(recorded, input);
+    Files.delete(input.resolve("node-0000/0000000002-actors.kact"));
+    Application application = createApplication(Change.NONE);
+    ActorReport report = replay(input, application, Period.WHOLE);
+    assertThat(report.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(report.warnings()).singleElement().asString().startsWith("gap");
+    assertThat(replay(input, application, new Period(null, "1500ms")).getVerdict())
+        .isEqualTo(Verdict.PASS);
+  }
+
+  /** A recording of a handler that never replied equals that of one that hung. */
+  @Test
+  void outputAfterTheEndOfTheRecordingIsInconclusive() throws IOException {
+    ActorKind<Long, Tiles> silent =
+        ActorKind.<Long, Tiles>of("world", Codecs.LONG, CODEC, () -> (context, amount, reply) -> {})
+            .withActivationOnDemand();
+    Recordings.record(
+        directory,
+        SCENARIO.replace("12s", "1s"),
+        builder ->
+            builder
+                .addKind(silent)
+                .addStartTask(
+                    system ->
+                        system.schedule(
+                            Duration.ofMillis(300),
+                            () -> system.ask(silent.getRef("w"), 1L, outcome -> {}))));
+    ActorReport report = replay(directory, createApplication(Change.NONE), Period.WHOLE);
+    assertThat(report.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(report.toText()).containsPattern("reply .* \\[not in the recording]");
+  }
+}
