@@ -53,6 +53,29 @@ public final class ControlValues {
     return command.openPayload().readString().equals("Drain");
   }
 
+  /**
+   * Returns whether a {@link EntryType#COMMAND} entry of any build founds or recovers a cluster.
+   */
+  public static boolean isFoundingOrRecovery(Entry command) {
+    return isFounding(command) || command.openPayload().readString().equals("Recover");
+  }
+
+  public static boolean isFounding(Entry command) {
+    return command.openPayload().readString().equals("Initialize");
+  }
+
+  /** Returns the token floor of a founding or a recovery, or 0 if this build cannot decode it. */
+  public long readTokenFloor(Entry command) {
+    try {
+      ControlCommand decoded = readCommand(command.openPayload());
+      return decoded instanceof ControlCommand.Recover recover
+          ? recover.tokenFloor()
+          : ((ControlCommand.Initialize) decoded).tokenFloor();
+    } catch (RuntimeException e) {
+      return 0;
+    }
+  }
+
   /** Writes enough of {@code state} to compare it: numbers, the view's id and hashes of sets. */
   static WireWriter writeStateDigest(WireWriter writer, ClusterState state) {
     for (RecordComponent component : STATE_COMPONENTS) {

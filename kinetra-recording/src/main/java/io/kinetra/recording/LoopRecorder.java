@@ -93,6 +93,7 @@ final class LoopRecorder implements LoopObserver {
   @Override
   public void onLeft() {
     outputs.onLeft();
+    log.flushIfDue(Long.MAX_VALUE);
   }
 
   @Override

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives a data loop's activations a consistent life cycle although its recording begins mid-life or
  * has gaps. The activations that run when its control loop's recording begins enter the trace then,
- * marked as already running.
+ * marked as already running. If it held no lease then, as in a freeze, they were suspended in
+ * effect, and enter it only if they resume.
  */
 final class ActivationFilter implements PeriodFilter {
   private record Start(String kindName, ActorKey key, long fencingToken, int generation) {}
@@ -25,11 +26,13 @@ final class ActivationFilter implements PeriodFilter {
   private final LongSet startedTokens = new LongOpenHashSet();
   private final Long2ObjectLinkedOpenHashMap<Start> heldStarts =
       new Long2ObjectLinkedOpenHashMap<>();
+  private final boolean beginsWithoutLease;
   private boolean isOpen;
   private boolean isBaseline;
 
   /** Passes on only the actor of {@code selector}, unless that is null. */
-  ActivationFilter(NodeTrace next, @Nullable ActorSelector selector) {
+  ActivationFilter(NodeTrace next, @Nullable ActorSelector selector, boolean beginsWithoutLease) {
+    this.beginsWithoutLease = beginsWithoutLease;
     this.selector = selector;
     this.next = next;
   }
@@ -37,6 +40,9 @@ final class ActivationFilter implements PeriodFilter {
   @Override
   public void open(long nowNanos) {
     isOpen = true;
+    if (beginsWithoutLease) {
+      heldStarts.clear();
+    }
     for (Start start : heldStarts.values()) {
       startedTokens.add(start.fencingToken());
       next.recordRunningActor(

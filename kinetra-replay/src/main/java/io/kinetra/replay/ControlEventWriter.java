@@ -9,6 +9,7 @@ import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.NodeTrace;
 import io.kinetra.trace.Records;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,13 +23,17 @@ final class ControlEventWriter implements PeriodFilter {
 
   private final NodeTrace trace;
   private final NodeAddresses nodes;
+  private final NodeAddress ownAddress;
+  private final Set<NodeAddress> reportedMembers = new HashSet<>();
   private final Map<NodeAddress, HeldMember> heldMembers = new LinkedHashMap<>();
   private final Set<RecordedView.Occupant> heldOccupants = new LinkedHashSet<>();
   private @Nullable RecordedView heldView;
   private long heldExpiryNanos = Long.MIN_VALUE;
   private boolean isOpen;
+  private boolean isTableComplete;
 
-  ControlEventWriter(NodeTrace trace, NodeAddresses nodes) {
+  ControlEventWriter(NodeTrace trace, NodeAddresses nodes, NodeAddress ownAddress) {
+    this.ownAddress = ownAddress;
     this.trace = trace;
     this.nodes = nodes;
   }
@@ -63,7 +68,6 @@ final class ControlEventWriter implements PeriodFilter {
                 MemberCause.VIEW,
                 NodeAddress.NONE));
     heldMembers.clear();
-    heldOccupants.clear();
   }
 
   @Override
@@ -75,9 +79,13 @@ final class ControlEventWriter implements PeriodFilter {
       MemberStatus status,
       MemberCause cause,
       NodeAddress reporter) {
+    if (!isTableComplete) {
+      reportedMembers.add(member);
+    }
     if (isOpen) {
       trace.onMember(nowNanos, member, generation, refutation, status, cause, reporter);
     } else if (cause == MemberCause.VIEW
+        && !member.equals(ownAddress)
         && (status == MemberStatus.DEAD || status == MemberStatus.LEFT)) {
       heldMembers.remove(member);
     } else {
@@ -99,6 +107,8 @@ final class ControlEventWriter implements PeriodFilter {
               listMembers(view.added()),
               listMembers(view.removed()),
               IntArrayList.toList(view.added().stream().mapToInt(RecordedView.Occupant::slot))));
+    }
+    if (isOpen && isTableComplete) {
       return;
     }
     if (view.isFirst()) {
@@ -116,6 +126,30 @@ final class ControlEventWriter implements PeriodFilter {
     } else {
       heldExpiryNanos = expiryNanos;
     }
+    if (!isTableComplete && !reportedMembers.isEmpty()) {
+      completeTable(nowNanos);
+    }
+  }
+
+  /**
+   * The baseline of an evicted node lists no members, and its next admission reports only those
+   * that have changed. The others in its view are alive.
+   */
+  private void completeTable(long nowNanos) {
+    isTableComplete = true;
+    for (RecordedView.Occupant occupant : heldOccupants) {
+      if (!reportedMembers.contains(occupant.address())) {
+        onMember(
+            nowNanos,
+            occupant.address(),
+            occupant.generation(),
+            0,
+            MemberStatus.ALIVE,
+            MemberCause.VIEW,
+            NodeAddress.NONE);
+      }
+    }
+    reportedMembers.clear();
   }
 
   @Override

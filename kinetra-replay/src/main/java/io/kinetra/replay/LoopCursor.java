@@ -68,8 +68,9 @@ final class LoopCursor {
             writer, process.node(), channel, context.history().nodes(), this::toEventTime);
     filter =
         channel == Channel.CONTROL
-            ? new ControlEventWriter(trace, context.history().nodes())
-            : new ActivationFilter(trace, context.selector());
+            ? new ControlEventWriter(
+                trace, context.history().nodes(), process.process().getAddress())
+            : new ActivationFilter(trace, context.selector(), process.beginsWithoutLease());
     decoder = new EventDecoder(filter);
     // The data loop follows the control loop, whose first entry holds the lease.
     timeNanos = process.startNanos() + (channel == Channel.CONTROL ? 0 : 1);

@@ -142,8 +142,26 @@ final class TraceMerger {
     List<ProcessHistory> processes = history.processesByNode().get(node);
     if (processes.isEmpty()) {
       markGap(node, new Interval(0, history.endNanos()), "no recording");
-    } else if (!processes.get(0).hasStart() && processes.get(0).startNanos() > MIN_MISSING_NANOS) {
-      markGap(node, new Interval(0, processes.get(0).startNanos()), "the recording begins later");
+    }
+    long previousEndNanos = 0;
+    for (ProcessHistory process : processes) {
+      boolean followsUnrecorded =
+          process.equals(processes.get(0)) && history.unrecordedEnds().containsKey(node);
+      long sinceNanos =
+          followsUnrecorded || process.launchNanos() == ProcessSurvey.NEVER
+              ? previousEndNanos
+              : Math.max(previousEndNanos, process.launchNanos());
+      if (process.startNanos() - MIN_MISSING_NANOS > sinceNanos) {
+        if (sinceNanos > 0) {
+          marks.add(
+              new Mark(sinceNanos, () -> writer.recordStart(sinceNanos, node, process.disk())));
+        }
+        markGap(node, new Interval(sinceNanos, process.startNanos()), "the recording begins later");
+      }
+      previousEndNanos =
+          process.endNanos() == ProcessSurvey.NEVER
+              ? ProcessSurvey.NEVER
+              : computeExitNanos(process);
     }
   }
 
@@ -163,18 +181,17 @@ final class TraceMerger {
     }
     for (Interval pause : process.pauses()) {
       markEvent(pause.startNanos() + 1, node, ProcessEvent.PAUSE);
-      markEvent(pause.endNanos(), node, ProcessEvent.RESUME);
+      if (!process.isPeriodEnd(pause.endNanos())) {
+        markEvent(pause.endNanos(), node, ProcessEvent.RESUME);
+      }
     }
     process.gaps().forEach(gap -> markGap(node, gap, "gap in the recording"));
     if (process.endNanos() != ProcessSurvey.NEVER) {
-      // The last entries may have been postponed by up to the clock error.
       markEvent(
-          process.endNanos() + history.clockErrorNanos(),
+          computeExitNanos(process),
           node,
           process.hasLeft() ? ProcessEvent.STOP : ProcessEvent.CRASH);
-      if (!process.hasLeft()) {
-        markUnflushed(process, process.endNanos());
-      }
+      markUnflushed(process, process.endNanos());
     } else if (process.gaps().isEmpty()
         && history.endNanos() - process.recordedEndNanos() > MIN_MISSING_NANOS) {
       markGap(
@@ -184,7 +201,18 @@ final class TraceMerger {
     }
   }
 
+  /** The last entries may have been postponed by up to the clock error, but not past a restart. */
+  private long computeExitNanos(ProcessHistory process) {
+    return history.processesByNode().get(process.node()).stream()
+        .filter(other -> other.startNanos() > process.startNanos())
+        .mapToLong(other -> other.startNanos() - 1)
+        .reduce(process.endNanos() + history.clockErrorNanos(), Math::min);
+  }
+
   private void markUnflushed(ProcessHistory process, long endNanos) {
+    if (process.isDataComplete()) {
+      return;
+    }
     long timeNanos = Math.max(process.startNanos(), endNanos - ProcessSurvey.MAX_UNFLUSHED_NANOS);
     marks.add(
         new Mark(

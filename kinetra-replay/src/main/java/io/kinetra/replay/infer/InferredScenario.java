@@ -10,7 +10,6 @@ import io.kinetra.scenario.NetworkSpec;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.ScenarioWriter;
 import io.kinetra.scenario.WorkloadSpec;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -28,24 +27,17 @@ import java.util.stream.Stream;
  */
 public record InferredScenario(
     Scenario scenario, Scenario rerun, long originNanos, List<String> caveats) {
-  /** A node whose first lease comes later than this was added to a running cluster. */
-  private static final long FORMATION_NANOS = 60 * Observations.SECOND;
 
   /** The requests per second and node for recordings that did not count them. */
   private static final double PLACEHOLDER_RATE = 50;
 
   public static InferredScenario infer(ClusterHistory history) {
-    long originNanos =
-        history.processesByNode().stream()
-            .filter(processes -> !processes.isEmpty())
-            .mapToLong(processes -> processes.get(0).firstLeaseNanos())
-            .filter(nanos -> nanos <= FORMATION_NANOS)
-            .max()
-            .orElse(0);
+    long originNanos = Formation.findEndNanos(history);
     long durationNanos = Faults.roundLength(history.endNanos() - originNanos);
     List<Fault> processFaults = ProcessFaultInference.infer(history, originNanos);
-    NetworkFaults network = NetworkFaults.infer(Observations.collect(history, originNanos));
-    List<String> caveats = new ArrayList<>();
+    NetworkFaults network =
+        NetworkFaults.infer(Observations.collect(history, originNanos, Long.MAX_VALUE));
+    List<String> caveats = ProcessFaultInference.listCaveats(history, originNanos);
     for (String type : network.averagedTypes()) {
       caveats.add(
           "the scenario averages the "
@@ -84,7 +76,9 @@ public record InferredScenario(
     long requestCount = 0;
     long countedNanos = 0;
     for (ProcessHistory process : history.processes()) {
-      actorCount += process.endNanos() == ProcessSurvey.NEVER ? process.actorCount() : 0;
+      List<ProcessHistory> siblings = history.processesByNode().get(process.node());
+      boolean isLast = process.equals(siblings.get(siblings.size() - 1));
+      actorCount += isLast && process.endNanos() == ProcessSurvey.NEVER ? process.actorCount() : 0;
       requestCount += process.requestCount();
       countedNanos += process.countedNanos();
     }
@@ -114,6 +108,7 @@ public record InferredScenario(
                         + " = "
                         + history.addresses().get(node).toString()
                         + (history.processesByNode().get(node).isEmpty()
+                                && !history.unrecordedEnds().containsKey(node)
                             ? " (no recording, so its faults are unknown)"
                             : "")
                         + "\n")

@@ -22,6 +22,7 @@ final class Observations {
   /** A datagram without a receipt counts as lost only if its destination listened for this long. */
   private static final long LOSS_MARGIN_NANOS = SECOND / 2;
 
+  private static final long MAX_DRIFT_NANOS = 20_000_000;
   private static final long LOST = Long.MIN_VALUE;
 
   private final int nodeCount;
@@ -35,14 +36,14 @@ final class Observations {
     this.nodeCount = nodeCount;
   }
 
-  /** Collects the datagrams from {@code originNanos} on, with times relative to it. */
-  static Observations collect(ClusterHistory history, long originNanos) {
+  /** Collects the datagrams between the two times, with times relative to {@code originNanos}. */
+  static Observations collect(ClusterHistory history, long originNanos, long untilNanos) {
     Observations observations = new Observations(history.addresses().size());
     for (Observations part :
         Parallel.mapLongestFirst(
             history.processes(),
             sender -> sender.sent().getCount(),
-            sender -> collectSent(history, sender, originNanos))) {
+            sender -> collectSent(history, sender, originNanos, untilNanos))) {
       observations.times.addAll(part.times);
       observations.latencies.addAll(part.latencies);
       observations.links.addAll(part.links);
@@ -52,7 +53,7 @@ final class Observations {
   }
 
   private static Observations collectSent(
-      ClusterHistory history, ProcessHistory sender, long originNanos) {
+      ClusterHistory history, ProcessHistory sender, long originNanos, long untilNanos) {
     Observations observations = new Observations(history.addresses().size());
     for (int i = 0; i < sender.sent().getCount(); i++) {
       long sentNanos = sender.clock().toRunTime(sender.sent().getLocalNanos(i));
@@ -61,8 +62,10 @@ final class Observations {
       boolean isLost = receipt == DatagramLog.NO_MATCH;
       long endNanos = isLost ? sentNanos + LOSS_MARGIN_NANOS : history.getReceiveNanos(receipt);
       if (sentNanos >= originNanos
+          && sentNanos <= untilNanos
           && destination != NodeAddresses.NO_NODE
           && destination != sender.node()
+          && (isLost || !isDelayAmbiguous(sender.sent(), i, endNanos - sentNanos))
           && sender.isListening(
               sentNanos - LOSS_MARGIN_NANOS / 10, sentNanos + LOSS_MARGIN_NANOS / 10)
           && history.findListener(destination, sentNanos - LOSS_MARGIN_NANOS, endNanos) != null) {
@@ -72,6 +75,15 @@ final class Observations {
     }
 
     return observations;
+  }
+
+  /**
+   * Nodes without a quorum repeat the same bytes, from which their clocks cannot be aligned. A
+   * receipt may then be paired with the copy before its own.
+   */
+  private static boolean isDelayAmbiguous(DatagramLog sent, int index, long latencyNanos) {
+    return latencyNanos > MAX_DRIFT_NANOS
+        && sent.isRepeatedWithin(index, latencyNanos + MAX_DRIFT_NANOS);
   }
 
   void add(long timeNanos, int source, int destination, boolean isLost, long latencyNanos) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param addresses the address of each node: every recorded one and every member that one saw
  * @param processes by {@link RecordedProcess#index}
  * @param processesByNode each node's processes in order; none for a node without a recording
+ * @param unrecordedEnds by node
  * @param clockErrorNanos the estimated bound on the error between two processes' times
  */
 public record ClusterHistory(
@@ -25,6 +26,7 @@ public record ClusterHistory(
     NodeAddresses nodes,
     List<ProcessHistory> processes,
     List<List<ProcessHistory>> processesByNode,
+    Map<Integer, UnrecordedEnd> unrecordedEnds,
     long endNanos,
     long clockErrorNanos,
     WallClock wallClock,

@@ -11,6 +11,9 @@ import java.util.function.IntUnaryOperator;
 
 /** The control datagrams that one process sent, or received, in order and without their content. */
 public final class DatagramLog {
+  /** Bounds the search for a copy, in datagrams. */
+  private static final int MAX_REPEAT_DISTANCE = 256;
+
   /** The value of {@link #getMatch} for a datagram without a recorded counterpart. */
   public static final long NO_MATCH = -1;
 
@@ -49,6 +52,19 @@ public final class DatagramLog {
     peers.replaceAll((IntUnaryOperator) peer -> nodes[peer]);
     matches.size(times.size());
     clearMatches();
+  }
+
+  /** Returns whether the datagram at {@code index} has a later copy within {@code lengthNanos}. */
+  public boolean isRepeatedWithin(int index, long lengthNanos) {
+    int endIndex = Math.min(getCount(), index + MAX_REPEAT_DISTANCE);
+    for (int next = index + 1;
+        next < endIndex && getLocalNanos(next) - getLocalNanos(index) <= lengthNanos;
+        next++) {
+      if (getHash(next) == getHash(index) && getPeer(next) == getPeer(index)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public int getCount() {

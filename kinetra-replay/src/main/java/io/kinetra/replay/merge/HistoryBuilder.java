@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Derives a {@link ClusterHistory} from the surveys of all processes. */
 final class HistoryBuilder {
@@ -46,11 +47,15 @@ final class HistoryBuilder {
   private final long originUnixNanos;
   private final List<NodeAddress> addresses;
   private final NodeAddresses nodes;
+
+  /** For each address, whether its last process that ended before the period left gracefully. */
+  private final Map<NodeAddress, Boolean> earlierExits = new TreeMap<>();
+
   private final List<List<ProcessSurvey>> surveysByNode = new ArrayList<>();
 
   HistoryBuilder(RecordingSet recordings) {
     warnings = recordings.warnings();
-    surveys = surveyPeriod(recordings);
+    surveys = surveyPeriod(recordings, earlierExits);
     addresses = listAddresses();
     nodes = new NodeAddresses(addresses.toArray(new NodeAddress[0]));
     surveys.parallelStream().forEach(survey -> survey.numberNodes(nodes));
@@ -74,15 +79,24 @@ final class HistoryBuilder {
   }
 
   /** Leaves out the processes that ended before the selected period, which no header shows. */
-  private static List<ProcessSurvey> surveyPeriod(RecordingSet recordings) {
-    List<ProcessSurvey> surveys =
+  private static List<ProcessSurvey> surveyPeriod(
+      RecordingSet recordings, Map<NodeAddress, Boolean> earlierExits) {
+    List<ProcessSurvey> all =
         Parallel.mapLongestFirst(
-                recordings.processes(),
-                RecordedProcess::computeLength,
-                process -> ProcessSurvey.read(process, recordings.warnings()))
-            .stream()
-            .filter(ProcessSurvey::isInPeriod)
-            .toList();
+            recordings.processes(),
+            RecordedProcess::computeLength,
+            process -> ProcessSurvey.read(process, recordings.warnings()));
+    all.stream()
+        .filter(survey -> !survey.isInPeriod() && !survey.isCut)
+        .sorted(Comparator.comparingLong(survey -> survey.process.getHeader().startEpochMillis()))
+        .forEach(
+            survey ->
+                earlierExits.put(
+                    survey.process.getAddress(),
+                    survey.hasLeft
+                        || survey.hasDataStop
+                        || survey.drainNanos != ProcessSurvey.NEVER));
+    List<ProcessSurvey> surveys = all.stream().filter(ProcessSurvey::isInPeriod).toList();
     if (surveys.isEmpty()) {
       throw new BadInputException("the recordings hold nothing between --from and --to");
     }
@@ -101,15 +115,32 @@ final class HistoryBuilder {
             .sorted()
             .toArray();
     long horizonNanos = lastTimes[(int) (lastTimes.length * HORIZON_QUANTILE)];
-    long[] lastHeardTimes = findLastHeardTimes();
+    PeerEvidence evidence = new PeerEvidence(surveysByNode, clocks);
+    Map<Integer, UnrecordedEnd> unrecordedEnds = new TreeMap<>();
     List<List<ProcessHistory>> processesByNode = new ArrayList<>();
     for (int node = 0; node < addresses.size(); node++) {
       List<ProcessHistory> processes = new ArrayList<>();
       for (int position = 0; position < surveysByNode.get(node).size(); position++) {
-        processes.add(describeProcess(node, position, lastHeardTimes, horizonNanos));
+        processes.add(describeProcess(node, position, evidence, horizonNanos));
+        warnOfLateRings(
+            surveysByNode.get(node).get(position),
+            processes.get(position),
+            position == 0 ? 0 : processes.get(position - 1).recordedEndNanos());
+      }
+      UnrecordedEnd end = findUnrecordedEnd(node, processes, evidence);
+      if (end != null) {
+        unrecordedEnds.put(node, end);
       }
       if (processes.isEmpty()) {
-        warnings.add("no recording of node " + node + " (" + addresses.get(node) + ")");
+        warnings.add(
+            "no recording of node "
+                + node
+                + " ("
+                + addresses.get(node)
+                + ")"
+                + (end == null ? "" : " in this period; it ends earlier"));
+      } else if (end != null && end.timeNanos() > 0) {
+        warnOfInterval("no recording of an earlier process", node, 0, end.timeNanos());
       }
       processesByNode.add(List.copyOf(processes));
     }
@@ -123,6 +154,7 @@ final class HistoryBuilder {
         nodes,
         processes,
         processesByNode,
+        unrecordedEnds,
         lastTimes[lastTimes.length - 1],
         clockErrorNanos,
         measureWallClock(processes),
@@ -168,60 +200,83 @@ final class HistoryBuilder {
     return Stream.concat(seeds, seen.stream()).distinct().toList();
   }
 
-  /** Returns, for each process, when others last received what its own recording lacks. */
-  private long[] findLastHeardTimes() {
-    long[] times = new long[surveys.size()];
-    for (ProcessSurvey receiver : surveys) {
-      for (int i = 0; i < receiver.received.getCount(); i++) {
-        int node = receiver.received.getPeer(i);
-        if (node != NodeAddresses.NO_NODE
-            && receiver.received.getMatch(i) == DatagramLog.NO_MATCH) {
-          noteUnmatchedReceipt(times, node, receiver, receiver.received.getLocalNanos(i));
-        }
-      }
+  /**
+   * Returns the end of an unrecorded process that the others heard, or that ended before the
+   * period.
+   */
+  private @Nullable UnrecordedEnd findUnrecordedEnd(
+      int node, List<ProcessHistory> processes, PeerEvidence evidence) {
+    long heardNanos = evidence.getLastHeardNanos(node, -1);
+    long launchNanos = processes.isEmpty() ? ProcessSurvey.NEVER : processes.get(0).launchNanos();
+    if (!processes.isEmpty() && launchNanos == ProcessSurvey.NEVER) {
+      return null;
     }
-    return times;
+    if (heardNanos == PeerEvidence.NOT_HEARD) {
+      Boolean hasLeft = earlierExits.get(addresses.get(node));
+      return hasLeft == null ? null : new UnrecordedEnd(0, hasLeft);
+    }
+    return processes.isEmpty()
+        ? null
+        : new UnrecordedEnd(
+            heardNanos,
+            evidence.hasLeft(addresses.get(node), heardNanos - CRASH_SILENCE_NANOS, launchNanos));
   }
 
-  private void noteUnmatchedReceipt(
-      long[] times, int node, ProcessSurvey receiver, long localNanos) {
-    // What waited in the socket of a paused receiver says nothing about when it was sent.
-    if (receiver.pauses.stream()
-        .noneMatch(pause -> pause.overlaps(localNanos - CRASH_SILENCE_NANOS / 10, localNanos))) {
-      long nowNanos = toRunTime(receiver, localNanos);
-      surveysByNode.get(node).stream()
-          .filter(sender -> toRunTime(sender, sender.firstNanos) <= nowNanos)
-          .reduce((earlier, later) -> later)
-          .ifPresent(
-              sender ->
-                  times[sender.process.index()] =
-                      Math.max(times[sender.process.index()], nowNanos));
+  private void warnOfInterval(String subject, int node, long startNanos, long endNanos) {
+    warnings.add(
+        String.format(
+            Locale.ROOT,
+            "%s of node %d from %.1f s to %.1f s",
+            subject,
+            node,
+            Math.max(0, startNanos) / 1e9,
+            endNanos / 1e9));
+  }
+
+  /** Names the time before a process's rings begin, as after they have wrapped. */
+  private void warnOfLateRings(
+      ProcessSurvey survey, ProcessHistory process, long previousEndNanos) {
+    long sinceNanos =
+        process.launchNanos() == ProcessSurvey.NEVER ? previousEndNanos : process.launchNanos();
+    if (process.startNanos() - sinceNanos > CRASH_SILENCE_NANOS) {
+      warnOfInterval(
+          "no recording of the control loop", survey.node, sinceNanos, process.startNanos());
+    }
+    long dataNanos = Math.min(toRunTime(survey, survey.firstDataNanos), process.recordedEndNanos());
+    if (dataNanos - process.startNanos() > CRASH_SILENCE_NANOS) {
+      warnOfInterval(
+          "no recording of the activations", survey.node, process.startNanos(), dataNanos);
     }
   }
 
   private ProcessHistory describeProcess(
-      int node, int position, long[] lastHeardTimes, long horizonNanos) {
+      int node, int position, PeerEvidence evidence, long horizonNanos) {
     List<ProcessSurvey> siblings = surveysByNode.get(node);
     ProcessSurvey survey = siblings.get(position);
+    ProcessSurvey successor = position + 1 < siblings.size() ? siblings.get(position + 1) : null;
+    long nextLaunchNanos =
+        successor == null ? ProcessSurvey.NEVER : toRunTime(successor, successor.launchNanos);
     long recordedEndNanos = toRunTime(survey, survey.lastNanos);
-    long aliveNanos = Math.max(recordedEndNanos, lastHeardTimes[survey.process.index()]);
+    long aliveNanos = Math.max(recordedEndNanos, evidence.getLastHeardNanos(node, position));
+    // Without its successor's start, the datagrams of the two cannot be told apart.
     boolean hasEnded =
-        position + 1 < siblings.size()
-            || survey.hasLeft
-            || (!survey.isCut && aliveNanos < horizonNanos - CRASH_SILENCE_NANOS);
+        successor == null
+            ? !survey.isCut && aliveNanos < horizonNanos - CRASH_SILENCE_NANOS
+            : nextLaunchNanos != ProcessSurvey.NEVER;
+    long unknownNanos =
+        successor == null || hasEnded ? aliveNanos : toRunTime(successor, successor.firstNanos);
     List<Interval> gaps = new ArrayList<>(toRunTimes(survey, survey.gaps));
-    if (aliveNanos - recordedEndNanos > CRASH_SILENCE_NANOS) {
-      gaps.add(new Interval(recordedEndNanos, aliveNanos));
+    boolean isEndRecorded = unknownNanos - recordedEndNanos <= CRASH_SILENCE_NANOS;
+    if (!isEndRecorded) {
+      gaps.add(new Interval(recordedEndNanos, unknownNanos));
     }
     gaps.forEach(
-        gap ->
-            warnings.add(
-                String.format(
-                    Locale.ROOT,
-                    "gap in the recording of node %d from %.1f s to %.1f s",
-                    node,
-                    gap.startNanos() / 1e9,
-                    gap.endNanos() / 1e9)));
+        gap -> warnOfInterval("gap in the recording", node, gap.startNanos(), gap.endNanos()));
+    boolean hasLeft =
+        (isEndRecorded && (survey.hasLeft || (survey.hasDataStop && !survey.gaps.isEmpty())))
+            || (hasEnded
+                && evidence.hasLeft(
+                    addresses.get(node), aliveNanos - CRASH_SILENCE_NANOS, nextLaunchNanos));
     return new ProcessHistory(
         survey.process,
         node,
@@ -230,26 +285,44 @@ final class HistoryBuilder {
         survey.received,
         survey.hasStart,
         toRunTime(survey, survey.firstNanos),
+        toRunTime(survey, survey.launchNanos),
         toRunTime(survey, survey.firstLeaseNanos),
         recordedEndNanos,
-        hasEnded ? aliveNanos : ProcessSurvey.NEVER,
+        hasEnded || hasLeft ? aliveNanos : ProcessSurvey.NEVER,
         toRunTime(survey, survey.drainNanos),
-        survey.hasLeft,
-        position == 0 ? DiskState.INTACT : inferDisk(siblings.get(position - 1), survey),
+        hasLeft,
+        survey.hasDataStop || survey.isDataCut,
+        position == 0 && evidence.getLastHeardNanos(node, -1) == PeerEvidence.NOT_HEARD
+            ? DiskState.INTACT
+            : inferDisk(siblings, position),
         toRunTimes(survey, survey.pauses),
         gaps,
+        survey.recoveries.stream()
+            .map(
+                recovery ->
+                    new Recovery(
+                        toRunTime(survey, recovery.timeNanos()),
+                        recovery.isFounding(),
+                        recovery.tokenFloor()))
+            .toList(),
         survey.actorCount,
         survey.requestCount,
         survey.countedNanos,
         clocks.get(survey.process.index()).measureSkewNanos(survey) - originUnixNanos);
   }
 
-  private static DiskState inferDisk(ProcessSurvey predecessor, ProcessSurvey survey) {
+  private static DiskState inferDisk(List<ProcessSurvey> siblings, int position) {
+    ProcessSurvey survey = siblings.get(position);
+    if (!survey.hasStart) {
+      return DiskState.INTACT;
+    }
     if (survey.initialHintHash == OutputEncoder.hashHint(new byte[0])) {
       return DiskState.EMPTY;
     }
-    int index = predecessor.storedHintHashes.lastIndexOf(survey.initialHintHash);
-    boolean isOld = index >= 0 && index < predecessor.storedHintHashes.size() - RECENT_HINT_COUNT;
+    LongArrayList storedHashes =
+        position == 0 ? new LongArrayList() : siblings.get(position - 1).storedHintHashes;
+    int index = storedHashes.lastIndexOf(survey.initialHintHash);
+    boolean isOld = index >= 0 && index < storedHashes.size() - RECENT_HINT_COUNT;
     return isOld ? DiskState.STALE : DiskState.INTACT;
   }
 

@@ -8,9 +8,13 @@ import java.util.List;
  * The life of one recorded process, in the common time.
  *
  * @param startNanos the time of its control loop's first entry
+ * @param launchNanos when it started, or {@link ProcessSurvey#NEVER} if the period does not show
+ *     that
  * @param recordedEndNanos the time of its last entry
- * @param endNanos when it ended, or {@link ProcessSurvey#NEVER} if it outlived the recordings
+ * @param endNanos when it ended, or {@link ProcessSurvey#NEVER} if the recordings do not show its
+ *     end
  * @param drainNanos when its graceful stop began, or {@link ProcessSurvey#NEVER}
+ * @param isDataComplete whether its data loop ended in order, or its recording outlasts the period
  * @param disk what it found at its start, compared with what its predecessor stored
  * @param requestCount the messages that it handled or gave up on during {@code countedNanos}
  * @param wallSkewNanos how far its wall clock was ahead of the median one
@@ -23,18 +27,32 @@ public record ProcessHistory(
     DatagramLog received,
     boolean hasStart,
     long startNanos,
+    long launchNanos,
     long firstLeaseNanos,
     long recordedEndNanos,
     long endNanos,
     long drainNanos,
     boolean hasLeft,
+    boolean isDataComplete,
     DiskState disk,
     List<Interval> pauses,
     List<Interval> gaps,
+    List<Recovery> recoveries,
     long actorCount,
     long requestCount,
     long countedNanos,
     long wallSkewNanos) {
+
+  /** Returns whether the selected period ends at {@code timeNanos}, and so cuts a pause short. */
+  public boolean isPeriodEnd(long timeNanos) {
+    return process.toNanos() != Long.MAX_VALUE && timeNanos == clock.toRunTime(process.toNanos());
+  }
+
+  /** Returns whether its control loop shows that it held no lease at {@link #startNanos}. */
+  public boolean beginsWithoutLease() {
+    return firstLeaseNanos > startNanos
+        && gaps.stream().noneMatch(gap -> gap.startNanos() <= startNanos);
+  }
 
   /** Returns whether the process ran, unpaused and recorded, throughout the period. */
   public boolean isListening(long fromNanos, long untilNanos) {

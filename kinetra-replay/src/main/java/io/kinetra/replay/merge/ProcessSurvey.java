@@ -22,6 +22,7 @@ import io.kinetra.replay.source.Warnings;
 import io.kinetra.trace.NodeAddresses;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,11 @@ public final class ProcessSurvey {
    */
   public static final long MAX_UNFLUSHED_NANOS = 1_000_000_000;
 
+  /** Stands for a deadline that was recorded in a missing segment. */
+  private static final long MAX_POLL_INTERVAL_NANOS = 1_000_000_000;
+
+  record RecordedLeave(NodeAddress member, int generation) {}
+
   RecordedProcess process;
   final DatagramLog sent = new DatagramLog();
   final DatagramLog received = new DatagramLog();
@@ -49,13 +55,32 @@ public final class ProcessSurvey {
   final List<Interval> gaps = new ArrayList<>();
   final Set<NodeAddress> memberAddresses = new HashSet<>();
 
+  final List<Recovery> recoveries = new ArrayList<>();
+
+  /** When it first saw each generation of a member leave gracefully. */
+  final Map<RecordedLeave, Long> leaveTimes = new HashMap<>();
+
   int node;
+
+  /**
+   * The start of the process, which the data ring may still hold after the control ring has
+   * wrapped.
+   */
+  long launchNanos = NEVER;
+
+  /** The first entry of the data loop, or the period's start if that is later. */
+  long firstDataNanos = NEVER;
+
   long firstNanos = NEVER;
   long lastNanos = Long.MIN_VALUE;
   long firstLeaseNanos = NEVER;
   long drainNanos = NEVER;
   boolean hasLeft;
   boolean hasStart;
+
+  /** Whether its data loop ended in order, and so flushed every entry. */
+  boolean hasDataStop;
+
   long initialHintHash = OutputEncoder.hashHint(new byte[0]);
   final LongArrayList storedHintHashes = new LongArrayList();
   long actorCount;
@@ -64,6 +89,8 @@ public final class ProcessSurvey {
 
   /** Whether its recording goes on after the selected period. */
   boolean isCut;
+
+  boolean isDataCut;
 
   /** The addresses in the datagram logs, which hold their indexes until the nodes are numbered. */
   private final Map<NodeAddress, Integer> peerIndexes = new LinkedHashMap<>();
@@ -81,6 +108,7 @@ public final class ProcessSurvey {
       try (EntryStream entries = new EntryStream(process, channel, warnings)) {
         survey.readLoop(channel, entries);
         survey.isCut |= entries.isCut();
+        survey.isDataCut |= channel == Channel.DATA && entries.isCut();
       }
     }
     return survey;
@@ -109,15 +137,12 @@ public final class ProcessSurvey {
       if (isInPeriod && previousNanos != NEVER) {
         noteSilence(channel, entries.isAfterGap(), previousNanos, nowNanos);
       }
+      if (channel == Channel.CONTROL && entries.isAfterGap()) {
+        deadlineNanos = entry.getTimeNanos() + MAX_POLL_INTERVAL_NANOS;
+      }
       try {
         decoder.decode(entry, entries.isAfterGap());
-        if (channel == Channel.CONTROL && (isInPeriod || entry.getType() == EntryType.DEADLINE)) {
-          readControlEntry(entry);
-        } else if (isInPeriod && entry.getType() == EntryType.REQUEST_COUNT) {
-          WireReader counts = entry.openPayload();
-          requestCount += counts.readVarLong();
-          countedNanos += counts.readVarLong();
-        }
+        readEntry(channel, entry, isInPeriod);
       } catch (MalformedMessageException e) {
         entries.reportMalformedEntry(e);
       }
@@ -127,8 +152,42 @@ public final class ProcessSurvey {
       previousNanos = nowNanos;
       lastNanos = Math.max(lastNanos, nowNanos);
     }
+    finishLoop(channel, entries, previousNanos);
+  }
+
+  private void readEntry(Channel channel, Entry entry, boolean isInPeriod) {
+    if (isInPeriod && entry.getType() == EntryType.START) {
+      launchNanos = Math.min(launchNanos, entry.getTimeNanos());
+    }
+    if (channel == Channel.DATA) {
+      hasDataStop |= entry.getType() == EntryType.STOP;
+      firstDataNanos =
+          Math.min(firstDataNanos, Math.max(entry.getTimeNanos(), process.fromNanos()));
+    }
+    if (channel == Channel.CONTROL
+        && (isInPeriod
+            || entry.getType() == EntryType.DEADLINE
+            || entry.getType() == EntryType.COMMAND)) {
+      readControlEntry(entry);
+    } else if (isInPeriod && entry.getType() == EntryType.REQUEST_COUNT) {
+      WireReader counts = entry.openPayload();
+      requestCount += counts.readVarLong();
+      countedNanos += counts.readVarLong();
+    }
+  }
+
+  private void finishLoop(Channel channel, EntryStream entries, long previousNanos) {
+    boolean isSilentAtEnd =
+        entries.isCut()
+            && previousNanos != NEVER
+            && noteSilence(
+                channel, entries.isAfterGap(), previousNanos, entries.getCutEntryNanos());
+    if (isSilentAtEnd) {
+      firstNanos = firstNanos == NEVER ? previousNanos : firstNanos;
+      lastNanos = process.toNanos();
+    }
     if (channel == Channel.CONTROL) {
-      lastControlNanos = previousNanos;
+      lastControlNanos = isSilentAtEnd ? process.toNanos() : previousNanos;
     } else if (previousNanos != NEVER
         && isInPeriod()
         && (lastControlNanos == NEVER || previousNanos - lastControlNanos > MAX_UNFLUSHED_NANOS)) {
@@ -137,16 +196,21 @@ public final class ProcessSurvey {
     }
   }
 
-  private void noteSilence(Channel channel, boolean isGap, long previousNanos, long nowNanos) {
+  /**
+   * Returns whether a gap or a pause lies between two entries, and notes its part in the period.
+   */
+  private boolean noteSilence(Channel channel, boolean isGap, long previousNanos, long nowNanos) {
+    long endNanos = Math.min(nowNanos, process.toNanos());
     if (isGap) {
-      gaps.add(new Interval(previousNanos, nowNanos));
-    } else if (channel == Channel.CONTROL
-        && nowNanos - deadlineNanos > MIN_PAUSE_NANOS
-        && nowNanos - previousNanos > MIN_PAUSE_NANOS) {
-      // The process stopped somewhere between its last entry and its deadline.
-      pauses.add(
-          new Interval((previousNanos + Math.max(previousNanos, deadlineNanos)) / 2, nowNanos));
+      return gaps.add(new Interval(previousNanos, endNanos));
     }
+    if (channel != Channel.CONTROL
+        || nowNanos - Math.max(previousNanos, deadlineNanos) <= MIN_PAUSE_NANOS) {
+      return false;
+    }
+    // The process stopped somewhere between its last entry and its deadline.
+    long startNanos = (previousNanos + Math.max(previousNanos, deadlineNanos)) / 2;
+    return startNanos < endNanos && pauses.add(new Interval(startNanos, endNanos));
   }
 
   private void addDatagram(DatagramLog log, Entry entry) {
@@ -170,6 +234,12 @@ public final class ProcessSurvey {
       case COMMAND -> {
         if (ControlValues.isDrain(entry)) {
           drainNanos = Math.min(drainNanos, nowNanos);
+        } else if (nowNanos >= process.fromNanos() && ControlValues.isFoundingOrRecovery(entry)) {
+          recoveries.add(
+              new Recovery(
+                  nowNanos,
+                  ControlValues.isFounding(entry),
+                  new ControlValues().readTokenFloor(entry)));
         }
       }
       case STORE_HINT -> storedHintHashes.add(entry.openPayload().readLong());
@@ -189,11 +259,16 @@ public final class ProcessSurvey {
         MemberCause cause,
         NodeAddress reporter) {
       memberAddresses.add(member);
+      if (status == MemberStatus.LEFT) {
+        leaveTimes.putIfAbsent(new RecordedLeave(member, generation), nowNanos);
+      }
     }
 
     @Override
     public void onLease(long nowNanos, int viewNumber, long expiryNanos) {
-      firstLeaseNanos = Math.min(firstLeaseNanos, Math.max(nowNanos, process.fromNanos()));
+      if (expiryNanos > Math.max(nowNanos, process.fromNanos())) {
+        firstLeaseNanos = Math.min(firstLeaseNanos, Math.max(nowNanos, process.fromNanos()));
+      }
     }
 
     @Override

@@ -46,6 +46,11 @@ public final class EntryStream implements AutoCloseable {
     return next != null && next.getTimeNanos() > toNanos;
   }
 
+  /** Returns the time of the first entry after the period, if the stream {@link #isCut}. */
+  public long getCutEntryNanos() {
+    return Objects.requireNonNull(next).getTimeNanos();
+  }
+
   /** Returns whether entries are missing immediately before the one that {@link #peek} returned. */
   public boolean isAfterGap() {
     return isAfterGap;

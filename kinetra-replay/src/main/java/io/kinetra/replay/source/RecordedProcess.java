@@ -77,7 +77,7 @@ public record RecordedProcess(int index, List<Segment> segments, long fromNanos,
         .orElseThrow();
   }
 
-  /** Returns the process with the segments that a period of its own clock needs; perhaps none. */
+  /** Returns the process with the segments that a period of its own clock needs. */
   RecordedProcess selectPeriod(int newIndex, long firstNanos, long lastNanos) {
     List<Segment> selected = new ArrayList<>();
     for (int i = 0; i < segments.size(); i++) {
@@ -85,7 +85,13 @@ public record RecordedProcess(int index, List<Segment> segments, long fromNanos,
       SegmentHeader next = i + 1 < segments.size() ? segments.get(i + 1).header() : null;
       boolean isSuperseded =
           next != null && next.channel() == header.channel() && next.startNanos() <= firstNanos;
-      if (!isSuperseded && header.startNanos() <= lastNanos) {
+      // The first entry after the period shows whether a pause or a gap spans its end.
+      SegmentHeader previous = i > 0 ? segments.get(i - 1).header() : null;
+      boolean isBeyondEnd =
+          previous != null
+              && previous.channel() == header.channel()
+              && previous.startNanos() > lastNanos;
+      if (!isSuperseded && !isBeyondEnd) {
         selected.add(segments.get(i));
       }
     }

@@ -118,14 +118,11 @@ public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
     List<RecordedProcess> selected = new ArrayList<>();
     for (RecordedProcess process : processes) {
       long offset = offsetNanos.applyAsLong(process) - originNanos;
-      RecordedProcess part =
+      selected.add(
           process.selectPeriod(
               selected.size(),
               fromNanos == Long.MIN_VALUE ? fromNanos : fromNanos - offset,
-              toNanos == Long.MAX_VALUE ? toNanos : toNanos - offset);
-      if (!part.segments().isEmpty()) {
-        selected.add(part);
-      }
+              toNanos == Long.MAX_VALUE ? toNanos : toNanos - offset));
     }
     return new RecordingSet(selected, warnings);
   }

@@ -18,6 +18,7 @@ import io.kinetra.verify.model.NodeRoles;
 import io.kinetra.verify.model.ProcessTable;
 import io.kinetra.verify.model.ViewHistory;
 import io.kinetra.verify.report.Violations;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -43,6 +44,7 @@ final class ClusterStage {
   private final ConvergenceChecker convergence;
   private long nextSampleNanos = Limits.NEVER;
   private boolean isShuttingDown;
+  private final BitSet unseenReplayedNodes = new BitSet();
 
   /**
    * Any installation can give a side its quorum, but deriving that for each would cost O(nodes²).
@@ -54,6 +56,7 @@ final class ClusterStage {
     measurement = context.getMeasurement();
     nodeCount = manifest.nodeCount();
     isExclusive = manifest.isExclusive();
+    unseenReplayedNodes.set(0, nodeCount, manifest.transport().equals(RunManifest.REPLAY));
     processes =
         new ProcessTable(nodeCount, context.getLimits().pauseNanos(), context.getAssumedNodes());
     views = new ViewHistory(manifest, violations);
@@ -235,6 +238,7 @@ final class ClusterStage {
             node,
             step.kind() == Impairment.Kind.EMPTY_DISK,
             views.getLatestGenerations());
+        truth.invalidate();
       }
     }
   }
@@ -284,6 +288,7 @@ final class ClusterStage {
     }
     if (event == ProcessEvent.START) {
       changes.onStart(nowNanos, node);
+      noteReplayedStart(node);
       processes.setEarlierGeneration(node, views.getLatestGenerations()[node]);
       failures.onStart(nowNanos, node, measurement.hasStarted(nowNanos - 1));
     } else if (event != ProcessEvent.PAUSE && event != ProcessEvent.RESUME && !isShuttingDown) {
@@ -294,6 +299,13 @@ final class ClusterStage {
       truth.invalidate();
     }
     truth.noteProcessEvent(event);
+  }
+
+  private void noteReplayedStart(int node) {
+    if (unseenReplayedNodes.get(node)) {
+      unseenReplayedNodes.clear(node);
+      disks.onUnknownDisk(node);
+    }
   }
 
   private void endObserver(long nowNanos, int node) {

@@ -130,6 +130,8 @@ final class HostChecker {
   private void checkLease(long nowNanos, Activation activation) {
     if (nowNanos - ROUNDING_NANOS >= process.getLeaseExpiryNanos()
         && unleased == null
+        // A killed process may have flushed an activation's start, and not the lease before it.
+        && !process.isUnflushed(nowNanos)
         && process.isObserved(nowNanos)) {
       unleased = activation;
       unleasedNanos = nowNanos;

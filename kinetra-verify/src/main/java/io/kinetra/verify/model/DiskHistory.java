@@ -35,6 +35,13 @@ public final class DiskHistory {
     }
   }
 
+  /**
+   * Notes that a replay does not show what happened to the disk before the node's first process.
+   */
+  public void onUnknownDisk(int node) {
+    lost.set(node);
+  }
+
   /** Notes that the node has a generation, and so has caught up. */
   public void onAdmission(int node) {
     lost.clear(node);

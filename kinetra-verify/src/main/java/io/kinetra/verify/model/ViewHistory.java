@@ -96,6 +96,7 @@ public final class ViewHistory {
           replaced == latest || Arrays.stream(installed).anyMatch(entry -> entry == latest));
     }
     if (view.number() <= latest.number()) {
+      noteEarlierRemovals(nowNanos, view);
       return false;
     }
     latest = view;
@@ -144,6 +145,21 @@ public final class ViewHistory {
 
   public int getViewCount() {
     return viewsById.size();
+  }
+
+  /**
+   * A replay's nodes enter with different views, in any order. A later view has removed what it
+   * lacks.
+   */
+  private void noteEarlierRemovals(long nowNanos, Entry older) {
+    for (int node = 0;
+        isExclusive && older.number() < latest.number() && node < installed.length;
+        node++) {
+      int generation = older.generations()[node];
+      if (generation != 0 && generation != latest.generations()[node]) {
+        removalTimes.putIfAbsent(toKey(node, generation), nowNanos);
+      }
+    }
   }
 
   private int[] applyChange(@Nullable Entry previous, Records.ViewChange change) {

@@ -1,0 +1,193 @@
+package io.kinetra.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.node.storage.FileTrees;
+import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.ScenarioReader;
+import io.kinetra.scenario.Selection;
+import io.kinetra.sim.ScenarioRunner;
+import io.kinetra.sim.SimulationOptions;
+import io.kinetra.trace.Period;
+import io.kinetra.verify.report.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Periods, wrapped rings and lost files must neither invent nor hide a fault or a violation. */
+class PartialRecordingTest {
+  private static final String SETUP =
+      """
+      cluster: {nodes: 5, machines: 5}
+      config: {recording.segment_duration: 5s}
+      workload: {actors: 20, rate: 4, zipf: 0}
+      """;
+  private static final String FAULTS =
+      """
+      duration: 125s
+      faults:
+        - {at: 2s, type: crash, nodes: [4], restart_after: 28s}
+        - {at: 12s, for: 14s, type: partition, groups: [["0-2"], [3]]}
+        - {at: 40s, type: pause, nodes: [1], length: 15s}
+        - {at: 65s, type: crash, nodes: [2], restart_after: 1s}
+        - {at: 72s, type: leave, nodes: [0], restart_after: 1ms}
+      """;
+
+  @TempDir static Path recorded;
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void recordRun() {
+    assertThat(Recordings.record(recorded, SETUP + FAULTS).violations()).isEmpty();
+  }
+
+  private Replay replayWithoutViolation(Path input, Period period) throws IOException {
+    Replay replay = new Replay(List.of(input), period, message -> {});
+    ReplayReport report = replay.run(directory.resolve("output"), List.of());
+    assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
+    return replay;
+  }
+
+  /** Returns text such as {@code crash[4] partition}. */
+  private static String describeFaults(Replay replay) {
+    return String.join(
+        " ",
+        replay.getInferredScenario().scenario().faults().stream()
+            .map(Fault::effect)
+            .map(
+                effect ->
+                    effect.getType()
+                        + (effect instanceof FaultEffect.OnNodes action
+                            ? ((Selection.Nodes) action.nodes()).indexes()
+                            : ""))
+            .toList());
+  }
+
+  private Path copyWithoutSegments(int node, String rings, int firstNumber, int lastNumber)
+      throws IOException {
+    Path input = directory.resolve("input");
+    FileTrees.copy(recorded, input);
+    for (String ring : rings.split(" ")) {
+      for (int number = firstNumber; number <= lastNumber; number++) {
+        Files.deleteIfExists(
+            input.resolve(
+                String.format(Locale.ROOT, "node-%04d/%010d-%s.krec", node, number, ring)));
+      }
+    }
+    return input;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ", , crash[4] partition pause[1] crash[2] leave[0]",
+    "4s, 10s, crash[4]",
+    "9s, 38s, crash[4] partition",
+    "18s, 38s, crash[4] partition",
+    ", 20s, crash[4] partition",
+    "35s, 52s, pause[1]",
+    "41s, 60s, pause[1]",
+    "48s, 52s, pause[1]",
+    "52s, 60s, pause[1]",
+    "60s, , crash[2] leave[0]"
+  })
+  void periodShowsExactlyItsFaults(String from, String to, String expectedFaults)
+      throws IOException {
+    assertThat(describeFaults(replayWithoutViolation(recorded, new Period(from, to))))
+        .isEqualTo(expectedFaults);
+  }
+
+  @Test
+  void dataRingDatesARestartThatTheControlRingHasLost() throws IOException {
+    Replay replay = replayWithoutViolation(copyWithoutSegments(2, "control", 0, 17), Period.WHOLE);
+    assertThat(replay.formatScenario())
+        .containsPattern("at: 6[0-5]\\d*m?s, type: crash, nodes: \\[2\\]")
+        .contains("type: partition", "assumes an intact disk")
+        .doesNotContain("disk: empty");
+    assertThat(replay.getWarnings())
+        .anyMatch(warning -> warning.contains("control loop of node 2"));
+  }
+
+  @Test
+  void restartBetweenTwoCollectionsIsNamedAndNotDated() throws IOException {
+    Replay replay =
+        replayWithoutViolation(copyWithoutSegments(2, "control data", 8, 17), Period.WHOLE);
+    assertThat(describeFaults(replay)).doesNotContain("crash[2]");
+    assertThat(replay.formatScenario()).contains("lacks a restart of node 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, control data, 0, 8",
+    "1, control, 0, 7",
+    "3, control, 0, 3",
+    "3, data, 0, 99",
+    "0, control, 3, 4",
+    "4, control data, 0, 0",
+    "1, control data, 0, 99"
+  })
+  void lostFilesGiveAWarning(int node, String rings, int firstNumber, int lastNumber)
+      throws IOException {
+    Replay replay =
+        replayWithoutViolation(
+            copyWithoutSegments(node, rings, firstNumber, lastNumber), Period.WHOLE);
+    assertThat(replay.getWarnings()).anyMatch(warning -> warning.contains("of node " + node));
+    assertThat(describeFaults(replay))
+        .contains("crash[4]", "crash[2]")
+        .doesNotContainPattern("crash\\[[013]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0s", "10s"})
+  void clusterThatLostMostDisksMayWaitForItsOperator(String from) throws IOException {
+    Path input = directory.resolve("input");
+    Recordings.record(
+        input,
+        SETUP
+            + "duration: 50s\nfaults: [{at: 2s, type: crash, nodes: [0, 2, 3], restart_after: 1700ms, disk: empty}]");
+    assertThat(replayWithoutViolation(input, new Period(from, null)).formatScenario())
+        .doesNotContain("type: delay");
+  }
+
+  /** An operator who recovers the smaller side of a partition gives its names two owners. */
+  @Test
+  void realOverlapFailsEveryPeriodThatContainsItAndTheRerun() throws IOException {
+    Path input = directory.resolve("input");
+    Recordings.record(
+        input,
+        SETUP
+            + """
+        duration: 60s
+        faults:
+          - {at: 5s, type: partition, groups: [["0-2"], ["3-4"]]}
+          - {at: 6s, type: crash, nodes: [3, 4], restart_after: 1s}
+          - {at: 25s, type: recover, nodes: [3]}
+        """);
+    for (Period period :
+        List.of(
+            Period.WHOLE,
+            new Period("20s", "50s"),
+            new Period("50s", null),
+            new Period("52s", "52500ms"))) {
+      ReplayReport report =
+          new Replay(List.of(input), period, message -> {})
+              .run(directory.resolve("output"), List.of());
+      assertThat(report.check().overlapCount()).as("%s", period).isPositive();
+      assertThat(report.check().violations())
+          .anyMatch(violation -> violation.invariant().equals("S1"));
+    }
+    String scenario = new Replay(List.of(input), message -> {}).formatScenario();
+    assertThat(
+            ScenarioRunner.run(ScenarioReader.readText(scenario), SimulationOptions.DEFAULT)
+                .overlapCount())
+        .as(scenario)
+        .isPositive();
+  }
+}
