@@ -17,6 +17,12 @@ public record ActorSelector(String text) {
     return names;
   }
 
+  /** Returns the id of the workload name that it selects, or {@link WorkloadNames#NO_ID}. */
+  public long findWorkloadId() {
+    String name = ActorName.parse(text).name();
+    return matches(WorkloadNames.KIND_NAME, name) ? WorkloadNames.parse(name) : WorkloadNames.NO_ID;
+  }
+
   public boolean matches(String kindName, String name) {
     return text.equals(name)
         || (text.length() == kindName.length() + 1 + name.length()

@@ -89,7 +89,10 @@ final class ExportCommand implements Callable<Integer> {
     } else {
       ActorSelector selector = new ActorSelector(actorName);
       List<TraceEvent> events = readIndexedEvents(trace, selector);
-      TraceInput.requireActor(events, actorName);
+      ActorEvents actorEvents = new ActorEvents(selector, events);
+      // The calls to a name that never started are not indexed.
+      TraceInput.requireActor(
+          events.isEmpty() ? actorEvents.findFirstCall(trace) : events, actorName);
       if (ActorName.EVENT_TYPES.containsAll(types)) {
         events.stream()
             .filter(
@@ -99,7 +102,7 @@ final class ExportCommand implements Callable<Integer> {
       } else {
         trace
             .scanActorStreams(firstNanos, endNanos)
-            .forEachInOrder(filter.and(new ActorEvents(selector, events)), printer);
+            .forEachInOrder(filter.and(actorEvents), printer);
       }
     }
     spec.commandLine().getOut().append(lines);

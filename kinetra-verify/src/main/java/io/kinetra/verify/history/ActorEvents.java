@@ -6,12 +6,16 @@ import io.kinetra.trace.ActorName;
 import io.kinetra.trace.ActorSelector;
 import io.kinetra.trace.EventType;
 import io.kinetra.trace.LocalViolation;
+import io.kinetra.trace.OneWayStep;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.StateChange;
+import io.kinetra.trace.Trace;
 import io.kinetra.trace.TraceEvent;
+import io.kinetra.trace.WorkloadNames;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +24,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
-/** Recognizes every event of one actor: also its requests, routes, handlers and datagrams. */
+/** Recognizes every event of one actor: also its messages, routes, handlers and datagrams. */
 public final class ActorEvents implements Predicate<TraceEvent> {
   private final ActorSelector selector;
   private final Set<ActorName> actors = new LinkedHashSet<>();
@@ -44,6 +48,12 @@ public final class ActorEvents implements Predicate<TraceEvent> {
         nameIds.add(change.name().id());
       }
     }
+    // A workload name may have had calls but no activation.
+    long workloadId = selector.findWorkloadId();
+    if (workloadId != WorkloadNames.NO_ID) {
+      nameIds.add(workloadId);
+      actors.add(new ActorName(WorkloadNames.KIND_NAME, WorkloadNames.format(workloadId)));
+    }
     nameSuffix =
         actors.stream()
             .map(ActorName::name)
@@ -56,6 +66,7 @@ public final class ActorEvents implements Predicate<TraceEvent> {
   public boolean test(TraceEvent event) {
     return switch (event.getType()) {
       case REQUEST -> nameIds.contains(Records.Request.read(event).nameId());
+      case ONE_WAY -> isTarget(OneWayStep.read(event).target());
       case LOOKUP -> nameIds.contains(Records.Lookup.read(event).nameId());
       case ROUTE -> nameIds.contains(Records.Route.read(event).name().id());
       case VIOLATION -> nameIds.contains(LocalViolation.read(event).nameId());
@@ -66,6 +77,30 @@ public final class ActorEvents implements Predicate<TraceEvent> {
       case DATAGRAM -> isNamedIn(Records.Datagram.read(event));
       default -> selector.matches(event);
     };
+  }
+
+  /** Returns whether {@code event} is a request or a step of a one-way message to this actor. */
+  public boolean isCall(TraceEvent event) {
+    return (event.getType() == EventType.REQUEST || event.getType() == EventType.ONE_WAY)
+        && test(event);
+  }
+
+  /** Returns the first such event of {@code trace}, or an empty list. */
+  public List<TraceEvent> findFirstCall(Trace trace) {
+    List<TraceEvent> calls = new ArrayList<>();
+    trace
+        .scanActorStreams(Long.MIN_VALUE / 2, Long.MAX_VALUE)
+        .forEachInOrder(
+            this::isCall,
+            event -> {
+              calls.add(event.copy());
+              return false;
+            });
+    return calls;
+  }
+
+  private boolean isTarget(Records.Name target) {
+    return nameIds.contains(target.id()) || selector.text().equals(target.text());
   }
 
   private boolean isActivation(int node, long fencingToken) {

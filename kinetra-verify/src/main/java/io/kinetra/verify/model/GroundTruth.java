@@ -130,10 +130,17 @@ public final class GroundTruth {
     return false;
   }
 
-  /** Returns since when a node that is not healthy at {@code timeNanos} has not served. */
+  /**
+   * Returns since when a node that is not healthy at {@code timeNanos} has not served. If it is
+   * frozen or cut off, an earlier loss or delay that it outlasted as a member does not count.
+   */
   long findUnhealthyStart(int node, long timeNanos) {
     int index = situationTimes.findIndex(timeNanos);
-    while (index > 0 && !situations.get(index - 1).canServe(node)) {
+    Predicate<Situation> isLost =
+        situations.get(index).isIsolated(node)
+            ? situation -> situation.isIsolated(node)
+            : situation -> !situation.canServe(node);
+    while (index > 0 && isLost.test(situations.get(index - 1))) {
       index--;
     }
     return situationTimes.get(index);

@@ -37,6 +37,22 @@ public record Situation(
             && quorum.stream().anyMatch(member -> network.canReach(node, member)));
   }
 
+  /**
+   * Returns whether the node is frozen, or is unhealthy and has no link at all to most responsive
+   * nodes.
+   */
+  boolean isIsolated(int node) {
+    long cutCount =
+        responsive.stream()
+            .filter(
+                other ->
+                    other != node
+                        && network.getGroupQuality(network.getGroup(node), network.getGroup(other))
+                            == Network.Quality.CUT)
+            .count();
+    return frozen.get(node) || (!healthy.get(node) && 2 * cutCount >= responsive.cardinality());
+  }
+
   /** Returns whether some nodes are obliged to serve. */
   public boolean hasServingSide() {
     return !core.isEmpty() || !quorum.isEmpty();

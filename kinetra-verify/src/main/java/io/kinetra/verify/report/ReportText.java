@@ -24,6 +24,8 @@ public final class ReportText {
       char character = value.charAt(i);
       if (Character.isISOControl(character)) {
         escaped.append("\\x").append(HexFormat.of().toHexDigits((byte) character));
+      } else if (Character.getType(character) == Character.FORMAT) {
+        escaped.append("\\u").append(HexFormat.of().toHexDigits(character));
       } else {
         escaped.append(character);
       }

@@ -6,6 +6,7 @@ import io.kinetra.trace.ActorMove;
 import io.kinetra.trace.ActorSelector;
 import io.kinetra.trace.ActorStep;
 import io.kinetra.trace.EventType;
+import io.kinetra.trace.OneWayStep;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RequestResult;
 import io.kinetra.trace.TraceEvent;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +30,14 @@ import org.jspecify.annotations.Nullable;
  * @param events its transitions, players, steps, exceptions and requests, in time order
  * @param omittedCount the requests that are left out of {@code events} for their number
  * @param requests what became of all calls, in the order of the first of each group
+ * @param oneWaySteps how many one-way messages were accepted, dropped and handled
  */
 public record ActorStory(
-    ActorHistory history, List<TraceEvent> events, long omittedCount, List<RequestGroup> requests) {
+    ActorHistory history,
+    List<TraceEvent> events,
+    long omittedCount,
+    List<RequestGroup> requests,
+    List<OneWayGroup> oneWaySteps) {
   /** The answered requests, and the failed ones, are kept only up to this number each. */
   private static final int MAX_REQUEST_COUNT = 200_000;
 
@@ -53,13 +60,46 @@ public record ActorStory(
     }
   }
 
+  /**
+   * The one-way messages with one {@code step}, such as {@code handled}, and its nodes and times.
+   */
+  public record OneWayGroup(String step, BitSet nodes, LongSummaryStatistics times) {
+    OneWayGroup(String step) {
+      this(step, new BitSet(), new LongSummaryStatistics());
+    }
+  }
+
   /** One thread's share of the search. */
   private static final class Tally {
     final Map<CallOutcome, RequestGroup> groups = new LinkedHashMap<>();
     final List<TraceEvent> answered = new ArrayList<>();
     final List<TraceEvent> failed = new ArrayList<>();
 
+    final Map<String, OneWayGroup> oneWayGroups = new TreeMap<>();
+
     void add(TraceEvent event, AtomicLong[] keptCounts) {
+      boolean isFailed =
+          event.getType() == EventType.ONE_WAY ? addOneWayStep(event) : addRequest(event);
+      if (keptCounts[isFailed ? 1 : 0].incrementAndGet() <= MAX_REQUEST_COUNT) {
+        (isFailed ? failed : answered).add(event.copy());
+      }
+    }
+
+    /** Returns whether the message was dropped. */
+    private boolean addOneWayStep(TraceEvent event) {
+      OneWayStep.Detail detail = OneWayStep.read(event).detail();
+      String step = detail instanceof OneWayStep.Handled ? "handled" : "accepted";
+      if (detail instanceof OneWayStep.Dropped dropped) {
+        step = "dropped (" + Records.formatConstant(dropped.reason()) + ")";
+      }
+      OneWayGroup group = oneWayGroups.computeIfAbsent(step, OneWayGroup::new);
+      group.nodes().set(event.getNode());
+      group.times().accept(event.getTimeNanos());
+      return detail instanceof OneWayStep.Dropped;
+    }
+
+    /** Returns whether the call failed. */
+    private boolean addRequest(TraceEvent event) {
       Records.Request request = Records.Request.read(event);
       RequestGroup group =
           groups.computeIfAbsent(
@@ -72,17 +112,18 @@ public record ActorStory(
               RequestGroup::new);
       group.callers().set(event.getNode());
       group.times().accept(event.getTimeNanos());
-      boolean isFailed =
-          request.result() == RequestResult.REFUSED || request.result() == RequestResult.UNKNOWN;
-      if (keptCounts[isFailed ? 1 : 0].incrementAndGet() <= MAX_REQUEST_COUNT) {
-        (isFailed ? failed : answered).add(event.copy());
-      }
+      return request.result() == RequestResult.REFUSED || request.result() == RequestResult.UNKNOWN;
     }
 
     void addAll(Tally other) {
       for (RequestGroup part : other.groups.values()) {
         RequestGroup group = groups.computeIfAbsent(part.outcome(), RequestGroup::new);
         group.callers().or(part.callers());
+        group.times().combine(part.times());
+      }
+      for (OneWayGroup part : other.oneWayGroups.values()) {
+        OneWayGroup group = oneWayGroups.computeIfAbsent(part.step(), OneWayGroup::new);
+        group.nodes().or(part.nodes());
         group.times().combine(part.times());
       }
       answered.addAll(other.answered);
@@ -100,13 +141,13 @@ public record ActorStory(
     ActorEvents filter = new ActorEvents(selector, events);
     AtomicLong[] keptCounts = {new AtomicLong(), new AtomicLong()};
     Tally tally =
-        events.isEmpty() || Provenance.isReplay(index)
+        Provenance.isReplay(index)
             ? new Tally()
             : index
                 .getTrace()
                 .scanActorStreams(Long.MIN_VALUE / 2, Long.MAX_VALUE)
                 .fold(
-                    event -> event.getType() == EventType.REQUEST && filter.test(event),
+                    filter::isCall,
                     Tally::new,
                     (part, event) -> part.add(event, keptCounts),
                     Tally::addAll);
@@ -121,7 +162,8 @@ public record ActorStory(
     events.sort(Comparator.comparingLong(TraceEvent::getTimeNanos));
     List<RequestGroup> requests = new ArrayList<>(tally.groups.values());
     requests.sort(Comparator.comparingLong(group -> group.times().getMin()));
-    return new ActorStory(history, events, omittedCount, requests);
+    return new ActorStory(
+        history, events, omittedCount, requests, List.copyOf(tally.oneWayGroups.values()));
   }
 
   /**

@@ -1,11 +1,15 @@
 package io.kinetra.viewer.explain;
 
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.trace.ActorCaller;
 import io.kinetra.trace.ActorException;
+import io.kinetra.trace.ActorSelector;
 import io.kinetra.trace.EventType;
+import io.kinetra.trace.NameSample;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RequestResult;
 import io.kinetra.trace.TraceEvent;
+import io.kinetra.trace.WorkloadNames;
 import io.kinetra.verify.history.TraceIndex;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -83,12 +87,45 @@ final class CallerExplainer {
               describeCount(group) + " " + describeOutcome(story, group) + describeCallers(group),
               false));
     }
+    for (ActorStory.OneWayGroup group : story.oneWaySteps()) {
+      String text =
+          describeCount(group.times().getCount(), true)
+              + " "
+              + group.step()
+              + ", on "
+              + EventText.describeNodes(group.nodes())
+              + ", until "
+              + EventText.formatSeconds(group.times().getMax());
+      steps.add(new Step(group.times().getMin(), -1, Step.Kind.CALLER, text, false));
+    }
     steps.sort(Step.ORDER);
     String summary =
         Provenance.isReplay(index)
             ? "single requests and their outcomes are not recorded, only each gateway player's first answer from each activation"
-            : describeTotals(story, false) + " and " + describeTotals(story, true);
+            : summarizeCalls(index, story);
     return new Chain("Callers of " + story.history().name() + ": " + summary, steps);
+  }
+
+  /** Gives no total of 0 for calls that the run did not trace. */
+  private static String summarizeCalls(TraceIndex index, ActorStory story) {
+    StringJoiner oneWaySteps = new StringJoiner(", ", "; one-way messages: ", "").setEmptyValue("");
+    story
+        .oneWaySteps()
+        .forEach(group -> oneWaySteps.add(group.times().getCount() + " " + group.step()));
+    long nameId = new ActorSelector(story.history().name()).findWorkloadId();
+    NameSample sample = new NameSample(index.getTrace().getManifest().checks().tracedShare());
+    boolean isTraced =
+        nameId != WorkloadNames.NO_ID
+            && sample.contains(ActorKey.of(WorkloadNames.KIND_NAME, WorkloadNames.format(nameId)));
+    if (story.requests().isEmpty() && !isTraced) {
+      return "its requests are not traced, only those to the session names in workload.traced_share"
+          + oneWaySteps;
+    }
+    if (story.requests().stream()
+        .anyMatch(group -> group.outcome().result() == RequestResult.SENT)) {
+      oneWaySteps.setEmptyValue("; their deliveries and drops are not traced");
+    }
+    return describeTotals(story, false) + " and " + describeTotals(story, true) + oneWaySteps;
   }
 
   /** Returns text such as {@code 9 requests (7 ok, 2 refused)}. */

@@ -7,6 +7,7 @@ import io.kinetra.trace.EventType;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.TraceEvent;
 import io.kinetra.trace.WorkloadNames;
+import io.kinetra.verify.history.ActorEvents;
 import io.kinetra.verify.history.TraceIndex;
 import java.util.Comparator;
 import java.util.List;
@@ -41,6 +42,15 @@ final class NameSearch {
     }
     counts.keySet().removeIf(actor -> selector.matches(actor.kindName(), actor.name()));
     countActivations(index.readActor(selector), text, counts);
+    // The index lacks a name that was called but never started.
+    if (selector.findWorkloadId() != WorkloadNames.NO_ID
+        && counts.keySet().stream()
+            .noneMatch(actor -> selector.matches(actor.kindName(), actor.name()))
+        && !new ActorEvents(selector, List.of()).findFirstCall(index.getTrace()).isEmpty()) {
+      counts.put(
+          new ActorName(WorkloadNames.KIND_NAME, WorkloadNames.format(selector.findWorkloadId())),
+          0L);
+    }
     return counts.entrySet().stream()
         .map(
             entry ->

@@ -40,6 +40,10 @@ export class ActorChart {
       Math.min(startedCount - Math.ceil(laneCount / 2), history.activations.length - laneCount),
     );
     this.#lanes = history.activations.slice(first, first + laneCount);
+    getElement("hidden-activations", HTMLElement).textContent =
+      this.#lanes.length < history.activations.length
+        ? `activations ${first + 1} to ${first + this.#lanes.length} of ${history.activations.length}; seek to see the others`
+        : "";
     getElement("missing-steps-key", HTMLElement).hidden = !this.#lanes.some(
       ({ replay }) => replay?.stepGaps.length,
     );
