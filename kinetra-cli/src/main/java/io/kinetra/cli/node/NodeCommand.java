@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.UnknownHostException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -174,12 +176,15 @@ public final class NodeCommand implements Callable<Integer> {
       // A supervisor does not restart a node after bad input, and these failures can pass.
       throw new IOException(e.getMessage(), e);
     } catch (FileSystemException e) {
-      throw new BadInputException(
+      String message =
           "cannot use "
               + e.getFile()
               + ": "
-              + Objects.requireNonNullElse(e.getReason(), e.getClass().getSimpleName()),
-          e);
+              + Objects.requireNonNullElse(e.getReason(), e.getClass().getSimpleName());
+      if (isDiskFailure(e)) {
+        throw new IOException(message, e);
+      }
+      throw new BadInputException(message, e);
     } catch (IllegalArgumentException | IOException e) {
       throw new BadInputException(String.valueOf(e.getMessage()), e);
     }
@@ -262,5 +267,16 @@ public final class NodeCommand implements Callable<Integer> {
       builder.roles(roles);
     }
     return builder;
+  }
+
+  /**
+   * Returns whether {@code failure} is the disk's, such as a lack of space, rather than the path's.
+   * Each fault of a path has its own subclass, except that of a path through a regular file.
+   */
+  static boolean isDiskFailure(FileSystemException failure) {
+    return failure.getClass() == FileSystemException.class
+        && failure.getFile() != null
+        && Stream.iterate(Path.of(failure.getFile()).getParent(), Objects::nonNull, Path::getParent)
+            .noneMatch(Files::isRegularFile);
   }
 }
