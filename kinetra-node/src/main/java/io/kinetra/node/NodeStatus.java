@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     cluster
  * @param remembersCluster whether this process or its data directory knows a cluster, so that the
  *     node founds no other
- * @param blocker why the node holds no lease and how to continue, or an empty string
+ * @param blocker why the node holds no lease and how to continue, or else the problems of its
+ *     services, or an empty string
  * @param isIncompatible whether the blocker is a conflict with a member's types, values or settings
  * @param release the version of Kinetra
  * @param wireVersion the active wire version of its view

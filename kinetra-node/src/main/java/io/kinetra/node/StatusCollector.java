@@ -1,5 +1,6 @@
 package io.kinetra.node;
 
+import io.kinetra.api.Service;
 import io.kinetra.core.DataStatus;
 import io.kinetra.core.control.lifecycle.ControlStatus;
 import io.kinetra.core.event.RejectReason;
@@ -10,8 +11,10 @@ import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Queries both loops and combines their answers into a {@link NodeStatus}. */
@@ -47,6 +50,12 @@ final class StatusCollector {
     }
     NodeSettings settings = runtime.settings;
     ClusterState state = control.state();
+    String blocker = runtime.blockerLog.describeBlocker(control.blocker());
+    String serviceProblems =
+        runtime.services.stream()
+            .map(Service::findProblem)
+            .filter(Objects::nonNull)
+            .collect(Collectors.joining("; "));
     return new NodeStatus(
         settings.identity().address().toString(),
         settings.machine(),
@@ -56,7 +65,7 @@ final class StatusCollector {
         HexFormat.of().toHexDigits(control.clusterId()),
         runtime.identity.clusterName(),
         control.clusterId() != 0,
-        runtime.blockerLog.describeBlocker(control.blocker()),
+        blocker.isEmpty() && control.isLeased() ? serviceProblems : blocker,
         control.blocker().isIncompatible() && !runtime.hasLeft,
         Release.VERSION,
         state.view().getNumber(),
@@ -66,7 +75,7 @@ final class StatusCollector {
         state.generation(),
         state.refutation(),
         control.isLeased(),
-        runtime.isReady(),
+        runtime.isReady() && serviceProblems.isEmpty(),
         runtime.isDrainPending(),
         TimeUnit.NANOSECONDS.toMillis(Math.max(0, state.fenceNanos() - runtime.clock.getAsLong())),
         settings.keyRing().get().getFingerprints(),

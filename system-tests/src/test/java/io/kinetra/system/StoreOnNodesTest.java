@@ -172,10 +172,13 @@ class StoreOnNodesTest {
             JdbcCheckpointStore.openEmbedded(missingDirectory.resolve("a.db"));
         EmbeddedCluster cluster = new EmbeddedCluster(1, store)) {
       String address = "127.0.0.1:" + FreePorts.findNodePorts(1).get(0);
-      Gateway.builder().bind(address).start(cluster.startAll(builder -> builder).get(0));
+      KinetraNode node = cluster.startAll(builder -> builder).get(0);
+      Gateway.builder().bind(address).start(node);
 
       waitUntil(() -> get(address, "/health/ready").body().contains("cannot be opened"));
       assertThat(get(address, "/health/ready").statusCode()).isEqualTo(503);
+      assertThat(node.getStatus().isReady()).isFalse();
+      assertThat(node.getStatus().blocker()).contains("cannot be opened");
       assertThat(get(address, "/metrics").body())
           .containsPattern("kinetra_store_up 0")
           .containsPattern("kinetra_store_failures_total [1-9]");

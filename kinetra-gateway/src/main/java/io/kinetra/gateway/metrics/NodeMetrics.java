@@ -19,7 +19,7 @@ final class NodeMetrics {
     collectLabels(status, samples);
     samples.addGauge(
         "kinetra_ready",
-        "1 if the node is a leased member that is not draining.",
+        "1 if the node is a leased member that is not draining, and its services work.",
         status.isReady() ? 1 : 0);
     samples.addGauge("kinetra_leased", "1 if the node holds a lease.", status.isLeased() ? 1 : 0);
     samples.addGauge(
