@@ -47,8 +47,9 @@ public interface ApplicationBuilder {
   }
 
   /**
-   * Sets the store that all nodes with a store must share. After a founding or a forced recovery,
-   * no actor starts until one of them has read its highest token.
+   * Adds a store that all nodes with a store must share. After a founding or a forced recovery, no
+   * actor starts until one of them has read the highest token of each. Nodes compare one id: the
+   * checkpoint store's, or else that of the last store that has one.
    */
   default ApplicationBuilder setFencedStore(FencedStore store) {
     return this;

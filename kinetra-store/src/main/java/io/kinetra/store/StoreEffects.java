@@ -3,6 +3,7 @@ package io.kinetra.store;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
+import io.kinetra.core.actor.FencedStores;
 import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.Write;
 import java.lang.reflect.Method;
@@ -65,7 +66,7 @@ final class StoreEffects {
                         .toList()))
         .addBatchEffect(TRANSFER_AND_SAVE, writes -> FirstSaves.saveAll(store, writes))
         .addEffect(TAKE_WAKE_UPS, poll -> takeWakeUps(store, poll))
-        .setFencedStore(store);
+        .setFencedStore(new FencedStores.CheckpointHandler(store));
   }
 
   /** A class that was compiled without the method would otherwise fail only in the first drain. */

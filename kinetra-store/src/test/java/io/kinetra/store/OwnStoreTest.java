@@ -1,12 +1,17 @@
 package io.kinetra.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kinetra.api.Application;
+import io.kinetra.api.FencedStore;
 import io.kinetra.core.actor.ApplicationCatalog;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class OwnStoreTest {
   /** The fixture has only {@code load} and {@code save}, and was compiled against release 0.2.0. */
@@ -18,6 +23,24 @@ class OwnStoreTest {
 
       assertThatThrownBy(() -> ApplicationCatalog.of(List.of(store)))
           .hasMessageContaining("TwoMethodStore must implement CheckpointStore.transferAll");
+    }
+  }
+
+  @Test
+  void identifiesTheClustersStoreByTheCheckpointStore(@TempDir Path directory) throws Exception {
+    FencedStore ownStore =
+        new FencedStore() {
+          @Override
+          public long getStoreId() {
+            return 1L << 32;
+          }
+        };
+    try (JdbcCheckpointStore store = JdbcCheckpointStore.openEmbedded(directory.resolve("a.db"))) {
+      ApplicationCatalog catalog =
+          ApplicationCatalog.of(
+              List.<Application>of(store, builder -> builder.setFencedStore(ownStore)));
+
+      assertThat(catalog.findStore().getStoreId()).isEqualTo(store.getStoreId());
     }
   }
 }

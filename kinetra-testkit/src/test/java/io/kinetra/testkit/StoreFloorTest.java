@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.FencedStore;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Placement;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.CheckpointStore.Writer;
@@ -94,5 +97,24 @@ class StoreFloorTest {
     store.isDown = false;
     cluster.runFor(Duration.ofSeconds(3));
     assertThat(tokens).last().matches(token -> token > STORED_TOKEN);
+  }
+
+  @SimulationTest(seedCount = 1)
+  void grantsNoTokenBelowThatOfAnApplicationsOwnFencedStore(SimulationRun run) {
+    FencedStore ownStore =
+        new FencedStore() {
+          @Override
+          public long getHighestToken() {
+            return STORED_TOKEN;
+          }
+        };
+    SimulatedCluster cluster =
+        run.startCluster(3, builder -> builder.setFencedStore(ownStore), store, new Counters());
+
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.create(0, Counters.KIND.getRef("a"), Placement.PRIMARY))
+        .isInstanceOfSatisfying(
+            Outcome.Ok.class, ok -> assertThat(ok.fencingToken()).isGreaterThan(STORED_TOKEN));
   }
 }

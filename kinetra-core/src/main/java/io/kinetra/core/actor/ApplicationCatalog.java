@@ -227,9 +227,10 @@ public final class ApplicationCatalog {
 
     @Override
     public ApplicationBuilder setFencedStore(FencedStore store) {
-      fencedStore = store;
+      fencedStores.addStore(store);
       return addEffect(
-          INSPECT_STORE, unused -> new StoreSummary(store.getStoreId(), store.getHighestToken()));
+          INSPECT_STORE,
+          unused -> new StoreSummary(fencedStores.getStoreId(), fencedStores.getHighestToken()));
     }
 
     @Override
@@ -255,7 +256,7 @@ public final class ApplicationCatalog {
   private final Map<String, Schema> schemas = new TreeMap<>();
   private final List<String> versions = new ArrayList<>();
   private final List<Service> services = new ArrayList<>();
-  private @Nullable FencedStore fencedStore;
+  private final FencedStores fencedStores = new FencedStores();
   private StoreGuard storeGuard = (store, isInspection) -> {};
 
   private ApplicationCatalog() {}
@@ -282,9 +283,9 @@ public final class ApplicationCatalog {
    * callback} runs once; for an asynchronous handler, it may run later and on any thread.
    */
   public void executeEffect(String name, byte[] input, Consumer<EffectResult> callback) {
-    if (fencedStore != null && name.startsWith(STORE_EFFECT_PREFIX)) {
+    if (name.startsWith(STORE_EFFECT_PREFIX) && hasStore()) {
       try {
-        storeGuard.checkStore(fencedStore, name.equals(INSPECT_STORE.name()));
+        storeGuard.checkStore(fencedStores, name.equals(INSPECT_STORE.name()));
       } catch (Exception failure) {
         callback.accept(EffectResult.ofFailure(failure.toString()));
         return;
@@ -294,7 +295,7 @@ public final class ApplicationCatalog {
   }
 
   public @Nullable FencedStore findStore() {
-    return fencedStore;
+    return hasStore() ? fencedStores : null;
   }
 
   /** Must be called before the first effect. */

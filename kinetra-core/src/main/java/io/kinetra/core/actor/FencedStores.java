@@ -1,0 +1,56 @@
+package io.kinetra.core.actor;
+
+import io.kinetra.api.FencedStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/** All fenced stores of a node as one. Tokens must exceed the highest of each. */
+public final class FencedStores implements FencedStore {
+  /** Marks the store that handles the checkpoints' effects. A later one replaces it. */
+  public record CheckpointHandler(FencedStore store) implements FencedStore {
+    @Override
+    public long getHighestToken() throws Exception {
+      return store.getHighestToken();
+    }
+
+    @Override
+    public long getStoreId() throws Exception {
+      return store.getStoreId();
+    }
+  }
+
+  /** The store whose id takes precedence is the first. */
+  private final List<FencedStore> stores = new ArrayList<>();
+
+  FencedStores() {}
+
+  void addStore(FencedStore store) {
+    if (store instanceof CheckpointHandler) {
+      stores.removeIf(CheckpointHandler.class::isInstance);
+    }
+    stores.add(stores.stream().anyMatch(CheckpointHandler.class::isInstance) ? 1 : 0, store);
+  }
+
+  @Override
+  public long getHighestToken() throws Exception {
+    long highestToken = Long.MIN_VALUE;
+    for (FencedStore store : stores) {
+      highestToken = Math.max(highestToken, store.getHighestToken());
+    }
+    return highestToken;
+  }
+
+  /**
+   * A view has room for one id: the checkpoint store's, or else that of the last store with one.
+   */
+  @Override
+  public long getStoreId() throws Exception {
+    for (FencedStore store : stores) {
+      long storeId = store.getStoreId();
+      if (storeId != 0) {
+        return storeId;
+      }
+    }
+    return 0;
+  }
+}
