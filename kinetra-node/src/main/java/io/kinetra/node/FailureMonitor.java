@@ -51,10 +51,13 @@ final class FailureMonitor implements EventSink {
       long nowNanos, String kindName, ActorKey key, String cause) {
     failedStartCount++;
     failedStartsByKind.merge(kindName, 1L, Long::sum);
+    // An unready node gets no clients, so retries alone would keep it unready without end.
+    if (!failedNames.contains(key)) {
+      lastFailedStartNanos = nowNanos;
+    }
     if (failedNames.size() < MAX_FAILED_NAME_COUNT) {
       failedNames.add(key);
     }
-    lastFailedStartNanos = nowNanos;
     lastFailedStart = kindName + "/" + key.getName() + ": " + cause;
   }
 
