@@ -7,12 +7,13 @@ recovered the cluster alone and answered 0 coins for 30 of 30 wallets, and the t
 
 **Fix.** Each node writes the first id that a view has to `store_id` in its data directory. `StoreIdCheck` compares the store with it before the
 node joins, and before each effect of the store, also for an application's own store. A node that knows no id yet uses its store only once a
-view has one. A node that expects an id creates no file, table or id.
+view has one. A node that expects an id creates no file, table or id. A leader that knows the id ignores the proposal of another (`StoreIdMemory`), so a
+new node cannot set it while the right database is down.
 
 The id has its own file rather than a field of the hint: release 0.2.0 ignores the file, a damaged or outdated hint does not erase it, and an
 operator can delete it to change the store on purpose.
 
-**Tests.** `StoreIdentityTest`. `StoreBackupTest` opens both stores and a data directory of release 0.2.0.
+**Tests.** `StoreIdentityTest` and `UnusableStoreTest`. `StoreBackupTest` opens both stores and a data directory of release 0.2.0.
 
 **Cost.** Changing the store needs that file deleted on every node. A data directory of release 0.2.0 has no id until this release has
 joined with it once, so that first start is not protected.

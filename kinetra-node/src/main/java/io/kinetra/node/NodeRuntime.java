@@ -145,6 +145,7 @@ final class NodeRuntime {
     identity =
         settings
             .identity()
+            .withStoreId(storeIds.getClusterStoreId())
             .withDeployment(
                 catalog.createProfile(builder.roles).withGatewayUrl(builder.gatewayUrl),
                 builder.clusterName,

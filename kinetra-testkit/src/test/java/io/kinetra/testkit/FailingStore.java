@@ -10,6 +10,12 @@ final class FailingStore implements CheckpointStore {
   final InMemoryCheckpointStore rows = new InMemoryCheckpointStore();
   boolean isDown;
   long clockErrorMillis;
+  long storeId;
+
+  @Override
+  public long getStoreId() {
+    return storeId;
+  }
 
   @Override
   public long getWallMillis(long nodeMillis) {

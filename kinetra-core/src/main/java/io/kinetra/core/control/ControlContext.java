@@ -14,7 +14,24 @@ public record ControlContext(
     Messenger messenger,
     Membership membership,
     SeededRandom random,
-    EventSink events) {
+    EventSink events,
+    StoreIdMemory storeIds) {
+  public ControlContext(
+      NodeIdentity identity,
+      ControlConfig config,
+      Messenger messenger,
+      Membership membership,
+      SeededRandom random,
+      EventSink events) {
+    this(
+        identity,
+        config,
+        messenger,
+        membership,
+        random,
+        events,
+        new StoreIdMemory(identity.storeId()));
+  }
 
   public NodeAddress selfAddress() {
     return identity.address();

@@ -15,6 +15,7 @@ import java.util.List;
  * @param clusterName processes with different names never join each other; empty by default
  * @param lockId names an exclusive lock that the process holds until it ends, so that every earlier
  *     process with the same value has ended; 0 if there is none
+ * @param storeId the id of the cluster's store in the data directory, or 0
  */
 public record NodeIdentity(
     NodeAddress address,
@@ -25,7 +26,32 @@ public record NodeIdentity(
     MemberProfile profile,
     String clusterName,
     long lockId,
-    List<Contract> contracts) {
+    List<Contract> contracts,
+    long storeId) {
+  /** Creates the identity of a process that knows no store's id. */
+  public NodeIdentity(
+      NodeAddress address,
+      int machineId,
+      List<NodeAddress> seeds,
+      boolean isSeedListComplete,
+      long randomSeed,
+      MemberProfile profile,
+      String clusterName,
+      long lockId,
+      List<Contract> contracts) {
+    this(
+        address,
+        machineId,
+        seeds,
+        isSeedListComplete,
+        randomSeed,
+        profile,
+        clusterName,
+        lockId,
+        contracts,
+        0);
+  }
+
   /** Creates the identity of a process without an application, a cluster name or a lock. */
   public NodeIdentity(
       NodeAddress address,
@@ -69,6 +95,21 @@ public record NodeIdentity(
         newProfile,
         newClusterName,
         newLockId,
-        newContracts);
+        newContracts,
+        storeId);
+  }
+
+  public NodeIdentity withStoreId(long newStoreId) {
+    return new NodeIdentity(
+        address,
+        machineId,
+        seeds,
+        isSeedListComplete,
+        randomSeed,
+        profile,
+        clusterName,
+        lockId,
+        contracts,
+        newStoreId);
   }
 }

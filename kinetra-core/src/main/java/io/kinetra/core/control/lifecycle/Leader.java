@@ -128,7 +128,9 @@ final class Leader implements LeaseManager.ReportListener {
   }
 
   void handleViewRequest(long nowNanos, ViewRequest request) {
-    changes.addViewRequest(nowNanos, request);
+    if (!context.storeIds().isOtherStore(request.storeId())) {
+      changes.addViewRequest(nowNanos, request);
+    }
   }
 
   /** Advances the ballot, and returns its value once that is decided. */

@@ -102,6 +102,7 @@ final class StatePublisher {
 
   private void publish(ClusterState newState) {
     state = newState;
+    context.storeIds().rememberId(newState.view().getStoreId());
     output.publish(newState);
   }
 }
