@@ -16,6 +16,9 @@ older, it marks the id's row, which fails every node's guard until an operator r
 | Look for the latest saves in every transaction | An operator who deletes one actor's row would stop the cluster at once |
 | Look for them when the server or table has changed | Chosen |
 
+The first version took every absent row for a loss. An independent model-run test purged a deleted actor's row and restarted the server, and 30 of 30
+intact actors became unavailable. An absent row now counts only if it had a state, and the server's address or the table has changed (`StoreFaultTest`).
+
 **Still open.** Another node can restore an older state before the writer has reconnected, or if the writer has ended. In the second case
 no surviving process or disk has heard of the save, so the run cannot be told from one without it. Closing that needs a second synchronous copy
 of something from each commit, which is what a synchronous standby is. The test has this case as an expected failure.

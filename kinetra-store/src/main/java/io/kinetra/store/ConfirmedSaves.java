@@ -1,6 +1,7 @@
 package io.kinetra.store;
 
 import io.kinetra.store.CheckpointStore.Write;
+import io.kinetra.store.CheckpointStore.Writer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -10,15 +11,22 @@ import java.util.TreeMap;
 /**
  * This process's latest confirmed saves, by which it recognizes a database that was rolled back. A
  * standby or a backup has a prefix of the commits, so if it has these saves, it has all earlier
- * ones. A row's token and sequence only rise, and no row is deleted.
+ * ones. A row's token and sequence only rise, but an operator can delete the row.
  */
 final class ConfirmedSaves {
-  private static final String COUNT_SQL =
-      "SELECT count(*) FROM kinetra_checkpoint_v1"
-          + " WHERE kind = ? AND name = ? AND (fencing_token, sequence) >= (?, ?)";
+  private static final String IS_CURRENT_SQL =
+      "SELECT (fencing_token, sequence) >= (?, ?) FROM kinetra_checkpoint_v1 WHERE kind = ? AND name = ?";
+
+  /** {@code write} is kept without its state. */
+  private record Save(Write write, boolean isDeletion) {
+    boolean hasNameOf(Writer writer) {
+      return write.writer().kind().equals(writer.kind())
+          && write.writer().name().equals(writer.name());
+    }
+  }
 
   /** Concurrent batches can commit in either order, so each of them has an entry. */
-  private final NavigableMap<Long, Write> writesByIndex = new TreeMap<>();
+  private final NavigableMap<Long, Save> savesByIndex = new TreeMap<>();
 
   private long confirmedCount;
 
@@ -28,33 +36,48 @@ final class ConfirmedSaves {
 
   /** Adds a save that began when {@link #getConfirmedCount} was {@code startCount}. */
   synchronized void addSave(long startCount, Write write) {
-    writesByIndex.headMap(startCount).clear();
-    writesByIndex.put(confirmedCount++, new Write(write.writer(), write.sequence(), null));
+    // A deletion's row may be purged and then proves nothing, so it replaces no other name's save.
+    savesByIndex
+        .headMap(startCount)
+        .values()
+        .removeIf(
+            earlier ->
+                write.state() != null || earlier.isDeletion() || earlier.hasNameOf(write.writer()));
+    savesByIndex.put(
+        confirmedCount++,
+        new Save(new Write(write.writer(), write.sequence(), null), write.state() == null));
   }
 
   synchronized void clearSaves() {
-    writesByIndex.clear();
+    savesByIndex.clear();
   }
 
-  /** Returns whether the database has each save, or a later claim or save of its name. */
-  boolean areAllStored(SqlDialect dialect, Connection connection) throws SQLException {
-    for (Write write : listSaves()) {
-      long rowCount =
-          dialect.queryNumber(
+  /**
+   * Returns whether the database has each save, or a later claim or save of its name. An absent row
+   * counts as purged by an operator if {@code isSameOrigin}, or if its checkpoint was deleted.
+   */
+  boolean areAllStored(SqlDialect dialect, Connection connection, boolean isSameOrigin)
+      throws SQLException {
+    for (Save save : listSaves()) {
+      Write write = save.write();
+      List<Boolean> rows =
+          dialect.query(
               connection,
-              COUNT_SQL,
-              write.writer().kind(),
-              SqlDialect.getNameColumn(write),
+              IS_CURRENT_SQL,
+              row -> row.getBoolean(1),
               write.writer().fencingToken(),
-              SqlDialect.getSequenceColumn(write));
-      if (rowCount == 0) {
+              SqlDialect.getSequenceColumn(write),
+              write.writer().kind(),
+              SqlDialect.getNameColumn(write));
+      boolean isStored = rows.isEmpty() ? isSameOrigin || save.isDeletion() : rows.get(0);
+      if (!isStored) {
         return false;
       }
     }
     return true;
   }
 
-  private synchronized List<Write> listSaves() {
-    return List.copyOf(writesByIndex.values());
+  private synchronized List<Save> listSaves() {
+    return List.copyOf(savesByIndex.values());
   }
 }

@@ -115,6 +115,9 @@ final class PostgresDialect implements SqlDialect {
           + " OR (stored.kind, stored.name, stored.fencing_token)"
           + " IN (SELECT kind, name, (?::bigint[])[number] FROM input)) RETURNING kind, name)"
           + LIST_REJECTED_SQL;
+  private static final String ORIGIN_SQL =
+      "concat_ws(' ', inet_server_addr(), inet_server_port(), to_regclass('kinetra_checkpoint_v1')::oid)";
+
   private static final String INSTANCE_ID_SQL =
       "(extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint"
           + " + to_regclass('kinetra_checkpoint_v1')::oid::bigint";
@@ -185,8 +188,14 @@ final class PostgresDialect implements SqlDialect {
     List<Identity> identities =
         query(
             connection,
-            "SELECT sequence, " + INSTANCE_ID_SQL + ", state IS NOT NULL" + FROM_ID_ROW_SQL,
-            row -> new Identity(row.getLong(1), row.getLong(2), row.getBoolean(3)));
+            "SELECT sequence, "
+                + INSTANCE_ID_SQL
+                + ", "
+                + ORIGIN_SQL
+                + ", state IS NOT NULL"
+                + FROM_ID_ROW_SQL,
+            row ->
+                new Identity(row.getLong(1), row.getLong(2), row.getString(3), row.getBoolean(4)));
     return identities.isEmpty() ? Identity.NONE : identities.get(0);
   }
 

@@ -86,7 +86,10 @@ final class StoreVerifier {
   private void checkRollback(SqlDialect dialect, Connection connection, Identity identity)
       throws SQLException {
     if (!identity.isRolledBack()) {
-      if (confirmedSaves.areAllStored(dialect, connection)) {
+      Verified previous = verified;
+      boolean isSameOrigin =
+          previous != null && previous.identity().origin().equals(identity.origin());
+      if (confirmedSaves.areAllStored(dialect, connection, isSameOrigin)) {
         return;
       }
       dialect.withIdentity(identity).executeDurably(connection, MARK_ROLLBACK_SQL);

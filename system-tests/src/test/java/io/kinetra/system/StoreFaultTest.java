@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The JDBC store against databases that crash, fail over or are set up wrongly. */
@@ -164,6 +165,39 @@ class StoreFaultTest {
       server.execute("ALTER TABLE absent RENAME TO kinetra_wake_up_v1");
       store.takeWakeUps(poll);
       assertThat(getService(store).findProblem()).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, false",
+    "false, false, false",
+    "true, true, false",
+    "false, true, true"
+  })
+  void takesAnAbsentRowForALossOnlyIfItHadAStateOnAnotherServer(
+      boolean isDeletion, boolean failsOver, boolean isLossExpected) throws Exception {
+    try (PostgresServer primary = new PostgresServer();
+        PostgresServer standby = new PostgresServer(primary);
+        JdbcCheckpointStore store =
+            JdbcCheckpointStore.open(
+                primary.getUrl().replace("//", "//" + standby.getAddress() + ","))) {
+      save(store, "purged", 1);
+      store.save(new Write(new Writer("test", "purged", 1), 2, isDeletion ? null : new byte[1]));
+      primary.execute(
+          "DELETE FROM kinetra_checkpoint_v1 WHERE name = 'purged'", "CREATE TABLE replicated ()");
+      waitUntil(() -> standby.queryNumber("SELECT count(to_regclass('replicated'))") == 1);
+
+      primary.crash();
+      if (failsOver) {
+        standby.promote();
+      } else {
+        primary.start();
+      }
+
+      waitUntil(() -> trySave(store, "other", 1) || getService(store).findProblem() != null);
+      assertThat(getService(store).findProblem())
+          .isEqualTo(isLossExpected ? "the checkpoint store has lost confirmed saves" : null);
     }
   }
 
