@@ -12,7 +12,9 @@ name or is left over. Two more paths had the same mistake:
 
 - `Departures` dropped a stopped actor's state without a report if the node had lost the name.
 - When the last member that did not drain crashed or was cut off, the others took that for a stop of the whole cluster. They now wait
-  15 s for a member, and then report the loss.
+  15 s for a member, and then report the loss. An independent model-run test of the fix found that it missed peers that were lost
+  just before the drain began (`DrainStateTest.waitsForThePeersFromWhichItWasCutOffJustBeforeItsDrain`). A node that has been alone
+  for over 15 s counts as the whole cluster.
 
 **Failed attempt.** The first version rejoined without end. 4 of the first 241 seeds of the search then failed P5, each with a wire
 upgrade; in the one that was traced, the evicted node never became a member again. A node whose release the members refuse now exits,

@@ -6,6 +6,7 @@ import io.kinetra.node.admin.AdminHandler;
 import io.kinetra.recording.Recorder;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,9 @@ public final class AdminCommands {
 
   /** Reserves the node for the restart whose id is the argument; responds with true or false. */
   public static final String RESERVE_RESTART = "reserve-restart";
+
+  /** A reservation that is not repeated ends after this time. */
+  public static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(30);
 
   /** Ends the reservation whose id is the argument. */
   public static final String RELEASE_RESTART = "release-restart";

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param release the version of Kinetra
  * @param wireVersion the active wire version of its view
  * @param profile what it advertises
- * @param isDrainPending whether the node drains, or {@code cluster restart} is about to drain it
+ * @param isDrainPending whether the node drains, or {@code cluster restart} has reserved it
  * @param fenceRemainingMillis the time until the names of evicted members are free, or 0
  * @param keys the fingerprints of the accepted keys, beginning with the one used for sending
  * @param data the data loop's counters, or null if it did not answer within a second

@@ -1,16 +1,15 @@
 package io.kinetra.node;
 
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * The announcement that one {@code cluster restart} is about to drain this node. Each command
+ * The announcement that one {@code cluster restart} restarts this node or a peer. Each command
  * reserves its node before it checks that no other is reserved, so of two commands at least one
  * sees the other. A reservation expires, because its command may have been killed.
  */
 final class RestartReservation {
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long TIMEOUT_NANOS = AdminCommands.RESERVATION_TIMEOUT.toNanos();
 
   private final LongSupplier clock;
   private String holderId = "";

@@ -150,8 +150,10 @@ final class RestartCommand implements Callable<Integer> {
     try {
       while (!addresses.isEmpty()) {
         for (NodeAddress address : sortUnhealthyFirst(client, watch, addresses)) {
-          restartSupervisedNode(client, address);
-          watchNode(watch, address);
+          try (RestartLock lock = new RestartLock(client, address)) {
+            restartSupervisedNode(client, lock, address);
+            watchNode(watch, address);
+          }
         }
         // A node that was evicted at the start may have returned with the previous release.
         addresses = nodes.isEmpty() ? listRemainingNodes(client) : List.of();
@@ -265,17 +267,18 @@ final class RestartCommand implements Callable<Integer> {
         sortUnhealthyFirst(
             client, watch, runningIndexes.stream().map(client.seeds()::get).toList())) {
       int index = client.seeds().indexOf(address);
-      ProcessHandle process =
-          cluster
-              .findProcess(index)
-              .orElseThrow(() -> new IOException("node " + index + " has exited"));
-      RestartLock lock = new RestartLock(client, address);
-      lock.acquire(timeout);
-      drainNode(lock, address);
-      cluster.waitForExit(index, process);
-      checkAfterDrain(client, watch, cluster, index, previous);
-      startNodes(client, cluster, List.of(index));
-      watchNode(watch, address);
+      try (RestartLock lock = new RestartLock(client, address)) {
+        lock.acquire(timeout, !keepsGoing);
+        ProcessHandle process =
+            cluster
+                .findProcess(index)
+                .orElseThrow(() -> new IOException("node " + index + " has exited"));
+        drainNode(lock, address);
+        cluster.waitForExit(index, process);
+        checkAfterDrain(client, watch, cluster, index, previous);
+        startNodes(client, cluster, List.of(index));
+        watchNode(watch, address);
+      }
     }
   }
 
@@ -330,16 +333,10 @@ final class RestartCommand implements Callable<Integer> {
     }
   }
 
-  private void restartSupervisedNode(ClusterClient client, NodeAddress address)
+  private void restartSupervisedNode(ClusterClient client, RestartLock lock, NodeAddress address)
       throws IOException, InterruptedException {
-    RestartLock lock = new RestartLock(client, address);
-    int generation = lock.acquire(timeout).path("generation").asInt();
-    try {
-      client.admin().call(address, NodeCommand.PREPARE_RESTART, "");
-    } catch (IOException e) {
-      lock.release();
-      throw e;
-    }
+    int generation = lock.acquire(timeout, !keepsGoing).path("generation").asInt();
+    client.admin().call(address, NodeCommand.PREPARE_RESTART, "");
     drainNode(lock, address);
     restarted.add(address);
     Predicate<JsonNode> isBack =

@@ -3,20 +3,25 @@ package io.kinetra.cli.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.AdminCommands;
+import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The permission to drain one node, which concurrent restarts get one at a time. It reserves the
- * node, and then checks that every other member is ready and not reserved.
+ * The permission to restart one node, which concurrent commands get one at a time. It reserves the
+ * node, and then checks that every other member is ready and not reserved. Because the node's
+ * reservation ends with its process, it also reserves one peer until it is closed.
  */
-final class RestartLock {
+final class RestartLock implements AutoCloseable {
   /** A random delay of up to this time separates commands that have seen each other. */
   private static final int MAX_RETRY_DELAY_MILLIS = 300;
 
@@ -25,11 +30,10 @@ final class RestartLock {
   private final ClusterClient client;
   private final NodeAddress address;
   private final String id = UUID.randomUUID().toString();
-
-  /** The peers whose drain this command has seen. Each must return, although no view lists it. */
-  private final Set<NodeAddress> restartingPeers = new LinkedHashSet<>();
-
+  private final ScheduledExecutorService renewer =
+      Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("restart-lock"));
   private boolean isReserved;
+  private @Nullable NodeAddress reservedPeer;
 
   RestartLock(ClusterClient client, NodeAddress address) {
     this.client = client;
@@ -38,69 +42,132 @@ final class RestartLock {
 
   /**
    * Returns the node's status once it may be drained, or throws the obstacle after {@code timeout}.
+   *
+   * @param needsOtherHost whether to refuse a node with actors if no peer runs any of its kinds
    */
-  JsonNode acquire(Duration timeout) throws IOException, InterruptedException {
+  JsonNode acquire(Duration timeout, boolean needsOtherHost)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
       JsonNode status = client.queryNode(address, "");
-      if (hasNothingToMove(status)) {
-        return status;
-      }
-      Optional<String> obstacle = findObstacle(status);
+      boolean hasNothingToMove = hasNothingToMove(status);
+      List<NodeAddress> members =
+          hasNothingToMove ? client.findMembers() : ClusterClient.listMembers(status);
+      List<JsonNode> peers =
+          client.queryNodes(
+              members.stream()
+                  .filter(member -> !member.equals(ClusterClient.getAddress(status)))
+                  .toList());
+      Optional<JsonNode> obstacle = findObstacle(status, peers);
       if (obstacle.isPresent()) {
-        release();
-      } else if (status.path("members").size() < 2) {
-        release();
-        throw createRefusal("it is the only member, so its actors cannot move");
-      } else if (isReserved || !status.has(DRAIN_PENDING_FIELD)) { // 0.2.0 has no reservations.
-        return status;
-      } else {
-        isReserved =
-            Boolean.parseBoolean(client.admin().call(address, AdminCommands.RESERVE_RESTART, id));
-      }
-      if (!isReserved) {
-        if (System.nanoTime() - startNanos >= timeout.toNanos()) {
-          throw createRefusal(obstacle.orElse("another command restarts it"));
+        releaseNode();
+      } else if (hasNothingToMove) {
+        if (hasNothingToMove(client.queryNode(address, ""))) {
+          return status;
         }
-        Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_RETRY_DELAY_MILLIS));
+      } else if (!isReserved && status.has(DRAIN_PENDING_FIELD)) { // 0.2.0 has no reservations.
+        isReserved = tryReserve(address);
+        if (isReserved) {
+          continue;
+        }
+      } else {
+        checkHosts(status, peers, needsOtherHost);
+        if (tryReservePeer(peers)) {
+          return status;
+        }
       }
+      if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+        throw createRefusal(
+            obstacle.map(RestartLock::describeObstacle).orElse("it cannot be reserved"));
+      }
+      Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_RETRY_DELAY_MILLIS));
     }
   }
 
-  /** Returns when the node has left the cluster, which also ends the reservation. */
+  /** Returns when the node has left the cluster. */
   void drainNode() throws IOException {
     client.admin().call(address, AdminCommands.DRAIN, isReserved ? id : "");
   }
 
-  void release() throws IOException {
+  @Override
+  public void close() {
+    DaemonThreads.shutDown(renewer, 1);
+    releaseNode();
+    if (reservedPeer != null) {
+      release(reservedPeer);
+    }
+  }
+
+  private void releaseNode() {
     if (isReserved) {
       isReserved = false;
-      client.admin().call(address, AdminCommands.RELEASE_RESTART, id);
+      release(address);
     }
+  }
+
+  /** A failure is ignored, because the reservation then expires. */
+  private void release(NodeAddress node) {
+    client.queryNodes(List.of(node), AdminCommands.RELEASE_RESTART, id);
+  }
+
+  private boolean tryReserve(NodeAddress node) {
+    return client.queryNodes(List.of(node), AdminCommands.RESERVE_RESTART, id).get(0).asBoolean();
+  }
+
+  private boolean tryReservePeer(List<JsonNode> peers) {
+    Optional<NodeAddress> peer =
+        peers.stream()
+            .filter(status -> status.has(DRAIN_PENDING_FIELD))
+            .map(ClusterClient::getAddress)
+            .findFirst();
+    if (peer.isPresent() && tryReserve(peer.get())) {
+      reservedPeer = peer.get();
+      long periodNanos = AdminCommands.RESERVATION_TIMEOUT.toNanos() / 3;
+      var unused =
+          renewer.scheduleAtFixedRate(
+              () -> tryReserve(peer.get()), periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+    }
+    return peer.isEmpty() || reservedPeer != null;
+  }
+
+  private void checkHosts(JsonNode status, List<JsonNode> peers, boolean needsOtherHost)
+      throws IOException {
+    if (peers.isEmpty()) {
+      throw createRefusal("it is the only member, so its actors cannot move");
+    }
+    if (needsOtherHost
+        && countActors(status) > 0
+        && peers.stream()
+            .allMatch(peer -> Collections.disjoint(listKinds(peer), listKinds(status)))) {
+      throw createRefusal(
+          "no other member runs its kinds, so its actors cannot move; --keep-going restarts it all the same");
+    }
+  }
+
+  private static List<JsonNode> listKinds(JsonNode status) {
+    return status.at("/profile/kinds").valueStream().toList();
+  }
+
+  private static int countActors(JsonNode status) {
+    return status.at("/data/actor_count").asInt(-1);
   }
 
   /** Returns whether the node is no member and has no actors, like one whose release is refused. */
   private static boolean hasNothingToMove(JsonNode status) {
     return ClusterClient.isIncompatible(status)
-        || (status.path("members").isEmpty() && status.at("/data/actor_count").asInt(-1) == 0);
+        || (status.path("members").isEmpty() && countActors(status) == 0);
   }
 
-  private Optional<String> findObstacle(JsonNode status) {
-    if (!ClusterClient.isLeased(status) || (!isReserved && isDrainPending(status))) {
-      return Optional.of(describeObstacle(status));
+  /** Returns the status of a node that the restart must wait for. */
+  private Optional<JsonNode> findObstacle(JsonNode status, List<JsonNode> peers) {
+    boolean movesActors = !hasNothingToMove(status);
+    if ((movesActors && !ClusterClient.isLeased(status))
+        || (!isReserved && isDrainPending(status))) {
+      return Optional.of(status);
     }
-    Set<NodeAddress> peers = new LinkedHashSet<>(ClusterClient.listMembers(status));
-    peers.addAll(restartingPeers);
-    peers.remove(ClusterClient.getAddress(status));
-    List<JsonNode> statuses = client.queryNodes(List.copyOf(peers));
-    statuses.stream()
-        .filter(RestartLock::isDrainPending)
-        .map(ClusterClient::getAddress)
-        .forEach(restartingPeers::add);
-    return statuses.stream()
-        .filter(peer -> !RestartCommand.isReady(peer) || isDrainPending(peer))
-        .findFirst()
-        .map(RestartLock::describeObstacle);
+    return peers.stream()
+        .filter(peer -> isDrainPending(peer) || (movesActors && !RestartCommand.isReady(peer)))
+        .findFirst();
   }
 
   private static boolean isDrainPending(JsonNode status) {
@@ -109,7 +176,7 @@ final class RestartLock {
 
   private static String describeObstacle(JsonNode status) {
     return status.path("address").asText()
-        + (isDrainPending(status) ? " is being drained or restarted" : " is not ready")
+        + (isDrainPending(status) ? " drains, or is reserved by another restart" : " is not ready")
         + (status.has("error") ? ": " + status.path("error").asText() : "");
   }
 

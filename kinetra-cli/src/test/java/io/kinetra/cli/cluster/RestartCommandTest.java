@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.Placement;
 import io.kinetra.cli.KinetraCommand;
 import io.kinetra.cli.node.NodeCommand;
 import io.kinetra.cli.support.ExitStatus;
@@ -19,7 +20,9 @@ import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -168,6 +171,13 @@ class RestartCommandTest {
         tasks.add(
             () -> {
               node.getTermination().join();
+              // A command that begins only now must wait too.
+              String peer = cluster.getAddress((nodes.indexOf(node) + 1) % nodes.size());
+              assertThat(
+                      runCommand(
+                          ExitStatus.FAILURE,
+                          "restart --timeout=100ms --seeds=" + peer + " " + peer))
+                  .contains("not restarting");
               downCount.decrementAndGet();
               return cluster.startNode(nodes.indexOf(node), builder -> builder);
             });
@@ -234,6 +244,35 @@ class RestartCommandTest {
 
       assertThat(output.join())
           .contains(cluster.getAddress(2) + " has restarted", silentSeed + "] do not answer");
+    }
+  }
+
+  @Test
+  void refusesTheOnlyHostButDoesNotWaitForAPeerThatHasLeft() throws Exception {
+    ActorKind<String, String> kind =
+        ActorKind.of(
+            "match",
+            Codecs.STRING,
+            Codecs.STRING,
+            () ->
+                (context, period, reply) -> {
+                  context.setDrainGracePeriod(Duration.parse(period));
+                  reply.send(period);
+                });
+    try (EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> builder.addKind(kind))) {
+      Iterator<String> roles = List.of("host", "host", "gateway").iterator();
+      List<KinetraNode> nodes = cluster.startAll(builder -> builder.roles(List.of(roles.next())));
+      for (int index = 0; index < 2; index++) {
+        nodes.get(index).create(kind.getRef("m" + index), Placement.LOCAL).join();
+      }
+      nodes.get(1).ask(kind.getRef("m1"), "PT2S").join();
+      var unused = nodes.get(1).drain();
+
+      String address = cluster.getAddress(0);
+      assertThat(
+              runCommand(
+                  ExitStatus.FAILURE, "restart --timeout=30s --seeds=" + address + " " + address))
+          .contains("no other member runs its kinds");
     }
   }
 }

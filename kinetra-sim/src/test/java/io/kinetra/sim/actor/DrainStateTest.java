@@ -322,4 +322,18 @@ class DrainStateTest {
       assertStatesKept(cluster, refs);
     }
   }
+
+  @Test
+  void waitsForThePeersFromWhichItWasCutOffJustBeforeItsDrain() {
+    try (SimulatedCluster cluster =
+        createBuilder().setConfig("ownership.policy", "available").start()) {
+      List<ActorRef<Command, Long>> refs = createActors(cluster);
+
+      cluster.isolate(1);
+      waitForExit(
+          cluster.runFor(Duration.ofSeconds(8)).leave(1).runFor(Duration.ofSeconds(2)).heal());
+
+      assertStatesKept(cluster, refs);
+    }
+  }
 }

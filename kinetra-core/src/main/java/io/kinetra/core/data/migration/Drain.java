@@ -165,13 +165,12 @@ public final class Drain extends DataComponent {
 
   /** Notes whether the last members that stayed have begun to drain, or have been removed. */
   public void handleView(ShardTable previous) {
-    if (peerLossNanos == NOT_STARTED && !cluster.isDraining() && cluster.getState().isMember()) {
+    if (!listStayingPeers(cluster.getView()).isEmpty()) {
+      peerLossNanos = NOT_STARTED;
       return;
     }
     IntList earlierPeers = listStayingPeers(previous.getView());
-    if (!listStayingPeers(cluster.getView()).isEmpty()) {
-      peerLossNanos = NOT_STARTED;
-    } else if (!earlierPeers.isEmpty()
+    if (!earlierPeers.isEmpty()
         && earlierPeers
             .intStream()
             .noneMatch(slot -> cluster.getShards().hasSameMember(slot, previous))) {
