@@ -80,7 +80,11 @@ final class WorkloadDriver implements NodeSoftware {
 
   /** Returns whether the applications bring a store, which all simulated nodes then share. */
   boolean hasApplicationStore() {
-    return storeScope.callTask(() -> ApplicationCatalog.of(options.applications()).hasStore());
+    try {
+      return storeScope.callTask(() -> ApplicationCatalog.of(options.applications()).hasStore());
+    } catch (RuntimeException e) {
+      return true; // One thread is always safe, and each node's start reports the exception.
+    }
   }
 
   @Override

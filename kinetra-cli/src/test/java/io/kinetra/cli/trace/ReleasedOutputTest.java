@@ -50,10 +50,7 @@ class ReleasedOutputTest {
   private static final Path RECORDINGS = Path.of("../kinetra-replay/src/test/resources/format-2");
 
   /** The exported fields that the release did not have. */
-  private static final Pattern NEW_FIELDS =
-      Pattern.compile(
-          ",\"wall_time\":\"[^\"]*\""
-              + "|,\"sync_mode\":\"before_accept\"|,\"(is_value_synced|skips_sync)\":false");
+  private static final Pattern NEW_FIELDS = Pattern.compile(",\"wall_time\":\"[^\"]*\"");
 
   @TempDir Path directory;
 

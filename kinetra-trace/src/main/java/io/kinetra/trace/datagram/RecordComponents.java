@@ -1,5 +1,6 @@
 package io.kinetra.trace.datagram;
 
+import io.kinetra.core.wire.Encoded;
 import java.lang.reflect.RecordComponent;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -23,14 +24,14 @@ final class RecordComponents {
 
   private RecordComponents() {}
 
-  /** Returns the components that are not null, in their order, by their names in snake case. */
+  /** Returns the components that are present, in their order, by their names in snake case. */
   static Map<String, Object> getValues(Object record) {
     Map<String, Object> values = new LinkedHashMap<>();
     for (Map.Entry<String, RecordComponent> component :
         COMPONENTS.get(record.getClass()).entrySet()) {
       try {
         Object value = component.getValue().getAccessor().invoke(record);
-        if (value != null) {
+        if (value != null && !isOmitted(component.getValue(), value)) {
           values.put(component.getKey(), value);
         }
       } catch (ReflectiveOperationException e) {
@@ -38,5 +39,12 @@ final class RecordComponents {
       }
     }
     return values;
+  }
+
+  private static boolean isOmitted(RecordComponent component, Object value) {
+    Encoded encoded = component.getAnnotation(Encoded.class);
+    return encoded != null
+        && encoded.value() == Encoded.Form.TRAILING
+        && (value.equals(false) || (value instanceof Enum<?> constant && constant.ordinal() == 0));
   }
 }
