@@ -7,14 +7,13 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 
 | Seeds | Promise | What is known |
 |---|---|---|
-| 13110703378 | S6 | Requests of 19 KB meet an MTU of 1,280 and 75 ms of jitter on new links, and time out. 16 of 16 seeds fail. Without any drain, 80 requests still end as unknown, and with an MTU of 1,500 only 11 |
 | 11130216058 | S7 | Three of seven members are 2.7 s away from the others, and pass their trials among themselves. They probably run no census, because they see no recent quorum. 20 of 20 seeds fail |
 | 11130201882 | S7 | Two sets of one-way delays leave every one of six members unimpaired. 11 of 20 seeds fail |
 | 11130207743 | S7 | One of three members reaches only one other, and loses 45% of what it sends in bursts. 6 of 20 seeds fail. Not examined |
 | 11130205498 | S7 | Members with bad paths compete for the leader's role for 10 s. 3 of 20 seeds fail |
 | 11130234751 | S2 | A member that reaches exactly half of the others, at a round trip of 240 ms, fails its trials and is evicted. 1 of 20 seeds fails |
 | 11100204523, 11100204989 | S7 | A host that is over 1,000 times slower reports progress just often enough to stay, while one of its names does not answer. 1 and 2 of 20 seeds fail |
-| The 14 that begin with 513 | P2, P5, S7, S9, S10 | Found on 70b7ec6e; not examined or rerun since. Begin with the S10 failures, 51319404961 and 51319604610 |
+| The 12 that begin with 513 | P2, P5, S7, S9 | Found on 70b7ec6e; not examined or rerun since |
 | `dense-711800`, `dense-620811-3` | S7 | Under `available`, a small view has a delayed member, and its joiners wait or are admitted too late. [Merging sides](../merging-sides.md) describes the `dense` schedules |
 | `dense-448291-12` | S2 | Under `available`, a member that reaches a majority only with nodes outside its view is evicted. 3 of 20 seeds fail |
 | `dense-722656`, `dense-723132`, `dense-731889` | S7 | Under `available`. Not examined |

@@ -133,18 +133,16 @@ final class DatagramReceiver {
         : null;
   }
 
-  /** Keeps one half for each link, and handles the whole datagram when the other one arrives. */
+  /** Keeps a half, and handles the whole datagram when the other one arrives, in any order. */
   private @Nullable RejectReason handleHalf(long nowNanos, NodeAddress sender, Link link) {
-    Link.Half half =
-        new Link.Half(reader.readVarLong(), reader.readRawBytes(reader.getRemaining()));
-    Link.Half other = link.pendingHalf;
-    if (other == null || (other.tag() ^ half.tag()) != 1) {
-      link.pendingHalf = half;
+    long tag = reader.readVarLong();
+    byte[] half = reader.readRawBytes(reader.getRemaining());
+    byte[] other = link.matchHalf(tag, half);
+    if (other == null) {
       return null;
     }
-    link.pendingHalf = null;
-    byte[] first = (half.tag() < other.tag() ? half : other).bytes();
-    byte[] second = (half.tag() < other.tag() ? other : half).bytes();
+    byte[] first = tag % 2 == 0 ? half : other;
+    byte[] second = tag % 2 == 0 ? other : half;
     byte[] whole = Arrays.copyOf(first, first.length + second.length);
     System.arraycopy(second, 0, whole, first.length, second.length);
     reader.wrap(whole);

@@ -4,10 +4,14 @@ import io.kinetra.core.timer.DeadlineHeap;
 import io.kinetra.core.wire.link.Records;
 import io.kinetra.core.wire.link.StreamHeader;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The state shared with one generation of one peer. While it is idle, all buffers are null. */
 final class Link {
+  /** Bounds the halves whose counterparts were lost to about 45 KiB. */
+  private static final int MAX_PENDING_HALF_COUNT = 64;
+
   static final long NEVER = DeadlineHeap.NEVER;
 
   /** The wait for the window from which requests are shed; a lost datagram costs less. */
@@ -113,7 +117,8 @@ final class Link {
 
   @Nullable PartialMessage partialMessage;
 
-  @Nullable Half pendingHalf;
+  /** The halves of split datagrams that await their other halves, by tag and oldest first. */
+  private @Nullable Long2ObjectLinkedOpenHashMap<byte[]> pendingHalves;
 
   Link(int slot, boolean isRemote, PathEstimator path, RetryBudget budget) {
     this.isRemote = isRemote;
@@ -181,8 +186,20 @@ final class Link {
     return condition != null && condition.hasRelay();
   }
 
-  /** The half of a split datagram that arrived first; {@code tag} is its varint. */
-  record Half(long tag, byte[] bytes) {}
+  /** Returns the counterpart of {@code half}, or else keeps it and returns null. */
+  byte @Nullable [] matchHalf(long tag, byte[] half) {
+    Long2ObjectLinkedOpenHashMap<byte[]> halves =
+        pendingHalves == null ? new Long2ObjectLinkedOpenHashMap<>(1) : pendingHalves;
+    byte[] other = halves.remove(tag ^ 1);
+    if (other == null) {
+      halves.put(tag, half);
+    }
+    if (halves.size() > MAX_PENDING_HALF_COUNT) {
+      halves.removeFirst();
+    }
+    pendingHalves = halves.isEmpty() ? null : halves;
+    return other;
+  }
 
   /** A fragmented message of which the first {@code receivedLength} bytes have arrived. */
   static final class PartialMessage {

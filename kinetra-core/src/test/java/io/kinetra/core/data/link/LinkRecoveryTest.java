@@ -156,4 +156,18 @@ class LinkRecoveryTest {
         .mapToLong(node -> node.links.getCounters().forwardedDatagramCount)
         .sum();
   }
+
+  @Test
+  void reassemblesSplitDatagramsThatArriveOutOfOrder() {
+    LinkNetwork network = new LinkNetwork(1, 2);
+    network.jitterNanos = 100 * MILLISECOND;
+    network.dropRule = (from, to, length) -> length > Transport.BASE_DATAGRAM_LENGTH;
+    byte[] message = new byte[500_000];
+    network.random.nextBytes(message);
+
+    network.getNode(0).sendMessage(1, message);
+    network.runFor(10 * SECOND);
+
+    assertThat(network.getNode(1).messages).singleElement().isEqualTo(message);
+  }
 }
