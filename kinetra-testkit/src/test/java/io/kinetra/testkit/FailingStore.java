@@ -7,10 +7,18 @@ import java.util.List;
 
 /** An application's own store, which fails every call while it is down. */
 final class FailingStore implements CheckpointStore {
-  final InMemoryCheckpointStore rows = new InMemoryCheckpointStore();
+  final InMemoryCheckpointStore rows;
   boolean isDown;
   long clockErrorMillis;
   long storeId;
+
+  FailingStore() {
+    this(new InMemoryCheckpointStore());
+  }
+
+  FailingStore(InMemoryCheckpointStore rows) {
+    this.rows = rows;
+  }
 
   @Override
   public long getStoreId() {

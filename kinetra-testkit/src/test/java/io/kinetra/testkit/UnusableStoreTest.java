@@ -2,15 +2,101 @@ package io.kinetra.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.DurableKind;
 import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node has another store than the cluster's, or cannot reach it. */
 class UnusableStoreTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final ActorKind<Long, Long> COUNTER =
+      DurableKind.<Long, Long, Long>of(
+              "counter",
+              Codecs.LONG,
+              () -> 0L,
+              Codecs.LONG,
+              Codecs.LONG,
+              () ->
+                  (context, amount, reply) -> {
+                    context.persist(context.getState() + amount);
+                    reply.send(context.getState());
+                  })
+          .toKind();
 
   private final FailingStore store = new FailingStore();
+  private final FailingStore storeOfNode3 = new FailingStore(store.rows);
+
+  private SimulatedCluster startCluster(long seed) {
+    return SimulatedCluster.builder(seed, 4)
+        .addNodeApplication(node -> node == 3 ? storeOfNode3 : store)
+        .addApplication(builder -> builder.addKind(COUNTER))
+        .start()
+        .runFor(Duration.ofSeconds(10));
+  }
+
+  private static long countFailedCalls(SimulatedCluster cluster, int nameCount) {
+    return IntStream.range(0, nameCount)
+        .mapToObj(index -> cluster.ask(0, COUNTER.getRef("c" + index), 1L))
+        .filter(outcome -> !(outcome instanceof Outcome.Ok))
+        .count();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void givesAJoinerNoActorsUntilItsStoreAnswers(long seed) {
+    try (SimulatedCluster cluster = startCluster(seed)) {
+      cluster.crash(3).runFor(TIMEOUT);
+      assertThat(countFailedCalls(cluster, 60)).isZero();
+      storeOfNode3.isDown = true;
+
+      cluster.restart(3).runFor(Duration.ofSeconds(60));
+
+      assertThat(countFailedCalls(cluster, 120)).isZero();
+      storeOfNode3.isDown = false;
+      cluster.runFor(Duration.ofSeconds(2));
+      assertThat(
+              IntStream.range(0, 60)
+                  .mapToObj(index -> cluster.ask(0, COUNTER.getRef("new" + index), 1L)))
+          .anyMatch(
+              outcome ->
+                  outcome instanceof Outcome.Ok<Long> ok && cluster.findNode(ok.host()) == 3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void givesNoActorsToAMemberOfARecoveredViewWhoseStoreDoesNotAnswer(long seed) {
+    try (SimulatedCluster cluster = startCluster(seed)) {
+      storeOfNode3.isDown = true;
+
+      cluster.crash(0, 1, 2, 3).restart(0, 1, 2, 3).runFor(TIMEOUT);
+
+      assertThat(countFailedCalls(cluster, 600)).isZero();
+      assertThat(countFailedCalls(cluster.runFor(Duration.ofSeconds(60)), 600)).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F55: a member that alone loses its store after it has used it keeps its actors",
+      withExceptions = AssertionError.class)
+  void routesAroundAMemberThatAloneLosesItsStore() {
+    try (SimulatedCluster cluster = startCluster(1)) {
+      countFailedCalls(cluster, 40);
+      storeOfNode3.isDown = true;
+
+      assertThat(countFailedCalls(cluster.runFor(Duration.ofSeconds(15)), 40)).isZero();
+    }
+  }
 
   @SimulationTest(seedCount = 2)
   void keepsTheStoreIdThroughARecoveryWhileOnlyAnotherStoreAnswers(SimulationRun run) {

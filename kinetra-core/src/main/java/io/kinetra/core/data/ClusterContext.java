@@ -17,6 +17,7 @@ public final class ClusterContext {
   private ClusterState state = ClusterState.INITIAL;
   private ShardTable shards = ShardTable.EMPTY;
   private boolean isDraining;
+  private boolean lacksStore;
 
   public ClusterContext(LoopTime time, LinkLayer links) {
     this.time = time;
@@ -71,6 +72,15 @@ public final class ClusterContext {
 
   public boolean isDraining() {
     return isDraining;
+  }
+
+  /** Returns whether this process has tried its store, and has never had an answer. */
+  public boolean lacksStore() {
+    return lacksStore;
+  }
+
+  public void setLacksStore(boolean newLacksStore) {
+    lacksStore = newLacksStore;
   }
 
   public boolean isMarkedDead(int slot) {

@@ -86,7 +86,7 @@ public final class ActorRuntime extends DataComponent {
     ExecutorEnvironment environment = createEnvironment(identity, config, driver);
 
     this.catalog = catalog;
-    storeInspector = new StoreInspector(output);
+    storeInspector = new StoreInspector(output, cluster);
     registrar = new Registrar<>(context, transfers);
     this.router = router;
     this.directory = directory;

@@ -154,13 +154,14 @@ public final class Deliveries extends DataComponent {
   }
 
   /**
-   * Has a name that starts on demand start elsewhere if this node sheds load and another does not.
-   * Routers that are behind are no reason: every later redirect would pass through them.
+   * Has a name that starts on demand start elsewhere if this node sheds load and another does not,
+   * or if this node has never reached its store. Routers that are behind are no reason: every later
+   * redirect would pass through them.
    */
   private boolean tryShedStart(Delivery message) {
     Envelope envelope = message.envelope;
-    if (!links.isOverloaded()
-        || envelope.type() == DataMessageType.CREATE
+    boolean lacksStore = cluster.lacksStore();
+    if (!(lacksStore || (links.isOverloaded() && envelope.type() != DataMessageType.CREATE))
         || checkStart(envelope) != null) {
       return false;
     }
@@ -169,6 +170,7 @@ public final class Deliveries extends DataComponent {
             envelope.key(),
             slot ->
                 !cluster.isShedding(slot)
+                    && !(lacksStore && slot == cluster.getSelfSlot())
                     && !cluster.isUnresponsive(slot)
                     && !cluster.getView().isStarting(slot));
     if (host >= 0) {

@@ -4,6 +4,7 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.ApplicationCatalog.StoreSummary;
+import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
@@ -17,10 +18,12 @@ final class StoreInspector {
   private static final long EXPECTED_FLOOR_TIMEOUT_NANOS = 2_000_000_000;
 
   private final DataOutput output;
+  private final ClusterContext cluster;
   private int generation;
   private long ownStoreId;
 
-  StoreInspector(DataOutput output) {
+  StoreInspector(DataOutput output, ClusterContext cluster) {
+    this.cluster = cluster;
     this.output = output;
   }
 
@@ -49,10 +52,12 @@ final class StoreInspector {
         true,
         outcome -> {
           if (outcome instanceof Outcome.Ok<StoreSummary> ok) {
+            cluster.setLacksStore(false);
             ownStoreId = Math.max(StoreIds.UNIDENTIFIED, ok.value().storeId());
             output.sendCommand(new ControlCommand.RaiseTokenFloor(ok.value().highestToken()));
             output.sendCommand(new ControlCommand.SetStoreId(startGeneration, ownStoreId));
           } else if (startGeneration == generation) {
+            cluster.setLacksStore(ownStoreId == 0);
             system.schedule(RETRY_NANOS, () -> inspect(system, startGeneration));
           }
         });

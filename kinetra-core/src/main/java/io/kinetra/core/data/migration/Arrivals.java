@@ -145,8 +145,10 @@ public final class Arrivals extends DataComponent {
                 new HostingMessages.Migrated(refusal == null ? Answer.STARTED : failure, key));
           }
         };
+    // A draining node may have no other target, and the state is safer here than lost.
+    boolean lacksStore = cluster.lacksStore() && !cluster.getView().isDraining(slot);
     if (returnFailureListener == null
-        && (host.checkAdmission(key) != null || registrar.find(key) != null)) {
+        && (lacksStore || host.checkAdmission(key) != null || registrar.find(key) != null)) {
       listener.accept(Refusal.UNAVAILABLE);
     } else {
       Predecessor predecessor = new Predecessor(slot, generation, message.token(), 0);
