@@ -156,6 +156,31 @@ class PartialRecordingTest {
         .doesNotContain("type: delay");
   }
 
+  /** Nodes without a quorum repeat the same datagrams, from which no clock can be aligned. */
+  @Test
+  void repeatedDatagramsGiveNoNetworkFault() throws IOException {
+    Path input = directory.resolve("input");
+    Recordings.record(
+        input,
+        """
+        seed: 66000000058
+        duration: 100s
+        cluster: {nodes: 6, machines: 6}
+        config: {ownership.policy: exclusive, recording.segment_duration: 5s}
+        workload: {actors: 20, rate: 4}
+        faults:
+          - {at: 19560ms, for: 9441ms, every: 7323ms, type: crash, nodes: {random: 1}, restart_after: 4520ms, disk: stale}
+          - {at: 38101ms, type: crash, nodes: [1, 3, 5], restart_after: 2410ms}
+          - {at: 42565ms, for: 6335ms, every: 5223ms, type: crash, nodes: [5], restart_after: 2135ms}
+          - {at: 45622ms, for: 18866ms, every: 348ms, type: crash, nodes: ["0-1"], restart_after: 622ms}
+          - {at: 48291ms, type: crash, nodes: [0, "2-5"], restart_after: 7936ms, disk: empty}
+          - {at: 48877ms, for: 8005ms, every: 594ms, type: crash, nodes: {random: 1}, restart_after: 653ms, disk: stale}
+        """);
+    assertThat(describeFaults(replayWithoutViolation(input, Period.WHOLE)))
+        .contains("crash")
+        .doesNotContain("loss", "delay");
+  }
+
   /** An operator who recovers the smaller side of a partition gives its names two owners. */
   @Test
   void realOverlapFailsEveryPeriodThatContainsItAndTheRerun() throws IOException {

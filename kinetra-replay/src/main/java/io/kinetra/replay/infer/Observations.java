@@ -22,7 +22,6 @@ final class Observations {
   /** A datagram without a receipt counts as lost only if its destination listened for this long. */
   private static final long LOSS_MARGIN_NANOS = SECOND / 2;
 
-  private static final long MAX_DRIFT_NANOS = 20_000_000;
   private static final long LOST = Long.MIN_VALUE;
 
   private final int nodeCount;
@@ -82,8 +81,8 @@ final class Observations {
    * receipt may then be paired with the copy before its own.
    */
   private static boolean isDelayAmbiguous(DatagramLog sent, int index, long latencyNanos) {
-    return latencyNanos > MAX_DRIFT_NANOS
-        && sent.isRepeatedWithin(index, latencyNanos + MAX_DRIFT_NANOS);
+    return latencyNanos > DatagramLog.MAX_DRIFT_NANOS
+        && sent.isRepeatedWithin(index, latencyNanos + DatagramLog.MAX_DRIFT_NANOS);
   }
 
   void add(long timeNanos, int source, int destination, boolean isLost, long latencyNanos) {

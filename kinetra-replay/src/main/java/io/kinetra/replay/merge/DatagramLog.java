@@ -11,6 +11,9 @@ import java.util.function.IntUnaryOperator;
 
 /** The control datagrams that one process sent, or received, in order and without their content. */
 public final class DatagramLog {
+  /** How far two clocks may drift apart while only repeated datagrams pass between them. */
+  public static final long MAX_DRIFT_NANOS = 20_000_000;
+
   /** Bounds the search for a copy, in datagrams. */
   private static final int MAX_REPEAT_DISTANCE = 256;
 

@@ -66,6 +66,14 @@ final class DatagramMatcher {
               high = middle;
             }
           }
+          // Repeated bytes align no clocks, so their own copy may seem to be sent slightly later.
+          if (low < candidates.size()
+              && (low == 0 || isMatched(candidates.getLong(low - 1)))
+              && !isMatched(candidates.getLong(low))
+              && sendTime.applyAsLong(candidates.getLong(low)) - latestNanos
+                  <= DatagramLog.MAX_DRIFT_NANOS) {
+            return candidates.getLong(low);
+          }
           // Copies that are in flight together arrive one after another.
           while (low > 0 && isMatched(candidates.getLong(low - 1))) {
             low--;

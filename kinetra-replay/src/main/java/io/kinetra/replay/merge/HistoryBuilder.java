@@ -69,9 +69,9 @@ final class HistoryBuilder {
             .min()
             .orElseThrow();
     clocks = unixClocks.stream().map(clock -> clock.shift(-originUnixNanos)).toList();
-    clockErrorNanos =
-        surveys.parallelStream().mapToLong(this::measureClockError).max().orElseThrow();
-    matcher.matchByTime(clocks, clockErrorNanos);
+    long initialErrorNanos = measureClockError();
+    matcher.matchByTime(clocks, initialErrorNanos);
+    clockErrorNanos = Math.max(initialErrorNanos, measureClockError());
     addresses.forEach(unused -> surveysByNode.add(new ArrayList<>()));
     surveys.stream()
         .sorted(Comparator.comparingLong(survey -> toRunTime(survey, survey.firstNanos)))
@@ -324,6 +324,10 @@ final class HistoryBuilder {
     int index = storedHashes.lastIndexOf(survey.initialHintHash);
     boolean isOld = index >= 0 && index < storedHashes.size() - RECENT_HINT_COUNT;
     return isOld ? DiskState.STALE : DiskState.INTACT;
+  }
+
+  private long measureClockError() {
+    return surveys.parallelStream().mapToLong(this::measureClockError).max().orElseThrow();
   }
 
   /**
