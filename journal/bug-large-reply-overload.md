@@ -5,9 +5,12 @@
 **Cause.** Admission refused only at 32 MiB of queued replies for a caller, which is several timeouts' worth. The link then carried only replies to
 expired requests.
 
-**Fix.** A request is refused while the link to its caller would delay the reply by over a quarter of its timeout.
+**Fix.** A request is refused while the link to its caller would delay the reply by over a quarter of its timeout. That passed the test's one seed and the
+original reproduction, but a review found that 19 of 60 cases failed with seeds 1 to 20. The links' windows filled the interface's queue of 105 ms. Its drops starved
+single links, and its delay lowered the admit share until as little as 49% of the capacity was used. So the window that direct links share now shrinks, to a 16th at most,
+while the network's queue exceeds 25 ms. All cases of seeds 1 to 60 then pass.
 
 **Test.** `LargeReplyOverloadTest`. With replies of 20, 80 and 400 KB, the host answers 92%, 93% and 96% of its nominal capacity, and 8%, 2% and 1%
 without the fix. In the original reproduction, all five overloads got 57 of 58 replies a second, and no request ended as `unknown`.
 
-**Cost.** Small requests of the same caller are refused too, about 42% of them in that reproduction.
+**Cost.** A sudden rise of a path's delay lowers that window for up to 6 s. Small requests of the same caller are refused too, about 42% of them in that reproduction.

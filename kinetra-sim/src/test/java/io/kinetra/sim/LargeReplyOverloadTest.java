@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Small requests ask one host for three times the replies that its network carries. */
 class LargeReplyOverloadTest {
@@ -25,11 +25,11 @@ class LargeReplyOverloadTest {
           Codecs.BYTES,
           () -> (context, length, reply) -> reply.send(new byte[length.intValue()]));
 
-  @ParameterizedTest(name = "replyBytes={0}")
-  @ValueSource(longs = {20_000, 80_000, 400_000})
-  void answersAtCapacityAndRefusesTheRest(long replyBytes) {
+  @ParameterizedTest(name = "replyBytes={0}, seed={1}")
+  @CsvSource({"20000,1", "80000,1", "400000,1", "20000,19", "400000,4"})
+  void answersAtCapacityAndRefusesTheRest(long replyBytes, long seed) {
     SimulatedCluster cluster =
-        SimulatedCluster.builder(1, 4)
+        SimulatedCluster.builder(seed, 4)
             .setMachineCount(4)
             .setNetwork(
                 new NetworkSpec(

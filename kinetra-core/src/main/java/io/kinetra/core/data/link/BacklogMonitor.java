@@ -23,6 +23,14 @@ final class BacklogMonitor {
   /** Handling one message costs about as much as forwarding this many. */
   private static final int FRAMES_PER_MESSAGE = 3;
 
+  private static final int MAX_WINDOW_HALVING_COUNT = 4;
+
+  /** The intervals with a queue in the network that halve the window share. */
+  private static final int INTERVALS_PER_WINDOW_HALVING = 3;
+
+  /** The time without such a queue in which the window share doubles. */
+  private static final long WINDOW_DOUBLING_NANOS = 1_000_000_000;
+
   private static final long UNKNOWN = Long.MAX_VALUE / 4;
 
   final ShareController node = new ShareController();
@@ -47,6 +55,8 @@ final class BacklogMonitor {
   private long sampleStartNanos;
   private long minSampleNanos = UNKNOWN;
   private int sampleCount;
+  private long windowRecoveryEndNanos = Long.MIN_VALUE;
+  private long windowDecreaseNanos;
 
   BacklogMonitor(LinkCounters counters) {
     this.counters = counters;
@@ -87,7 +97,17 @@ final class BacklogMonitor {
               ? delayNanos
               : Math.min(delayNanos, ShareController.TARGET_NANOS / 4));
     } else if (sampleCount >= NETWORK_SAMPLE_COUNT) {
-      network.addDelay(nowNanos, computeNetworkDelayNanos(nowNanos));
+      long networkDelayNanos = computeNetworkDelayNanos(nowNanos);
+      network.addDelay(nowNanos, networkDelayNanos);
+      if (networkDelayNanos > ShareController.TARGET_NANOS / 2
+          && nowNanos - windowDecreaseNanos >= ShareController.INTERVAL_NANOS) {
+        windowRecoveryEndNanos =
+            Math.min(
+                nowNanos + MAX_WINDOW_HALVING_COUNT * WINDOW_DOUBLING_NANOS,
+                Math.max(nowNanos, windowRecoveryEndNanos)
+                    + WINDOW_DOUBLING_NANOS / INTERVALS_PER_WINDOW_HALVING);
+        windowDecreaseNanos = nowNanos;
+      }
     } else {
       if (nowNanos - sampleStartNanos > NETWORK_SAMPLE_NANOS) {
         network.addDelay(nowNanos, 0);
@@ -96,6 +116,17 @@ final class BacklogMonitor {
     }
     sampleCount = 0;
     minSampleNanos = UNKNOWN;
+  }
+
+  /**
+   * Returns the part of their shared window that links to other machines may use. Large messages
+   * then wait in their links, and not in the interface's queue, where they would starve other links
+   * and lower the admit share.
+   */
+  double getWindowShare(long nowNanos) {
+    return nowNanos >= windowRecoveryEndNanos
+        ? 1
+        : StrictMath.pow(0.5, (double) (windowRecoveryEndNanos - nowNanos) / WINDOW_DOUBLING_NANOS);
   }
 
   /** Returns whether this node reads its input late, or has lately done so. */
