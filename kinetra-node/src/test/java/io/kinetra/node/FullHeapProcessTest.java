@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -87,12 +86,14 @@ class FullHeapProcessTest {
       withExceptions = AssertionError.class)
   void survivesAParallelHandlerThatKeepsTheHeapFull() throws Exception {
     startCluster(1);
+    long token = ((Outcome.Ok<String>) ask("match", "ping")).fencingToken();
 
-    var unused = client.ask(HarmfulNode.PARALLEL.getRef("filler"), "fill and retry");
-
-    assertThat(hosts.get(0).waitFor(60, TimeUnit.SECONDS))
-        .as("whether the host has exited")
-        .isFalse();
+    for (int index = 0; index < 7; index++) { // Eight stuck threads end a node by design.
+      ask("filler-" + index, "fill and retry");
+      assertThat(ask("match", "ping"))
+          .isInstanceOfSatisfying(
+              Outcome.Ok.class, ok -> assertThat(ok.fencingToken()).isEqualTo(token));
+    }
   }
 
   @Test

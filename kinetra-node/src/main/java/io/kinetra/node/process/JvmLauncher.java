@@ -263,8 +263,11 @@ public final class JvmLauncher implements AutoCloseable {
                 .error("Thread {} has ended", thread.getName(), failure);
           } finally {
             if (failure instanceof OutOfMemoryError) {
-              LockSupport.parkNanos(HALT_DELAY_NANOS);
-              Runtime.getRuntime().halt(3);
+              try {
+                LockSupport.parkNanos(HALT_DELAY_NANOS);
+              } finally {
+                Runtime.getRuntime().halt(3);
+              }
             }
           }
         });
