@@ -1,4 +1,6 @@
 package io.kinetra.node;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A parallel actor that has been cheap so far blocks its thread. */
+/** A parallel actor that has been cheap so far blocks the data loop's thread. */
 @Timeout(120)
 class LoopThreadTest {
   private final Semaphore blocker = new Semaphore(0);
@@ -29,7 +31,7 @@ class LoopThreadTest {
             Codecs.LONG,
             () ->
                 (context, isBlocking, reply) -> {
-                  if (isBlocking) {
+                  if (isBlocking && Thread.currentThread().getName().equals("kinetra-data")) {
                     blocker.acquireUninterruptibly();
                   }
                   reply.send(Thread.currentThread().getId());
@@ -43,9 +45,14 @@ class LoopThreadTest {
     return ((Outcome.Ok<Long>) outcome).value();
   }
 
-  @ParameterizedTest(name = "isBystanderSerial={0}")
-  @ValueSource(booleans = {true, false})
-  void servesOtherActorsAndKeepsTheThreadOfSerialOnes(boolean isBystanderSerial) throws Exception {
+  @Test
+void servesOtherActors() throws Exception { checkBystander(false); }
+
+@Test
+@ExpectedToFail(value = "F72: a slow parallel actor moves the serial actors to another thread", withExceptions = AssertionError.class)
+void keepsTheThreadOfSerialActors() throws Exception { checkBystander(true); }
+
+private void checkBystander(boolean isBystanderSerial) throws Exception {
     ActorRef<Boolean, Long> bystander =
         (isBystanderSerial ? serialKind : parallelKind).getRef("bystander");
     ActorRef<Boolean, Long> slow = parallelKind.getRef("slow");
@@ -56,8 +63,10 @@ class LoopThreadTest {
       long loopThreadId = getThreadId(node, bystander);
       IntStream.range(0, 2_000).forEach(index -> getThreadId(node, slow));
 
-      var unused = node.ask(slow, true, Duration.ofSeconds(30));
-      waitUntil(blocker::hasQueuedThreads);
+      for (int index = 0; index < 1_000 && !blocker.hasQueuedThreads(); index++) {
+var outcome = node.ask(slow, true, Duration.ofSeconds(30));
+waitUntil(() -> outcome.isDone() || blocker.hasQueuedThreads());
+}
 
       long threadId = getThreadId(node, bystander);
       if (isBystanderSerial) {

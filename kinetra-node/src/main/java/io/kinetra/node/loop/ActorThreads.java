@@ -175,8 +175,7 @@ final class ActorThreads implements ExecutorDriver {
 
   @Override
   public int getCoreCount() {
-    // Without a worker, a slow parallel actor would take the loop's thread.
-    return Math.max(2, Runtime.getRuntime().availableProcessors());
+    return Runtime.getRuntime().availableProcessors();
   }
 
   @Override

@@ -52,7 +52,6 @@ final class Activations extends DataComponent {
   /** Lets a new, registered actor receive messages, which wait for its start callback. */
   void start(HostedActor actor, StartReason reason, byte @Nullable [] state) {
     actor.hostedKind.actorCount++;
-    mailboxes.runQueues.isLoopThreadPinned |= !actor.hostedKind.isParallel;
     setPhase(actor, HostedActor.RUNNING, ActorEvent.STARTED);
     mailboxes.getMailbox(actor).isStarting = true;
     mailboxes.add(actor, actor.hostedKind.movedStates.createStart(actor, reason, state));

@@ -12,7 +12,7 @@ public final class ExecutorConfig {
           0,
           0,
           1_024,
-          "The most threads that run actors, the data loop's included; 0 is the number of cores, but at least 2.");
+          "The most threads that run actors, the data loop's included; 0 is the number of cores.");
   public static final ConfigKey<Long> SLOW_HANDLER_THRESHOLD =
       ConfigKey.ofDuration(
           "actor.slow_handler_threshold",

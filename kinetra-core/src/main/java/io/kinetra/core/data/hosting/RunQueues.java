@@ -22,12 +22,6 @@ final class RunQueues {
   private long virtualNanos;
   private int mailboxCount;
 
-  /**
-   * Whether an actor without parallel execution has started. It may depend on the loop's thread,
-   * which a slow parallel turn would keep, so all parallel turns then go to workers.
-   */
-  boolean isLoopThreadPinned;
-
   RunQueues(long slowNanos) {
     this.slowNanos = slowNanos;
     batch = new InputBatch(slowNanos);
@@ -46,9 +40,6 @@ final class RunQueues {
     } else {
       costClass =
           costNanos < FAST_LIMIT_NANOS ? 0 : costNanos < FAST_LIMIT_NANOS * CLASS_RATIO ? 1 : 2;
-    }
-    if (costClass == 0 && isLoopThreadPinned && actor.hostedKind.isParallel) {
-      costClass = 1;
     }
     int index = 2 * costClass + (isAwaited ? 1 : 0);
     RunQueue queue = actor.hostedKind.queues[index];
@@ -90,7 +81,7 @@ final class RunQueues {
       RunQueue queue = activeQueues.get(index);
       boolean isEligible =
           queue.isParallel
-              ? mayRunSlowParallel || (queue.speed != RunQueue.Speed.SLOW && !isLoopThreadPinned)
+              ? mayRunSlowParallel || queue.speed != RunQueue.Speed.SLOW
               : mayRunSerial;
       if (isEligible
           && (!isFastOnly || queue.speed == RunQueue.Speed.FAST)

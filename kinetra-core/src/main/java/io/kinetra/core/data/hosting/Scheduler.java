@@ -336,7 +336,6 @@ public final class Scheduler extends DataComponent implements DirectPort {
     ActorMailbox first = queue.getFirst();
     return assignedNanos < workerWindowNanos
         && (queue.speed == RunQueue.Speed.SLOW
-            || runQueues.isLoopThreadPinned
             || spentMediumNanos >= MEDIUM_BUDGET_NANOS
             || queue.assignedCount > 0
             || (long) (queue.count + first.getCount()) * first.actor.getCostNanos()
