@@ -18,6 +18,8 @@ older, it marks the id's row, which fails every node's guard until an operator r
 
 The first version took every absent row for a loss. An independent model-run test purged a deleted actor's row and restarted the server, and 30 of 30
 intact actors became unavailable. An absent row now counts only if it had a state, and the server's address or the table has changed (`StoreFaultTest`).
+The same test then hid a rollback at an unchanged address behind the first save of a new name, so a process now remembers 64 names. Such a rollback
+still passes if all the lost ones among them were new.
 
 **Still open.** Another node can restore an older state before the writer has reconnected, or if the writer has ended. In the second case
 no surviving process or disk has heard of the save, so the run cannot be told from one without it. Closing that needs a second synchronous copy

@@ -8,7 +8,8 @@ recovered the cluster alone and answered 0 coins for 30 of 30 wallets, and the t
 **Fix.** Each node writes the first id that a view has to `store_id` in its data directory. `StoreIdCheck` compares the store with it before the
 node joins, and before each effect of the store, also for an application's own store. A node that knows no id yet uses its store only once a
 view has one. A node that expects an id creates no file, table or id. A leader that knows the id ignores the proposal of another (`StoreIdMemory`), so a
-new node cannot set it while the right database is down.
+new node cannot set it while the right database is down. An independent model-run test made that node the leader, so members also
+offer the expected id at admission while their database is down.
 
 The id has its own file rather than a field of the hint: release 0.2.0 ignores the file, a damaged or outdated hint does not erase it, and an
 operator can delete it to change the store on purpose.

@@ -14,6 +14,9 @@ import java.util.TreeMap;
  * ones. A row's token and sequence only rise, but an operator can delete the row.
  */
 final class ConfirmedSaves {
+  /** An absent row may have been purged, so the saves of earlier batches are checked too. */
+  private static final int MAX_SAVE_COUNT = 64;
+
   private static final String IS_CURRENT_SQL =
       "SELECT (fencing_token, sequence) >= (?, ?) FROM kinetra_checkpoint_v1 WHERE kind = ? AND name = ?";
 
@@ -36,13 +39,13 @@ final class ConfirmedSaves {
 
   /** Adds a save that began when {@link #getConfirmedCount} was {@code startCount}. */
   synchronized void addSave(long startCount, Write write) {
-    // A deletion's row may be purged and then proves nothing, so it replaces no other name's save.
     savesByIndex
         .headMap(startCount)
         .values()
-        .removeIf(
-            earlier ->
-                write.state() != null || earlier.isDeletion() || earlier.hasNameOf(write.writer()));
+        .removeIf(earlier -> earlier.hasNameOf(write.writer()));
+    if (savesByIndex.size() == MAX_SAVE_COUNT) {
+      savesByIndex.pollFirstEntry();
+    }
     savesByIndex.put(
         confirmedCount++,
         new Save(new Write(write.writer(), write.sequence(), null), write.state() == null));

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * to the monitor, and probes a failing database, so that readiness returns without any traffic.
  */
 final class Database implements Service, AutoCloseable {
+  private static final String SHARED_ID_NAME = "the id of the checkpoint store";
   private static final long PROBE_INTERVAL_MILLIS = 1_000;
 
   /** Work on one connection. */
@@ -127,11 +128,11 @@ final class Database implements Service, AutoCloseable {
   @Override
   public Map<String, String> getSharedValues() {
     try {
-      return opensBeforeJoin
-          ? Map.of("the id of the checkpoint store", Long.toString(readVerifiedId()))
-          : Map.of();
+      return opensBeforeJoin ? Map.of(SHARED_ID_NAME, Long.toString(readVerifiedId())) : Map.of();
     } catch (SQLException alreadyRecorded) {
-      return Map.of(); // The node compares the id with the view's once the store answers.
+      // The expected id keeps out a node with another store while this database is down.
+      long expectedId = verifier.getExpectedId();
+      return expectedId == 0 ? Map.of() : Map.of(SHARED_ID_NAME, Long.toString(expectedId));
     }
   }
 

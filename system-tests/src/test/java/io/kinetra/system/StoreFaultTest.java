@@ -202,6 +202,24 @@ class StoreFaultTest {
   }
 
   @Test
+  void detectsARollbackAtTheSameAddressAlthoughTheLastSaveWasOfANewName() throws Exception {
+    try (PostgresServer server = new PostgresServer();
+        JdbcCheckpointStore store = JdbcCheckpointStore.open(server.getUrl())) {
+      save(store, "old", 2);
+      save(store, "new", 1);
+      server.execute(
+          "UPDATE kinetra_checkpoint_v1 SET sequence = 1 WHERE name = 'old'",
+          "DELETE FROM kinetra_checkpoint_v1 WHERE name = 'new'");
+
+      server.crash();
+      server.start();
+
+      waitUntil(() -> trySave(store, "other", 1) || getService(store).findProblem() != null);
+      assertThat(getService(store).findProblem()).contains("has lost confirmed saves");
+    }
+  }
+
+  @Test
   void reportsAWrongDatabaseName() {
     try (JdbcCheckpointStore store =
         JdbcCheckpointStore.open(postgres.getUrl().replace("/postgres?", "/missing?"))) {

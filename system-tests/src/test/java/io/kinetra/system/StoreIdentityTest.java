@@ -67,6 +67,9 @@ class StoreIdentityTest {
       empty.crash();
       KinetraNode restarted = node.start(empty.getUrl());
       waitUntil(restarted::isReady);
+      assertThat(restarted.getServices().get(0).getSharedValues())
+          .as("what a joiner's store is compared with")
+          .containsValue(Long.toString(createStore("live.db")));
 
       empty.start();
 
