@@ -6,7 +6,7 @@ on its node then answered `Ok` with wrong values, that actor's private reply amo
 **Cause.** All actors of an executor encode into one buffer. The thread was checked only when the output was released, after the encoding.
 While the actor was in a turn there was no check at all, because `isInTurn` does not say on which thread.
 
-**Fix.** An executor knows its thread, and every operation of a context, a reply and a `Cancellable` begins with `Scope.checkAccess`.
+**Fix.** An executor knows its thread, and every operation of a context, a reply and a `Cancellable` begins with `Scope.checkAccess`. So does each output of a durable actor.
 
 **Test.** `ForeignThreadTest` makes 14 kinds of call from another thread in the middle of an encoding. Both original reproductions pass.
 

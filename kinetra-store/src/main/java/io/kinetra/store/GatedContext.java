@@ -14,6 +14,7 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.api.Tick;
 import io.kinetra.api.Watcher;
+import io.kinetra.core.actor.Activation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** A context that puts every output into an {@link OutputGate}, and wraps every callback. */
 abstract class GatedContext<M, R> implements ActorContext<M, R> {
   final ActorContext<M, R> context;
-  final OutputGate gate = new OutputGate();
+  final OutputGate gate = new OutputGate(this::checkAccess);
   private int pendingCallCount;
   private boolean isStarting;
 
@@ -37,6 +38,16 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
 
   final boolean isAwaitingOutcome() {
     return pendingCallCount > 0;
+  }
+
+  final boolean hasWaitingCaller() {
+    return context instanceof Activation<?, ?> activation && activation.hasWaitingCaller();
+  }
+
+  private void checkAccess() {
+    if (context instanceof Activation<?, ?> activation) {
+      activation.checkAccess();
+    }
   }
 
   final Reply<R> wrapReply(Reply<R> reply) {

@@ -32,12 +32,19 @@ final class OutputGate {
   }
 
   private final ArrayDeque<Output> outputs = new ArrayDeque<>(2);
+  private final Runnable accessCheck;
   private long heldBytes;
+
+  /** {@code accessCheck} throws on a thread that must not add outputs. */
+  OutputGate(Runnable accessCheck) {
+    this.accessCheck = accessCheck;
+  }
 
   /**
    * Adds an output of the running callback; {@code reply} is the request that it answers, if any.
    */
   void addOutput(Runnable release, @Nullable Reply<?> reply, int payloadLength) {
+    accessCheck.run();
     Output output = new Output(release, reply, payloadLength + OUTPUT_OVERHEAD_BYTES);
     outputs.add(output);
     heldBytes += output.byteCount;

@@ -459,7 +459,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   private void checkIdle(long timeoutNanos) {
     long remainingNanos = lastActivityNanos + timeoutNanos - getNanoTime();
-    if (remainingNanos <= 0 && !isAwaitingOutcome() && !isReminderNear()) {
+    if (remainingNanos <= 0 && !isAwaitingOutcome() && !hasWaitingCaller() && !isReminderNear()) {
       runCallback(this::stop);
     } else {
       long delayNanos = remainingNanos > 0 ? remainingNanos : IDLE_RECHECK_NANOS;

@@ -325,10 +325,14 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   }
 
   private boolean hasHoldOrCaller(int ignoredHoldCount) {
+    return (extras != null && extras.holdCount > ignoredHoldCount) || hasWaitingCaller();
+  }
+
+  /** Returns whether a request that has not timed out still lacks its reply. */
+  public boolean hasWaitingCaller() {
     return extras != null
-        && (extras.holdCount > ignoredHoldCount
-            || (extras.openReplies != null
-                && extras.openReplies.hasWaitingCaller(executor.nowNanos)));
+        && extras.openReplies != null
+        && extras.openReplies.hasWaitingCaller(executor.nowNanos);
   }
 
   void addOpenReply(long deadlineNanos) {

@@ -7,6 +7,7 @@ import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.AsyncEffectHandler;
 import io.kinetra.api.BatchEffectHandler;
+import io.kinetra.api.Cancellable;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.DeadLetter;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -80,21 +82,21 @@ public final class ApplicationCatalog {
               reader -> new StoreSummary(reader.readLong(), reader.readLong())));
 
   private record Binding<I, O>(Effect<I, O> effect, EffectHandler<I, O> handler) {
-    void execute(byte[] encodedInput, Consumer<EffectResult> callback) {
+    @Nullable CompletionStage<?> execute(byte[] encodedInput, Consumer<EffectResult> callback) {
       EffectResult result;
       try {
         I input = Codecs.fromBytes(effect.inputCodec(), encodedInput);
         if (handler instanceof AsyncEffectHandler<I, O> async) {
-          async
-              .start(input)
-              .whenComplete((output, failure) -> callback.accept(createResult(output, failure)));
-          return;
+          CompletionStage<O> stage = async.start(input);
+          stage.whenComplete((output, failure) -> callback.accept(createResult(output, failure)));
+          return stage;
         }
         result = createResult(handler.handle(input), null);
       } catch (Throwable failure) {
         result = EffectResult.ofFailure(FailureText.describe(failure));
       }
       callback.accept(result);
+      return null;
     }
 
     private EffectResult createResult(O output, @Nullable Throwable failure) {
@@ -280,18 +282,19 @@ public final class ApplicationCatalog {
 
   /**
    * Runs an effect's handler on the calling thread, which must not be a node's event loop. {@code
-   * callback} runs once; for an asynchronous handler, it may run later and on any thread.
+   * callback} runs once; for an asynchronous handler, it may run later and on any thread. The
+   * result is such a handler's stage, and otherwise null.
    */
-  public void executeEffect(String name, byte[] input, Consumer<EffectResult> callback) {
+  public @Nullable CompletionStage<?> executeEffect(String name, byte[] input, Consumer<EffectResult> callback) {
     if (name.startsWith(STORE_EFFECT_PREFIX) && hasStore()) {
       try {
         storeGuard.checkStore(fencedStores, name.equals(INSPECT_STORE.name()));
-      } catch (Exception failure) {
-        callback.accept(EffectResult.ofFailure(failure.toString()));
-        return;
+      } catch (Throwable failure) {
+        callback.accept(EffectResult.ofFailure(FailureText.describe(failure)));
+        return null;
       }
     }
-    getBinding(name).execute(input, callback);
+    return getBinding(name).execute(input, callback);
   }
 
   public @Nullable FencedStore findStore() {

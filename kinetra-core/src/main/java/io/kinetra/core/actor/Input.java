@@ -44,6 +44,9 @@ public abstract class Input {
     private final byte[] payload;
     private final boolean isRequest;
 
+    /** Whether the handler of this request has returned without a reply. */
+    public boolean isReplyDeferred;
+
     public Message(byte[] payload, boolean isRequest) {
       size += payload.length;
       this.payload = payload;

@@ -26,6 +26,7 @@ final class ReplyChannel<R> implements Reply<R> {
   void handleReturn() {
     if (isRequest && request != null) {
       isDeferred = true;
+      request.isReplyDeferred = true;
       long timeoutNanos = request.getTimeoutNanos();
       deadlineNanos =
           activation.getNanoTime()

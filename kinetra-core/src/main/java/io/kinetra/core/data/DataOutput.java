@@ -12,4 +12,9 @@ public interface DataOutput {
    * passes the result to {@code DataLoop.handleEffectResult} with the same {@code effectId}.
    */
   void startEffect(long effectId, String effectName, byte[] input);
+
+  /**
+   * Cancels the stage of an asynchronous effect that has timed out, whose slot the next call takes.
+   */
+  default void cancelEffect(long effectId) {}
 }

@@ -1,6 +1,8 @@
 package io.kinetra.node.loop;
+import java.util.concurrent.CompletionStage;
 
 import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Cancellable;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.DataStatus;
 import io.kinetra.core.actor.Activation;
@@ -19,7 +21,10 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +60,9 @@ public final class DataDriver {
   private final ActorThreads threads;
   private final DataLoop loop;
   private final CrowdingMonitor crowding;
+
+  /** The effects without a result; only the loop's thread uses it. */
+  private final Map<Long, CompletableFuture<Cancellable>> startedEffects = new HashMap<>();
 
   public DataDriver(
       ChannelStack stack,
@@ -195,10 +203,16 @@ public final class DataDriver {
     }
   }
 
-  private void runEffect(long effectId, String effectName, byte[] input) {
+  private Cancellable runEffect(long effectId, String effectName, byte[] input) {
     Consumer<EffectResult> callback =
-        result -> submitInput(nowNanos -> loop.handleEffectResult(nowNanos, effectId, result));
-    catalog.executeEffect(effectName, input, callback);
+        result ->
+            submitInput(
+                nowNanos -> {
+                  startedEffects.remove(effectId);
+                  loop.handleEffectResult(nowNanos, effectId, result);
+                });
+    CompletionStage<?> stage = catalog.executeEffect(effectName, input, callback);
+return stage == null ? () -> {} : () -> stage.toCompletableFuture().cancel(true);
   }
 
   private final class Output implements DataOutput, ActorThreads.Listener, HeapMonitor.Listener {
@@ -212,7 +226,18 @@ public final class DataDriver {
 
     @Override
     public void startEffect(long effectId, String effectName, byte[] input) {
-      effectExecutor.execute(() -> runEffect(effectId, effectName, input));
+      startedEffects.put(
+          effectId,
+          CompletableFuture.supplyAsync(
+              () -> runEffect(effectId, effectName, input), effectExecutor));
+    }
+
+    @Override
+    public void cancelEffect(long effectId) {
+      // Cancelling runs the application's dependent stages, so it must not run on the loop.
+      var unused =
+          Objects.requireNonNull(startedEffects.remove(effectId))
+              .thenAcceptAsync(Cancellable::cancel, effectExecutor);
     }
 
     @Override

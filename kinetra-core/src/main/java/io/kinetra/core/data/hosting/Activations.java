@@ -153,7 +153,14 @@ final class Activations extends DataComponent {
     emitEvent(
         events, actor, reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED, reason);
     subscriptions.terminate(actor);
-    InputSource.cancelAll(actor);
+    actor.hasLostName = reason == StopReason.LOST;
+    InputSource.cancelAll(
+        actor,
+        new Outcome.Unknown<>(
+            reason == StopReason.FAILED && cause != null
+                ? cause
+                : "the actor stopped as " + reason + " without a reply",
+            true));
     actor.hostedKind.movedStates.forgetActor(actor);
     actor.hostedKind.runtime.scheduleStopHandler(actor);
     boolean hasFailed = reason == StopReason.FAILED;

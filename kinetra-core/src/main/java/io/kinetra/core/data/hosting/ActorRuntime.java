@@ -201,6 +201,9 @@ public final class ActorRuntime extends DataComponent {
     if (isRunning != cluster.isLeased()) {
       isRunning = !isRunning;
       registrar.listAll().forEach(isRunning ? activations::tryRun : activations::suspend);
+      if (isRunning) {
+        effects.handleLeaseReturn();
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
+import org.jspecify.annotations.Nullable;
 
 /** A message in a mailbox, with the way back to its caller. */
 final class Delivery extends Input.Message {
@@ -14,6 +15,8 @@ final class Delivery extends Input.Message {
   private final int callerGeneration;
 
   private final int hostGeneration;
+  boolean isAnswered;
+  @Nullable OwedReply owedReply;
 
   Delivery(ClusterState state, int callerSlot, Envelope envelope, boolean hasCaller) {
 
@@ -23,6 +26,21 @@ final class Delivery extends Input.Message {
 
     callerGeneration = state.view().getGeneration(callerSlot);
     hostGeneration = hasCaller ? state.generation() : -1;
+  }
+
+  void markAnswered() {
+    isAnswered = true;
+    if (owedReply != null) {
+      owedReply.cancel();
+    }
+  }
+
+  /** Returns a request that has only the way back to the caller. */
+  Delivery copyWithoutPayload(ClusterState state) {
+    Envelope header =
+        new Envelope(
+            envelope.type(), envelope.id(), 0, envelope.id(), 0, 0, 0, envelope.key(), new byte[0]);
+    return new Delivery(state, callerSlot, header, hasCaller(state));
   }
 
   BufferedMessage toBuffered(ClusterState state, long receivedNanos) {

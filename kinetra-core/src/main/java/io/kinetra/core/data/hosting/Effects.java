@@ -43,8 +43,13 @@ public final class Effects extends DataComponent {
     final boolean isBatched;
     final int maxRunningCount;
     final ObjectLinkedOpenHashSet<Invocation> waiting = new ObjectLinkedOpenHashSet<>(0);
+
+    /** Actors' calls that have left {@link #waiting} while the lease was lapsed. */
+    final ObjectLinkedOpenHashSet<Invocation> suspended = new ObjectLinkedOpenHashSet<>(0);
+
     int runningCount;
     int unfinishedCount;
+    int pendingCount;
     long byteCount;
     long startedCount;
     long failedCount;
@@ -60,13 +65,14 @@ public final class Effects extends DataComponent {
     }
 
     EffectStatus getStatus() {
-      int count = waiting.size() + unfinishedCount;
+      int count = waiting.size() + suspended.size() + unfinishedCount;
       return new EffectStatus(name, count, startedCount, failedCount, totalNanos, latencies.copy());
     }
   }
 
   private final class Invocation {
     final long id = nextId++;
+    final int generation = cluster.getState().generation();
     final EffectQueue queue;
     final Call<?> call;
     final int size;
@@ -88,6 +94,7 @@ public final class Effects extends DataComponent {
       if (call.outcome == null) {
         timeout.cancel();
         pendingCount--;
+        queue.pendingCount--;
         queue.failedCount += outcome instanceof Outcome.Ok ? 0 : 1;
         if (!(outcome instanceof Outcome.Ok) && queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
           storeRecoveryEndNanos = time.getNowNanos() + STORE_RECOVERY_NANOS;
@@ -156,8 +163,9 @@ public final class Effects extends DataComponent {
     return hasCapacity(Objects.requireNonNull(queues.get(call.getEffect().name())));
   }
 
+  /** An effect keeps its equal part of the node's limit, however many calls the others have. */
   private boolean hasCapacity(EffectQueue queue) {
-    return pendingCount < maxPendingCount
+    return (pendingCount < maxPendingCount || queue.pendingCount < maxPendingCount / queues.size())
         && queue.waiting.size() < maxWaitingCount
         && queue.byteCount < maxBytes;
   }
@@ -175,6 +183,7 @@ public final class Effects extends DataComponent {
     } else {
       Invocation invocation = new Invocation(queue, call);
       pendingCount++;
+      queue.pendingCount++;
       queue.byteCount += invocation.size;
       queue.waiting.add(invocation);
       startWaiting(queue);
@@ -206,7 +215,7 @@ public final class Effects extends DataComponent {
   /** A blocking handler keeps its thread, and so its share of the concurrency, until it returns. */
   private void expire(Invocation invocation) {
     EffectQueue queue = invocation.queue;
-    if (queue.waiting.remove(invocation)) {
+    if (queue.waiting.remove(invocation) || queue.suspended.remove(invocation)) {
       queue.byteCount -= invocation.size;
       invocation.complete(
           new Outcome.Refused<>(
@@ -218,6 +227,7 @@ public final class Effects extends DataComponent {
     invocation.complete(
         new Outcome.Unknown<>("effect '" + queue.name + "' did not finish within its timeout"));
     if (queue.isAsync) {
+      output.cancelEffect(invocation.id);
       finish(invocation.id);
     }
   }
@@ -237,6 +247,36 @@ public final class Effects extends DataComponent {
     finalWrites.startWaiting();
   }
 
+  /** Starts the calls that have waited for the lease. */
+  void handleLeaseReturn() {
+    for (EffectQueue queue : queues.values()) {
+      while (!queue.suspended.isEmpty()) {
+        queue.waiting.addAndMoveToFirst(queue.suspended.removeLast());
+      }
+      startWaiting(queue);
+    }
+  }
+
+  /**
+   * Refuses or suspends the call of an actor that may have a successor. The checkpoint store needs
+   * no such check, because it fences each call.
+   */
+  private boolean tryWithhold(Invocation invocation) {
+    EffectQueue queue = invocation.queue;
+    if (!(invocation.call.caller instanceof HostedActor caller)
+        || queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
+      return false;
+    }
+    if (caller.hasLostName || invocation.generation != cluster.getState().generation()) {
+      queue.byteCount -= invocation.size;
+      invocation.complete(
+          new Outcome.Refused<>(
+              Refusal.UNAVAILABLE, "the actor lost its lease before the effect started"));
+      return true;
+    }
+    return !cluster.isLeased() && queue.suspended.add(invocation);
+  }
+
   private void startWaiting(EffectQueue queue) {
     // A call whose deadline has come is about to be refused, which is better than an unknown
     // outcome.
@@ -248,14 +288,19 @@ public final class Effects extends DataComponent {
       long byteCount = 0;
       do {
         Invocation invocation = queue.waiting.removeFirst();
-        invocation.startNanos = time.getNowNanos();
-        byteCount += invocation.size;
-        batch.add(invocation);
-        inputs.add(invocation.call.takePayload());
+        if (!tryWithhold(invocation)) {
+          invocation.startNanos = time.getNowNanos();
+          byteCount += invocation.size;
+          batch.add(invocation);
+          inputs.add(invocation.call.takePayload());
+        }
       } while (queue.isBatched
           && !queue.waiting.isEmpty()
           && batch.size() < MAX_BATCH_COUNT
           && byteCount < MAX_BATCH_BYTES);
+      if (batch.isEmpty()) {
+        continue;
+      }
       queue.runningCount++;
       queue.unfinishedCount += batch.size();
       queue.startedCount += batch.size();

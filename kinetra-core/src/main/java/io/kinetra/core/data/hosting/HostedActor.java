@@ -43,6 +43,7 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   @Nullable InputSource firstSource;
 
   byte phase = NEW;
+  boolean hasLostName;
 
   /** A moving average of the time of one input, or 0 before the first. */
   private int costNanos;

@@ -1,12 +1,13 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.Cancellable;
+import io.kinetra.api.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A timer, a watch or a call that the data loop holds for an activation. Its callback references
- * the actor, so it must not outlast the activation. The sources of one activation form a linked
- * list, which costs an idle actor one field.
+ * A timer, a watch, a call or an owed reply that the data loop holds for an activation. Its
+ * callback references the actor, so it must not outlast the activation. The sources of one
+ * activation form a linked list, which costs an idle actor one field.
  */
 abstract class InputSource implements Cancellable {
   /** Null for the node. */
@@ -27,11 +28,15 @@ abstract class InputSource implements Cancellable {
     }
   }
 
-  static void cancelAll(HostedActor owner) {
-    while (owner.firstSource != null) {
-      owner.firstSource.cancel();
+  /** {@code outcome} is that of the requests to which {@code owner} owes a reply. */
+  static void cancelAll(HostedActor owner, Outcome.Unknown<?> outcome) {
+    for (InputSource source = owner.firstSource; source != null; source = owner.firstSource) {
+      source.cancel();
+      source.handleOwnerEnd(outcome);
     }
   }
+
+  void handleOwnerEnd(Outcome.Unknown<?> outcome) {}
 
   @Override
   public final void cancel() {

@@ -14,6 +14,7 @@ import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.DurationHistogram;
 import io.kinetra.core.data.migration.DepartureBuffers;
@@ -89,12 +90,14 @@ final class OutputDispatcher extends DataComponent {
   private final Subscriptions subscriptions;
   private final PlacementPolicy placement;
   private final TokenFloor tokenFloor;
+  private final long requestTimeoutNanos;
   private final Consumer<Call<?>> outcomeListener = this::queueOutcome;
 
   OutputDispatcher(DataContext context, ActorRuntime runtime) {
     super(context);
     placement = runtime.placement;
     tokenFloor = new TokenFloor(output);
+    requestTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
     router = runtime.router;
     responder = router.getResponder();
     kinds = runtime.kinds;
@@ -118,6 +121,7 @@ final class OutputDispatcher extends DataComponent {
     }
     if (output instanceof Output.Answer answer) {
       Delivery request = (Delivery) answer.request();
+      request.markAnswered();
       if (source != null && canSend && request.hasCaller(cluster.getState())) {
         responder.reply(source, request.callerSlot, request.envelope.id(), answer.payload());
         buffers.observeReply(source, request.envelope, request.queuedNanos);
@@ -136,8 +140,17 @@ final class OutputDispatcher extends DataComponent {
 
   /** Ends {@code request} as refused or unknown, or drops a one-way message. */
   void reject(Delivery request, Outcome<?> outcome) {
+    request.markAnswered();
     if (!request.isRequest() || request.hasCaller(cluster.getState())) {
       responder.reject(request.callerSlot, request.envelope, outcome);
+    }
+  }
+
+  void addOwedReply(HostedActor actor, Delivery request) {
+    if (!request.isAnswered && !actor.isEnded()) {
+      long timeoutNanos = Math.max(request.getTimeoutNanos(), requestTimeoutNanos);
+      request.owedReply =
+          new OwedReply(actor, request.copyWithoutPayload(cluster.getState()), time, timeoutNanos);
     }
   }
 

@@ -522,6 +522,9 @@ public final class Scheduler extends DataComponent implements DirectPort {
       } else {
         mailboxes.release(actor, input);
         messageCount += input instanceof Delivery ? 1 : 0;
+        if (input instanceof Delivery request && request.isReplyDeferred) {
+          outputs.addOwedReply(actor, request);
+        }
         actor.hostedKind.addInput(input, turn.inputNanos[index], turn.inputNanos[index + 1]);
       }
     }
