@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,17 +27,55 @@ class LargeReplyOverloadTest {
           Codecs.BYTES,
           () -> (context, length, reply) -> reply.send(new byte[length.intValue()]));
 
+  private static ClusterBuilder createBuilder(long seed) {
+    return SimulatedCluster.builder(seed, 4)
+        .setMachineCount(4)
+        .setNetwork(
+            new NetworkSpec(
+                500_000, 200_000, 0, 8 * BYTES_PER_SECOND, 512 << 10, 1_500, 0, List.of()))
+        .addApplication(builder -> builder.addKind(KIND));
+  }
+
+  @Test
+  void answersSmallRequestsBesideAPublisherThatExceedsTheNetwork() {
+    ActorKind<Long, byte[]> publisherKind =
+        ActorKind.of(
+            "publisher",
+            Codecs.LONG,
+            Codecs.BYTES,
+            () ->
+                (context, length, reply) ->
+                    context.scheduleAtFixedRate(
+                        Duration.ofMillis(20),
+                        (skippedCount, latenessNanos) ->
+                            context.publish(new byte[length.intValue()])));
+    SimulatedCluster cluster =
+        createBuilder(1).addApplication(builder -> builder.addKind(publisherKind)).start();
+    ActorRef<Long, byte[]> publisher = publisherKind.getRef("match");
+    ActorRef<Long, byte[]> target = KIND.getRef("file");
+    Stream.of(publisher, target).forEach(ref -> cluster.create(0, ref, Placement.LOCAL));
+    List<Outcome<byte[]>> outcomes = new ArrayList<>();
+
+    cluster.execute(
+        1,
+        system -> {
+          system.watch(publisher, () -> {});
+          system.tell(publisher, 200_000L);
+          system.scheduleAtFixedRate(
+              Duration.ofMillis(20),
+              (skippedCount, latenessNanos) -> system.ask(target, 1L, outcomes::add));
+        });
+    cluster.runFor(Duration.ofSeconds(5));
+outcomes.clear();
+cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(outcomes).hasSizeGreaterThan(400).allMatch(Outcome.Ok.class::isInstance);
+  }
+
   @ParameterizedTest(name = "replyBytes={0}, seed={1}")
   @CsvSource({"20000,1", "80000,1", "400000,1", "20000,19", "400000,4"})
   void answersAtCapacityAndRefusesTheRest(long replyBytes, long seed) {
-    SimulatedCluster cluster =
-        SimulatedCluster.builder(seed, 4)
-            .setMachineCount(4)
-            .setNetwork(
-                new NetworkSpec(
-                    500_000, 200_000, 0, 8 * BYTES_PER_SECOND, 512 << 10, 1_500, 0, List.of()))
-            .addApplication(builder -> builder.addKind(KIND))
-            .start();
+    SimulatedCluster cluster = createBuilder(seed).start();
     ActorRef<Long, byte[]> target = KIND.getRef("file");
     assertThat(cluster.create(0, target, Placement.LOCAL)).isInstanceOf(Outcome.Ok.class);
     long capacityPerSecond = BYTES_PER_SECOND / replyBytes;

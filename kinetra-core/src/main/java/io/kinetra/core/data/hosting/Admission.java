@@ -20,7 +20,7 @@ final class Admission extends DataComponent {
   private static final int SHEDDING_DIVISOR = 16;
 
   /** The part of its timeout that a reply may wait in its link. */
-  private static final int REPLY_WAIT_DIVISOR = 4;
+  static final int REPLY_WAIT_DIVISOR = 4;
 
   private final Mailboxes mailboxes;
   final Quarantine quarantine;

@@ -2,6 +2,7 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.Cancellable;
 import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.link.LinkConfig;
@@ -22,6 +23,9 @@ final class UpdateSender extends DataComponent {
   /** How long the last updates of an activation may keep its name from a successor. */
   private static final long MAX_END_DELAY_NANOS = 5_000_000_000L;
 
+  /** What a link takes after each wait, so that other messages cannot keep all updates out. */
+  private static final int QUOTA_BYTES = 128 << 10;
+
   private static final class Unsent {
     final HostedActor publisher;
     WatchMessages.Update update;
@@ -38,6 +42,9 @@ final class UpdateSender extends DataComponent {
   /** The part of a link's queue that waiting updates leave to other messages. */
   private final int reservedBytes;
 
+  /** Far below the wait at which requests are refused, which updates must not cause. */
+  private final long maxWaitNanos;
+
   /** By slot, and then by watch id in the order of sending. */
   private final Int2ObjectLinkedOpenHashMap<Long2ObjectLinkedOpenHashMap<Unsent>> queues =
       new Int2ObjectLinkedOpenHashMap<>(0);
@@ -45,19 +52,22 @@ final class UpdateSender extends DataComponent {
   UpdateSender(DataContext context, Responder responder) {
     super(context);
     this.responder = responder;
+    maxWaitNanos = config.get(DataConfig.REQUEST_TIMEOUT) / Admission.REPLY_WAIT_DIVISOR / 8;
     reservedBytes = (int) (config.get(LinkConfig.PEER_QUEUE) / 2);
   }
 
   void sendUpdate(HostedActor publisher, int slot, WatchMessages.Update update) {
     Long2ObjectLinkedOpenHashMap<Unsent> queue = queues.get(slot);
     if (queue == null) {
-      if (cluster.isLeased() && links.hasCapacity(slot, update.payload().length)) {
+      if (cluster.isLeased()
+          && links.estimateWaitNanos(slot) <= maxWaitNanos
+          && links.hasCapacity(slot, update.payload().length)) {
         responder.sendAnswer(publisher, slot, update);
         return;
       }
       queue = new Long2ObjectLinkedOpenHashMap<>();
       queues.put(slot, queue);
-      time.scheduleAfter(RETRY_NANOS, () -> sendQueue(slot));
+      time.scheduleAfter(RETRY_NANOS, () -> sendQueue(slot, 0));
     }
     Unsent unsent = queue.get(update.watchId());
     if (unsent == null) {
@@ -107,16 +117,24 @@ final class UpdateSender extends DataComponent {
   }
 
   /** Only this method removes a queue, so each queue has exactly one timer. */
-  private void sendQueue(int slot) {
+  private void sendQueue(int slot, int quotaBytes) {
+    long sentBytes = 0;
     Long2ObjectLinkedOpenHashMap<Unsent> queue = queues.get(slot);
     while (!queue.isEmpty()) {
       long watchId = queue.firstLongKey();
       Unsent unsent = queue.get(watchId);
       if (!cluster.isLeased()
           || !links.hasCapacity(slot, unsent.update.payload().length + reservedBytes)) {
-        time.scheduleAfter(RETRY_NANOS, () -> sendQueue(slot));
+        time.scheduleAfter(RETRY_NANOS, () -> sendQueue(slot, quotaBytes));
         return;
       }
+      long waitNanos = links.estimateWaitNanos(slot);
+      if (waitNanos > maxWaitNanos && sentBytes >= quotaBytes) {
+        time.scheduleAfter(
+            Math.min(waitNanos, MAX_END_DELAY_NANOS / 2), () -> sendQueue(slot, QUOTA_BYTES));
+        return;
+      }
+      sentBytes += unsent.update.payload().length;
       if (unsent.publisher.isRegistered()) {
         responder.sendAnswer(unsent.publisher, slot, unsent.update);
       }
