@@ -14,6 +14,10 @@ following its fields, unless no other code has allocated that much.
 
 **Test.** `FullHeapProcessTest.refusesNewActorsAndKeepsTheRunningOnes`. Both original reproductions pass, the first with sessions of 20 and of 5 KiB.
 
-**Cost.** Up to one more full collection for each 6% by which the actors grow in a heap that is half full. A leak into a static field of a busy node has
-no suspect any more, so the node drains and exits. An actor that reaches more objects than the walk may visit (one for each 2 KiB of heap, and at most two million)
+**Open.** The first version never found an actor that leaks into a static field of a busy node, which would have ended node after node. So allocation alone still decides once the
+heap has grown by another 1/32 while the node refuses new actors, or is full enough for a drain. If running actors cause that growth together, one that only makes garbage can still be blamed.
+And as before, a leak into a static field has no suspect if another actor makes about as much garbage for each input. In an independent model-run test, its drains then ended two of
+three nodes within 45 s. `AllocationTrackerTest` has an expected failure for each.
+
+**Cost.** Up to one more full collection for each 6% by which the actors grow in a heap that is half full.  An actor that reaches more objects than the walk may visit (one for each 2 KiB of heap, and at most two million)
 counts as holding the growth.

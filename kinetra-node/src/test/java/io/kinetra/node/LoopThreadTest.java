@@ -1,6 +1,4 @@
 package io.kinetra.node;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,9 +10,9 @@ import io.kinetra.api.Outcome;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A parallel actor that has been cheap so far blocks the data loop's thread. */
 @Timeout(120)
@@ -46,13 +44,19 @@ class LoopThreadTest {
   }
 
   @Test
-void servesOtherActors() throws Exception { checkBystander(false); }
+  void servesOtherActors() throws Exception {
+    checkBystander(false);
+  }
 
-@Test
-@ExpectedToFail(value = "F72: a slow parallel actor moves the serial actors to another thread", withExceptions = AssertionError.class)
-void keepsTheThreadOfSerialActors() throws Exception { checkBystander(true); }
+  @Test
+  @ExpectedToFail(
+      value = "F72: a slow parallel actor moves the serial actors to another thread",
+      withExceptions = AssertionError.class)
+  void keepsTheThreadOfSerialActors() throws Exception {
+    checkBystander(true);
+  }
 
-private void checkBystander(boolean isBystanderSerial) throws Exception {
+  private void checkBystander(boolean isBystanderSerial) throws Exception {
     ActorRef<Boolean, Long> bystander =
         (isBystanderSerial ? serialKind : parallelKind).getRef("bystander");
     ActorRef<Boolean, Long> slow = parallelKind.getRef("slow");
@@ -64,9 +68,9 @@ private void checkBystander(boolean isBystanderSerial) throws Exception {
       IntStream.range(0, 2_000).forEach(index -> getThreadId(node, slow));
 
       for (int index = 0; index < 1_000 && !blocker.hasQueuedThreads(); index++) {
-var outcome = node.ask(slow, true, Duration.ofSeconds(30));
-waitUntil(() -> outcome.isDone() || blocker.hasQueuedThreads());
-}
+        var outcome = node.ask(slow, true, Duration.ofSeconds(30));
+        waitUntil(() -> outcome.isDone() || blocker.hasQueuedThreads());
+      }
 
       long threadId = getThreadId(node, bystander);
       if (isBystanderSerial) {

@@ -7,7 +7,6 @@ import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.AsyncEffectHandler;
 import io.kinetra.api.BatchEffectHandler;
-import io.kinetra.api.Cancellable;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.DeadLetter;
@@ -285,7 +284,8 @@ public final class ApplicationCatalog {
    * callback} runs once; for an asynchronous handler, it may run later and on any thread. The
    * result is such a handler's stage, and otherwise null.
    */
-  public @Nullable CompletionStage<?> executeEffect(String name, byte[] input, Consumer<EffectResult> callback) {
+  public @Nullable CompletionStage<?> executeEffect(
+      String name, byte[] input, Consumer<EffectResult> callback) {
     if (name.startsWith(STORE_EFFECT_PREFIX) && hasStore()) {
       try {
         storeGuard.checkStore(fencedStores, name.equals(INSPECT_STORE.name()));

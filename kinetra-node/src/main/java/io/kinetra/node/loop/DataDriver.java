@@ -1,5 +1,4 @@
 package io.kinetra.node.loop;
-import java.util.concurrent.CompletionStage;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Cancellable;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -212,7 +212,7 @@ public final class DataDriver {
                   loop.handleEffectResult(nowNanos, effectId, result);
                 });
     CompletionStage<?> stage = catalog.executeEffect(effectName, input, callback);
-return stage == null ? () -> {} : () -> stage.toCompletableFuture().cancel(true);
+    return stage == null ? () -> {} : () -> stage.toCompletableFuture().cancel(true);
   }
 
   private final class Output implements DataOutput, ActorThreads.Listener, HeapMonitor.Listener {

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Timeout;
 class ActorThreadsTest implements ActorThreads.Listener, DirectPort {
   private static final int TIMEOUT_CHECK_COUNT = 41;
 
-  private record Identity(ActorKey getKey, long getFencingToken) implements ActivationRecord {}
+  record Identity(ActorKey getKey, long getFencingToken) implements ActivationRecord {}
 
   private final ActorThreads threads =
       new ActorThreads(

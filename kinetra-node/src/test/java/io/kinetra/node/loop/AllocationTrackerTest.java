@@ -1,0 +1,101 @@
+package io.kinetra.node.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.StartReason;
+import io.kinetra.core.actor.Activation;
+import io.kinetra.core.actor.ActorExecutor;
+import io.kinetra.core.actor.ExecutorEnvironment;
+import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.Turn;
+import io.kinetra.core.data.hosting.ExecutorDriver;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The heap grows by 8 MiB in a list that no actor references, and other code makes garbage. */
+class AllocationTrackerTest {
+  private static final int GROWTH_BYTES = 8 << 20;
+  private static final List<byte[]> SHARED = new ArrayList<>();
+  private static volatile byte[] garbage;
+
+  private final ExecutorDriver driver = () -> 0;
+  private final ActorExecutor executor =
+      new ActorExecutor(
+          new ExecutorEnvironment(
+              "host:1", 1, 1_024, 8_192, 7, driver, driver.getObservers(), driver));
+  private final AllocationTracker tracker = new AllocationTracker(0);
+
+  @BeforeEach
+  void allocateGarbage() {
+    garbage = new byte[GROWTH_BYTES];
+  }
+
+  @AfterEach
+  void releaseMemory() {
+    SHARED.clear();
+    garbage = null;
+  }
+
+  private Activation<?, ?> runActor(boolean isLeaking) {
+    ActorKind<Boolean, Long> kind =
+        ActorKind.<Boolean, Long>of(
+                "allocator",
+                Codecs.BOOLEAN,
+                Codecs.LONG,
+                () ->
+                    (context, isKept, reply) -> {
+                      garbage = new byte[GROWTH_BYTES];
+                      if (isKept) {
+                        SHARED.add(garbage);
+                      }
+                    })
+            .withParallelExecution();
+    Turn turn = new Turn(Long.MAX_VALUE);
+    turn.setActivation(
+        new Activation<>(
+            kind,
+            new ActorThreadsTest.Identity(kind.getRef("leaks-" + isLeaking).key(), 1),
+            executor));
+    turn.setNodeState(1, Long.MAX_VALUE, false, 0);
+    turn.addInput(new Input.Start(StartReason.CREATED, null, null));
+    turn.addInput(new Input.Message(Codecs.toBytes(Codecs.BOOLEAN, isLeaking), false));
+    tracker.runTurn(executor, turn, 0);
+    return turn.getActivation();
+  }
+
+  @Test
+  void blamesAnActorThatHoldsNothingOnlyIfNoProofIsNeeded() {
+    Activation<?, ?> leaker = runActor(true);
+
+    assertThat(tracker.findSuspect(GROWTH_BYTES, true)).isNull();
+    assertThat(tracker.findSuspect(GROWTH_BYTES, false)).isSameAs(leaker);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F52: an actor is blamed for its garbage if the heap grows on while the node refuses",
+      withExceptions = AssertionError.class)
+  void neverBlamesAnActorForItsGarbage() {
+    runActor(false);
+    SHARED.add(new byte[GROWTH_BYTES]);
+
+    assertThat(tracker.findSuspect(GROWTH_BYTES, false)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F46: a leak into shared state has no suspect beside an actor that makes garbage",
+      withExceptions = AssertionError.class)
+  void findsALeakIntoSharedStateBesideAnActorThatMakesGarbage() {
+    runActor(false);
+    Activation<?, ?> leaker = runActor(true);
+
+    assertThat(tracker.findSuspect(GROWTH_BYTES, false)).isSameAs(leaker);
+  }
+}
