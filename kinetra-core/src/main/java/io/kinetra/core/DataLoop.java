@@ -12,6 +12,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.DataOutput;
+import io.kinetra.core.data.DataPathProber;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.SlowStart;
@@ -58,6 +59,7 @@ public final class DataLoop implements Loop {
   private final ActorRuntime actors;
   private final InboundBatch inbound;
   private final ProgressReporter progress;
+  private final DataPathProber prober;
   private final SlowStart slowStart;
 
   public DataLoop(
@@ -77,7 +79,8 @@ public final class DataLoop implements Loop {
     DataContext context = DataContext.create(config, links, events, output, nowNanos);
     time = context.time();
     cluster = context.cluster();
-    slowStart = new SlowStart(context);
+    prober = new DataPathProber(context);
+    slowStart = new SlowStart(context, prober);
     viewGate = new ViewGate(cluster, dispatcher);
     transfers = new TransferQueue(context);
     directory = new Directory(context, transfers);
@@ -168,8 +171,13 @@ public final class DataLoop implements Loop {
     if (progress.recordPoll(nowNanos, links.getInputDelayNanos(), hasNothingToServe)) {
       output.sendCommand(new ControlCommand.ReportProgress());
     }
+    ControlCommand longTurns = progress.takeLongTurnReport();
+    if (longTurns != null) {
+      output.sendCommand(longTurns);
+    }
     links.setTurnNanos(progress.getTurnNanos());
 
+    prober.poll();
     router.poll();
     time.runDue(nowNanos);
     transfers.sendDue();
@@ -187,6 +195,7 @@ public final class DataLoop implements Loop {
   public long getNextDeadlineNanos() {
     long deadline = Math.min(progress.getDeadlineNanos(), links.getNextDeadlineNanos());
     deadline = Math.min(deadline, time.getNextDeadlineNanos(time.getNowNanos()));
+    deadline = Math.min(deadline, prober.getNextDeadlineNanos());
     deadline = Math.min(deadline, router.getNextDeadlineNanos());
     deadline = Math.min(deadline, transfers.getNextDeadlineNanos());
     return Math.min(deadline, actors.getNextDeadlineNanos());
@@ -258,6 +267,7 @@ public final class DataLoop implements Loop {
       router.handleView(previous);
       actors.handleView(previous, hasLostShards);
       viewGate.handleView();
+      prober.handleView();
       slowStart.scheduleSample();
     }
     directory.handleSettledView();
@@ -310,6 +320,11 @@ public final class DataLoop implements Loop {
     public void onStalled(int slot) {
       router.handleStall(slot);
       output.sendCommand(new ControlCommand.ProbePeer(cluster.getView().getAddress(slot)));
+    }
+
+    @Override
+    public void onRoundTrip(int slot) {
+      prober.recordAnswer(slot);
     }
 
     private void rejectMalformed(int slot) {

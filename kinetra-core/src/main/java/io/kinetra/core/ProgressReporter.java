@@ -1,6 +1,8 @@
 package io.kinetra.core;
 
 import io.kinetra.core.data.hosting.ExecutorDriver;
+import io.kinetra.core.model.ControlCommand;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the data loop reports progress: once per interval, unless it cannot answer in time
@@ -13,6 +15,11 @@ final class ProgressReporter {
   private static final long LONG_TURN_NANOS = 400_000_000;
   private static final long MAX_INPUT_DELAY_NANOS = 1_500_000_000;
 
+  /**
+   * With less time between its pauses, the links to a node stay stalled and most calls are refused.
+   */
+  private static final long MIN_RUN_NANOS = 100_000_000;
+
   /** A member that serves no name only has to install each view in time. */
   private static final long LONG_STARTING_TURN_NANOS = 1_000_000_000;
 
@@ -21,6 +28,7 @@ final class ProgressReporter {
   private long turnNanos;
   private long previousTurnNanos;
   private long longTurnNanos;
+  private @Nullable ControlCommand longTurnReport;
   private long excusedTurnNanos;
 
   /** The excused time since the loop has last caught up with its input. */
@@ -68,11 +76,26 @@ final class ProgressReporter {
     if (nowNanos < getDeadlineNanos()) {
       return false;
     }
-    boolean hasProgress =
-        2 * longTurnNanos < nowNanos - intervalStartNanos
-            && (hasNothingToServe || inputDelayNanos - excusedDelayNanos <= MAX_INPUT_DELAY_NANOS);
+    long excessNanos = 2 * longTurnNanos - (nowNanos - intervalStartNanos);
+    boolean isInputTimely =
+        hasNothingToServe || inputDelayNanos - excusedDelayNanos <= MAX_INPUT_DELAY_NANOS;
+    boolean hasRun = nowNanos - intervalStartNanos - longTurnNanos >= MIN_RUN_NANOS;
+    longTurnReport =
+        isInputTimely && hasRun && excessNanos >= 0
+            ? new ControlCommand.ReportLongTurns(excessNanos)
+            : null;
     intervalStartNanos = nowNanos;
     longTurnNanos = 0;
-    return hasProgress;
+    return isInputTimely && excessNanos < 0;
+  }
+
+  /**
+   * Returns the report of an interval that has failed only by its long turns, once. They may have
+   * been pauses of the process, which only the control loop can tell.
+   */
+  @Nullable ControlCommand takeLongTurnReport() {
+    ControlCommand report = longTurnReport;
+    longTurnReport = null;
+    return report;
   }
 }

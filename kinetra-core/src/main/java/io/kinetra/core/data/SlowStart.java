@@ -10,12 +10,14 @@ public final class SlowStart extends DataComponent {
   /** The consecutive samples without shedding that each step needs. */
   private static final int REQUIRED_SAMPLE_COUNT = 15;
 
+  private final DataPathProber prober;
   private boolean isScheduled;
   private int shardStep;
   private int sampleCount;
 
-  public SlowStart(DataContext context) {
+  public SlowStart(DataContext context, DataPathProber prober) {
     super(context);
+    this.prober = prober;
   }
 
   /** Begins to sample if the current view withholds shards from this node. */
@@ -32,7 +34,10 @@ public final class SlowStart extends DataComponent {
     int slot = cluster.getSelfSlot();
     if (view.isStarting(slot)) {
       boolean hasKeptUp =
-          shardStep == view.getShardStep(slot) && cluster.isLeased() && !cluster.isShedding(slot);
+          shardStep == view.getShardStep(slot)
+              && cluster.isLeased()
+              && !cluster.isShedding(slot)
+              && !prober.hasFailed();
       shardStep = view.getShardStep(slot);
       sampleCount = hasKeptUp ? sampleCount + 1 : 0;
       if (sampleCount >= REQUIRED_SAMPLE_COUNT) {

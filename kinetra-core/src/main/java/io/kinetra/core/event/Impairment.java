@@ -7,7 +7,9 @@ public enum Impairment {
   PATHS("most of its round trips to other members are lost or late"),
   REACH("it reaches no majority directly, and some member not even through a relay"),
   CONTROL_LOOP("its control loop cannot keep up"),
-  LATE_DATA_LOOP("its data loop has made no progress for several seconds");
+  LATE_DATA_LOOP("its data loop has made no progress for several seconds"),
+  DATA_PATHS(
+      "no member answers on its data port, which is the UDP port after the one in bind; check the firewall");
 
   private final String description;
 

@@ -81,4 +81,18 @@ public sealed interface ControlCommand {
 
   /** From the data loop, every second: a node that stops sending it leaves the cluster. */
   record ReportProgress() implements ControlCommand {}
+
+  /**
+   * From the data loop: it has made progress if the whole process was paused for over {@code
+   * excessNanos} since its last report.
+   */
+  record ReportLongTurns(long excessNanos) implements ControlCommand {}
+
+  /**
+   * From the data loop: whether any member has answered the last round of probes on the data port.
+   */
+  record ReportDataPaths(boolean isAnswered) implements ControlCommand {
+    /** How long a round waits for an answer. */
+    public static final long ROUND_NANOS = 500_000_000;
+  }
 }

@@ -5,6 +5,7 @@ import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Messenger;
 import io.kinetra.core.control.membership.Membership;
+import io.kinetra.core.control.readiness.PauseMeter;
 import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.control.recovery.Bootstrap;
@@ -37,6 +38,7 @@ public final class ControlLoop implements Loop {
   private final ViewRequester requester = new ViewRequester();
   private final InboundRouter router;
   private final Readiness readiness;
+  private final PauseMeter pauses;
 
   /**
    * Creates the loop of a process that has not joined.
@@ -70,6 +72,7 @@ public final class ControlLoop implements Loop {
 
     memory = new ClusterMemory(context, hint, output);
     readiness = new Readiness(nowNanos, context, config);
+    pauses = new PauseMeter(nowNanos);
     lifecycle = new Lifecycle(nowNanos, context, memory, readiness, output);
     bootstrap = new Bootstrap(nowNanos, context, memory, lifecycle);
     router = new InboundRouter(context, memory, readiness, lifecycle, bootstrap);
@@ -78,9 +81,14 @@ public final class ControlLoop implements Loop {
   /** Handles one command; the driver polls afterwards. */
   public void handleCommand(long nowNanos, ControlCommand command) {
     MemberSession session = lifecycle.getSession();
+    pauses.recordInput(nowNanos, this);
     if (command instanceof ControlCommand.ReportProgress) {
+      long unused = pauses.takePausedNanos();
       readiness.recordProgress(nowNanos);
-
+    } else if (command instanceof ControlCommand.ReportLongTurns report) {
+      if (pauses.takePausedNanos() > report.excessNanos()) {
+        readiness.recordProgress(nowNanos);
+      }
     } else if (command instanceof ControlCommand.UpdateSeeds update) {
       memory.setSeeds(update.seeds());
     } else if (command instanceof ControlCommand.Drain) {
@@ -113,6 +121,8 @@ public final class ControlLoop implements Loop {
       if (slot >= 0) {
         membership.probePeer(nowNanos, slot);
       }
+    } else if (command instanceof ControlCommand.ReportDataPaths report) {
+      readiness.recordDataPaths(nowNanos, !report.isAnswered() && session.hasQuorum(nowNanos));
     } else if (command instanceof ControlCommand.CompleteView completion
         && completion.generation() == session.getGeneration()) {
       session.setCompletion(completion.completion());
@@ -128,11 +138,13 @@ public final class ControlLoop implements Loop {
   @Override
   public void handleDatagram(
       long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
+    pauses.recordInput(nowNanos, this);
     router.handleDatagram(nowNanos, source, buffer, offset, length);
   }
 
   @Override
   public void poll(long nowNanos) {
+    pauses.recordInput(nowNanos, this);
     bootstrap.poll(nowNanos);
     membership.poll(nowNanos, lifecycle.getState().isLeased(nowNanos));
     requester.poll(nowNanos, lifecycle.getSession());

@@ -465,7 +465,10 @@ final class MemberSession {
             requestedShardStep,
             intent,
             acceptor.getAcceptedValue() != null,
-            readiness.getImpairment()));
+            // Wire version 4 has no code for the data port.
+            readiness.getImpairment() == Impairment.DATA_PATHS
+                ? Impairment.PATHS
+                : readiness.getImpairment()));
   }
 
   private void lead(long nowNanos, Leader role) {

@@ -7,6 +7,7 @@ import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.membership.LocalHealth;
 import io.kinetra.core.control.membership.LocalHealth.Symptom;
 import io.kinetra.core.event.Impairment;
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.ControlMessage;
@@ -42,6 +43,11 @@ public final class Readiness {
   private final EntryTest entryTest;
   private final FailureSum stall;
   private final long stallReportNanos;
+
+  /** For how long the data port has had no answers although the control port has. */
+  private long dataSilenceNanos;
+
+  private long dataReportNanos;
   private Impairment impairment = Impairment.NONE;
   private long lastPollNanos;
 
@@ -112,6 +118,15 @@ public final class Readiness {
     stall.add(-progressCreditNanos);
   }
 
+  /**
+   * Records one round of the data loop's probes; {@code hasFailed} if only the control port works.
+   */
+  public void recordDataPaths(long nowNanos, boolean hasFailed) {
+    dataSilenceNanos =
+        hasFailed ? dataSilenceNanos + ControlCommand.ReportDataPaths.ROUND_NANOS : 0;
+    dataReportNanos = nowNanos;
+  }
+
   /** Follows this member into {@code view}. */
   public void enterView(long nowNanos, View view) {
     if (!peers.isMember()) {
@@ -131,8 +146,8 @@ public final class Readiness {
   /**
    * Records that the others have evicted this node, whose names are free from {@code
    * leaseEndNanos}. Paths can be tested from outside, but a node that fails under load passes every
-   * test while it is idle. So it waits if one of its loops was behind, or if the tests have already
-   * missed its fault.
+   * test while it is idle. So it waits if one of its loops was behind, if its data port failed, or
+   * if the tests have already missed its fault.
    */
   public void recordEviction(long leaseEndNanos) {
     boolean wasStarved = lastStarvedNanos > leaseEndNanos - context.config().leaseNanos();
@@ -144,6 +159,7 @@ public final class Readiness {
   }
 
   public void leaveView() {
+    dataSilenceNanos = 0;
     peers.setView(View.EMPTY);
     census.finish(/* hasFailed= */ false);
   }
@@ -208,8 +224,14 @@ public final class Readiness {
     }
     paths.poll(nowNanos);
     census.poll(nowNanos);
+    // An impaired member loses its lease, without which it cannot probe.
+    dataSilenceNanos =
+        nowNanos - dataReportNanos > context.config().evictionTimeoutNanos() ? 0 : dataSilenceNanos;
     Impairment verdict = findImpairment(nowNanos);
-    if (isStuck() || verdict == Impairment.LATE_DATA_LOOP || verdict == Impairment.CONTROL_LOOP) {
+    if (isStuck()
+        || verdict == Impairment.LATE_DATA_LOOP
+        || verdict == Impairment.CONTROL_LOOP
+        || verdict == Impairment.DATA_PATHS) {
       lastStarvedNanos = nowNanos;
     }
     if (verdict != impairment) {
@@ -238,7 +260,10 @@ public final class Readiness {
       return Impairment.LATE_DATA_LOOP;
     }
     if (peers.countPeers() == 0 || !(paths.isFailing() || census.isFailing())) {
-      return Impairment.NONE;
+      // The eviction timeout exceeds a pause of the peers, and the rest is for their queues.
+      return dataSilenceNanos > context.config().evictionTimeoutNanos() + PROGRESS_NANOS
+          ? Impairment.DATA_PATHS
+          : Impairment.NONE;
     }
     // The older of two members is a quorum by itself, so a bad path counts against the other.
     if (context.config().policy().hasOneHistory() && peers.formsQuorumWith(ObjectSet.of())) {

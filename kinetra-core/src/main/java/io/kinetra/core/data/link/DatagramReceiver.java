@@ -169,7 +169,11 @@ final class DatagramReceiver {
       datagramSender.handleRelayedStream(link, relaySlot, streamHeader);
     }
     handleShares(nowNanos, link);
+    long ackedBytes = link.ackedBytes;
     outgoing.handleAck(nowNanos, link, streamHeader);
+    if (link.ackedBytes != ackedBytes) {
+      table.listener.onRoundTrip(link.slot);
+    }
     table.scheduleFlush(link);
     incoming.handleSegments(nowNanos, link, streamHeader, reader);
   }
@@ -200,8 +204,12 @@ final class DatagramReceiver {
         return forward(sender);
       }
       case PATH_PROBE -> datagramSender.confirmPath(slot, datagramLength);
-      case PATH_CONFIRM ->
+      case PATH_CONFIRM -> {
+        table.listener.onRoundTrip(slot);
+        if (datagramLength >= Transport.BASE_DATAGRAM_LENGTH) {
           DatagramSender.handleConfirmation(table.getOrCreateLink(slot), datagramLength);
+        }
+      }
       default -> {
         return RejectReason.MALFORMED;
       }

@@ -113,6 +113,11 @@ final class DatagramSender {
     sendPadded(link.slot, DatagramKind.PATH_PROBE, Transport.MAX_DATAGRAM_LENGTH);
   }
 
+  /** Asks {@code slot} for a confirmation that says nothing about longer datagrams. */
+  void sendShortProbe(int slot) {
+    sendPadded(slot, DatagramKind.PATH_PROBE, 0);
+  }
+
   /** Answers a test of {@code length} bytes from {@code slot}. */
   void confirmPath(int slot, int length) {
     sendPadded(slot, DatagramKind.PATH_CONFIRM, length);

@@ -34,6 +34,7 @@ public final class LinkLayer implements Loop {
   private final RouterSelector selector;
   private final RoutedStreams routed;
   private final AdmissionGate gate;
+  private final DatagramSender sender;
 
   public LinkLayer(
       NodeIdentity identity,
@@ -44,7 +45,7 @@ public final class LinkLayer implements Loop {
     table = new LinkTable(LinkConfig.from(config), transport, listener);
     this.events = events;
     SeededRandom random = identity.createRandom(RANDOM_STREAM_LABEL);
-    DatagramSender sender = new DatagramSender(table, events, random);
+    sender = new DatagramSender(table, events, random);
     loopback = new Loopback(listener);
     outgoing =
         new OutgoingStreams(
@@ -118,6 +119,11 @@ public final class LinkLayer implements Loop {
     } else if (!routed.trySend(slot, buffer, offset, length)) {
       outgoing.enqueue(table.getOrCreateLink(slot), buffer, offset, length);
     }
+  }
+
+  /** Asks the member in {@code slot} for a {@link LinkListener#onRoundTrip} on the direct path. */
+  public void sendProbe(int slot) {
+    sender.sendShortProbe(slot);
   }
 
   /** Returns whether the queue for {@code slot} has room for {@code length} more bytes. */

@@ -15,4 +15,7 @@ public interface LinkListener {
 
   /** Reports that the link to {@code slot} has stalled, then at most once a second while it is. */
   void onStalled(int slot);
+
+  /** Reports that {@code slot} has acknowledged new data, or confirmed a probe. */
+  default void onRoundTrip(int slot) {}
 }

@@ -1,0 +1,22 @@
+# A node with a blocked data port stayed a member (F53)
+
+**Found by** an independent model-run test of membership.
+
+**Symptom.** With the datagrams to one node's data port dropped, about 40% of the calls ended as `unknown` for as long as the rule lasted. Every node was ready.
+
+**Cause.** Every test of a node used the control port.
+
+**Fix.** `DataPathProber` takes each ack as proof that the port works. After 2 s without one it sends the links' existing `PATH_PROBE`, which 0.2.0
+answers too. A node that gets no answer from any member for 4 s, while its quorum works, is impaired. Overload and paused peers do not
+count, because one answer suffices and a node that sheds load reports no failure. After its probation the node returns as a starting member, asks for no
+shards and is not ready until a probe is answered, and is evicted again otherwise.
+
+**Failed attempts.** Inside the link layer, the timer broke the rule that an idle layer has no deadline. A first version repeated its probe to the
+last good peer only, so that peer's fault impaired healthy nodes: 3 of 259 searched seeds broke S2.
+
+**Test.** `NodeImpairmentTest`. On real processes, calls failed for 6 s of 60 with a blocked member, and for none with a blocked joiner.
+
+**Cost.** An idle member sends one short probe every 2 s. A blocked node causes two views about every 20 s.
+
+**Left open.** A view in which half of the members would be starting, such as one of two, gives them their shards at once. The blocked node's names
+then fail for some seconds after each return. An entry test on the data port would end that, but members of 0.2.0 answer no process outside their view.

@@ -1,0 +1,18 @@
+# Repeated short pauses evicted a node (F48)
+
+**Found by** an independent model-run test that checked clients' histories.
+
+**Symptom.** A node that was stopped for 0.7 s in every 1.2 s answered each request, and was evicted after 7 s: "its data loop makes no progress".
+
+**Cause.** To the data loop, a pause of the process is a long turn, and it reports no progress for an interval that is mostly spent in those.
+
+**Fix.** It now reports by how much such an interval has missed. The control loop measures its own pauses (`PauseMeter`), and counts the interval as
+progress if they explain the excess.  A loop that is slow by itself, or whose input stays old, is evicted as before.
+
+**Test.** `NodeImpairmentTest` has both sides. On real processes, 399 of 399 requests were `Ok` and nobody was evicted. Six schedules with slow or starved
+hosts had no violation on 30 seeds each, before and after; their median shares of failed requests differed by at most 0.003.
+
+**Failed attempt.** Excusing every pause kept a simulated node that ran for 3 ms in every 1.5 s, and 14% of all requests failed instead of 4%. So pauses
+that are less than 100 ms apart still add up.
+
+**Cost.** A process that pauses most of the time can stay a member, and calls to it are refused during each pause.

@@ -1,0 +1,258 @@
+package io.kinetra.core;
+
+import static io.kinetra.core.control.Durations.MILLISECOND;
+import static io.kinetra.core.control.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Codecs;
+import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.lifecycle.ControlLoop;
+import io.kinetra.core.control.lifecycle.ControlOutput;
+import io.kinetra.core.data.DataOutput;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.Impairment;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.transport.Loop;
+import io.kinetra.core.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The verdicts that need both loops of a node, in an idle cluster with default settings. */
+class NodeImpairmentTest {
+  private static final long STEP_NANOS = 5 * MILLISECOND;
+  private static final ApplicationCatalog CATALOG =
+      ApplicationCatalog.of(
+          List.of(
+              builder ->
+                  builder.addKind(
+                      ActorKind.of(
+                          "idle",
+                          Codecs.STRING,
+                          Codecs.STRING,
+                          () -> (context, message, reply) -> {}))));
+
+  private final List<Node> nodes = new ArrayList<>();
+  private BiPredicate<Integer, Integer> isDataDropped = (from, to) -> false;
+  private long nowNanos = SECOND;
+
+  @ParameterizedTest(name = "nodeCount={0} blockedCount={1} isInbound={2}")
+  @CsvSource({"3,1,true", "3,1,false", "9,3,true"})
+  void evictsOnlyTheMachineWithABlockedDataPort(
+      int nodeCount, int blockedCount, boolean isInbound) {
+    startCluster(nodeCount, blockedCount);
+    int healthyCount = nodeCount - blockedCount;
+    List<Node> blocked = nodes.subList(healthyCount, nodeCount);
+    isDataDropped =
+        (from, to) -> Math.min(from, to) < healthyCount && (isInbound ? to : from) >= healthyCount;
+
+    runFor(12 * SECOND);
+
+    assertThat(nodes.get(0).state.view().getMemberCount()).isEqualTo(healthyCount);
+    assertThat(nodes.get(0).state.fenceNanos()).isLessThan(nowNanos);
+    assertThat(blocked).allMatch(node -> node.impairments.contains(Impairment.DATA_PATHS));
+    for (int second = 0; second < 60; second++) {
+      runFor(SECOND);
+      assertThat(blocked).noneMatch(Node::hasShards);
+    }
+    assertThat(nodes.subList(0, healthyCount)).allMatch(node -> node.impairments.isEmpty());
+
+    isDataDropped = (from, to) -> false;
+    runFor(25 * SECOND);
+    assertThat(nodes).allMatch(Node::hasShards);
+  }
+
+  @Test
+  void evictsTheYoungerOfTwoMembersWithoutADataPath() {
+    startCluster(2, 1);
+    isDataDropped = (from, to) -> true;
+
+    runFor(12 * SECOND);
+
+    assertThat(nodes)
+        .extracting(node -> node.state.isLeased(nowNanos))
+        .containsExactly(true, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F53: a view of two has no slow start, so the node gets shards each time it returns",
+      withExceptions = AssertionError.class)
+  void givesNoShardsToTheSecondOfTwoNodesWithABlockedDataPort() {
+    evictsOnlyTheMachineWithABlockedDataPort(2, 1, true);
+  }
+
+  @Test
+  void keepsAMemberWhoseDataPortReachesOneOther() {
+    startCluster(5, 1);
+    isDataDropped = (from, to) -> to == 4 && from != 2;
+
+    runFor(60 * SECOND);
+
+    assertThat(nodes).allMatch(node -> node.impairments.isEmpty());
+  }
+
+  @ParameterizedTest(name = "pauseMillis={0} runMillis={1}")
+  @CsvSource({"500,200", "700,500", "1500,500", "1500,1000", "1950,300"})
+  void keepsAProcessThatPausesRepeatedly(int pauseMillis, int runMillis) {
+    startCluster(5, 1);
+    Node node = nodes.get(3);
+    node.data.execute(nowNanos, NodeImpairmentTest::keepBusy);
+    int generation = node.state.generation();
+
+    for (int pauseCount = 0; pauseCount < 40; pauseCount++) {
+      node.controlResumeNanos = nowNanos + pauseMillis * MILLISECOND;
+      node.dataResumeNanos = node.controlResumeNanos;
+      runFor((pauseMillis + runMillis) * MILLISECOND);
+    }
+
+    assertThat(node.state.generation()).isEqualTo(generation);
+  }
+
+  @ParameterizedTest(name = "turnMillis={0} pauseMillis={1}")
+  @CsvSource({"700,0", "1500,0", "1500,700", "1500,1490"})
+  void evictsANodeWhoseDataLoopHasOnlyLongTurns(int turnMillis, int pauseMillis) {
+    startCluster(5, 1);
+
+    nodes.get(3).data.execute(nowNanos, NodeImpairmentTest::keepBusy);
+
+    for (int millis = 0; millis < 13_000; millis += turnMillis) {
+      nodes.get(3).controlResumeNanos = nowNanos + pauseMillis * MILLISECOND;
+      nodes.get(3).dataResumeNanos = nowNanos + turnMillis * MILLISECOND;
+      runFor(turnMillis * MILLISECOND);
+    }
+
+    assertThat(nodes.get(0).state.view().getMemberCount()).isEqualTo(4);
+  }
+
+  private static void keepBusy(ActorSystem system) {
+    system.schedule(STEP_NANOS, () -> keepBusy(system));
+  }
+
+  private void startCluster(int nodeCount, int nodesPerMachine) {
+    IntStream.range(0, nodeCount)
+        .forEach(index -> nodes.add(new Node(index, index / nodesPerMachine)));
+    nodes.get(0).sendCommand(new ControlCommand.Initialize());
+    runFor(10 * SECOND);
+    assertThat(nodes).allMatch(Node::hasShards);
+  }
+
+  private void runFor(long durationNanos) {
+    for (long step = 0; step < durationNanos / STEP_NANOS; step++) {
+      nowNanos += STEP_NANOS;
+      for (Node node : nodes) {
+        runTurn(node.control, node.controlInputs, node.controlResumeNanos);
+        runTurn(node.data, node.dataInputs, node.dataResumeNanos);
+      }
+    }
+  }
+
+  private void runTurn(Loop loop, Queue<Runnable> inputs, long resumeNanos) {
+    if (nowNanos >= resumeNanos) {
+      while (!inputs.isEmpty()) {
+        inputs.remove().run();
+      }
+      loop.poll(nowNanos);
+    }
+  }
+
+  private static NodeAddress getAddress(int index) {
+    return NodeAddress.ofIpv4(index + 1, 7400);
+  }
+
+  private final class Node implements ControlOutput, DataOutput, EventSink {
+    final Queue<Runnable> controlInputs = new ArrayDeque<>();
+    final Queue<Runnable> dataInputs = new ArrayDeque<>();
+    final List<Impairment> impairments = new ArrayList<>();
+    final ControlLoop control;
+    final DataLoop data;
+    ClusterState state = ClusterState.INITIAL;
+    long controlResumeNanos;
+    long dataResumeNanos;
+    long hintCount;
+
+    Node(int index, int machineId) {
+      NodeIdentity identity =
+          new NodeIdentity(getAddress(index), machineId, List.of(getAddress(0)), false, index + 1)
+              .withProfile(CATALOG.createProfile(MemberProfile.DEFAULT_ROLES));
+      control =
+          new ControlLoop(
+              identity,
+              Config.DEFAULT,
+              new byte[0],
+              createTransport(index, false),
+              this,
+              this,
+              nowNanos);
+      data =
+          new DataLoop(
+              identity,
+              Config.DEFAULT,
+              CATALOG,
+              createTransport(index, true),
+              this,
+              this,
+              () -> nowNanos,
+              nowNanos);
+    }
+
+    boolean hasShards() {
+      return state.isMember() && state.view().getShardStep(state.selfSlot()) > 0;
+    }
+
+    private Transport createTransport(int from, boolean isData) {
+      return (destination, buffer, offset, length) -> {
+        int to = destination.getIpv4() - 1;
+        Node peer = nodes.get(to);
+        Loop loop = isData ? peer.data : peer.control;
+        byte[] copy = Arrays.copyOfRange(buffer, offset, offset + length);
+        if (!isData || !isDataDropped.test(from, to)) {
+          (isData ? peer.dataInputs : peer.controlInputs)
+              .add(() -> loop.handleDatagram(nowNanos, getAddress(from), copy, 0, length));
+        }
+      };
+    }
+
+    @Override
+    public void onImpairment(long timeNanos, Impairment impairment) {
+      impairments.add(impairment);
+    }
+
+    @Override
+    public void storeHint(byte[] hint) {
+      sendCommand(new ControlCommand.ConfirmHints(++hintCount));
+    }
+
+    @Override
+    public void publish(ClusterState next) {
+      state = next;
+      dataInputs.add(() -> data.handleClusterState(nowNanos, next));
+    }
+
+    @Override
+    public void sendCommand(ControlCommand command) {
+      controlInputs.add(() -> control.handleCommand(nowNanos, command));
+    }
+
+    @Override
+    public void onLeft() {}
+
+    @Override
+    public void startEffect(long effectId, String effectName, byte[] input) {}
+  }
+}
