@@ -11,6 +11,9 @@ behind a cut after `cluster recover`. Under `available`, two nodes had restarted
 evicted addresses, since both sides may restart after they have evicted each other. A member answers the notice of a lower view that lacks it,
 and the lower view's members join. View ids order equal numbers.
 
+**A bug in the first fix.** It invited with notices, which carry no cluster name. An independent model-run test recovered a former member under
+another name, and its higher view ended every member of the original cluster. The two views now exchange their names before any notice.
+
 **Test.** `DivergedViewTest`, which includes `cluster recover` beside a running quorum.
 
 **Cost.** The hint gains a `StoredExtension` after its hash, which 0.2.0 ignores. A leader sends two more datagrams a second while an earlier member

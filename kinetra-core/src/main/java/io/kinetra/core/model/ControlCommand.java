@@ -10,20 +10,22 @@ public sealed interface ControlCommand {
    * @param tokenFloor a value that later fencing tokens exceed, also in an existing cluster
    * @param isFirstStart whether the caller has started every node itself, for the first time.
    *     Otherwise a new process first listens for the nodes of an existing cluster
+   * @param seedDelayNanos how long those nodes may take to learn the new address of a seed
    */
-  record Initialize(long tokenFloor, boolean isFirstStart) implements ControlCommand {
+  record Initialize(long tokenFloor, boolean isFirstStart, long seedDelayNanos)
+      implements ControlCommand {
     public Initialize {
       int unused = ViewNumbers.toViewFloor(tokenFloor);
     }
 
     /** Creates an operator's command. */
     public Initialize(long tokenFloor) {
-      this(tokenFloor, /* isFirstStart= */ false);
+      this(tokenFloor, /* isFirstStart= */ false, 0);
     }
 
     /** Creates the command of a simulation or a test that has just started all nodes. */
     public Initialize() {
-      this(0, /* isFirstStart= */ true);
+      this(0, /* isFirstStart= */ true, 0);
     }
   }
 

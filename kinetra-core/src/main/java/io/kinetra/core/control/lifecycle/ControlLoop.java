@@ -100,9 +100,8 @@ public final class ControlLoop implements Loop {
     } else if (command instanceof ControlCommand.ConfirmHints confirmation) {
       memory.getStore().handleSynced(confirmation.count());
     } else if (command instanceof ControlCommand.Initialize initialize) {
-      int floorViewNumber = ViewNumbers.toViewFloor(initialize.tokenFloor());
-      bootstrap.initialize(nowNanos, floorViewNumber, initialize.isFirstStart());
-      requester.raiseFloor(nowNanos, floorViewNumber);
+      bootstrap.initialize(nowNanos, initialize);
+      requester.raiseFloor(nowNanos, ViewNumbers.toViewFloor(initialize.tokenFloor()));
     } else if (command instanceof ControlCommand.Recover recover) {
       bootstrap.recover(nowNanos, ViewNumbers.toViewFloor(recover.tokenFloor()));
       requester.raiseFloor(nowNanos, ViewNumbers.toViewFloor(recover.tokenFloor()));

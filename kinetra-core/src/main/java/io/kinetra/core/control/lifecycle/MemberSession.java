@@ -254,7 +254,8 @@ final class MemberSession {
       // After a recovery beside running members there are two histories, and the later view wins.
       int order = VIEW_ORDER.compare(notice.view(), getView().getRef());
       if (order < 0 && notice.hasQuorum() && !notice.containsReceiver(getGeneration())) {
-        notices.send(nowNanos, source);
+        // A notice has no cluster name. The reply has, and is answered with one if that is equal.
+        memory.sendDiscoveryRequest(source);
       } else if (order > 0 && !notice.containsReceiver(getGeneration())) {
         informer = source;
         end(

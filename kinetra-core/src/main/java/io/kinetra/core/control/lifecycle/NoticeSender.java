@@ -93,7 +93,7 @@ final class NoticeSender {
     List<NodeAddress> unlisted = memory.getStore().getUnlistedAddresses();
     if (!unlisted.isEmpty()) {
       unlistedCursor = (unlistedCursor + 1) % unlisted.size();
-      send(nowNanos, unlisted.get(unlistedCursor));
+      memory.inviteOtherView(unlisted.get(unlistedCursor));
     }
     ObjectList<NodeAddress> seeds = memory.getSeeds();
     int remainingCount = isSweep ? 1 : MAX_INVITED_SEED_COUNT;

@@ -3,6 +3,7 @@ package io.kinetra.core.control.recovery;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryReply;
@@ -48,8 +49,8 @@ public final class Bootstrap {
     coordinator = new RecoveryCoordinator(nowNanos, context, memory, host, responder, election);
   }
 
-  public void initialize(long nowNanos, int floorViewNumber, boolean isFirstStart) {
-    initializer.initialize(nowNanos, floorViewNumber, isFirstStart);
+  public void initialize(long nowNanos, ControlCommand.Initialize command) {
+    initializer.initialize(nowNanos, command);
   }
 
   public void recover(long nowNanos, int floorViewNumber) {
@@ -75,13 +76,17 @@ public final class Bootstrap {
   }
 
   public Blocker getBlocker(long nowNanos) {
+    // The command that this blocker would advise is already pending.
+    Blocker.Reason pendingReason =
+        initializer.isListening(nowNanos) ? Blocker.Reason.NO_CLUSTER : Blocker.Reason.NONE;
     return Stream.of(
             nowNanos - refusalNanos < REFUSAL_TIMEOUT_NANOS ? refusal : Blocker.NONE,
             contracts.getBlocker(nowNanos),
             initializer.getBlocker(),
             selector.getBlocker(nowNanos),
             election.getBlocker(nowNanos))
-        .filter(blocker -> blocker.reason() != Blocker.Reason.NONE)
+        .filter(
+            blocker -> blocker.reason() != Blocker.Reason.NONE && blocker.reason() != pendingReason)
         .findFirst()
         .orElse(Blocker.NONE);
   }
@@ -92,13 +97,13 @@ public final class Bootstrap {
       evidence.handleRequest(nowNanos, source, request.sender());
       selector.handlePeer(nowNanos, source, request.sender());
       election.handlePeer(nowNanos, source, request.sender());
-      notifyIfLagging(nowNanos, source, request.sender());
+      notifyOtherView(nowNanos, source, request.sender(), /* isLeased= */ false);
       context.send(source, election.createReply(host.getState().isLeased(nowNanos)));
     } else if (message instanceof DiscoveryReply reply) {
       evidence.handleReply(nowNanos, source, reply);
       selector.handlePeer(nowNanos, source, reply.sender());
       election.handleReply(nowNanos, source, reply);
-      notifyIfLagging(nowNanos, source, reply.sender());
+      notifyOtherView(nowNanos, source, reply.sender(), reply.isLeased());
     } else if (message instanceof StateRequest request) {
       if (request.purpose() == Purpose.INITIALIZE) {
         selector.addFounder(source);
@@ -116,10 +121,16 @@ public final class Bootstrap {
     return true;
   }
 
-  /** A process with an earlier view may know no member of this one. */
-  private void notifyIfLagging(long nowNanos, NodeAddress source, PeerInfo peer) {
+  /**
+   * A process with an earlier view, or on another side, may know no member of this one. A copy of
+   * this cluster under another name has its id, and a notice would end members of either.
+   */
+  private void notifyOtherView(long nowNanos, NodeAddress source, PeerInfo peer, boolean isLeased) {
     ClusterState state = host.getState();
-    if (peer.clusterId() == state.clusterId() && peer.viewNumber() < state.view().getNumber()) {
+    if (peer.clusterId() == state.clusterId()
+        && peer.clusterName().equals(context.identity().clusterName())
+        && (peer.viewNumber() < state.view().getNumber()
+            || (isLeased && state.view().findSlot(source) < 0))) {
       host.sendNotice(nowNanos, source);
     }
   }

@@ -3,6 +3,7 @@ package io.kinetra.core.control.recovery;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryReply;
+import io.kinetra.core.wire.RecoveryMessages.DiscoveryRequest;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectList;
@@ -55,10 +56,28 @@ public final class ClusterMemory {
 
   /** Tells {@code seed}, which this member's serving view lacks, that its cluster exists. */
   public void inviteSeed(NodeAddress seed) {
+    sendInvitation(seed, List.of(seed));
+  }
+
+  /** Asks a member at {@code address} for its notice, if it has this cluster's id and name. */
+  public void inviteOtherView(NodeAddress address) {
+    sendInvitation(address, List.of());
+  }
+
+  private void sendInvitation(NodeAddress address, List<NodeAddress> missingSeeds) {
     context.send(
-        seed,
+        address,
         new DiscoveryReply(
-            store.createPeerInfo(), /* isLeased= */ true, NodeAddress.NONE, 1, List.of(seed)));
+            store.createPeerInfo(),
+            /* isLeased= */ true,
+            NodeAddress.NONE,
+            missingSeeds.size(),
+            missingSeeds));
+  }
+
+  /** Describes this process to {@code address}, and asks for the same. */
+  public void sendDiscoveryRequest(NodeAddress address) {
+    context.send(address, new DiscoveryRequest(store.createPeerInfo()));
   }
 
   /** Returns false while the seeds are DNS names without an address. */

@@ -4,7 +4,6 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.recovery.ClusterEvidence.Contact;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.core.wire.RecoveryMessages.DiscoveryRequest;
 import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
@@ -120,7 +119,7 @@ final class ClusterSelector {
     if (!hasPolled && !isQuerying(nowNanos)) {
       // The answers arrive before the first election, which could continue a superseded cluster.
       startRound(nowNanos);
-      sample.forEach(this::sendRequest);
+      sample.forEach(memory::sendDiscoveryRequest);
     }
     hasPolled = true;
     if (!isQuerying(nowNanos)) {
@@ -145,7 +144,7 @@ final class ClusterSelector {
       }
       for (NodeAddress seed : sample) {
         if (!answers.containsKey(seed) || (!isEarly && answers.get(seed).clusterId() == 0)) {
-          sendRequest(seed);
+          memory.sendDiscoveryRequest(seed);
         }
       }
     }
@@ -153,10 +152,6 @@ final class ClusterSelector {
 
   long getNextDeadlineNanos() {
     return nextRequestNanos;
-  }
-
-  private void sendRequest(NodeAddress seed) {
-    context.send(seed, new DiscoveryRequest(memory.getStore().createPeerInfo()));
   }
 
   /** Returns another cluster that serves while this process's own does not, or null. */

@@ -4,7 +4,6 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryReply;
-import io.kinetra.core.wire.RecoveryMessages.DiscoveryRequest;
 import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
@@ -198,7 +197,7 @@ final class CoordinatorElection {
 
   private void announce(NodeAddress destination) {
     if (!destination.isNone() && !destination.equals(context.selfAddress())) {
-      context.send(destination, new DiscoveryRequest(memory.getStore().createPeerInfo()));
+      memory.sendDiscoveryRequest(destination);
     }
   }
 }

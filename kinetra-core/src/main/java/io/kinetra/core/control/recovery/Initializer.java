@@ -2,8 +2,10 @@ package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import io.kinetra.core.wire.RecoveryMessages.Purpose;
 import io.kinetra.core.wire.RecoveryMessages.StateReport;
@@ -30,6 +32,7 @@ final class Initializer {
   private final long startNanos;
   private @Nullable StateQuery query;
   private long nextQueryNanos = Durations.NEVER;
+  private long listenEndNanos;
   private int floorViewNumber;
   private Blocker blocker = Blocker.NONE;
 
@@ -52,12 +55,15 @@ final class Initializer {
     return blocker;
   }
 
-  void initialize(long nowNanos, int floorNumber, boolean isFirstStart) {
-    floorViewNumber = Math.max(floorViewNumber, floorNumber);
-    nextQueryNanos =
-        Math.min(
-            nextQueryNanos,
-            isFirstStart ? nowNanos : Math.max(nowNanos, startNanos + LISTEN_NANOS));
+  void initialize(long nowNanos, ControlCommand.Initialize command) {
+    floorViewNumber = Math.max(floorViewNumber, ViewNumbers.toViewFloor(command.tokenFloor()));
+    listenEndNanos =
+        startNanos + (command.isFirstStart() ? 0 : command.seedDelayNanos() + LISTEN_NANOS);
+    nextQueryNanos = Math.min(nextQueryNanos, Math.max(nowNanos, listenEndNanos));
+  }
+
+  boolean isListening(long nowNanos) {
+    return nextQueryNanos != Durations.NEVER && nowNanos < listenEndNanos;
   }
 
   void handleReport(NodeAddress source, StateReport report) {

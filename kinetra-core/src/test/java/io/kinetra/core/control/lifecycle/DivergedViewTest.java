@@ -71,4 +71,25 @@ class DivergedViewTest {
 
     assertMergeAfterHeal(cluster);
   }
+
+  @ParameterizedTest(name = "isDrained={0}")
+  @ValueSource(booleans = {true, false})
+  void ignoresAFormerMemberThatIsRecoveredUnderAnotherName(boolean isDrained) {
+    ControlCluster cluster = startCluster(1, 4, "exclusive");
+    if (isDrained) {
+      cluster.get(3).submit(new ControlCommand.Drain());
+      cluster.runFor(2 * SECOND);
+    }
+    cluster.clusterName = "staging";
+    cluster.seeds = List.of(ControlCluster.getAddress(3));
+    cluster.start(3, cluster.get(3).hint);
+    cluster.runFor(5 * SECOND);
+
+    cluster.get(3).submit(new ControlCommand.Recover());
+    cluster.runFor(20 * SECOND);
+
+    assertThat(cluster.get(3).isLeased()).isTrue();
+    assertThat(cluster.get(0).getState().generation()).isEqualTo(1);
+    cluster.waitUntilConverged(0, index -> index < 3);
+  }
 }

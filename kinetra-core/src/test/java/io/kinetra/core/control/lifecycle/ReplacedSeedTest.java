@@ -9,6 +9,7 @@ import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,5 +135,23 @@ class ReplacedSeedTest {
         .noneMatch(ControlProcess::isLeased)
         .extracting(process -> process.getStatus().blocker().reason())
         .containsOnly(Blocker.Reason.SUPERSEDED_CLUSTER);
+  }
+
+  @Test
+  void waitsUntilTheMembersCanHaveResolvedTheNewAddressOfTheSeed() {
+    ControlCluster cluster = startCluster(4, 1, "exclusive");
+    cluster.get(3).submit(new ControlCommand.Drain());
+    cluster.runFor(2 * SECOND);
+    cluster.get(0).crash();
+    cluster.seeds = List.of(ControlCluster.getAddress(3));
+
+    cluster.start(3, NO_HINT);
+    cluster.get(3).submit(new ControlCommand.Initialize(0, false, 35 * SECOND));
+    cluster.runFor(35 * SECOND);
+    cluster
+        .listRunning()
+        .forEach(process -> process.submit(new ControlCommand.UpdateSeeds(cluster.seeds)));
+
+    cluster.waitUntilConverged(3 * SECOND);
   }
 }
