@@ -14,6 +14,9 @@ cannot know the difference, and founds a side as its policy says. When two such 
 The process stays up and unready, as after a conflict of types. If it exited, it would be missing from the recovery that follows once all
 nodes have the new settings.
 
+**A bug in the first fix.** A member without a quorum ended for any such side. An independent model-run test ended three members that way with a side
+of one. Only the sizes decide now.
+
 **Test.** `RefusedNodeTest`. On real processes, 0 of 30 names had two owners.
 
 **Cost.** Under `available`, a node that was refused does not take over alone when all members fail; it needs their directories, a restart or `cluster recover`.
