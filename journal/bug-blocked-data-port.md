@@ -14,6 +14,9 @@ shards and is not ready until a probe is answered, and is evicted again otherwis
 **Failed attempts.** Inside the link layer, the timer broke the rule that an idle layer has no deadline. A first version repeated its probe to the
 last good peer only, so that peer's fault impaired healthy nodes: 3 of 259 searched seeds broke S2.
 
+**Found on the way.** An idle node raised its admit share by one step per poll, not per interval, so it could still refuse a call 5 s after an
+overload. `DrainStateTest.waitsForASlowLinkAndStopsEachActorOnce` showed that on 6 of 20 seeds without the probes, and on 8 with them. The step now follows the elapsed time.
+
 **Test.** `NodeImpairmentTest`. On real processes, calls failed for 6 s of 60 with a blocked member, and for none with a blocked joiner.
 
 **Cost.** An idle member sends one short probe every 2 s. A blocked node causes two views about every 20 s.

@@ -131,7 +131,7 @@ class NodeImpairmentTest {
 
     nodes.get(3).data.execute(nowNanos, NodeImpairmentTest::keepBusy);
 
-    for (int millis = 0; millis < 13_000; millis += turnMillis) {
+    for (int millis = 0; millis < 15_000; millis += turnMillis) {
       nodes.get(3).controlResumeNanos = nowNanos + pauseMillis * MILLISECOND;
       nodes.get(3).dataResumeNanos = nowNanos + turnMillis * MILLISECOND;
       runFor(turnMillis * MILLISECOND);

@@ -266,8 +266,8 @@ public final class KinetraNode implements AutoCloseable {
 
   /**
    * Founds a cluster, unless this node, its data directory or one of its seeds knows one or hears
-   * from its nodes. It returns at once, and takes effect when this node has run for 1.4 s and every
-   * seed has answered.
+   * from its nodes. It returns at once, and takes effect when this node has run for 1.4 s (with DNS
+   * seeds, 37 s) and every seed has answered.
    *
    * @throws IllegalStateException while a seed's DNS name has no address
    */

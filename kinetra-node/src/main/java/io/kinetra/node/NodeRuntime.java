@@ -66,6 +66,7 @@ final class NodeRuntime {
   final AdminServer adminServer;
   final List<Service> services;
   final FailureMonitor failures = new FailureMonitor();
+  private final DataPortMonitor dataPort = new DataPortMonitor();
   final BlockerLog blockerLog;
   final RestartReservation restartReservation;
   final List<Supplier<CompletableFuture<?>>> drainTasks = new CopyOnWriteArrayList<>();
@@ -198,7 +199,8 @@ final class NodeRuntime {
         builder.createHooks(
             channel,
             CompositeEventSink.of(
-                List.of(new LoggingEventSink(address, logQueue), drainMonitor, failures)));
+                List.of(
+                    new LoggingEventSink(address, logQueue), drainMonitor, dataPort, failures)));
     if (recorder != null) {
       Recorder.Listeners listeners = recorder.attach(channel);
       hooks = hooks.withListeners(listeners.observer(), listeners.events());
@@ -341,7 +343,11 @@ final class NodeRuntime {
               + settings.seeds().getUnresolvedSeeds()
               + " have no address");
     }
-    submitCommand(new ControlCommand.Initialize(tokenFloor));
+    submitCommand(
+        new ControlCommand.Initialize(
+            tokenFloor,
+            /* isFirstStart= */ false,
+            settings.seeds().getPropagationNanos(config.get(NodeConfig.SEED_REFRESH_INTERVAL))));
   }
 
   /** Starts a drain, which ends in a stop request at the latest after the drain timeout. */
@@ -372,6 +378,7 @@ final class NodeRuntime {
     return state.isMember()
         && state.isLeased(clock.getAsLong())
         && clock.getAsLong() >= readyNanos
+        && !dataPort.isBlocked()
         && !drainMonitor.isDraining()
         && !stopRequest.isDone();
   }
@@ -410,6 +417,7 @@ final class NodeRuntime {
   private final class DataOwner implements DataDriver.Owner {
     @Override
     public void submitCommands(List<ControlCommand> commands) {
+      commands.forEach(dataPort::handleCommand);
       control.submitCommands(commands);
     }
 

@@ -9,8 +9,12 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
+import io.kinetra.core.transport.Channel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +75,42 @@ class NodeReadinessTest {
       assertThat(node.findServiceProblems()).singleElement().asString().contains("echo");
       assertThat(node.getStatus().failures().lastFailedStart())
           .contains("echo/bad-2", "unreadable");
+    }
+  }
+
+  @Test
+  void isNotReadyWhileItsDataPortIsBlocked() throws Exception {
+    AtomicBoolean isBlocked = new AtomicBoolean();
+    try (EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> builder.addKind(ECHO))) {
+      List<KinetraNode> nodes = new ArrayList<>();
+      for (int index = 0; index < 3; index++) {
+        nodes.add(
+            cluster.startNode(
+                index,
+                builder ->
+                    builder.outboundDecorator(
+                        (channel, next) ->
+                            (destination, buffer, offset, length) -> {
+                              if (channel == Channel.CONTROL || !isBlocked.get()) {
+                                next.send(destination, buffer, offset, length);
+                              }
+                            })));
+      }
+      nodes.get(0).initialize();
+      EmbeddedCluster.waitUntil(() -> nodes.stream().allMatch(KinetraNode::isReady));
+
+      isBlocked.set(true);
+      EmbeddedCluster.waitUntil(
+          () ->
+              nodes.stream()
+                  .anyMatch(
+                      member ->
+                          member.getStatus().isLeased()
+                              && !member.isReady()
+                              && member.getStatus().isLeased()));
+
+      isBlocked.set(false);
+      EmbeddedCluster.waitUntil(() -> nodes.stream().allMatch(KinetraNode::isReady));
     }
   }
 }

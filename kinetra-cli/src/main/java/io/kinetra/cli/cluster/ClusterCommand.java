@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
       FaultCommands.Resume.class
     })
 public final class ClusterCommand {
-  private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(45);
+  private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(60);
 
   /** Longer than a starting seed stays silent, and than an automatic recovery takes. */
   private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(15);

@@ -2,9 +2,12 @@ package io.kinetra.node.socket;
 
 import io.kinetra.core.model.NodeAddress;
 import java.net.UnknownHostException;
+import java.security.Security;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +21,8 @@ public final class SeedList {
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SeedList.class);
+
+  private static final int DEFAULT_CACHE_SECONDS = 30;
 
   private final List<HostPort> seeds;
   private final Resolver resolver;
@@ -64,5 +69,22 @@ public final class SeedList {
 
   public boolean containsNames() {
     return !seeds.stream().allMatch(HostPort::isNumeric);
+  }
+
+  /**
+   * Returns for how long a node with these seeds and this JVM's DNS cache may keep an outdated
+   * address.
+   */
+  public long getPropagationNanos(long refreshIntervalNanos) {
+    if (seeds.stream().allMatch(seed -> seed.isNumeric() || seed.host().equals("localhost"))) {
+      return 0;
+    }
+    String ttl =
+        Objects.requireNonNullElse(
+            Security.getProperty("networkaddress.cache.ttl"),
+            System.getProperty("sun.net.inetaddr.ttl", ""));
+    return refreshIntervalNanos
+        + TimeUnit.SECONDS.toNanos(
+            ttl.matches("[0-9]{1,9}") ? Integer.parseInt(ttl) : DEFAULT_CACHE_SECONDS);
   }
 }

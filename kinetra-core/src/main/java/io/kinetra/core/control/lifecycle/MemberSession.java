@@ -207,11 +207,11 @@ final class MemberSession {
 
   /**
    * Handles the notice of a side with other settings, which was founded during a split. The sides
-   * cannot merge, so the members of the smaller view end, whether it works or not; returns whether this one has.
+   * cannot merge, so the members of the smaller view end, whether it works or not; returns whether
+   * this one has.
    */
   boolean yieldToOtherSettings(long nowNanos, NodeAddress source, ViewNotice notice) {
-    if (notice.hasQuorum()
-        && notices.isOutrankedBy(nowNanos, notice, getView().getMemberCount())) {
+    if (notice.hasQuorum() && notices.isOutrankedBy(nowNanos, notice, getView().getMemberCount())) {
       informer = source;
       end(nowNanos, 0);
     } else {

@@ -58,6 +58,9 @@ final class ShareController {
     minDelayNanos = Math.min(minDelayNanos, delayNanos);
     if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
       double step = computeStep(nowNanos - intervalStartNanos);
+      // An idle loop is polled rarely, and each update postpones the share's expiry.
+      long intervalCount = (nowNanos - intervalStartNanos) / INTERVAL_NANOS;
+      step *= delayNanos == 0 ? intervalCount : 1;
       double level =
           share.getExactLevel(nowNanos) + step - (step > MAX_ABSORBED_STEP ? 0 : reserve);
       reserve = Math.max(0, Math.min(-level, MAX_RESERVE));

@@ -1,6 +1,5 @@
 package io.kinetra.core.control.lifecycle;
 
-import org.junit.jupiter.api.Test;
 import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.recovery.Blocker;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -72,23 +72,26 @@ class RefusedNodeTest {
     cluster.waitUntilConverged(10 * SECOND);
   }
 
-@Test
-void endsNoMemberOfALargerViewThatLacksItsQuorum() {
- ControlCluster cluster = ControlCluster.startFormed(1, 4);
- cluster.monitor.isEnabled = false;
- cluster.runFor(SECOND);
- cluster.config = Config.DEFAULT.with(ControlConfig.POLICY, "available");
- cluster.split(index -> index == 3);
- cluster.start(3, cluster.get(3).hint);
- cluster.runFor(20 * SECOND);
- cluster.rules.add((from, to, datagram) -> Math.max(from, to) < 3 ? ControlCluster.NetworkRule.DROP : 0);
- cluster.runFor(8 * SECOND);
+  @Test
+  void endsNoMemberOfALargerViewThatLacksItsQuorum() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 4);
+    cluster.monitor.isEnabled = false;
+    cluster.runFor(SECOND);
+    cluster.config = Config.DEFAULT.with(ControlConfig.POLICY, "available");
+    cluster.split(index -> index == 3);
+    cluster.start(3, cluster.get(3).hint);
+    cluster.runFor(20 * SECOND);
+    cluster.rules.add(
+        (from, to, datagram) -> Math.max(from, to) < 3 ? ControlCluster.NetworkRule.DROP : 0);
+    cluster.runFor(8 * SECOND);
 
- cluster.rules.remove(0);
- cluster.runFor(3 * SECOND);
- cluster.rules.clear();
- cluster.runFor(10 * SECOND);
+    cluster.rules.remove(0);
+    cluster.runFor(3 * SECOND);
+    cluster.rules.clear();
+    cluster.runFor(10 * SECOND);
 
- assertThat(cluster.listRunning()).extracting(process -> process.getState().generation()).containsExactly(1, 1, 1, 0);
-}
+    assertThat(cluster.listRunning())
+        .extracting(process -> process.getState().generation())
+        .containsExactly(1, 1, 1, 0);
+  }
 }
