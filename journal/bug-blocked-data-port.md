@@ -15,7 +15,7 @@ shards and is not ready until a probe is answered, and is evicted again otherwis
 last good peer only, so that peer's fault impaired healthy nodes: 3 of 259 searched seeds broke S2.
 
 **Found on the way.** An idle node raised its admit share by one step per poll, not per interval, so it could still refuse a call 5 s after an
-overload. `DrainStateTest.waitsForASlowLinkAndStopsEachActorOnce` showed that on 6 of 20 seeds without the probes, and on 8 with them. The step now follows the elapsed time.
+overload. `DrainStateTest.waitsForASlowLinkAndStopsEachActorOnce` showed that on 6 of 20 seeds without the probes, and on 8 with them. The step now follows the elapsed time, and none of the 20 fails.
 
 **Test.** `NodeImpairmentTest`. On real processes, calls failed for 6 s of 60 with a blocked member, and for none with a blocked joiner.
 

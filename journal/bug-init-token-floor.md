@@ -12,3 +12,7 @@ The command waits for a view above the floor.
 **Test.** `RecoveryTest.raisesTheTokenFloorOfAWorkingClusterOnInit`.
 
 **Cost.** None.
+
+**Left open,** each with an expected failure and no attempted fix. Founders get their generation before a member has read the store, so it can be
+lower than in the previous cluster; the cluster id differs, and tokens still rise. Under `available`, two sides can give an address whose disk was
+emptied the same generation, most easily after the same floor has raised both.

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recovery from the members' disks, with three seeds that are not declared complete. */
 class AutomaticRecoveryTest {
@@ -281,5 +282,21 @@ class AutomaticRecoveryTest {
     restartWithOwnDisk(cluster, IntStream.of(0, 1, 3));
 
     cluster.waitUntilConverged(8 * SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F67: after half of the nodes have left, a graceful stop needs every seed",
+      withExceptions = AssertionError.class)
+  void continuesAfterAGracefulStopWithoutHalfOfItsFormerMembers() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 4);
+    for (int index = 3; index >= 0; index--) {
+      cluster.get(index).submit(new ControlCommand.Drain());
+      cluster.runFor(2 * SECOND);
+    }
+
+    restartWithOwnDisk(cluster, IntStream.of(0, 1));
+
+    cluster.waitUntilConverged(30 * SECOND);
   }
 }

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.ViewNumbers;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two views of a cluster whose only seed is node 0 become one when the network heals. */
 class DivergedViewTest {
@@ -91,5 +94,49 @@ class DivergedViewTest {
     assertThat(cluster.get(3).isLeased()).isTrue();
     assertThat(cluster.get(0).getState().generation()).isEqualTo(1);
     cluster.waitUntilConverged(0, index -> index < 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F5: two sides can give an address with an empty disk the same generation",
+      withExceptions = AssertionError.class)
+  void givesAnAddressDifferentGenerationsOnTwoSides() {
+    ControlCluster cluster = startCluster(1, 5, "available");
+    cluster.get(4).crash();
+    cluster.split(index -> index < 2 || index == 4);
+    cluster.runFor(20 * SECOND);
+    cluster
+        .listRunning()
+        .forEach(
+            process ->
+                process.submit(
+                    new ControlCommand.RaiseTokenFloor(ViewNumbers.toLowestToken(50_000))));
+    cluster.runFor(5 * SECOND);
+    cluster.start(4, new byte[0]);
+    cluster.runFor(5 * SECOND);
+    int generation = cluster.get(4).getState().generation();
+
+    cluster.rules.clear();
+    cluster.split(index -> index < 2);
+    cluster.seeds = List.of(ControlCluster.getAddress(2));
+    cluster.start(4, new byte[0]);
+    cluster.runFor(5 * SECOND);
+
+    assertThat(cluster.get(4).getState().generation()).isNotEqualTo(generation);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F3: a forced recovery cannot tell members behind a split from dead ones",
+      withExceptions = AssertionError.class)
+  void servesNothingBesideARunningQuorumBeforeTheHeal() {
+    ControlCluster cluster = startCluster(1, 3, "exclusive");
+    cluster.split(index -> index == 0);
+    cluster.runFor(10 * SECOND);
+
+    cluster.get(0).submit(new ControlCommand.Recover());
+    cluster.runFor(10 * SECOND);
+
+    assertThat(cluster.get(0).isLeased()).isFalse();
   }
 }

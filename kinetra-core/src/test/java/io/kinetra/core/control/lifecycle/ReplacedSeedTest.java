@@ -9,12 +9,14 @@ import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.ViewNumbers;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** There is one cluster after its seeds have lost their disks. */
 class ReplacedSeedTest {
@@ -153,5 +155,19 @@ class ReplacedSeedTest {
         .forEach(process -> process.submit(new ControlCommand.UpdateSeeds(cluster.seeds)));
 
     cluster.waitUntilConverged(3 * SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F5: founders get their generation before the store's floor is read",
+      withExceptions = AssertionError.class)
+  void givesTheFoundersOfANewClusterAGenerationAboveTheFloorOfTheStore() {
+    ControlCluster cluster = startCluster(3, 3, "exclusive");
+    replaceCluster(cluster);
+
+    cluster.get(0).submit(new ControlCommand.RaiseTokenFloor(ViewNumbers.toLowestToken(50_000)));
+    cluster.runFor(10 * SECOND);
+
+    assertThat(cluster.get(0).getState().generation()).isGreaterThan(50_000);
   }
 }
