@@ -66,8 +66,8 @@ class LargeReplyOverloadTest {
               (skippedCount, latenessNanos) -> system.ask(target, 1L, outcomes::add));
         });
     cluster.runFor(Duration.ofSeconds(5));
-outcomes.clear();
-cluster.runFor(Duration.ofSeconds(10));
+    outcomes.clear();
+    cluster.runFor(Duration.ofSeconds(10));
 
     assertThat(outcomes).hasSizeGreaterThan(400).allMatch(Outcome.Ok.class::isInstance);
   }
