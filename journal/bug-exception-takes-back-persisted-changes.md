@@ -16,4 +16,5 @@ Decoding the last write and running the earlier callbacks again would save the e
 **Test.** `DurableExceptionTest`; its six cases fail without the fix.
 
 **Cost.** One encoding for each persisting callback, where there was one for each write. That matters only for an actor that persists
-faster than the store confirms; it was not measured. While earlier changes wait for the store, so does the failure and its log line.
+faster than the store confirms: with a state of 0.7 MB, one took 2,675 and 3,389 of 10,000 messages in 10 s, where
+it had taken all. The rest were refused at the sender. The fix stays, because the bug lost accepted changes. While earlier changes wait for the store, so does the failure and its log line.

@@ -8,13 +8,16 @@ confirmed saves and reminders. After the heal, the large side's activations serv
 learned of that only at its next write.
 
 **Fix.** When a view under `available` admits a member, `ClaimChecks` puts an `Input.ClaimCheck` before the messages of each activation
-that uses the store. A durable actor holds its messages and writes, and a plain one loads. A rejection stops either. The effect's
-queue and the writers' backoff pace the checks.
+that uses the store. It asks the store with `transferAll`, which carries no state, and stops if the claim is gone. A durable
+actor holds its messages meanwhile.
+
+The first version checked a durable actor with a write. An independent model-run attempt to break it found that this encoded all states
+at once: a join ended a node whose states took 150 of its 400 MiB. It also skipped a plain actor that had moved and not saved since.
 
 Comparing tokens in the registry would miss a duplicate that has stopped. Checking only for members that this node saw evicted would
 miss those that joined the other side, or nodes that joined this one. Only the return of an address that has drained is exempt.
 
-**Test.** `DurableMergeTest`.
+**Tests.** `DurableMergeTest` and `MovedClaimTest.stopsAFencedMovedActorWhenAMemberJoins`.
 
 **Cost.** Under `available`, such a join costs one store operation for each activation, and durable actors refuse requests if the
 store is down then. Recordings have a new input type. If the other side is lost for good and no node ever joins, a fenced activation

@@ -52,7 +52,7 @@ final class CheckpointSession implements ActorLocal {
   private CheckpointSession(ActorContext<?, ?> context) {
     this.context = context;
     claim = context.getLocal(StoreClaim.class, StoreClaim::new);
-    claim.checker = () -> checkClaim(Checkpoints.MIN_RETRY_NANOS);
+    claim.checker = () -> checkClaim(failure -> {});
     writer =
         new Writer(
             context.getSelf().kind().name(),
@@ -90,20 +90,43 @@ final class CheckpointSession implements ActorLocal {
     claim.checker = checker;
   }
 
-  /** A moved state is checked by its first save instead, because a load would take the claim. */
-  private void checkClaim(long retryNanos) {
-    if (decodeTokens().length == 0 || listSourceTokens().length > 0) {
+  /**
+   * Stops the activation unless it, or the source of its moved state, holds the claim. {@code
+   * callback} receives each failure of the store, and at last null.
+   */
+  void checkClaim(WriteCallback callback) {
+    attemptCheck(0, Checkpoints.MIN_RETRY_NANOS, callback);
+  }
+
+  private void attemptCheck(int sourceIndex, long retryNanos, WriteCallback callback) {
+    long[] sourceTokens = listSourceTokens();
+    boolean hasSource = sourceTokens.length > 0;
+    Runnable retry =
+        () ->
+            attemptCheck(
+                sourceIndex, Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS), callback);
+    if (decodeTokens().length == 0 || (hasSource && sourceTokens[0] < 0)) {
+      callback.complete(null); // The state in memory continues no checkpoint.
+      return;
+    } else if (!isClaimConfirmed && !hasSource) {
+      context.schedule(retryNanos, retry); // The store may not have its first claim yet.
       return;
     }
+    long[] unusedSourceTokens = beginClaim();
+    long token =
+        sourceIndex < sourceTokens.length ? sourceTokens[sourceIndex] : writer.fencingToken();
     context.runEffect(
-        CheckpointStore.LOAD,
-        writer,
+        StoreEffects.CHECK_CLAIM,
+        new CheckpointStore.Transfer(token, writer),
         outcome -> {
-          if (!(outcome instanceof Outcome.Ok<Loaded> ok)) {
-            context.schedule(
-                retryNanos,
-                () -> checkClaim(Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS)));
-          } else if (!ok.value().isOwner()) {
+          if (!(outcome instanceof Outcome.Ok<Boolean> ok)) {
+            context.schedule(retryNanos, retry);
+            callback.complete(describeFailure(outcome));
+          } else if (ok.value()) {
+            callback.complete(null);
+          } else if (sourceIndex + 1 < sourceTokens.length) {
+            attemptCheck(sourceIndex + 1, retryNanos, callback);
+          } else {
             context.stop();
           }
         });
@@ -170,6 +193,7 @@ final class CheckpointSession implements ActorLocal {
     WireReader reader = new WireReader().wrap(snapshot);
     writer = new Writer(writer.kind(), writer.name(), writer.fencingToken(), reader.readVarInt());
     sequence = reader.readVarLong();
+    isClaimConfirmed = Arrays.equals(decodeTokens(), new long[] {writer.fencingToken()});
     rewriter = reader.readBoolean() ? StateRewriter.readSnapshot(reader) : null;
     waitingCallbacks = List.of();
     isWriting = false;

@@ -41,9 +41,11 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   private @Nullable Cancellable reminderTimer;
   private long armedWakeUpVersion = -1;
 
-  /** Messages wait until this version is durable, which proves that the claim still holds. */
-  private long claimCheckVersion;
+  /** The checks of the claim that the store has yet to answer. Messages wait for them. */
+  private int claimCheckCount;
 
+  private @Nullable Cancellable claimCheckTimer;
+  private String claimCheckFailure = StateWriter.NO_ANSWER;
   private long lastActivityNanos;
 
   /** The reminders that were due at the start; null once one has fired or none is near. */
@@ -105,7 +107,11 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
    * Returns null while a write is under way, the actor is stopping, or a first reminder is near.
    */
   byte @Nullable [] saveSnapshot() {
-    if (!writer.isIdle() || isStopping || isFailing || startReminders != null) {
+    if (!writer.isIdle()
+        || isStopping
+        || isFailing
+        || startReminders != null
+        || claimCheckCount > 0) {
       return null;
     }
     WireWriter snapshot = new WireWriter();
@@ -130,7 +136,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   }
 
   void handleMessage(M message, Reply<R> reply) {
-    String overdueCause = writer.findOverdueCause();
+    String overdueCause = findOverdueCause();
     if (overdueCause != null) {
       reply.refuse(Refusal.UNAVAILABLE, overdueCause);
       return;
@@ -374,10 +380,34 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     writer.flush();
   }
 
-  /** If the store rejects the write, this activation stops, and its successor gets the messages. */
+  /** If the claim is gone, this activation stops, and its successor gets the messages. */
   private void checkClaim() {
-    persistWakeUp();
-    claimCheckVersion = state.getVersion();
+    if (claimCheckCount++ == 0) {
+      claimCheckFailure = StateWriter.NO_ANSWER;
+      claimCheckTimer =
+          context.schedule(
+              StateWriter.MAX_WAIT_NANOS,
+              () -> {
+                claimCheckTimer = null;
+                updateGates();
+              });
+    }
+    CheckpointSession.of(context)
+        .checkClaim(
+            failure -> {
+              if (failure != null) {
+                claimCheckFailure = failure;
+              } else if (--claimCheckCount == 0 && claimCheckTimer != null) {
+                claimCheckTimer.cancel();
+              }
+              updateGates();
+            });
+  }
+
+  private @Nullable String findOverdueCause() {
+    return claimCheckCount > 0 && claimCheckTimer == null
+        ? claimCheckFailure
+        : writer.findOverdueCause();
   }
 
   private void persistWakeUp() {
@@ -390,16 +420,12 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     if (!writer.hasPendingVersion()) {
       throwDeferredFailure();
     }
-    String overdueCause = writer.findOverdueCause();
+    String overdueCause = findOverdueCause();
     if (overdueCause != null) {
       gate.failReplies(Outcome.Unknown.STORE_FAILURE_PREFIX + overdueCause);
       inputGate.setStoreOverdue(overdueCause);
     } else {
-      inputGate.setClosed(
-          isStopping
-              || isFailing
-              || gate.isBacklogged()
-              || writer.getDurableVersion() < claimCheckVersion);
+      inputGate.setClosed(isStopping || isFailing || gate.isBacklogged() || claimCheckCount > 0);
     }
   }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateWriter {
   /** Shorter than the default request timeout, so that a caller learns of the store's fault. */
-  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+  static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
   static final String NO_ANSWER = "the checkpoint store does not answer";
 

@@ -40,6 +40,15 @@ final class StoreEffects {
           LOAD_AND_SAVE.maxConcurrency(),
           LOAD_AND_SAVE.timeout());
 
+  /** Asks whether a writer holds its claim, or takes it from a source. It carries no state. */
+  static final Effect<CheckpointStore.Transfer, Boolean> CHECK_CLAIM =
+      new Effect<>(
+          "kinetra.checkpoint.check_claim",
+          Codecs.forType(CheckpointStore.Transfer.class),
+          Codecs.BOOLEAN,
+          LOAD_AND_SAVE.maxConcurrency(),
+          LOAD_AND_SAVE.timeout());
+
   record TakenWakeUps(List<String> names, long leaseEndMillis) {}
 
   static final Effect<CheckpointStore.Poll, TakenWakeUps> TAKE_WAKE_UPS =
@@ -56,6 +65,7 @@ final class StoreEffects {
     builder
         .addBatchEffect(CheckpointStore.LOAD, store::loadAll)
         .addBatchEffect(CheckpointStore.SAVE, store::saveAll)
+        .addBatchEffect(CHECK_CLAIM, store::transferAll)
         .addBatchEffect(
             LOAD_AND_SAVE,
             writes ->

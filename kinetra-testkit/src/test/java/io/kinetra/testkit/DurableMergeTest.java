@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.testkit.ScriptedCluster.Script;
 import java.time.Duration;
 import java.util.List;
@@ -63,6 +64,29 @@ class DurableMergeTest {
   @SimulationTest(seedCount = 2)
   void replacesAFencedActivationOfTheSmallerSide(SimulationRun run) {
     assertSurvivorServesTheStoredState(run, 2, 0);
+  }
+
+  @SimulationTest(seedCount = 1)
+  void checksAClaimWithoutWritingTheStateAndWaitsForTheStore(SimulationRun run) {
+    SimulatedCluster cluster =
+        actors.start(
+            run.buildCluster(3)
+                .setConfig("ownership.policy", "available")
+                .setConfig("placement.enabled", "false"));
+    cluster.create(0, actors.kind.getRef("a"), Placement.LOCAL);
+    actors.runSeconds(1);
+    actors.ask("a", context -> context.setState(new long[] {7}));
+
+    actors.store.isDown = true;
+    cluster.crash(2).restart(2).runUntilConverged(Duration.ofSeconds(30));
+    actors.runSeconds(2);
+    assertThat(actors.tryAsk("a", CREDIT).toString()).contains("UNAVAILABLE", "the store is down");
+    actors.store.isDown = false;
+    actors.runSeconds(3);
+
+    assertThat(actors.readBalance("a")).isEqualTo(7);
+    assertThat(actors.store.rows.load(new Writer("scripted", "a", Long.MAX_VALUE)).state())
+        .isNull();
   }
 
   @SimulationTest(seedCount = 2)

@@ -13,6 +13,7 @@ import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.sim.ClusterBuilder;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
@@ -23,6 +24,8 @@ import io.kinetra.store.DurableKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A state that has moved is written only if its source still holds the claim. */
 class MovedClaimTest {
@@ -187,6 +190,46 @@ class MovedClaimTest {
 
     assertThat(add(PLAIN, 1)).isInstanceOf(Outcome.Unknown.class);
     assertThat(read(PLAIN).value()).isEqualTo(100);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void stopsAFencedMovedActorWhenAMemberJoins(SimulationRun run) {
+    assertJoinStopsFencedMovedActor(run.buildCluster(3), true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F14: only an activation with a Checkpoints object checks its claim",
+      withExceptions = AssertionError.class)
+  void stopsAFencedMovedActorThatCreatesItsCheckpointsLater() {
+    assertJoinStopsFencedMovedActor(SimulatedCluster.builder(1, 3), false);
+  }
+
+  private void assertJoinStopsFencedMovedActor(
+      ClusterBuilder clusterBuilder, boolean isCalledAfterMove) {
+    cluster =
+        clusterBuilder
+            .setConfig("ownership.policy", "available")
+            .addApplication(store)
+            .addApplication(builder -> builder.addKind(PLAIN))
+            .start();
+    cluster.runFor(Duration.ofSeconds(2)).create(2, PLAIN.getRef("a"), Placement.LOCAL);
+    add(PLAIN, 10);
+    Writer rival = new Writer(PLAIN.name(), "a", read(PLAIN).fencingToken() + 1);
+    cluster.leave(2).runUntil("the drain", Duration.ofSeconds(20), () -> !cluster.isRunning(2));
+    cluster.restart(2).runUntilConverged(Duration.ofSeconds(20));
+    if (isCalledAfterMove) {
+      read(PLAIN);
+    }
+
+    store.rows.save(new Write(rival, 1, Codecs.toBytes(Codecs.LONG, 5_000L)));
+    cluster
+        .crash(2)
+        .restart(2)
+        .runUntilConverged(Duration.ofSeconds(30))
+        .runFor(Duration.ofSeconds(5));
+
+    assertThat(read(PLAIN).value()).isEqualTo(5_000);
   }
 
   @SimulationTest(seedCount = 2)
