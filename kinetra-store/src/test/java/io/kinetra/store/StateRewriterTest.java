@@ -230,4 +230,16 @@ class StateRewriterTest {
     assertThat(rewriteChest(Map.of("a", new Old.Item(4), "b", new Old.Item(3))))
         .isEqualTo(Map.of("a", new New.Item(4, 40), "b", new New.Item(3, 30)));
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "F50: the extraction keeps a copy of the restored value",
+      withExceptions = AssertionError.class)
+  void keepsNoCopyOfAStateWithoutUnknownComponents() {
+    StoredState state = StoredState.encode(Codecs.forType(byte[].class), new byte[1_000]);
+
+    StateRewriter rewriter = new StateRewriter(state.toBytes(), state.schema());
+
+    assertThat(rewriter).extracting("unknownComponents").isNull();
+  }
 }

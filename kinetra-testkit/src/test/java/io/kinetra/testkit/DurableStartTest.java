@@ -3,12 +3,22 @@ package io.kinetra.testkit;
 import static io.kinetra.testkit.ScriptedCluster.CREDIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
+import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.CheckpointStore;
+import io.kinetra.store.Checkpoints;
 import io.kinetra.store.DurableContext;
 import io.kinetra.testkit.ScriptedCluster.Script;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The reminders and watches of a durable actor that is starting. */
 class DurableStartTest {
@@ -76,6 +86,71 @@ class DurableStartTest {
     assertThat(attemptMillis)
         .map(millis -> Math.round((millis - attemptMillis.get(0)) / 500.0))
         .containsExactly(0L, 1L, 3L, 7L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "D10: create is answered before the wake-up is durable",
+      withExceptions = AssertionError.class)
+  void confirmsACreationOnlyOnceTheActorWouldRestart() {
+    actors.definition = actors.definition.withRestartAfterHostLoss();
+    actors.start(SimulatedCluster.builder(1, 3));
+    actors.startScript = context -> startCount++;
+    assertThat(actors.cluster.create(0, actors.kind.getRef("a"), Placement.PRIMARY))
+        .isInstanceOf(Outcome.Ok.class);
+
+    actors.store.isDown = true;
+    assertThat(actors.cluster.create(0, actors.kind.getRef("b"), Placement.PRIMARY))
+        .isInstanceOf(Outcome.Unknown.class);
+    assertThat(actors.cluster.create(0, actors.kind.getRef("c"), Placement.LOCAL))
+        .isInstanceOf(Outcome.Unknown.class);
+    actors.runSeconds(34);
+    actors.store.isDown = false;
+    actors.runSeconds(3);
+
+    assertThat(startCount).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F50: a batch of loads is not bounded by its results",
+      withExceptions = AssertionError.class)
+  void restoresLargeStatesInSmallBatches() {
+    List<Integer> batchSizes = new ArrayList<>();
+    byte[] state = Codecs.toBytes(Codecs.BYTES, new byte[1 << 20]);
+    ActorKind<Long, Long> kind =
+        ActorKind.<Long, Long>of(
+                "large",
+                Codecs.LONG,
+                Codecs.LONG,
+                () ->
+                    (context, message, reply) ->
+                        new Checkpoints<>(context, Codecs.BYTES).restore(stored -> startCount++))
+            .withActivationOnDemand();
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(1, 1)
+            .addApplication(
+                builder ->
+                    builder
+                        .addKind(kind)
+                        .addBatchEffect(
+                            CheckpointStore.LOAD,
+                            writers -> {
+                              batchSizes.add(writers.size());
+                              return Collections.nCopies(
+                                  writers.size(), new CheckpointStore.Loaded(true, state));
+                            }))
+            .start()
+            .runFor(Duration.ofSeconds(2));
+
+    cluster.execute(
+        0,
+        system ->
+            IntStream.range(0, 60).forEach(index -> system.tell(kind.getRef("a" + index), 0L)));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(startCount).isEqualTo(60);
+    assertThat(batchSizes).allMatch(size -> size <= 8);
   }
 
   @SimulationTest(seedCount = 2)

@@ -3,13 +3,17 @@ package io.kinetra.testkit;
 import static io.kinetra.testkit.ScriptedCluster.CREDIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
+import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.DurableContext;
 import io.kinetra.testkit.ScriptedCluster.Script;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The last changes of an activation reach the store, or the drain reports their loss. */
 class DurableStopTest {
@@ -75,6 +79,27 @@ class DurableStopTest {
     restartAfterExit();
 
     assertThat(actors.drainLosses).singleElement().asString().contains("actor.max_message_size");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S6: the first save after a move is larger than a save",
+      withExceptions = AssertionError.class)
+  void movesAStateJustBelowTheSizeLimit() {
+    actors.start(SimulatedCluster.builder(1, 3).setConfig("actor.max_message_size", "64KiB"));
+    AtomicLong length = new AtomicLong(64 << 10);
+    while (!(actors.tryAsk("a", context -> context.persist(new long[length.intValue()]))
+        instanceof Outcome.Ok)) {
+      length.decrementAndGet();
+    }
+    long[] state = new long[length.intValue() - 1];
+    state[0] = 7;
+    int host = actors.cluster.findNode(actors.ask("a", context -> context.setState(state)).host());
+
+    actors.cluster.leave(host);
+    actors.waitForExit(host);
+
+    assertThat(actors.readBalance("a")).isEqualTo(7);
   }
 
   @SimulationTest(seedCount = 2)

@@ -1,0 +1,244 @@
+package io.kinetra.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Reply;
+import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.Checkpoints;
+import io.kinetra.store.DurableKind;
+import io.kinetra.store.InMemoryCheckpointStore;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Confirmed checkpoints through deploys and rollbacks that change their actor or their type. */
+class CheckpointReleasesTest {
+  record Coins(long coins) {}
+
+  record Gems(long coins, long gems) {}
+
+  record OldChest(List<Coins> bags) {}
+
+  record NewChest(List<Gems> bags) {}
+
+  private static final Codec<Coins> COINS = Codecs.forType(Coins.class);
+  private static final Codec<Gems> GEMS = Codecs.forType(Gems.class);
+
+  private SimulatedCluster cluster;
+  private ActorKind<Boolean, String> release;
+
+  /** The state that the next message saves, or null. */
+  private Object nextState;
+
+  /** Restores at its first message, unless its state has moved. */
+  private final class PlainActor<S> implements Actor<Boolean, String> {
+    private final Codec<S> codec;
+    private final Codec<S> movedCodec;
+    private S state;
+
+    PlainActor(Codec<S> codec, Codec<S> movedCodec) {
+      this.codec = codec;
+      this.movedCodec = movedCodec;
+    }
+
+    @Override
+    public void onMessage(
+        ActorContext<Boolean, String> context, Boolean message, Reply<String> reply) {
+      Checkpoints<S> checkpoints = new Checkpoints<>(context, codec);
+      if (nextState != null) {
+        state = getNextState();
+        checkpoints.save(state, isDurable -> reply.send("saved"));
+      } else if (state == null) {
+        checkpoints.restore(
+            stored -> {
+              state = stored.orElseThrow();
+              reply.send(state.toString());
+            });
+      } else {
+        reply.send(state.toString());
+      }
+    }
+
+    @Override
+    public byte[] saveState() {
+      return Codecs.toBytes(movedCodec, state);
+    }
+
+    @Override
+    public void restoreState(byte[] bytes) {
+      state = Codecs.fromBytes(movedCodec, bytes);
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private <S> S getNextState() {
+    return (S) nextState;
+  }
+
+  private <S> ActorKind<Boolean, String> createPlainKind(Codec<S> codec, Codec<S> movedCodec) {
+    return ActorKind.of(
+            "account", Codecs.BOOLEAN, Codecs.STRING, () -> new PlainActor<>(codec, movedCodec))
+        .withActivationOnDemand();
+  }
+
+  private <S> ActorKind<Boolean, String> createDurableKind(Codec<S> codec, S initialState) {
+    return DurableKind.<S, Boolean, String>of(
+            "account",
+            codec,
+            () -> initialState,
+            Codecs.BOOLEAN,
+            Codecs.STRING,
+            () ->
+                (context, message, reply) -> {
+                  if (nextState != null) {
+                    context.persist(getNextState());
+                  }
+                  reply.send(context.getState().toString());
+                })
+        .toKind();
+  }
+
+  private void startAndSave(ActorKind<Boolean, String> kind, Object state) {
+    release = kind;
+    cluster =
+        SimulatedCluster.builder(1, 2)
+            .addApplication(new InMemoryCheckpointStore())
+            .addApplication(builder -> builder.addKind(release))
+            .start();
+    cluster.runFor(Duration.ofSeconds(2));
+    exchangeState(state);
+  }
+
+  private void deploy(ActorKind<Boolean, String> kind, int... nodes) {
+    release = kind;
+    for (int node : nodes) {
+      cluster
+          .leave(node)
+          .runUntil("the drain", Duration.ofSeconds(30), () -> !cluster.isRunning(node));
+      cluster.restart(node).runFor(Duration.ofSeconds(3));
+    }
+  }
+
+  private void restartAll(ActorKind<Boolean, String> kind) {
+    release = kind;
+    cluster
+        .crash(0, 1)
+        .restart(0, 1)
+        .runUntilConverged(Duration.ofSeconds(60))
+        .runFor(Duration.ofSeconds(5));
+  }
+
+  private String exchangeState(Object state) {
+    nextState = state;
+    Outcome<String> outcome = cluster.ask(0, release.getRef("a"), true);
+    return outcome instanceof Outcome.Ok<String> ok ? ok.value() : outcome.toString();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "U7: a durable kind declares no type of its moved state",
+      withExceptions = AssertionError.class)
+  void refusesANodeOnWhichAMovableKindIsDurable() {
+    startAndSave(createPlainKind(COINS, COINS), new Coins(500));
+
+    deploy(createDurableKind(COINS, new Coins(0)), 1);
+
+    var views = cluster.getEvents().getViewChanges();
+    assertThat(views.get(views.size() - 1).memberCount()).isOne();
+    cluster.crash(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S5: a durable actor writes any moved bytes",
+      withExceptions = AssertionError.class)
+  void neverWritesAPlainActorsMovedStateAsADurableOne() {
+    Codec<Coins> handWritten =
+        Codecs.of((value, writer) -> COINS.encode(new Coins(1), writer), reader -> new Coins(1));
+    startAndSave(createPlainKind(COINS, handWritten), new Coins(500));
+
+    deploy(createDurableKind(COINS, new Coins(0)), 0, 1);
+
+    assertThat(exchangeState(null)).isEqualTo("Coins[coins=500]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "U7: the scalar codecs have no schema in the store",
+      withExceptions = AssertionError.class)
+  void refusesToReadARecordWithAScalarCodec() {
+    startAndSave(createDurableKind(COINS, new Coins(0)), new Coins(500));
+
+    restartAll(createDurableKind(Codecs.LONG, 0L));
+
+    assertThat(exchangeState(2L)).contains("START_FAILED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "U8: restored unknown components do not move",
+      withExceptions = AssertionError.class)
+  void movesTheComponentsThatAnOldReleaseOnlyRestored() {
+    startAndSave(createPlainKind(GEMS, GEMS), new Gems(1, 700));
+    restartAll(createPlainKind(COINS, COINS));
+    exchangeState(null);
+
+    deploy(createPlainKind(GEMS, GEMS), 0, 1);
+
+    assertThat(exchangeState(null)).isEqualTo("Gems[coins=1, gems=700]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S5: the first save is guarded only after an old save",
+      withExceptions = AssertionError.class)
+  void savesNoStateThatAnOldReleaseRestoredAndMovedWithoutItsComponents() {
+    startAndSave(createPlainKind(GEMS, GEMS), new Gems(1, 700));
+    restartAll(createPlainKind(COINS, Codecs.of(COINS::encode, reader -> new Coins(1))));
+    exchangeState(null);
+
+    deploy(createPlainKind(GEMS, GEMS), 0, 1);
+
+    assertThat(exchangeState(new Gems(2, 0))).contains("Unknown");
+    assertThat(exchangeState(null)).isEqualTo("Gems[coins=1, gems=700]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S6: the guard of the first save refuses an intact state",
+      withExceptions = AssertionError.class)
+  void savesAStateThatMovedWholeThroughAnOldRelease() {
+    startAndSave(createPlainKind(GEMS, GEMS), new Gems(0, 7));
+    restartAll(release);
+    exchangeState(null);
+    deploy(createPlainKind(COINS, COINS), 0, 1);
+    exchangeState(new Coins(1));
+
+    deploy(createPlainKind(GEMS, GEMS), 0, 1);
+
+    assertThat(exchangeState(null)).isEqualTo("Gems[coins=1, gems=7]");
+    assertThat(exchangeState(new Gems(2, 7))).isEqualTo("saved");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "U9: a restore refuses a state that it cannot replace",
+      withExceptions = AssertionError.class)
+  void readsADurableStateThatItMustNotReplace() {
+    NewChest chest = new NewChest(List.of(new Gems(1, 5)));
+    startAndSave(createDurableKind(Codecs.forType(NewChest.class), chest), chest);
+    OldChest empty = new OldChest(List.of());
+
+    restartAll(createDurableKind(Codecs.forType(OldChest.class), empty));
+
+    assertThat(exchangeState(empty)).contains("cannot be replaced");
+    assertThat(exchangeState(null)).isEqualTo("OldChest[bags=[Coins[coins=1]]]");
+  }
+}
