@@ -10,7 +10,16 @@ target as rejecting, and 15 s after its first attempt a rejection was final.
 the first time that the actor was busy. `MovePacer` estimates the next states' lengths from the latest ones, and stops only as many
 actors as make 4 MiB, but at least two. The others keep serving.
 
+**Failed attempts.** That limit alone was too slow on a link with a delay: an independent model-run test of the fix lost 375 of 1,500
+states at `node.drain_timeout`. Keeping a constant 4 MiB in transit filled a link of 40 Mbit/s so far that a request was still refused
+5 s after the drain. The window now also follows what has arrived in the last half second
+(`DrainStateTest.fillsADelayedLinkWithMediumStates`).
+
+**Still open.** That test adds 25 ms of delay to running links, and now loses 955 states, in two of two runs. The links' shared window,
+which shrinks while the network seems to queue, takes that delay for a queue. In the simulator, 80 MB then need 31 s, and 7 s with the
+full window. `DrainStateTest.fillsALinkWhoseDelayHasGrown` is an expected failure.
+
 **Test.** `DrainStateTest.waitsForASlowLinkAndStopsEachActorOnce`, which loses states without the fix.
 
 **Cost.** A node's first moves start with two actors, and reach the full rate after about twenty small states. `node.drain_timeout`
-still ends a drain that needs longer.
+still ends a drain that needs longer. In the last run at 100 Mbit/s, 23 of 252 actors started once more on the draining node.

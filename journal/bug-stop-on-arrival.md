@@ -6,6 +6,8 @@ finished made the drain exit with 3, and their waiting messages became dead lett
 **Cause.** An activation that had asked to stop in its start callback never reported its start, so the stop counted as a failed start.
 
 **Fix.** A moved actor has started once its callback returns. Its stop is then an ordinary one, and its messages go to a successor.
-An actor that stops in any other start still refuses its messages, because each successor would do the same.
+The same holds for a created actor: a later independent model-run test found `create` refused for actors that had run and sent
+messages (`DrainCallTest.confirmsTheCreationOfAnActorThatStopsInItsStart`). An actor that stops in a start on demand still refuses its
+messages, because each successor would do the same.
 
 **Test.** `DrainCallTest.givesTheMessagesOfAnActorThatStopsOnArrivalToASuccessor`, which fails without the fix. **Cost.** None.

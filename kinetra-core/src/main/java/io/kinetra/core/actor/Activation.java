@@ -448,10 +448,10 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     } else if (input instanceof Input.Stop stop) {
       end(stop.reason, stop.winner, null, null);
     } else if (input instanceof HandOver handOver && !handOver.isFinished()) {
-      getExtras().handOver = handOver;
+      getExtras().handOver = handOver.replace(getExtras().handOver);
     } else if (input instanceof Input.HandOverTimeout timeout && !timeout.handOver.isFinished()) {
       timeout.handOver.isOverdue = true;
-      getExtras().handOver = timeout.handOver;
+      getExtras().handOver = timeout.handOver.replace(getExtras().handOver);
     } else if (input instanceof Input.ClaimCheck && extras != null && extras.claim != null) {
       extras.claim.checker.run();
     } else if (input instanceof Input.Suspend && phase == RUNNING) {
@@ -474,8 +474,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
       getLocal(StoreClaim.class, StoreClaim::new).encoded = start.claim;
     }
     runAsStart(() -> Objects.requireNonNull(actor).onStart(this, start.reason));
-    // A moved actor that has nothing left to do has arrived intact, and then finishes.
-    if (!isStopRequested || start.reason == StartReason.MIGRATED) {
+    // An actor that stops here has run. On demand, each successor would leave the same message.
+    if (!isStopRequested || start.reason != StartReason.ON_DEMAND) {
       emit(new Output.Started());
     }
   }

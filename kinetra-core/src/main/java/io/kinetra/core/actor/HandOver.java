@@ -33,6 +33,12 @@ public final class HandOver extends Input {
 
   private long deferredBytes;
   private volatile boolean isFinished;
+
+  /**
+   * Whether it was declined, but holds back calls until the next request, so that no loop restarts.
+   */
+  private boolean isBetweenAttempts;
+
   boolean isOverdue;
 
   public HandOver(HandOverRequest request) {
@@ -49,13 +55,27 @@ public final class HandOver extends Input {
     return isFinished;
   }
 
+  /** Takes over the refused calls of the {@code previous} request, and returns this one. */
+  HandOver replace(@Nullable HandOver previous) {
+    if (previous != null && previous.isBetweenAttempts) {
+      refusedCalls.addAll(previous.refusedCalls);
+      retriedCalls.addAll(previous.retriedCalls);
+      deferredBytes = previous.deferredBytes;
+    }
+    return this;
+  }
+
   /** A reply that the actor owes may need a timer or a further call, so both then go on. */
   private boolean isQuiescing(Activation<?, ?> activation) {
-    return !isFinished && isUrgentRequest() && !activation.mayNeedTimers();
+    return (!isFinished || isBetweenAttempts) && isUrgentRequest() && !activation.mayNeedTimers();
   }
 
   private boolean isUrgentRequest() {
-    return request.urgency() == Urgency.URGENT || request.urgency() == Urgency.FORCED;
+    return request.urgency() == Urgency.URGENT || isRefusingRequest();
+  }
+
+  private boolean isRefusingRequest() {
+    return request.urgency() == Urgency.REFUSE_CALLS || request.urgency() == Urgency.FORCED;
   }
 
   boolean isDeferringInputs(Activation<?, ?> activation) {
@@ -75,16 +95,17 @@ public final class HandOver extends Input {
   }
 
   boolean tryRefuseCall(Activation<?, ?> activation, Call<?> call) {
-    if (request.urgency() != Urgency.FORCED || !isQuiescing(activation) || call.isStoreCall()) {
+    if (!isRefusingRequest() || !isQuiescing(activation) || call.isStoreCall()) {
       return false;
     }
-    boolean isRetry = activation.isInTurn && refusedCalls.contains(activation.getRunningInput());
-    return (isRetry ? retriedCalls : refusedCalls).add(call);
+    Input cause = activation.isInTurn ? activation.getRunningInput() : null;
+    return !(cause instanceof Input.Message)
+        && (refusedCalls.contains(cause) ? retriedCalls : refusedCalls).add(call);
   }
 
   /**
    * Stops the actor or declines after {@code input}, if the time has come; returns whether the
-   * request is finished.
+   * request has no further effect.
    */
   boolean poll(Activation<?, ?> activation, Input input) {
     refusedCalls.remove(input);
@@ -97,7 +118,7 @@ public final class HandOver extends Input {
                 && request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITH_CLUSTER);
     boolean isIdle = !mustStay && !activation.isOwingReply() && !isAwaitingOutcome;
     if (isFinished || !(isIdle || isOverdue || mustStay)) {
-      return isFinished;
+      return isFinished && !isBetweenAttempts;
     }
     isFinished = true;
     if (isIdle) {
@@ -110,8 +131,9 @@ public final class HandOver extends Input {
               : OUTCOME_LOSS);
     } else {
       activation.emit(new Output.Declined(true));
+      isBetweenAttempts = isRefusingRequest();
     }
-    return true;
+    return !isBetweenAttempts;
   }
 
   private void stop(Activation<?, ?> activation, @Nullable String loss) {

@@ -27,9 +27,9 @@ public record HandOverRequest(
     NORMAL,
     /** As above, and while it owes no reply, its timers and updates wait, so they start no call. */
     URGENT,
-    /**
-     * As above, and new calls are then refused. It stops after {@code maxWaitNanos} in any case.
-     */
+    /** As above, and its new calls are then refused. */
+    REFUSE_CALLS,
+    /** As above, but it stops after {@code maxWaitNanos} in any case. */
     FORCED,
     /** Like {@code NORMAL}, and it has no timer or watch from outside its start callback. */
     OPTIONAL

@@ -8,6 +8,7 @@ import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Cancellable;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
@@ -56,6 +57,7 @@ class DrainCallTest {
           .createBuilder(1, 3)
           .addApplication(builder -> builder.addKind(serverKind))
           .addEventSink(node -> moves)
+          .setConfig("placement.enabled", "false")
           .start();
   private final List<Outcome<Long>> outcomes = new ArrayList<>();
   private int handledCount;
@@ -76,14 +78,15 @@ class DrainCallTest {
         });
   }
 
-  private void askInLoop(ActorSystem system) {
+  private void askInLoop(ActorSystem system, long delayMillis) {
     if (isCalling) {
       system.ask(
           server,
-          900L,
+          delayMillis,
+          Duration.ofMillis(2 * delayMillis),
           outcome -> {
             outcomes.add(outcome);
-            askInLoop(system);
+            askInLoop(system, delayMillis);
           });
     }
   }
@@ -123,7 +126,9 @@ class DrainCallTest {
 
   @Test
   void deliversTheOutcomesOfCallsThatEachStartAnother() {
-    createClient(this::askInLoop);
+    createClient(
+        context ->
+            List.of(900, 2_300, 5_100).forEach(delayMillis -> askInLoop(context, delayMillis)));
 
     drainWithin(12);
 
@@ -214,5 +219,40 @@ class DrainCallTest {
             ledger.findActors(client).get(0).values.size()
                 + ledger.getLatestActor(client).values.size())
         .isEqualTo(acceptances.size());
+  }
+
+  @Test
+  void movesThousandsOfActorsThatEachKeepACallOutstanding() {
+    getValue(cluster.create(0, server, Placement.LOCAL));
+    for (ActorRef<Command, Long> ref : ledger.createOn(cluster, 1, "poller-", 2_500)) {
+      Command poll = ledger.createScript(context -> askInLoop(context, 3_000));
+      cluster.execute(1, system -> system.tell(ref, poll));
+    }
+
+    drainWithin(20);
+
+    assertEveryHandledCallIsOk();
+  }
+
+  @Test
+  void deliversTheMessageThatAnOwedReplyNeedsUntilTheLastAttempt() {
+    createClient(context -> {});
+    List<Cancellable> holds = new ArrayList<>();
+    getValue(
+        cluster.ask(0, client, ledger.createScript(context -> holds.add(context.holdMigration()))));
+    Command release = ledger.createScript(context -> holds.get(0).cancel());
+    cluster.execute(
+        0, system -> system.schedule(Duration.ofSeconds(12), () -> system.tell(client, release)));
+
+    drainWithin(14);
+
+    assertThat(moves.lostNames).isEmpty();
+  }
+
+  @Test
+  void confirmsTheCreationOfAnActorThatStopsInItsStart() {
+    ledger.startScripts.put(client.getName(), ActorContext::stop);
+
+    assertThat(cluster.create(0, client, Placement.PRIMARY)).isInstanceOf(Outcome.Ok.class);
   }
 }

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drain keeps its actors' states through evictions and slow links, or reports their loss. */
 class DrainStateTest {
@@ -149,12 +150,7 @@ class DrainStateTest {
   void waitsForASlowLinkAndStopsEachActorOnce() {
     try (SimulatedCluster cluster =
         createBuilder().setConfig("placement.enabled", "false").start()) {
-      List<ActorRef<Long, Long>> refs =
-          IntStream.range(0, 120).mapToObj(i -> BUFFER.getRef("buffer-" + i)).toList();
-      for (ActorRef<Long, Long> ref : refs) {
-        getValue(cluster.create(1, ref, Placement.LOCAL));
-        getValue(cluster.ask(1, ref, 1_000_000L));
-      }
+      List<ActorRef<Long, Long>> refs = createBuffers(cluster, 120, 1_000_000);
 
       cluster.inject(new FaultEffect.Bandwidth(40_000_000));
       waitForExit(cluster.leave(1));
@@ -334,6 +330,56 @@ class DrainStateTest {
           cluster.runFor(Duration.ofSeconds(8)).leave(1).runFor(Duration.ofSeconds(2)).heal());
 
       assertStatesKept(cluster, refs);
+    }
+  }
+
+  @Test
+  void fillsADelayedLinkWithMediumStates() {
+    drainMediumStates(10_000_000, Duration.ofSeconds(5));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the links' shared window takes an added delay for a queue, so a drain can time out",
+      withExceptions = AssertionError.class)
+  void fillsALinkWhoseDelayHasGrown() {
+    drainMediumStates(25_000_000, Duration.ofSeconds(10));
+  }
+
+  private void drainMediumStates(long delayNanos, Duration timeout) {
+    try (SimulatedCluster cluster =
+        createBuilder().setConfig("placement.enabled", "false").start()) {
+      createBuffers(cluster, 300, 200_000);
+
+      cluster.inject(new FaultEffect.Delay(delayNanos, 0, Selection.ALL, Selection.ALL));
+      cluster.leave(1).runUntil("node=1 to stop", timeout, () -> !cluster.isRunning(1));
+
+      assertThat(moves.lostNames).isEmpty();
+    }
+  }
+
+  private static List<ActorRef<Long, Long>> createBuffers(
+      SimulatedCluster cluster, int count, long length) {
+    List<ActorRef<Long, Long>> refs =
+        IntStream.range(0, count).mapToObj(i -> BUFFER.getRef("buffer-" + i)).toList();
+    for (ActorRef<Long, Long> ref : refs) {
+      getValue(cluster.create(1, ref, Placement.LOCAL));
+      getValue(cluster.ask(1, ref, length));
+    }
+    return refs;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F31: a drain loses a state of over 16 MiB",
+      withExceptions = AssertionError.class)
+  void movesAStateThatExceedsWhatALinkCarries() {
+    try (SimulatedCluster cluster = createBuilder().start()) {
+      createBuffers(cluster, 1, 17L << 20);
+
+      waitForExit(cluster.leave(1));
+
+      assertThat(moves.lostNames).isEmpty();
     }
   }
 }

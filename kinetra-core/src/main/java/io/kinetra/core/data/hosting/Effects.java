@@ -114,6 +114,7 @@ public final class Effects extends DataComponent {
   private final Long2ObjectOpenHashMap<List<Invocation>> running = new Long2ObjectOpenHashMap<>();
   private long nextId = 1;
   private int pendingCount;
+  private boolean isClosed;
   private long storeRecoveryEndNanos = Long.MIN_VALUE;
 
   Effects(DataContext context, ApplicationCatalog catalog, String nodeAddress) {
@@ -146,6 +147,41 @@ public final class Effects extends DataComponent {
                         && call.queue.name.startsWith(Call.STORE_EFFECT_PREFIX));
   }
 
+  /** Refuses all further calls, other than those to the checkpoint store. */
+  void close() {
+    isClosed = true;
+  }
+
+  /** Returns whether the latest waiting call of some effect is that of an actor that has ended. */
+  boolean hasWaitingFinalCall() {
+    return queues.values().stream()
+        .anyMatch(
+            queue ->
+                !queue.waiting.isEmpty()
+                    && queue.waiting.last().call.caller instanceof HostedActor actor
+                    && actor.isEnded());
+  }
+
+  /**
+   * Fails a drain if the actor that made the refused {@code call} ends without learning of that.
+   */
+  private void reportIfFinal(Call<?> call) {
+    if (cluster.isDraining() && call.caller instanceof HostedActor actor) {
+      String reason = "its last call of effect '" + call.getEffect().name() + "' was refused";
+      time.defer(
+          () -> {
+            if (actor.isEnded()) {
+              events.onMoveFailure(
+                  time.getNowNanos(),
+                  actor.getKindName(),
+                  actor.getKey(),
+                  actor.getFencingToken(),
+                  reason);
+            }
+          });
+    }
+  }
+
   List<EffectStatus> getStatuses() {
     return queues.values().stream().map(EffectQueue::getStatus).toList();
   }
@@ -175,8 +211,11 @@ public final class Effects extends DataComponent {
     EffectQueue queue = queues.get(call.getEffect().name());
     if (queue == null) {
       call.finish(new Outcome.Refused<>(Refusal.UNKNOWN_KIND));
+    } else if (isClosed && !queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
+      call.finish(new Outcome.Refused<>(Refusal.UNAVAILABLE, "the node is leaving"));
     } else if (!hasCapacity(queue)) {
       queue.failedCount++;
+      reportIfFinal(call);
       call.finish(
           new Outcome.Refused<>(
               Refusal.OVERLOADED, "effect '" + queue.name + "' has too many unfinished calls"));
@@ -217,6 +256,7 @@ public final class Effects extends DataComponent {
     EffectQueue queue = invocation.queue;
     if (queue.waiting.remove(invocation) || queue.suspended.remove(invocation)) {
       queue.byteCount -= invocation.size;
+      reportIfFinal(invocation.call);
       invocation.complete(
           new Outcome.Refused<>(
               Refusal.OVERLOADED, "effect '" + queue.name + "' did not start within its timeout"));

@@ -113,6 +113,16 @@ final class HostedKinds implements ActorHost {
     return effects.getPendingCount() == 0 && effects.finalWrites.getCount() == 0;
   }
 
+  @Override
+  public boolean hasWaitingFinalEffect() {
+    return effects.hasWaitingFinalCall();
+  }
+
+  @Override
+  public void closeEffects() {
+    effects.close();
+  }
+
   private HostedKind getKind(ActorKey key) {
     return Objects.requireNonNull(kindsById.get(key.getKindId()));
   }

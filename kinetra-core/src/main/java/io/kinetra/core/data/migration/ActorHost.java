@@ -32,6 +32,12 @@ public interface ActorHost {
   /** Returns whether this node awaits no effect. */
   boolean areEffectsComplete();
 
+  /** Returns whether effects that actors started as they ended are waiting for their turn. */
+  boolean hasWaitingFinalEffect();
+
+  /** Refuses all further effects, other than those of the checkpoint store. */
+  void closeEffects();
+
   /**
    * Returns whether a successor could restore a durable state promptly, as far as this node sees.
    */

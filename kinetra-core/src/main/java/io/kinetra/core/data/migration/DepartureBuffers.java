@@ -11,6 +11,7 @@ import io.kinetra.core.data.migration.Departure.Phase;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -55,6 +56,8 @@ public final class DepartureBuffers extends DataComponent {
   private final Object2DoubleOpenHashMap<ActorKey> waitSharesByName =
       new Object2DoubleOpenHashMap<>(0);
 
+  private final Object2LongOpenHashMap<ActorKey> slowestReplyNanosByName =
+      new Object2LongOpenHashMap<>(0);
   private final long maxOverflowBytes;
   private long bufferedBytes;
   private long overflowBytes;
@@ -77,12 +80,18 @@ public final class DepartureBuffers extends DataComponent {
     }
     double waitShare =
         Math.max(MIN_WAIT_SHARE, MAX_ANSWER_SHARE - getElapsedShare(request, receivedNanos));
+    slowestReplyNanosByName.mergeLong(
+        actor.getKey(), time.getNowNanos() - receivedNanos, Math::max);
     if (waitShare < waitSharesByName.getDouble(actor.getKey())) {
       waitSharesByName.put(actor.getKey(), waitShare);
       if (departure != null) {
         refuseExpiredRequests(departure);
       }
     }
+  }
+
+  long getSlowestReplyNanos(ActorKey key) {
+    return slowestReplyNanosByName.getLong(key);
   }
 
   private double getElapsedShare(Envelope request, long receivedNanos) {
@@ -155,6 +164,7 @@ public final class DepartureBuffers extends DataComponent {
   void handleFinish(Departure departure, boolean hasActorLeft) {
     if (hasActorLeft || !cluster.isDraining()) {
       waitSharesByName.removeDouble(departure.actor.getKey());
+      slowestReplyNanosByName.removeLong(departure.actor.getKey());
     }
     bufferedBytes -= departure.bufferedBytes;
     overflowBytes -= departure.overflowBytes;

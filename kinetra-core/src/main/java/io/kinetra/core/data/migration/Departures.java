@@ -62,6 +62,9 @@ public final class Departures extends DataComponent {
   /** The moves from STOPPING on, and the stops from FLUSHED on. */
   private final ObjectLinkedOpenHashSet<Departure> active = new ObjectLinkedOpenHashSet<>(0);
 
+  /** The moves in STOPPING whose actors are busy. They are not active, so they delay no other. */
+  private final ObjectLinkedOpenHashSet<Departure> busy = new ObjectLinkedOpenHashSet<>(0);
+
   /** For each actor that came back, the members on which it failed to start. */
   private final Object2ObjectOpenHashMap<ActorKey, IntSet> failedSlotsByName =
       new Object2ObjectOpenHashMap<>(0);
@@ -97,6 +100,14 @@ public final class Departures extends DataComponent {
   /** Returns the number of moves and stops that are not complete. */
   public int getPendingCount() {
     return pending.size();
+  }
+
+  int getBusyCount() {
+    return busy.size();
+  }
+
+  long getSlowestReplyNanos(ActorKey key) {
+    return buffers.getSlowestReplyNanos(key);
   }
 
   /**
@@ -183,6 +194,9 @@ public final class Departures extends DataComponent {
     } else {
       buffers.startBuffering(departure);
     }
+    if (busy.remove(departure)) {
+      active.add(departure);
+    }
     departure.phase = Phase.STOPPED;
     departure.state = state;
     buffers.addUnhandled(departure, unhandled);
@@ -226,6 +240,10 @@ public final class Departures extends DataComponent {
     }
 
     active.removeIf(this::advance);
+    if (cluster.isDraining()
+        && pacer.mustAwaitEffects(time.getNowNanos(), host.hasWaitingFinalEffect())) {
+      return;
+    }
     long stopLimit = pacer.computeStopLimit(time.getNowNanos(), active);
     for (; stopLimit > 0 && !prepared.isEmpty(); stopLimit--) {
       pacer.addStop();
@@ -327,8 +345,12 @@ public final class Departures extends DataComponent {
     }
   }
 
-  /** Takes the step that is possible now; returns whether the departure is complete. */
+  /** Takes the step that is possible now; returns whether the departure is no longer active. */
   private boolean advance(Departure departure) {
+    if (departure.phase == Phase.STOPPING) {
+      return time.getNowNanos() - departure.stopNanos >= MovePacer.IDLE_STOP_NANOS
+          && busy.add(departure);
+    }
     if (departure.phase == Phase.ORPHANED && time.getNowNanos() >= departure.fenceNanos) {
       restartLocally(departure, departure.offerViewNumber);
     } else if (departure.phase == Phase.FLUSHED
@@ -458,6 +480,7 @@ public final class Departures extends DataComponent {
     boolean hasMoved = departure.state != null && answer == Answer.STARTED;
     if (hasMoved) {
       moveCount++;
+      pacer.addArrival(time.getNowNanos(), departure.getStateLength());
       pauses.add(time.getNowNanos() - departure.stopNanos);
       events.onMove(
           time.getNowNanos(),
@@ -520,6 +543,7 @@ public final class Departures extends DataComponent {
     departure.handOver.cancel();
     departure.actor.departure = null;
     pending.remove(departure);
+    busy.remove(departure);
     boolean hasActorLeft = result == MoveResult.MOVED || result == MoveResult.ENDED;
     if (hasActorLeft) {
       failedSlotsByName.remove(departure.actor.getKey());

@@ -65,10 +65,14 @@ public final class Drain extends DataComponent {
   /** An actor stops after it has been busy, or no member has taken it, for this long. */
   private static final long MOVE_TIMEOUT_NANOS = 15_000_000_000L;
 
-  /**
-   * The end of that time, in which it gets no message at all, and so can finish what it has begun.
-   */
-  private static final long FORCED_WAIT_NANOS = MOVE_TIMEOUT_NANOS / 2;
+  /** From this time, its new calls are refused. */
+  private static final long REFUSAL_DELAY_NANOS = MOVE_TIMEOUT_NANOS / 2;
+
+  /** The length of the last attempt, in which it gets no message at all. */
+  private static final long FORCED_WAIT_NANOS = 4_000_000_000L;
+
+  /** How long a node without actors may start effects, which a loop would do without end. */
+  private static final long NODE_EFFECT_NANOS = 1_000_000_000;
 
   /** The failed attempts to move one name. Waiting for a link or a member starts no timeout. */
   private static final class Attempts {
@@ -103,6 +107,7 @@ public final class Drain extends DataComponent {
   private final Object2ObjectOpenHashMap<ActorKey, Attempts> attemptsByName =
       new Object2ObjectOpenHashMap<>(0);
   private long startNanos = NOT_STARTED;
+  private long emptyNanos = NOT_STARTED;
   private long graceEndNanos;
   private long nextListingNanos = Long.MIN_VALUE;
   private boolean havePeersStopped;
@@ -151,7 +156,8 @@ public final class Drain extends DataComponent {
     if (candidates.isEmpty() && time.getNowNanos() >= nextListingNanos) {
       listCandidates();
     }
-    while (!candidates.isEmpty() && departures.getPendingCount() < MAX_PENDING_COUNT) {
+    while (!candidates.isEmpty()
+        && departures.getPendingCount() - departures.getBusyCount() < MAX_PENDING_COUNT) {
       Candidate candidate = candidates.remove();
       if (candidate.actor().isRunning() && !candidate.actor().isInTransit()) {
         startMoveIfDue(candidate.actor(), candidate.targetSlot());
@@ -243,34 +249,44 @@ public final class Drain extends DataComponent {
     if (time.getNowNanos() < attempts.retryNanos) {
       return;
     }
-    Urgency urgency = Urgency.NORMAL;
-    if (hasElapsed(attempts.firstBusyNanos, MOVE_TIMEOUT_NANOS - FORCED_WAIT_NANOS)) {
-      urgency = Urgency.FORCED;
-    } else if (hasElapsed(attempts.firstBusyNanos, URGENT_DELAY_NANOS)) {
-      urgency = Urgency.URGENT;
-    }
-    long waitNanos =
-        Math.min(maxWaitNanos, FIRST_WAIT_NANOS << Math.min(attempts.count, MAX_WAIT_SHIFT));
-    boolean isForced = urgency == Urgency.FORCED;
+    HandOverRequest request = createRequest(key, attempts);
     departures.startMove(
         actor,
         targetSlot,
         MoveCause.DRAIN,
-        new HandOverRequest(
-            selectMode(key, attempts),
-            urgency,
-            isForced ? FORCED_WAIT_NANOS : waitNanos,
-            !isForced && attempts.count % 2 == 1),
+        request,
         FIRST_PREPARATION_NANOS << Math.min(attempts.postponedCount, MAX_PREPARATION_SHIFT),
         result -> {
           if (result == MoveResult.MOVED || result == MoveResult.ENDED) {
             attemptsByName.remove(key);
           } else {
             attempts.add(time.getNowNanos(), result);
-            attempts.retryNanos = time.getNowNanos() + waitNanos;
+            attempts.retryNanos =
+                time.getNowNanos() + Math.min(maxWaitNanos, request.maxWaitNanos());
             attemptsByName.put(key, attempts);
           }
         });
+  }
+
+  private HandOverRequest createRequest(ActorKey key, Attempts attempts) {
+    Mode mode = selectMode(key, attempts);
+    if (hasElapsed(attempts.firstBusyNanos, MOVE_TIMEOUT_NANOS)) {
+      return new HandOverRequest(mode, Urgency.FORCED, FORCED_WAIT_NANOS, false);
+    }
+    boolean admitsActorMessages = attempts.count % 2 == 1;
+    long waitNanos =
+        Math.min(maxWaitNanos, FIRST_WAIT_NANOS << Math.min(attempts.count, MAX_WAIT_SHIFT));
+    Urgency urgency =
+        hasElapsed(attempts.firstBusyNanos, URGENT_DELAY_NANOS) ? Urgency.URGENT : Urgency.NORMAL;
+    if (hasElapsed(attempts.firstBusyNanos, REFUSAL_DELAY_NANOS)) {
+      urgency = Urgency.REFUSE_CALLS;
+      // An actor whose replies overlap is idle only after a wait as long as one of them.
+      long replyNanos =
+          admitsActorMessages ? 0 : departures.getSlowestReplyNanos(key) + FIRST_WAIT_NANOS;
+      long remainingNanos = attempts.firstBusyNanos + MOVE_TIMEOUT_NANOS - time.getNowNanos();
+      waitNanos = Math.min(remainingNanos, Math.max(waitNanos, replyNanos));
+    }
+    return new HandOverRequest(mode, urgency, waitNanos, admitsActorMessages);
   }
 
   private Mode selectMode(ActorKey key, Attempts attempts) {
@@ -291,6 +307,10 @@ public final class Drain extends DataComponent {
    * all members drain, the leader also for the others, since nobody can remove it.
    */
   private void leave() {
+    emptyNanos = emptyNanos == NOT_STARTED ? time.getNowNanos() : emptyNanos;
+    if (hasElapsed(emptyNanos, NODE_EFFECT_NANOS)) {
+      host.closeEffects();
+    }
     View view = cluster.getView();
     boolean isLeaving = router.getOutputs().isLeaving();
     boolean isLeader =

@@ -15,21 +15,39 @@ final class MovePacer {
   /** No further actor stops while this much state is on its way, because it would have to queue. */
   private static final int MAX_ACTIVE_STATE_BYTES = 128 << 10;
 
-  /** The limit on the estimated states of the actors that have been asked to stop. */
+  /** States from this length on also follow the measured rate, so that they fill a delayed link. */
+  private static final int LARGE_STATE_LENGTH = 16 << 10;
+
+  /** As many bytes of such states may be in transit as have lately arrived within this time. */
+  private static final double RATE_WINDOW_NANOS = 500e6;
+
+  /**
+   * The limit on the states in transit, with the estimated ones of the actors that are stopping.
+   */
   private static final int MAX_ESTIMATED_BYTES = 4 << 20;
 
   /** An actor that has not stopped after this time is busy, and its state is not counted. */
-  private static final long IDLE_STOP_NANOS = 20_000_000;
+  static final long IDLE_STOP_NANOS = 20_000_000;
 
   /**
    * The draining nodes of one machine together start 50,000 moves a second, which its link carries.
    */
   private static final long MOVE_INTERVAL_NANOS = 20_000;
 
+  /** The total wait of a drain for effects, so that a slow service cannot cost the other states. */
+  private static final long MAX_EFFECT_WAIT_NANOS = 15_000_000_000L;
+
   /** The time by which the moves so far would have started at the paced rate. */
   private long pacedNanos = Long.MIN_VALUE;
 
+  /** An exponentially decaying sum of the moved states' lengths, as of {@link #arrivalNanos}. */
+  private double recentBytes;
+
+  private long arrivalNanos;
   private int drainingNeighborCount;
+  private long effectWaitNanos;
+  private long effectCheckNanos;
+  private boolean wasAwaitingEffects;
 
   /** A decaying maximum of the latest states' lengths, which are known only after a stop. */
   private int estimatedLength = MAX_ESTIMATED_BYTES;
@@ -50,20 +68,39 @@ final class MovePacer {
     int stoppingCount = 0;
     for (Departure departure : active) {
       if (departure.phase == Phase.STOPPING) {
-        stoppingCount += nowNanos - departure.stopNanos < IDLE_STOP_NANOS ? 1 : 0;
+        stoppingCount++;
       } else if (departure.phase != Phase.ORPHANED && departure.state != null) {
         stateBytes += departure.getStateLength();
         stateCount++;
       }
     }
-    int sizeLimit =
-        Math.max(
-            MIN_TRANSFER_COUNT - stateCount,
-            stateBytes < MAX_ACTIVE_STATE_BYTES ? MAX_ESTIMATED_BYTES / estimatedLength : 0);
+    long windowBytes = stateBytes < MAX_ACTIVE_STATE_BYTES ? MAX_ESTIMATED_BYTES : 0;
+    if (estimatedLength >= LARGE_STATE_LENGTH) {
+      windowBytes = Math.max(windowBytes, (long) getRecentBytes(nowNanos));
+    }
+    long sizeLimit =
+        Math.max(MIN_TRANSFER_COUNT - stateCount, (windowBytes - stateBytes) / estimatedLength);
     pacedNanos = Math.max(pacedNanos, nowNanos - POLL_INTERVAL_NANOS);
     long rateLimit = Math.floorDiv(nowNanos - pacedNanos, getIntervalNanos()) + 1;
     return Math.min(
         rateLimit, Math.min(sizeLimit - stoppingCount, MAX_ACTIVE_COUNT - active.size()));
+  }
+
+  /** Returns whether no actor may stop now, because its last effects could overflow their queue. */
+  boolean mustAwaitEffects(long nowNanos, boolean hasWaitingEffect) {
+    effectWaitNanos += wasAwaitingEffects ? nowNanos - effectCheckNanos : 0;
+    effectCheckNanos = nowNanos;
+    wasAwaitingEffects = hasWaitingEffect && effectWaitNanos < MAX_EFFECT_WAIT_NANOS;
+    return wasAwaitingEffects;
+  }
+
+  void addArrival(long nowNanos, int stateLength) {
+    recentBytes = getRecentBytes(nowNanos) + stateLength;
+    arrivalNanos = nowNanos;
+  }
+
+  private double getRecentBytes(long nowNanos) {
+    return recentBytes * StrictMath.exp(Math.min(0, arrivalNanos - nowNanos) / RATE_WINDOW_NANOS);
   }
 
   void addStop() {

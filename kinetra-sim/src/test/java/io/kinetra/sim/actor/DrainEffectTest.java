@@ -1,0 +1,92 @@
+package io.kinetra.sim.actor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Effect;
+import io.kinetra.api.Owner;
+import io.kinetra.api.Reply;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.data.hosting.ExecutorConfig;
+import io.kinetra.sim.SimulatedCluster;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The effects that actors and start tasks run during a drain. */
+class DrainEffectTest {
+  private static final Effect<Long, Long> WRITE =
+      new Effect<>("write", Codecs.LONG, Codecs.LONG).withMaxConcurrency(2);
+  private static final ActorKind<Long, Long> ROOM =
+      ActorKind.of("room", Codecs.LONG, Codecs.LONG, Room::new).withActivationOnDemand();
+
+  private static final class Room implements Actor<Long, Long> {
+    @Override
+    public void onMessage(ActorContext<Long, Long> context, Long message, Reply<Long> reply) {}
+
+    @Override
+    public void onStop(ActorContext<Long, Long> context, StopReason reason, Owner winner) {
+      context.runEffect(WRITE, 0L, outcome -> {});
+    }
+  }
+
+  private final MoveLog moves = new MoveLog();
+  private long writeCount;
+
+  private SimulatedCluster startCluster(int queueCapacity) {
+    return SimulatedCluster.builder(1, 1)
+        .addApplication(builder -> builder.addKind(ROOM).addEffect(WRITE, input -> ++writeCount))
+        .addEventSink(node -> moves)
+        .setConfig(ExecutorConfig.EFFECT_QUEUE_CAPACITY.name(), Integer.toString(queueCapacity))
+        .start();
+  }
+
+  private static void drainNode(SimulatedCluster cluster) {
+    cluster
+        .runFor(Duration.ofSeconds(1))
+        .leave(0)
+        .runUntil("node=0 to stop", Duration.ofSeconds(20), () -> !cluster.isRunning(0));
+  }
+
+  private void drainRooms(int queueCapacity) {
+    try (SimulatedCluster cluster = startCluster(queueCapacity)) {
+      cluster.execute(
+          0,
+          system ->
+              IntStream.range(0, 2_000).forEach(i -> system.tell(ROOM.getRef("room-" + i), 0L)));
+      drainNode(cluster);
+    }
+  }
+
+  private static void writeInLoop(ActorSystem system) {
+    system.runEffect(WRITE, 0L, outcome -> writeInLoop(system));
+  }
+
+  @Test
+  void runsTheLastEffectsOfMoreActorsThanTheirQueueHolds() {
+    drainRooms(500);
+
+    assertThat(writeCount).isEqualTo(2_000);
+    assertThat(moves.lostNames).isEmpty();
+  }
+
+  @Test
+  void reportsEachLastEffectThatIsRefused() {
+    drainRooms(10);
+
+    assertThat(moves.lostNames).isNotEmpty().hasSize(2_000 - (int) writeCount);
+  }
+
+  @Test
+  void leavesAlthoughATaskRunsOneEffectAfterAnother() {
+    try (SimulatedCluster cluster = startCluster(500)) {
+      drainNode(cluster.execute(0, DrainEffectTest::writeInLoop));
+
+      assertThat(writeCount).isPositive();
+    }
+  }
+}
