@@ -22,3 +22,8 @@ Five rows of `JsonTest.refusesValuesThatTheTypeCannotHoldWithoutNamingAClass`, w
 ## Cost
 
 Such a body is buffered once more. A field that clients omit must be declared `@Nullable` or `Optional`, as the guide says.
+
+## Follow-up
+
+An independent model-run test of this fix found that it read `@Nullable` only from the setter, and so refused valid bodies. The field and the getter now count
+too. The same test showed that `java.util.Date` still took numbers and 31 February. `JsonTest` has all three cases.

@@ -25,3 +25,9 @@ client's tests. Both fail on the parent commit, and both original reproductions 
 ## Cost
 
 A slow client that never answers delays the exit of its node by up to 10 s.
+
+## Follow-up
+
+An independent model-run test of this fix found that the ping passes a `tell` that awaits the authorization hook, which the closed session then discarded.
+Such a message is now sent once it is granted: `AuthorizationTest.sendsAOneWayMessageWhoseClientLeavesBeforeTheGrant`.
+It also found that a drain cut off a slow HTTP reply. The gateway now waits for those too: `SlowClientTest.completesAnHttpReplyThatIsUnreadAtADrain`.

@@ -22,3 +22,8 @@ their 417 had the same fault.
 ## Cost
 
 None.
+
+## Follow-up
+
+An independent model-run test of this fix found that a queued `100 Continue` counted against the limit of 32 pipelined requests. It no longer does:
+`HttpApiTest.countsAPipelinedRequestOnceIfItExpectsAContinue`.

@@ -22,3 +22,8 @@ logged. This covers large replies too.
 ## Cost
 
 One write per 16 KiB of a large response. Not timed.
+
+## Follow-up
+
+Each chunk first had a task of its own. An independent model-run test found that a client which half-closed then got one chunk only. Chunks now follow at once
+while the socket takes them.

@@ -22,3 +22,9 @@ whose write exceeds the limit would hit bystanders.
 ## Cost
 
 A lock for each write to a full channel. The disconnected client's pending calls are `unknown`.
+
+## Follow-up
+
+An independent model-run test of this fix found that one update of 1 MB disconnected 130 of 400 healthy clients that did not ask for parts, because each got
+a whole copy at once. They now get WebSocket fragments while their channel is writable. A result for such a client still copies the rest of its update first.
+`SlowClientTest.sendsOneLargeUpdateToManyWatchersWithoutDisconnectingAny` shows it.

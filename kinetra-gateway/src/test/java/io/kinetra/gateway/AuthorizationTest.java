@@ -51,6 +51,7 @@ class AuthorizationTest implements GatewayApplication {
           .withActivationOnDemand();
   private final EmbeddedCluster cluster = new EmbeddedCluster(1, this);
   private final KinetraNode node = cluster.startAll(builder -> builder).get(0);
+  private final TestGateway gateway;
   private final TestWebSocket socket;
   private volatile Authorizer authorizer = ALLOW;
 
@@ -60,8 +61,7 @@ class AuthorizationTest implements GatewayApplication {
             .with(GatewayConfig.AUTHORIZATION_INTERVAL, INTERVAL_MILLIS + "ms")
             .with(GatewayConfig.PRESENCE_INTERVAL, "1s")
             .with(GatewayConfig.REQUEST_TIMEOUT, "3s");
-    TestGateway gateway =
-        new TestGateway(node, Gateway.builder().config(config).addApplication(this));
+    gateway = new TestGateway(node, Gateway.builder().config(config).addApplication(this));
     publishText("first");
     socket = gateway.openWebSocket("'player':'ann'");
     socket.request(WATCH);
@@ -76,6 +76,7 @@ class AuthorizationTest implements GatewayApplication {
   public void configureRoutes(Routes routes) {
     routes
         .expose(table)
+        .addMethod("say", String.class, (caller, text) -> text)
         .authorizeWith(access -> authorizer.authorize(access))
         .sendOnConnect(caller -> "connect")
         .allowWatch();
@@ -164,5 +165,20 @@ class AuthorizationTest implements GatewayApplication {
 
     assertThat(socket.takeMessage("result").path("message").asText()).contains("draining");
     assertThat(socket.takeMessage("close").path("code").asInt()).isEqualTo(4503);
+  }
+
+  @Test
+  void sendsAOneWayMessageWhoseClientLeavesBeforeTheGrant() throws Exception {
+    CompletableFuture<Boolean> decision = new CompletableFuture<>();
+    authorizer = access -> decision;
+    TestWebSocket leaving = gateway.openWebSocket("'player':'bob'");
+    leaving.send("{'op':'tell','actor':'table/a','method':'say','body':'bye'}");
+    leaving.request("'op':'ping'");
+    leaving.abort();
+    Thread.sleep(300);
+
+    decision.complete(true);
+
+    assertThat(socket.takeMessage("update").path("value").asText()).isEqualTo("bye");
   }
 }

@@ -237,4 +237,16 @@ class HttpApiTest {
         .contains("a b#c\uFFFD");
     assertThat(gateway.send("GET /v1.2/%5Bc++%5D%20logo@2x~a.txt", "").body()).isEqualTo("logo\n");
   }
+
+  @Test
+  void countsAPipelinedRequestOnceIfItExpectsAContinue() throws Exception {
+    String call =
+        "POST /v1/actors/room/a/say HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\n\"b\"";
+    assertThat(
+            gateway.sendRaw(
+                "POST /v1/actors/room/a/delay HTTP/1.1\r\n\r\n"
+                    + call.repeat(30)
+                    + "GET /health/live HTTP/1.0\r\n\r\n"))
+        .endsWith("ok\n");
+  }
 }

@@ -8,6 +8,8 @@ import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -115,5 +117,45 @@ class SlowClientTest {
     EmbeddedCluster.waitUntil(
         () -> gateway.send("GET /metrics", "").body().contains("kinetra_gateway_connections 1.0"));
     assertThat(gateway.send("POST /v1/actors/broken/large/name", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void sendsOneLargeUpdateToManyWatchersWithoutDisconnectingAny() throws Exception {
+    TestGateway gateway = new TestGateway(node, Gateway.builder());
+    gateway.createRoom("a");
+    List<TestWebSocket> watchers = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      watchers.add(gateway.openWebSocket("'player':'p" + i + "'"));
+      watchers.get(i).request("'op':'watch','actor':'room/a'");
+      watchers.get(i).takeMessage("update");
+    }
+
+    gateway.send("POST /v1/actors/room/a/post", "{\"text\":\"x\",\"repeatCount\":3000000}");
+    Thread.sleep(1_000);
+
+    for (TestWebSocket watcher : watchers) {
+      assertThat(watcher.takeMessage().path("op").asText()).isEqualTo("update");
+      watcher.abort();
+    }
+  }
+
+  @Test
+  void completesAnHttpReplyThatIsUnreadAtADrain() throws Exception {
+    TestGateway gateway = new TestGateway(node, Gateway.builder());
+    gateway.createRoom("a");
+    try (Socket socket = gateway.connect()) {
+      socket
+          .getOutputStream()
+          .write(
+              "POST /v1/actors/broken/large/name HTTP/1.1\r\n\r\n"
+                  .getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+
+      var unused = node.drain();
+      Thread.sleep(2_000);
+
+      assertThat(socket.getInputStream().readAllBytes().length)
+          .isGreaterThan(TestApplication.LARGE_REPLY_LENGTH);
+    }
   }
 }

@@ -109,6 +109,6 @@ final class JsonErrors {
     } else if (type == UUID.class) {
       return "a UUID";
     }
-    return type.getPackageName().equals("java.time") ? "a string in ISO 8601" : "an object";
+    return StrictConversions.isTime(type) ? "a string in ISO 8601" : "an object";
   }
 }

@@ -4,17 +4,20 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializer;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.Field;
-import java.lang.reflect.Member;
 import java.lang.reflect.Method;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -23,39 +26,54 @@ import java.util.TreeSet;
 final class RequiredProperties extends DelegatingDeserializer {
   private static final long serialVersionUID = 1;
 
-  private final TreeSet<String> names = new TreeSet<>();
+  private final TreeSet<String> names;
 
-  private RequiredProperties(JsonDeserializer<?> delegate) {
+  private RequiredProperties(JsonDeserializer<?> delegate, Set<String> names) {
     super(delegate);
-    if (delegate instanceof BeanDeserializer bean) {
-      bean.properties().forEachRemaining(this::addIfRequired);
-    }
+    this.names = new TreeSet<>(names);
   }
 
-  static JsonDeserializer<?> wrapIfNeeded(JsonDeserializer<?> deserializer) {
-    RequiredProperties wrapper = new RequiredProperties(deserializer);
-    return wrapper.names.isEmpty() ? deserializer : wrapper;
+  static JsonDeserializer<?> wrapIfNeeded(JsonDeserializer<?> deserializer, BeanDescription type) {
+    TreeSet<String> names = new TreeSet<>();
+    if (deserializer instanceof BeanDeserializer bean) {
+      for (BeanPropertyDefinition definition : type.findProperties()) {
+        SettableBeanProperty property = bean.findProperty(definition.getName());
+        if (property != null && hasOneName(property) && isRequired(definition, type)) {
+          names.add(property.getName());
+        }
+      }
+    }
+    return names.isEmpty() ? deserializer : new RequiredProperties(deserializer, names);
   }
 
-  private void addIfRequired(SettableBeanProperty property) {
-    Member member = property.getMember() == null ? null : property.getMember().getMember();
-    boolean isRequired =
-        member instanceof Field field
-            ? OptionalFields.isRequired(field.getType(), field, field.getAnnotatedType())
-            : member instanceof Method setter
-                && setter.getParameterCount() == 1
-                && OptionalFields.isRequired(setter.getParameters()[0]);
-    // Such a property has other names in the body.
-    if (isRequired
-        && property.getAnnotation(JsonAlias.class) == null
-        && property.getAnnotation(JsonUnwrapped.class) == null) {
-      names.add(property.getName());
+  private static boolean hasOneName(SettableBeanProperty property) {
+    return property.getAnnotation(JsonAlias.class) == null
+        && property.getAnnotation(JsonUnwrapped.class) == null;
+  }
+
+  private static boolean isRequired(BeanPropertyDefinition definition, BeanDescription type) {
+    // The definition may lack a private field.
+    Field field = null;
+    for (AnnotatedField candidate : type.getClassInfo().fields()) {
+      field =
+          candidate.getName().equals(definition.getInternalName())
+              ? candidate.getAnnotated()
+              : field;
     }
+    Method getter = definition.hasGetter() ? definition.getGetter().getAnnotated() : null;
+    Method setter = definition.hasSetter() ? definition.getSetter().getAnnotated() : null;
+    return !definition.hasConstructorParameter()
+        && (field == null
+            || OptionalFields.isRequired(field.getType(), field, field.getAnnotatedType()))
+        && (getter == null
+            || OptionalFields.isRequired(
+                getter.getReturnType(), getter, getter.getAnnotatedReturnType()))
+        && (setter == null || OptionalFields.isRequired(setter.getParameters()[0]));
   }
 
   @Override
   protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-    return new RequiredProperties(delegate);
+    return new RequiredProperties(delegate, names);
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.Year;
 import java.time.ZonedDateTime;
+import java.util.Date;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -34,12 +35,17 @@ final class StrictConversions extends BeanDeserializerModifier {
   private static final Pattern DATE_AND_TIME = Pattern.compile(".*\\dT\\d.*");
   private static final Map<Class<?>, Pattern> LOSSY_TEXTS =
       Map.of(
+          Date.class, NUMBER,
           Instant.class, NUMBER,
           OffsetDateTime.class, NUMBER,
           ZonedDateTime.class, NUMBER,
           LocalDate.class, DATE_AND_TIME,
           LocalTime.class, DATE_AND_TIME,
           LocalDateTime.class, Pattern.compile(".*Z"));
+
+  static boolean isTime(Class<?> type) {
+    return type.getPackageName().equals("java.time") || type == Date.class;
+  }
 
   static SimpleModule createModule() {
     return new SimpleModule().setDeserializerModifier(new StrictConversions());
@@ -48,10 +54,9 @@ final class StrictConversions extends BeanDeserializerModifier {
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription type, JsonDeserializer<?> deserializer) {
-    return type.getBeanClass().getPackageName().equals("java.time")
-            && type.getBeanClass() != Year.class
+    return isTime(type.getBeanClass()) && type.getBeanClass() != Year.class
         ? new TimeCheck(deserializer)
-        : RequiredProperties.wrapIfNeeded(deserializer);
+        : RequiredProperties.wrapIfNeeded(deserializer, type);
   }
 
   @Override

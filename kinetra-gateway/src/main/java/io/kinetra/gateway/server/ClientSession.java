@@ -145,7 +145,7 @@ final class ClientSession {
         target,
         refusal -> {
           pendingRequestCount--;
-          if (!isClosed) {
+          if (!isClosed || message.getOperation().equals("tell")) {
             gateway.failures.runUnlessRefused(
                 isUnwatch(message) ? null : refusal,
                 () -> runOperation(target, message),

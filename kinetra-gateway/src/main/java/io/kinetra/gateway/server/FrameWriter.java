@@ -3,6 +3,8 @@ package io.kinetra.gateway.server;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -10,7 +12,8 @@ import java.util.Queue;
 
 /**
  * The output of one WebSocket. A browser sees only complete messages, so a client may ask for long
- * ones in parts: it then observes progress, and results can pass a long update.
+ * ones in parts: it then observes progress, and results can pass a long update. Other clients get a
+ * long update in WebSocket fragments, so that none holds a whole copy.
  */
 final class FrameWriter {
   private static final int FINAL_TEXT_FRAME = 0x81;
@@ -55,7 +58,7 @@ final class FrameWriter {
   }
 
   void writeUpdate(byte[] message) {
-    if (unfinishedUpdates.isEmpty() && !needsParts(message)) {
+    if (unfinishedUpdates.isEmpty() && message.length <= PART_LENGTH) {
       writeText(message);
     } else {
       unfinishedUpdates.add(ByteBuffer.wrap(message));
@@ -64,7 +67,12 @@ final class FrameWriter {
   }
 
   void writeMessage(byte[] message) {
-    if (needsParts(message)) {
+    // No message may come between the fragments of another.
+    while (!usesParts && !unfinishedUpdates.isEmpty()) {
+      writeUpdatePart();
+    }
+    countBacklog(message.length);
+    if (usesParts && message.length > PART_LENGTH) {
       for (ByteBuffer rest = ByteBuffer.wrap(message); rest.hasRemaining(); ) {
         writePart(rest, 0);
       }
@@ -74,30 +82,42 @@ final class FrameWriter {
   }
 
   void writeFrame(WebSocketFrame frame) {
-    writeOutput(frame, frame.content().readableBytes());
-  }
-
-  private boolean needsParts(byte[] message) {
-    return usesParts && message.length > PART_LENGTH;
+    countBacklog(frame.content().readableBytes());
+    writeOutput(frame);
   }
 
   private void writeUpdateParts() {
     while (!unfinishedUpdates.isEmpty() && channel.isWritable()) {
-      ByteBuffer rest = unfinishedUpdates.element();
-      if (rest.remaining() <= PART_LENGTH) {
-        unfinishedUpdates.remove();
-      }
-      writePart(rest, UPDATE_STREAM_FLAG);
+      writeUpdatePart();
     }
+  }
+
+  private void writeUpdatePart() {
+    ByteBuffer rest = unfinishedUpdates.element();
+    if (rest.remaining() <= PART_LENGTH) {
+      unfinishedUpdates.remove();
+    }
+    writePart(rest, UPDATE_STREAM_FLAG);
   }
 
   private void writePart(ByteBuffer rest, int streamFlag) {
     int length = Math.min(PART_LENGTH, rest.remaining());
     ByteBuf part = channel.alloc().ioBuffer(1 + length);
-    part.writeByte(streamFlag | (length == rest.remaining() ? LAST_PART_FLAG : 0));
+    boolean isFirst = rest.position() == 0;
+    boolean isLast = length == rest.remaining();
+    if (usesParts) {
+      part.writeByte(streamFlag | (isLast ? LAST_PART_FLAG : 0));
+    }
     part.writeBytes(rest.slice(rest.position(), length));
     rest.position(rest.position() + length);
-    writeFrame(new BinaryWebSocketFrame(part));
+    if (usesParts) {
+      writeOutput(new BinaryWebSocketFrame(part));
+    } else {
+      writeOutput(
+          isFirst
+              ? new TextWebSocketFrame(isLast, 0, part)
+              : new ContinuationWebSocketFrame(isLast, 0, part));
+    }
   }
 
   /** Frames it here, because Netty's encoder would copy it into a second buffer (RFC 6455, 5.2). */
@@ -111,14 +131,17 @@ final class FrameWriter {
     } else {
       frame.writeByte(127).writeLong(message.length);
     }
-    writeOutput(frame.writeBytes(message), message.length);
+    writeOutput(frame.writeBytes(message));
   }
 
-  private void writeOutput(Object output, int payloadLength) {
+  private void countBacklog(int payloadLength) {
     if (!channel.isWritable()) {
       backlogLength += MAX_FRAME_HEADER_LENGTH + payloadLength;
       channel.config().setAutoRead(backlogLength <= MAX_BACKLOG_LENGTH);
     }
+  }
+
+  private void writeOutput(Object output) {
     var unused = channel.write(output, channel.voidPromise());
     if (!channel.isWritable() && channel.isActive()) {
       budget.setUnsentLength(channel, channel.bytesBeforeWritable());

@@ -203,7 +203,7 @@ public final class GatewayServer {
   private void waitForCloseHandshakes() {
     long deadlineNanos = System.nanoTime() + gateway.limits.requestTimeoutNanos();
     for (Connection<?> connection : gateway.connections) {
-      while (connection instanceof WebSocketConnection && connection.channel.isOpen()) {
+      while (connection.channel.isOpen()) {
         long nowNanos = System.nanoTime();
         long waitNanos = Math.min(deadlineNanos - nowNanos, connection.getRemainingNanos(nowNanos));
         if (waitNanos <= 0) {

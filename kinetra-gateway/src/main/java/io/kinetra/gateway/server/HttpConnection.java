@@ -108,7 +108,9 @@ final class HttpConnection extends Connection<FullHttpRequest> {
   }
 
   private void queueRequest(Runnable handler) {
-    if (waitingRequests.size() >= MAX_PIPELINED_REQUEST_COUNT) {
+    // A request may have a second handler, for its 100 Continue.
+    if (retainedRequests.size() > MAX_PIPELINED_REQUEST_COUNT
+        || waitingRequests.size() >= 2 * MAX_PIPELINED_REQUEST_COUNT) {
       isClosing = true;
       closeChannel();
     } else {
@@ -244,9 +246,10 @@ final class HttpConnection extends Connection<FullHttpRequest> {
             write -> {
               if (!write.isSuccess()) {
                 handleFailure(write.cause());
+              } else if (body.isReadable()) {
+                writeNextChunk(body);
               } else {
-                ioThread.execute(
-                    body.isReadable() ? () -> writeNextChunk(body) : this::finishResponse);
+                ioThread.execute(this::finishResponse);
               }
             });
   }
@@ -257,6 +260,15 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     } else {
       isBusy = false;
       runWaitingRequests();
+    }
+  }
+
+  @Override
+  void handleGatewayClose() {
+    super.handleGatewayClose();
+    isClosing = true;
+    if (!isBusy) {
+      closeChannel();
     }
   }
 

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,6 +56,7 @@ class JsonTest {
       @Nullable OffsetDateTime local,
       @Nullable Map<Duration, Point> path,
       @Nullable Bean bean,
+      @Nullable Date date,
       Optional<UUID> id) {}
 
   record Point(double x, byte y, String label) {}
@@ -63,6 +65,11 @@ class JsonTest {
     public long price;
     public @Nullable String note;
     private String item = "";
+    private @Nullable String coupon;
+
+    public void setCoupon(String coupon) {
+      this.coupon = coupon;
+    }
 
     public void setItem(String item) {
       this.item = item;
@@ -126,6 +133,8 @@ class JsonTest {
           {'small':' '}                            | small: must be an integer
           {'id':''}                                | id: must be a UUID
           {'any':{'a':[null]}}                     | any: must not be null
+          {'date':1799488000}                      | date: must be a string in ISO 8601
+          {'date':'2027-02-31'}                    | date: must be a string in ISO 8601
           {'point':[]}                             | point: must be an object
           {'text':NaN}                             | syntax error at line 1
           """)
