@@ -5,17 +5,24 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.core.actor.ActorFields;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.net.URI;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +32,18 @@ import org.jspecify.annotations.Nullable;
  * collections, so showing a value cannot change it, and it stops at a size that a person can read.
  */
 final class ValueText {
+  private static final Set<Class<?>> COMPLETE_TEXT_TYPES =
+      Set.of(
+          Boolean.class,
+          Character.class,
+          UUID.class,
+          BitSet.class,
+          URI.class,
+          Locale.class,
+          OptionalInt.class,
+          OptionalLong.class,
+          OptionalDouble.class);
+
   private static final int MAX_DEPTH = 10;
   private static final int MAX_FIELD_COUNT = 2_000;
   private static final int MAX_TEXT_LENGTH = 400;
@@ -86,9 +105,9 @@ final class ValueText {
         || scalar instanceof CharSequence
         || scalar instanceof Enum
         || scalar instanceof ActorRef
-        || (scalar.getClass().getModule().isNamed()
-            && !scalar.getClass().isHidden()
-            && !String.valueOf(scalar).startsWith(scalar.getClass().getName() + "@"));
+        || (scalar instanceof Number && scalar.getClass().getModule().isNamed())
+        || scalar.getClass().getPackageName().equals("java.time")
+        || COMPLETE_TEXT_TYPES.contains(scalar.getClass());
   }
 
   /**
