@@ -7,10 +7,12 @@ expired requests.
 
 **Fix.** A request is refused while the link to its caller would delay the reply by over a quarter of its timeout. That passed the test's one seed and the
 original reproduction, but a review found that 19 of 60 cases failed with seeds 1 to 20. The links' windows filled the interface's queue of 105 ms. Its drops starved
-single links, and its delay lowered the admit share until as little as 49% of the capacity was used. So the window that direct links share now shrinks, to a 16th at most,
-while the network's queue exceeds 25 ms. All cases of seeds 1 to 60 then pass.
+single links, and its delay lowered the admit share until as little as 49% of the capacity was used. So the window that direct links share now shrinks, to a 32nd at most,
+while the network's queue exceeds 25 ms. With a 16th, all cases of seeds 1 to 60 passed, but a lasting delay of 25 ms
+counted as a queue, and a drain of 80 MB took 31 s instead of 7 and could lose states. The whole window now returns if the delay outlasts the smallest one. That failed 7 of
+60 cases, because a 16th itself queues for 26 ms at 40 Mbit/s; with a 32nd, all cases of seeds 1 to 20 pass. Below about 20 Mbit/s the same is likely to happen again, which was not run.
 
 **Test.** `LargeReplyOverloadTest`. With replies of 20, 80 and 400 KB, the host answers 92%, 93% and 96% of its nominal capacity, and 8%, 2% and 1%
 without the fix. In the original reproduction, all five overloads got 57 of 58 replies a second, and no request ended as `unknown`.
 
-**Cost.** A sudden rise of a path's delay lowers that window for up to 6 s. Small requests of the same caller are refused too, about 42% of them in that reproduction.
+**Cost.** A sudden rise of a path's delay lowers that window for about 1.5 s. Small requests of the same caller are refused too, about 42% of them in that reproduction.

@@ -339,9 +339,6 @@ class DrainStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the links' shared window takes an added delay for a queue, so a drain can time out",
-      withExceptions = AssertionError.class)
   void fillsALinkWhoseDelayHasGrown() {
     drainMediumStates(25_000_000, Duration.ofSeconds(10));
   }

@@ -23,10 +23,17 @@ final class BacklogMonitor {
   /** Handling one message costs about as much as forwarding this many. */
   private static final int FRAMES_PER_MESSAGE = 3;
 
-  private static final int MAX_WINDOW_HALVING_COUNT = 4;
+  private static final int MAX_WINDOW_HALVING_COUNT = 5;
 
   /** The intervals with a queue in the network that halve the window share. */
   private static final int INTERVALS_PER_WINDOW_HALVING = 3;
+
+  /**
+   * A delay that outlasts the smallest window by as long as that took to reach is not of its
+   * making.
+   */
+  private static final int MAX_WINDOW_DECREASE_COUNT =
+      2 * MAX_WINDOW_HALVING_COUNT * INTERVALS_PER_WINDOW_HALVING;
 
   /** The time without such a queue in which the window share doubles. */
   private static final long WINDOW_DOUBLING_NANOS = 1_000_000_000;
@@ -57,6 +64,7 @@ final class BacklogMonitor {
   private int sampleCount;
   private long windowRecoveryEndNanos = Long.MIN_VALUE;
   private long windowDecreaseNanos;
+  private int windowDecreaseCount;
 
   BacklogMonitor(LinkCounters counters) {
     this.counters = counters;
@@ -99,14 +107,18 @@ final class BacklogMonitor {
     } else if (sampleCount >= NETWORK_SAMPLE_COUNT) {
       long networkDelayNanos = computeNetworkDelayNanos(nowNanos);
       network.addDelay(nowNanos, networkDelayNanos);
-      if (networkDelayNanos > ShareController.TARGET_NANOS / 2
-          && nowNanos - windowDecreaseNanos >= ShareController.INTERVAL_NANOS) {
+      if (networkDelayNanos <= ShareController.TARGET_NANOS / 2) {
+        windowDecreaseCount = 0;
+      } else if (windowDecreaseCount >= MAX_WINDOW_DECREASE_COUNT) {
+        windowRecoveryEndNanos = Long.MIN_VALUE;
+      } else if (nowNanos - windowDecreaseNanos >= ShareController.INTERVAL_NANOS) {
         windowRecoveryEndNanos =
             Math.min(
                 nowNanos + MAX_WINDOW_HALVING_COUNT * WINDOW_DOUBLING_NANOS,
                 Math.max(nowNanos, windowRecoveryEndNanos)
                     + WINDOW_DOUBLING_NANOS / INTERVALS_PER_WINDOW_HALVING);
         windowDecreaseNanos = nowNanos;
+        windowDecreaseCount++;
       }
     } else {
       if (nowNanos - sampleStartNanos > NETWORK_SAMPLE_NANOS) {
