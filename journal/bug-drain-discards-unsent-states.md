@@ -15,9 +15,9 @@ states at `node.drain_timeout`. Keeping a constant 4 MiB in transit filled a lin
 5 s after the drain. The window now also follows what has arrived in the last half second
 (`DrainStateTest.fillsADelayedLinkWithMediumStates`).
 
-**Still open.** That test adds 25 ms of delay to running links, and now loses 955 states, in two of two runs. The links' shared window,
+That test adds 25 ms of delay to running links, and then lost 955 states, in two of two runs. The links' shared window,
 which shrinks while the network seems to queue, takes that delay for a queue. In the simulator, 80 MB then need 31 s, and 7 s with the
-full window. `DrainStateTest.fillsALinkWhoseDelayHasGrown` is an expected failure.
+full window. The shrinking was [undone](bug-large-reply-overload.md). The drain then keeps all states in 21 s, where 0.2.0 takes 16 s.
 
 **Test.** `DrainStateTest.waitsForASlowLinkAndStopsEachActorOnce`, which loses states without the fix.
 

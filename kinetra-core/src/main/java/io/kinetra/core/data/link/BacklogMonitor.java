@@ -23,21 +23,6 @@ final class BacklogMonitor {
   /** Handling one message costs about as much as forwarding this many. */
   private static final int FRAMES_PER_MESSAGE = 3;
 
-  private static final int MAX_WINDOW_HALVING_COUNT = 5;
-
-  /** The intervals with a queue in the network that halve the window share. */
-  private static final int INTERVALS_PER_WINDOW_HALVING = 3;
-
-  /**
-   * A delay that outlasts the smallest window by as long as that took to reach is not of its
-   * making.
-   */
-  private static final int MAX_WINDOW_DECREASE_COUNT =
-      2 * MAX_WINDOW_HALVING_COUNT * INTERVALS_PER_WINDOW_HALVING;
-
-  /** The time without such a queue in which the window share doubles. */
-  private static final long WINDOW_DOUBLING_NANOS = 1_000_000_000;
-
   private static final long UNKNOWN = Long.MAX_VALUE / 4;
 
   final ShareController node = new ShareController();
@@ -62,9 +47,6 @@ final class BacklogMonitor {
   private long sampleStartNanos;
   private long minSampleNanos = UNKNOWN;
   private int sampleCount;
-  private long windowRecoveryEndNanos = Long.MIN_VALUE;
-  private long windowDecreaseNanos;
-  private int windowDecreaseCount;
 
   BacklogMonitor(LinkCounters counters) {
     this.counters = counters;
@@ -105,21 +87,7 @@ final class BacklogMonitor {
               ? delayNanos
               : Math.min(delayNanos, ShareController.TARGET_NANOS / 4));
     } else if (sampleCount >= NETWORK_SAMPLE_COUNT) {
-      long networkDelayNanos = computeNetworkDelayNanos(nowNanos);
-      network.addDelay(nowNanos, networkDelayNanos);
-      if (networkDelayNanos <= ShareController.TARGET_NANOS / 2) {
-        windowDecreaseCount = 0;
-      } else if (windowDecreaseCount >= MAX_WINDOW_DECREASE_COUNT) {
-        windowRecoveryEndNanos = Long.MIN_VALUE;
-      } else if (nowNanos - windowDecreaseNanos >= ShareController.INTERVAL_NANOS) {
-        windowRecoveryEndNanos =
-            Math.min(
-                nowNanos + MAX_WINDOW_HALVING_COUNT * WINDOW_DOUBLING_NANOS,
-                Math.max(nowNanos, windowRecoveryEndNanos)
-                    + WINDOW_DOUBLING_NANOS / INTERVALS_PER_WINDOW_HALVING);
-        windowDecreaseNanos = nowNanos;
-        windowDecreaseCount++;
-      }
+      network.addDelay(nowNanos, computeNetworkDelayNanos(nowNanos));
     } else {
       if (nowNanos - sampleStartNanos > NETWORK_SAMPLE_NANOS) {
         network.addDelay(nowNanos, 0);
@@ -128,17 +96,6 @@ final class BacklogMonitor {
     }
     sampleCount = 0;
     minSampleNanos = UNKNOWN;
-  }
-
-  /**
-   * Returns the part of their shared window that links to other machines may use. Large messages
-   * then wait in their links, and not in the interface's queue, where they would starve other links
-   * and lower the admit share.
-   */
-  double getWindowShare(long nowNanos) {
-    return nowNanos >= windowRecoveryEndNanos
-        ? 1
-        : StrictMath.pow(0.5, (double) (windowRecoveryEndNanos - nowNanos) / WINDOW_DOUBLING_NANOS);
   }
 
   /** Returns whether this node reads its input late, or has lately done so. */

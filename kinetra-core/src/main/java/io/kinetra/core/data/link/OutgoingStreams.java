@@ -215,10 +215,7 @@ final class OutgoingStreams {
 
   /** Returns the smaller of the link's congestion window and its fair share. */
   int getWindowBytes(Link link) {
-    // A trunk carries small messages, which the admit share alone controls well.
-    double share =
-        link.isRemote && link.trunk == null ? table.backlog.getWindowShare(table.nowNanos) : 1;
-    int shareBytes = (int) (SHARED_WINDOW_BYTES * share) / Math.max(1, windowLimitedLinkCount);
+    int shareBytes = SHARED_WINDOW_BYTES / Math.max(1, windowLimitedLinkCount);
     return Math.min(link.getWindowBytes(), Math.max(shareBytes, Records.MAX_SEGMENT_LENGTH));
   }
 
