@@ -17,6 +17,7 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | `dense-711800`, `dense-620811-3` | S7 | Under `available`, a small view has a delayed member, and its joiners wait or are admitted too late. [Merging sides](../merging-sides.md) describes the `dense` schedules |
 | `dense-448291-12` | S2 | Under `available`, a member that reaches a majority only with nodes outside its view is evicted. 3 of 20 seeds fail |
 | `dense-722656`, `dense-723132`, `dense-731889` | S7 | Under `available`. Not examined |
+| `split-views-under-jitter` | S7 | The faults of search seed 62000002801, under `available`. Drains, a second partition and a crash leave six connected nodes without a common view, at 380 ms of jitter. In the traced run, five found their own views 8 to 10 s after the crash, and the last merges after 13.7 s; a name is still unanswered at 15 s. 2 of 300 seeds fail, and 23 of 300 on 0.2.0 |
 
 On a machine whose data loops are starved for seconds, a message between two live nodes can take over 10 s. Moves then exceed their bound (S6), and a few one-way messages are dropped as
 `unavailable` or have not ended when the run does (S10). [Held messages](../held-messages.md#the-saturated-machine) has the command and the figures.
