@@ -26,3 +26,7 @@ fail without the fix, and `DrainFailureTest`. On real processes, 0 of 31 session
 
 **Cost.** An evicted or stuck node with actors no longer exits at once on SIGTERM: it takes until it has rejoined, or
 `node.drain_timeout`. A state that is in transit at the eviction is still lost, and reported.
+
+The later exit also costs the seed search coverage. A run ends 35 s after its last scheduled fault and needs 30 s without a change, so up to
+11 of 1,000 seeds are now inconclusive. In two traced schedules, the draining node restarted 7.5 and 8.7 s after the last fault. Of 50 such
+schedules, all pass when they run 35 s longer. The search does not extend them yet.
