@@ -6,4 +6,7 @@ After a stall of 4 s, the JavaScript client failed over, and its call 4 was conf
 which had ended as `unknown`. The actor handled 1, 4, 2, 3.
 
 The order of S3 holds for each sending node, and here two gateways send. Nothing ties the client's new connection to its old one. A fix needs a client's sequence
-numbers in the actor's host, or an expiry on each message. Neither was tried, and no test shows the bug yet.
+numbers in the actor's host, or an expiry on each message. Neither was tried.
+
+**Test.** `system-tests/test/order.test.js` is an expected failure. A TCP proxy holds the bytes of the first connection, and releases them once a newer call
+is confirmed through another gateway. The older direction then overwrites the confirmed one in the example game.
