@@ -270,16 +270,25 @@ class AutomaticRecoveryTest {
 
   @Test
   void continuesJustAfterAMemberHasChangedItsAddress() {
+    assertRecoveryAfterAddressChange(1);
+  }
+
+  /** The directory's lock id is 1 before the change; it differs on another machine. */
+  private static void assertRecoveryAfterAddressChange(long newLockId) {
     ControlCluster cluster = new ControlCluster(1, 4, Config.DEFAULT);
     cluster.lockId = 1;
     IntStream.range(0, 3).forEach(index -> cluster.start(index, NO_HINT));
     cluster.get(0).submit(new ControlCommand.Initialize());
     cluster.runFor(2 * SECOND);
     cluster.get(2).crash();
+    cluster.lockId = newLockId;
     cluster.start(3, cluster.get(2).hint);
     cluster.waitUntil("admitted", SECOND, cluster.get(3)::isLeased);
 
-    restartWithOwnDisk(cluster, IntStream.of(0, 1, 3));
+    cluster.lockId = 1;
+    restartWithOwnDisk(cluster, IntStream.of(0, 1));
+    cluster.lockId = newLockId;
+    restartWithOwnDisk(cluster, IntStream.of(3));
 
     cluster.waitUntilConverged(8 * SECOND);
   }
@@ -298,5 +307,13 @@ class AutomaticRecoveryTest {
     restartWithOwnDisk(cluster, IntStream.of(0, 1));
 
     cluster.waitUntilConverged(30 * SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F67: a view lists a moved directory twice until its old address is evicted",
+      withExceptions = AssertionError.class)
+  void continuesJustAfterADirectoryHasMovedToAnotherMachine() {
+    assertRecoveryAfterAddressChange(2);
   }
 }

@@ -139,4 +139,28 @@ class DivergedViewTest {
 
     assertThat(cluster.get(0).isLeased()).isFalse();
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "F3: a directory that is rolled back to a view of one recovers beside its cluster",
+      withExceptions = AssertionError.class)
+  void servesNothingFromARolledBackViewOfOneBesideARunningQuorum() {
+    ControlCluster cluster = new ControlCluster(1, 3, Config.DEFAULT);
+    cluster.seeds = List.of(ControlCluster.getAddress(0));
+    cluster.monitor.isEnabled = false;
+    cluster.start(0, new byte[0]);
+    cluster.get(0).submit(new ControlCommand.Initialize());
+    cluster.runFor(5 * SECOND);
+    byte[] backup = cluster.get(0).hint;
+    IntStream.of(1, 2).forEach(index -> cluster.start(index, new byte[0]));
+    cluster.runFor(5 * SECOND);
+
+    cluster.split(index -> index == 0);
+    cluster.start(0, backup);
+    cluster.runFor(20 * SECOND);
+
+    assertThat(cluster.listRunning())
+        .filteredOn(ControlProcess::isLeased)
+        .containsExactly(cluster.get(1), cluster.get(2));
+  }
 }
