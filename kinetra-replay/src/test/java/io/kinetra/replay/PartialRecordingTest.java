@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Periods, wrapped rings and lost files must neither invent nor hide a fault or a violation. */
 class PartialRecordingTest {
@@ -214,5 +215,27 @@ class PartialRecordingTest {
                 .overlapCount())
         .as(scenario)
         .isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replay passes with a warning although a node's recording is missing",
+      withExceptions = AssertionError.class)
+  void isInconclusiveWithoutTheRecordingOfANode() throws IOException {
+    assertInconclusiveReplay(copyWithoutSegments(1, "control data", 0, 99));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replay passes with a warning although a node's recording has a gap",
+      withExceptions = AssertionError.class)
+  void isInconclusiveWithAGapInTheRecordingOfANode() throws IOException {
+    assertInconclusiveReplay(copyWithoutSegments(0, "control", 3, 4));
+  }
+
+  private void assertInconclusiveReplay(Path input) throws IOException {
+    ReplayReport report =
+        new Replay(List.of(input), message -> {}).run(directory.resolve("output"), List.of());
+    assertThat(report.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
   }
 }
