@@ -4,11 +4,15 @@ Each file records one design decision: the problem, the options with their measu
 the code of its time, so its figures and class names can be outdated. The [docs](../docs/internals/architecture.md) describe the
 present.
 
+Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix, its test and its cost.
+[expected-failures](expected-failures.md) describes the tests of bugs that are still open.
+
 | Commit | Build |
 |---|---|
 | 4a15b17 | [The baseline](baseline.md), with which speed is compared |
 | 9bdd085 | Release 0.1.0, first build |
 | 5c0f94f | Release 0.1.0, second build |
+| 40f2d225 | Release 0.2.0 |
 
 ## Membership and ownership
 
