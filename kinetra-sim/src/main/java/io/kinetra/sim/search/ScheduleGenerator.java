@@ -28,6 +28,9 @@ public final class ScheduleGenerator {
           FaultKind.ONE_WAY_CUT,
           FaultKind.DELAY);
 
+  /** The default {@code node.drain_timeout}, which the simulator does not enforce. */
+  private static final long DRAIN_TIMEOUT_NANOS = 30 * SECOND;
+
   private static final int MAX_FAULT_COUNT = 12;
 
   private final Scenario setup;
@@ -77,9 +80,14 @@ public final class ScheduleGenerator {
             Fault.UNBOUNDED,
             0,
             new FaultEffect.Recover(Selection.ALL, tokenFloor));
-    return addFaults(
-        scenario.withFaults(ended).withDuration(lastNanos + SETTLE_NANOS),
-        hasLostDisk ? List.of(recovery) : List.of());
+    Scenario repaired =
+        addFaults(
+            scenario.withFaults(ended).withDuration(lastNanos + SETTLE_NANOS),
+            hasLostDisk ? List.of(recovery) : List.of());
+    // A drain that has waited for a quorum ends after the last step, and its exit is a change too.
+    boolean hasLeave =
+        ended.stream().anyMatch(fault -> fault.effect() instanceof FaultEffect.Leave);
+    return repaired.withDuration(repaired.durationNanos() + (hasLeave ? DRAIN_TIMEOUT_NANOS : 0));
   }
 
   private static Fault endFault(Fault fault, long endNanos) {

@@ -9,6 +9,7 @@ import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.scenario.ScenarioWriter;
+import io.kinetra.verify.report.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,6 +90,27 @@ class SearchTest {
         .contains(3, 4, 50);
     assertThat(schedules.stream().map(schedule -> schedule.config().get(ControlConfig.POLICY)))
         .contains(OwnershipPolicy.values());
+  }
+
+  /** Node 11 resumes with its actors after the others have restarted, and only then drains. */
+  @Test
+  void judgesTheRecoveryAfterADrainThatOutlastsTheFaults() {
+    Scenario scenario =
+        ScenarioReader.readText(
+            """
+            duration: 73s
+            cluster: {nodes: 12}
+            workload: {actors: 552, rate: 7}
+            expect: [outage, overload]
+            faults:
+              - {at: 12s, type: pause, nodes: [11], length: 26s}
+              - {at: 13s, type: leave, nodes: [11], restart_after: 1s}
+              - {at: 13s, type: crash, nodes: ["0-10"], restart_after: 25s}
+            """);
+
+    Trial repair = Trial.run(ScheduleGenerator.addRepair(scenario, 0), List.of());
+
+    assertThat(repair.getVerdict()).isEqualTo(Verdict.PASS);
   }
 
   @Test
