@@ -87,14 +87,20 @@ public final class GatewayConfig {
           "Time between repetitions of a client's connect message.");
 
   /**
-   * Lets {@code curl} create any actor and see its host. It is off because a reverse proxy would
-   * give that right to everyone; see journal/gateway-defaults.md.
+   * Nothing implies this setting, because a reverse proxy would give the role to everyone; see
+   * journal/gateway-defaults.md.
    */
   public static final ConfigKey<Boolean> ALLOW_ANONYMOUS_ADMIN =
       ConfigKey.ofBoolean(
           "gateway.allow_anonymous_admin",
           false,
-          "For development: without tokens, a request that names no player has the role admin towards actors."
+          "For development: without tokens, a request that names no player has the role admin towards actors.");
+
+  public static final ConfigKey<Boolean> DEVELOPMENT_MODE =
+      ConfigKey.ofBoolean(
+          "gateway.development_mode",
+          false,
+          "Without tokens, clients see exceptions, and one that names no player may create actors and see their hosts."
               + " `cluster up` and a node without a key file imply it.");
 
   public static final List<ConfigKey<?>> KEYS =
@@ -111,7 +117,8 @@ public final class GatewayConfig {
           IDLE_TIMEOUT,
           AUTHORIZATION_INTERVAL,
           PRESENCE_INTERVAL,
-          ALLOW_ANONYMOUS_ADMIN);
+          ALLOW_ANONYMOUS_ADMIN,
+          DEVELOPMENT_MODE);
 
   private GatewayConfig() {}
 
@@ -130,6 +137,7 @@ public final class GatewayConfig {
         config.get(AUTHORIZATION_INTERVAL),
         config.get(PRESENCE_INTERVAL),
         config.get(NodeConfig.KEY_RELOAD_INTERVAL),
-        config.get(ALLOW_ANONYMOUS_ADMIN));
+        config.get(ALLOW_ANONYMOUS_ADMIN),
+config.get(DEVELOPMENT_MODE));
   }
 }

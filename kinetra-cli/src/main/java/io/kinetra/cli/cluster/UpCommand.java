@@ -193,7 +193,7 @@ final class UpCommand implements Callable<Integer> {
       }
     }
     content.put(Setting.SEEDS.getKey(), seeds);
-    content.putIfAbsent("config." + GatewayConfig.ALLOW_ANONYMOUS_ADMIN.name(), true);
+    content.putIfAbsent("config." + GatewayConfig.DEVELOPMENT_MODE.name(), true);
     String scheme = content.containsKey(Setting.GATEWAY_TLS_KEY_FILE.getKey()) ? "https" : "http";
     content.putIfAbsent(Setting.GATEWAY_PUBLIC_URL.getKey(), scheme + GATEWAY_URL_SUFFIX);
     content.put(Setting.KEY_FILE.getKey(), cluster.getKeyFile().toString());

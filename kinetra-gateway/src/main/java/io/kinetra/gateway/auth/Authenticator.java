@@ -28,6 +28,7 @@ public final class Authenticator {
 
   private final @Nullable Supplier<KeyRing> tokenKeys;
   private final Caller anonymousCaller;
+  private final boolean isDevelopmentMode;
   private final Cache<String, VerifiedToken> verifiedTokens =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_TOKEN_BYTES)
@@ -35,8 +36,9 @@ public final class Authenticator {
           .executor(Runnable::run)
           .build();
 
-  /** Creates an authenticator; {@code isAnonymousAdmin} matters only without token keys. */
-  public Authenticator(@Nullable Supplier<KeyRing> tokenKeys, boolean isAnonymousAdmin) {
+  /** Creates an authenticator; the two flags matter only without token keys. */
+  public Authenticator(@Nullable Supplier<KeyRing> tokenKeys, boolean isAnonymousAdmin, boolean isDevelopmentMode) {
+ this.isDevelopmentMode = tokenKeys == null && (isDevelopmentMode || isAnonymousAdmin);
     this.tokenKeys = tokenKeys;
     anonymousCaller = isAnonymousAdmin ? LOCAL_ADMIN : createLocalPlayer(LOCAL_ADMIN.id());
   }
@@ -58,8 +60,13 @@ public final class Authenticator {
    * Returns whether {@code caller} may read exceptions: an administrator, or anyone in development.
    */
   public boolean canSeeCauses(Caller caller) {
+    return caller.role() == Caller.Role.ADMIN || isDevelopmentMode;
+  }
+
+  /** Returns whether {@code caller} may create the actors that it reaches, and see their hosts. */
+  public boolean canManageActors(Caller caller) {
     return caller.role() == Caller.Role.ADMIN
-        || (tokenKeys == null && anonymousCaller.role() == Caller.Role.ADMIN);
+        || (isDevelopmentMode && caller.id().equals(anonymousCaller.id()));
   }
 
   /** Returns whether {@code caller} is a player who has given an id. */

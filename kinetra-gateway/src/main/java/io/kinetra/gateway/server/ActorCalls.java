@@ -88,7 +88,7 @@ final class ActorCalls {
   }
 
   void create(Caller caller, Target<?, ?> target, Consumer<Result> callback) {
-    if (caller.role() != Caller.Role.ADMIN && !target.route().isCreateAllowed()) {
+    if (!authenticator.canManageActors(caller) && !target.route().isCreateAllowed()) {
       throw new RefusedException(Reason.FORBIDDEN, "players may not create actors of this kind");
     }
     Consumer<Outcome<Owner>> handler =
@@ -107,7 +107,7 @@ final class ActorCalls {
     node.getGatewayUrls()
         .findNearest(owner.host())
         .ifPresent(url -> description.put("gateway", url));
-    if (caller.role() == Caller.Role.ADMIN) {
+    if (authenticator.canManageActors(caller)) {
       description.put("host", owner.host());
     }
     return description;

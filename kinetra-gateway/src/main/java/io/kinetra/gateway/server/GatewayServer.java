@@ -58,13 +58,13 @@ public final class GatewayServer {
     TlsFiles tlsFiles = endpoints.tlsFiles();
     KeyFileWatcher tokenKeys = endpoints.tokenKeys();
     sslContext = tlsFiles == null ? null : tlsFiles.loadContext();
-    boolean isAnonymousAdmin =
-        limits.allowsAnonymousAdmin()
+    boolean isDevelopmentMode =
+        limits.isDevelopmentMode()
             || node.getStatus().keys().equals(KeyRing.LOOPBACK.getFingerprints());
     ioGroup =
         IoThreadGroups.createGroup(endpoints.clientAddress() == null ? 1 : limits.threadCount());
     gateway =
-        new GatewayContext(node, routes, limits, new Authenticator(tokenKeys, isAnonymousAdmin));
+        new GatewayContext(node, routes, limits, new Authenticator(tokenKeys, limits.allowsAnonymousAdmin(), isDevelopmentMode));
     if (endpoints.clientAddress() != null) {
       bindPort(endpoints.clientAddress(), /* isMonitoringPort= */ false);
       LOGGER.info(

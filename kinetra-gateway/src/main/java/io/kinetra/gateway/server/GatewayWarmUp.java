@@ -54,7 +54,7 @@ public final class GatewayWarmUp {
       Caller caller =
           new Caller(
               "a", Caller.Role.PLAYER, Set.of("a"), Set.of(), Instant.now().plusSeconds(3_600));
-      new Authenticator(() -> keys, false).authenticate(Tokens.issueToken(keys, caller), "");
+      new Authenticator(() -> keys, false, false).authenticate(Tokens.issueToken(keys, caller), "");
     }
     exchangeFrame(tls);
   }

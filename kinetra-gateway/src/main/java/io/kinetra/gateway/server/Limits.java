@@ -15,4 +15,4 @@ public record Limits(
     long authorizationIntervalNanos,
     long presenceIntervalNanos,
     long keyReloadIntervalNanos,
-    boolean allowsAnonymousAdmin) {}
+    boolean allowsAnonymousAdmin, boolean isDevelopmentMode) {}
