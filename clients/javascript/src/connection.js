@@ -1,4 +1,5 @@
 import { addJsonForm } from "./fence.js";
+import { parseJson, stringifyJson } from "./json.js";
 
 /** @import { ClosingMessage, GatewaysMessage, Outcome, Refused, ResultMessage, Socket, WatchMessage } from "./types.js" */
 
@@ -78,7 +79,7 @@ export class Connection {
 
   /** @param {object} message */
   #send(message) {
-    this.#socket.send(JSON.stringify(message));
+    this.#socket.send(stringifyJson(message));
   }
 
   /**
@@ -175,7 +176,7 @@ export class Connection {
     }
     this.#silentCheckCount = 0;
     /** @type {ResultMessage | WatchMessage | GatewaysMessage | ClosingMessage} */
-    const message = JSON.parse(text);
+    const message = parseJson(text);
     if (message.op === "update" || message.op === "detached" || message.op === "ended") {
       this.#listener.onWatchMessage(message);
     } else if (message.op === "gateways") {

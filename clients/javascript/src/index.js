@@ -1,6 +1,7 @@
 import { Connection } from "./connection.js";
 import { addJsonForm, Fence, UpdateFilter } from "./fence.js";
 import { GatewayList } from "./gateways.js";
+import { parseJson, stringifyJson } from "./json.js";
 
 /**
  * @template T
@@ -169,7 +170,7 @@ export class KinetraClient {
   #request(message) {
     const timeoutMillis = this.#options.requestTimeoutMillis;
     // A copy, so that a waiting request sends the body as it was at the time of the call.
-    const request = this.isConnected ? message : JSON.parse(JSON.stringify(message));
+    const request = this.isConnected ? message : parseJson(stringifyJson(message));
     return new Promise((resolve) => {
       const send = () => {
         if (this.#readyConnection === undefined) {

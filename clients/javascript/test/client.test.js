@@ -372,3 +372,26 @@ test("asks for a token again if the first request never ends", async (context) =
   });
   await waitUntil(() => client.isConnected);
 });
+
+test("sends and receives integers beyond 2^53 exactly", async (context) => {
+  const { first, client } = await startFixture(context);
+  first.server.on("connection", (socket) =>
+    socket.on("message", (data) => {
+      const [, id, body] = /^{"id":(\d+),"op":"call".*?"body":(.*)}$/.exec(String(data)) ?? [];
+      if (id !== undefined) {
+        assert.match(String(body), /^{"id":76561197960287931,/);
+        socket.send(`{"op":"result","id":${id},"outcome":"ok","value":${body}}`);
+      }
+    }),
+  );
+  const body = {
+    id: 76561197960287931n,
+    numbers: [-(2n ** 63n), Number.MAX_SAFE_INTEGER, 0.12345678901234566, 1e300],
+    texts: ['\\":76561197960287931', "bigint0:1", "bigint1:"],
+  };
+  // The first call waits for the connection.
+  for (let index = 0; index < 2; index++) {
+    const result = await client.call("match/a", "echo", body);
+    assert.deepEqual(result.outcome === "ok" && result.value, body);
+  }
+});
