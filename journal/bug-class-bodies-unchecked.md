@@ -27,3 +27,7 @@ Such a body is buffered once more. A field that clients omit must be declared `@
 
 An independent model-run test of this fix found that it read `@Nullable` only from the setter, and so refused valid bodies. The field and the getter now count
 too. The same test showed that `java.util.Date` still took numbers and 31 February. `JsonTest` has all three cases.
+
+A second independent test found another regression: six kinds of valid body got 400, because Jackson lists as settable a collection's getter, a final
+field, a back reference and the type id, and because names were compared with their case. It also found builders and aliased fields unchecked, and that
+`Timestamp` and `Calendar` took numbers. All nine cases of `RequiredPropertiesTest` fail without that repair.

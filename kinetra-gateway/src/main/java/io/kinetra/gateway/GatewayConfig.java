@@ -138,6 +138,6 @@ public final class GatewayConfig {
         config.get(PRESENCE_INTERVAL),
         config.get(NodeConfig.KEY_RELOAD_INTERVAL),
         config.get(ALLOW_ANONYMOUS_ADMIN),
-config.get(DEVELOPMENT_MODE));
+        config.get(DEVELOPMENT_MODE));
   }
 }

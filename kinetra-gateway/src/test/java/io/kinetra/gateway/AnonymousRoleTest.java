@@ -17,7 +17,10 @@ import org.junit.jupiter.api.Timeout;
 class AnonymousRoleTest {
   private static final ActorKind<String, String> ECHO =
       ActorKind.<String, String>of(
-              "echo", Codecs.STRING, Codecs.STRING, () -> (context, text, reply) -> reply.send(text))
+              "echo",
+              Codecs.STRING,
+              Codecs.STRING,
+              () -> (context, text, reply) -> reply.send(text))
           .withActivationOnDemand();
 
   private final GatewayApplication application =
@@ -33,13 +36,16 @@ class AnonymousRoleTest {
               .expose(ECHO)
               .addMethod("role", caller -> caller.role().name())
               .authorizeWith(
-                  request -> CompletableFuture.completedFuture(!request.getActorName().equals("private")));
+                  request ->
+                      CompletableFuture.completedFuture(!request.getActorName().equals("private")));
         }
       };
 
   private final EmbeddedCluster cluster;
 
- AnonymousRoleTest() throws Exception { cluster = new EmbeddedCluster(1, application); }
+  AnonymousRoleTest() throws Exception {
+    cluster = new EmbeddedCluster(1, application);
+  }
 
   @AfterEach
   void closeCluster() {

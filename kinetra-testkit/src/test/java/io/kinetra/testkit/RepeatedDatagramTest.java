@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A restarted node has no replay window, so the protocol must reject its predecessor's datagrams. */
+/**
+ * A restarted node has no replay window, so the protocol must reject its predecessor's datagrams.
+ */
 class RepeatedDatagramTest {
   private static final long JITTER_NANOS = Duration.ofSeconds(20).toNanos();
   private static final int MESSAGE_COUNT = 200;
@@ -32,7 +34,9 @@ class RepeatedDatagramTest {
   void handlesNoCopyOfADatagramAfterARestart() {
     try (SimulatedCluster cluster =
         SimulatedCluster.builder(1, 3).addApplication(builder -> builder.addKind(kind)).start()) {
-      cluster.runUntilConverged(Duration.ofSeconds(10)).create(1, kind.getRef("a"), Placement.LOCAL);
+      cluster
+          .runUntilConverged(Duration.ofSeconds(10))
+          .create(1, kind.getRef("a"), Placement.LOCAL);
       cluster.execute(0, system -> system.tell(kind.getRef("a"), 0L)).runFor(Duration.ofSeconds(1));
       Selection sender = Selection.ofNodes(0);
       Selection receiver = Selection.ofNodes(1);
@@ -54,7 +58,8 @@ class RepeatedDatagramTest {
 
       assertThat(cluster.getEvents().getRejections())
           .anyMatch(
-              rejection -> rejection.node() == 1 && rejection.reason() == RejectReason.WRONG_GENERATION);
+              rejection ->
+                  rejection.node() == 1 && rejection.reason() == RejectReason.WRONG_GENERATION);
       assertThat(handledNumbers).isEqualTo(handledBeforeRestart);
     }
   }

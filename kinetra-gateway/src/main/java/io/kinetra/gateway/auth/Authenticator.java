@@ -37,8 +37,9 @@ public final class Authenticator {
           .build();
 
   /** Creates an authenticator; the two flags matter only without token keys. */
-  public Authenticator(@Nullable Supplier<KeyRing> tokenKeys, boolean isAnonymousAdmin, boolean isDevelopmentMode) {
- this.isDevelopmentMode = tokenKeys == null && (isDevelopmentMode || isAnonymousAdmin);
+  public Authenticator(
+      @Nullable Supplier<KeyRing> tokenKeys, boolean isAnonymousAdmin, boolean isDevelopmentMode) {
+    this.isDevelopmentMode = tokenKeys == null && (isDevelopmentMode || isAnonymousAdmin);
     this.tokenKeys = tokenKeys;
     anonymousCaller = isAnonymousAdmin ? LOCAL_ADMIN : createLocalPlayer(LOCAL_ADMIN.id());
   }

@@ -1,14 +1,17 @@
 package io.kinetra.gateway.protocol;
 
-import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonBackReference;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
-import com.fasterxml.jackson.databind.deser.BeanDeserializer;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
@@ -17,7 +20,9 @@ import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
-import java.util.Set;
+import java.lang.reflect.Modifier;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -26,29 +31,44 @@ import java.util.TreeSet;
 final class RequiredProperties extends DelegatingDeserializer {
   private static final long serialVersionUID = 1;
 
-  private final TreeSet<String> names;
+  /** The required names, by themselves and by their aliases. */
+  private final TreeMap<String, String> namesBySpelling;
 
-  private RequiredProperties(JsonDeserializer<?> delegate, Set<String> names) {
+  private RequiredProperties(
+      JsonDeserializer<?> delegate, SortedMap<String, String> namesBySpelling) {
     super(delegate);
-    this.names = new TreeSet<>(names);
+    this.namesBySpelling = new TreeMap<>(namesBySpelling);
   }
 
-  static JsonDeserializer<?> wrapIfNeeded(JsonDeserializer<?> deserializer, BeanDescription type) {
-    TreeSet<String> names = new TreeSet<>();
-    if (deserializer instanceof BeanDeserializer bean) {
-      for (BeanPropertyDefinition definition : type.findProperties()) {
-        SettableBeanProperty property = bean.findProperty(definition.getName());
-        if (property != null && hasOneName(property) && isRequired(definition, type)) {
-          names.add(property.getName());
-        }
+  static JsonDeserializer<?> wrapIfNeeded(
+      DeserializationConfig config, JsonDeserializer<?> deserializer, BeanDescription type) {
+    if (!(deserializer instanceof BeanDeserializerBase bean)) {
+      return deserializer;
+    }
+    TreeMap<String, String> names =
+        new TreeMap<>(bean.isCaseInsensitive() ? String.CASE_INSENSITIVE_ORDER : null);
+    for (BeanPropertyDefinition definition : type.findProperties()) {
+      String name = definition.getName();
+      SettableBeanProperty property = bean.findProperty(name);
+      if (property != null && isInput(property, type) && isRequired(definition, type)) {
+        names.put(name, name);
+        property.findAliases(config).forEach(alias -> names.put(alias.getSimpleName(), name));
       }
     }
     return names.isEmpty() ? deserializer : new RequiredProperties(deserializer, names);
   }
 
-  private static boolean hasOneName(SettableBeanProperty property) {
-    return property.getAnnotation(JsonAlias.class) == null
-        && property.getAnnotation(JsonUnwrapped.class) == null;
+  /**
+   * Jackson also lists getters of collections, final fields, and values that it supplies itself.
+   */
+  private static boolean isInput(SettableBeanProperty property, BeanDescription type) {
+    JsonTypeInfo typeInfo = type.getClassAnnotations().get(JsonTypeInfo.class);
+    return !(property instanceof SetterlessProperty)
+        && !(property.getMember() instanceof AnnotatedField field
+            && Modifier.isFinal(field.getModifiers()))
+        && property.getAnnotation(JsonUnwrapped.class) == null
+        && property.getAnnotation(JsonBackReference.class) == null
+        && (typeInfo == null || !typeInfo.property().equals(property.getName()));
   }
 
   private static boolean isRequired(BeanPropertyDefinition definition, BeanDescription type) {
@@ -73,7 +93,7 @@ final class RequiredProperties extends DelegatingDeserializer {
 
   @Override
   protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-    return new RequiredProperties(delegate, names);
+    return new RequiredProperties(delegate, namesBySpelling);
   }
 
   @Override
@@ -90,13 +110,13 @@ final class RequiredProperties extends DelegatingDeserializer {
     if (token != JsonToken.FIELD_NAME && token != JsonToken.END_OBJECT) {
       return super.deserialize(parser, context);
     }
-    TreeSet<String> missingNames = new TreeSet<>(names);
+    TreeSet<String> missingNames = new TreeSet<>(namesBySpelling.values());
     TokenBuffer buffer = context.bufferForInputBuffering(parser);
     buffer.writeStartObject();
     for (; token == JsonToken.FIELD_NAME; token = parser.nextToken()) {
       String name = parser.currentName();
       if (parser.nextToken() != JsonToken.VALUE_NULL) {
-        missingNames.remove(name);
+        missingNames.remove(namesBySpelling.getOrDefault(name, name));
       }
       buffer.writeFieldName(name);
       buffer.copyCurrentStructure(parser);

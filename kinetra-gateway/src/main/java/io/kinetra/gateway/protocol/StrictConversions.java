@@ -14,6 +14,7 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.MapType;
 import java.io.IOException;
+import java.sql.Timestamp;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -21,6 +22,7 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.Year;
 import java.time.ZonedDateTime;
+import java.util.Calendar;
 import java.util.Date;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -35,16 +37,29 @@ final class StrictConversions extends BeanDeserializerModifier {
   private static final Pattern DATE_AND_TIME = Pattern.compile(".*\\dT\\d.*");
   private static final Map<Class<?>, Pattern> LOSSY_TEXTS =
       Map.of(
-          Date.class, NUMBER,
-          Instant.class, NUMBER,
-          OffsetDateTime.class, NUMBER,
-          ZonedDateTime.class, NUMBER,
-          LocalDate.class, DATE_AND_TIME,
-          LocalTime.class, DATE_AND_TIME,
-          LocalDateTime.class, Pattern.compile(".*Z"));
+          Date.class,
+          NUMBER,
+          Timestamp.class,
+          NUMBER,
+          Calendar.class,
+          NUMBER,
+          Instant.class,
+          NUMBER,
+          OffsetDateTime.class,
+          NUMBER,
+          ZonedDateTime.class,
+          NUMBER,
+          LocalDate.class,
+          DATE_AND_TIME,
+          LocalTime.class,
+          DATE_AND_TIME,
+          LocalDateTime.class,
+          Pattern.compile(".*Z"));
 
   static boolean isTime(Class<?> type) {
-    return type.getPackageName().equals("java.time") || type == Date.class;
+    return type.getPackageName().equals("java.time")
+        || Date.class.isAssignableFrom(type)
+        || Calendar.class.isAssignableFrom(type);
   }
 
   static SimpleModule createModule() {
@@ -56,7 +71,7 @@ final class StrictConversions extends BeanDeserializerModifier {
       DeserializationConfig config, BeanDescription type, JsonDeserializer<?> deserializer) {
     return isTime(type.getBeanClass()) && type.getBeanClass() != Year.class
         ? new TimeCheck(deserializer)
-        : RequiredProperties.wrapIfNeeded(deserializer, type);
+        : RequiredProperties.wrapIfNeeded(config, deserializer, type);
   }
 
   @Override

@@ -64,7 +64,11 @@ public final class GatewayServer {
     ioGroup =
         IoThreadGroups.createGroup(endpoints.clientAddress() == null ? 1 : limits.threadCount());
     gateway =
-        new GatewayContext(node, routes, limits, new Authenticator(tokenKeys, limits.allowsAnonymousAdmin(), isDevelopmentMode));
+        new GatewayContext(
+            node,
+            routes,
+            limits,
+            new Authenticator(tokenKeys, limits.allowsAnonymousAdmin(), isDevelopmentMode));
     if (endpoints.clientAddress() != null) {
       bindPort(endpoints.clientAddress(), /* isMonitoringPort= */ false);
       LOGGER.info(

@@ -15,4 +15,5 @@ public record Limits(
     long authorizationIntervalNanos,
     long presenceIntervalNanos,
     long keyReloadIntervalNanos,
-    boolean allowsAnonymousAdmin, boolean isDevelopmentMode) {}
+    boolean allowsAnonymousAdmin,
+    boolean isDevelopmentMode) {}

@@ -80,7 +80,7 @@ class JsonTest {
 
   record OrderV2(int amount, Optional<String> coupon, @Nullable String note, OptionalInt limit) {}
 
-  private static Object readBody(Class<?> type, String text) {
+  static Object readBody(Class<?> type, String text) {
     byte[] bytes = text.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
     return new Payload(bytes, 0, bytes.length).read(Json.MAPPER.readerFor(type));
   }
