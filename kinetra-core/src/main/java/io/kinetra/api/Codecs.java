@@ -10,13 +10,19 @@ import java.util.function.Supplier;
 /** Ready-made codecs. */
 public final class Codecs {
   public static final Codec<Boolean> BOOLEAN =
-      of((value, writer) -> writer.writeBoolean(value), WireReader::readBoolean);
+      new ScalarCodec<>(
+          Boolean.class, (value, writer) -> writer.writeBoolean(value), WireReader::readBoolean);
   public static final Codec<Long> LONG =
-      of((value, writer) -> writer.writeSignedVarLong(value), WireReader::readSignedVarLong);
+      new ScalarCodec<>(
+          Long.class,
+          (value, writer) -> writer.writeSignedVarLong(value),
+          WireReader::readSignedVarLong);
   public static final Codec<String> STRING =
-      of((value, writer) -> writer.writeString(value), WireReader::readString);
+      new ScalarCodec<>(
+          String.class, (value, writer) -> writer.writeString(value), WireReader::readString);
   public static final Codec<byte[]> BYTES =
-      of((value, writer) -> writer.writeBytes(value), WireReader::readBytes);
+      new ScalarCodec<>(
+          byte[].class, (value, writer) -> writer.writeBytes(value), WireReader::readBytes);
 
   private static final ClassValue<Codec<?>> DERIVED_CODECS =
       new ClassValue<>() {

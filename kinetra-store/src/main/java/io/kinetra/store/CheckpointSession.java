@@ -45,6 +45,9 @@ final class CheckpointSession implements ActorLocal {
   /** Null until this activation has seen the stored state. */
   private @Nullable StateRewriter rewriter;
 
+  /** See {@link StateRewriter#createForFirstSave}. It moves behind the claim's tokens. */
+  private int restorerHash;
+
   private long sequence;
   private boolean isWriting;
   private boolean isClaimConfirmed;
@@ -53,6 +56,7 @@ final class CheckpointSession implements ActorLocal {
     this.context = context;
     claim = context.getLocal(StoreClaim.class, StoreClaim::new);
     claim.checker = () -> checkClaim(failure -> {});
+    restorerHash = decodeRestorerHash();
     writer =
         new Writer(
             context.getSelf().kind().name(),
@@ -79,7 +83,8 @@ final class CheckpointSession implements ActorLocal {
             onFailure.accept(describeFailure(outcome));
           } else if (checkOwner(ok.value())) {
             StateRewriter loadedRewriter = new StateRewriter(ok.value().state(), schema);
-            rewriter = rewriter == null || !rewriter.hasSchema(schema) ? loadedRewriter : rewriter;
+            setRestoredRewriter(
+                rewriter == null || !rewriter.hasSchema(schema) ? loadedRewriter : rewriter);
             onLoaded.accept(ok.value().state(), loadedRewriter);
           }
         });
@@ -137,7 +142,22 @@ final class CheckpointSession implements ActorLocal {
   }
 
   void discardUnknownComponents() {
-    rewriter = new StateRewriter(null, new byte[0]);
+    setRestoredRewriter(new StateRewriter(null, new byte[0]));
+  }
+
+  /** Records that the state in memory lacks the unknown components of {@code restored}. */
+  private void setRestoredRewriter(StateRewriter restored) {
+    rewriter = restored;
+    byte[] movedSchema = StoreClaim.getMovedSchema(context);
+    claim.unknownComponents = restored.findMovableComponents(movedSchema);
+    restorerHash = restored.computeRestorerHash(movedSchema);
+    encodeClaim(decodeTokens());
+  }
+
+  void checkRewritable() {
+    if (rewriter != null) {
+      rewriter.checkRewritable();
+    }
   }
 
   /** Throws if a write of {@code state} could never succeed. */
@@ -158,9 +178,7 @@ final class CheckpointSession implements ActorLocal {
     if (state == null) {
       discardUnknownComponents();
     }
-    if (rewriter != null) {
-      rewriter.checkRewritable();
-    }
+    checkRewritable();
     waitingState = state;
     waitingWakeUp = wakeUp;
     waitingCallbacks = waitingCallbacks.isEmpty() ? new ArrayList<>(2) : waitingCallbacks;
@@ -194,6 +212,7 @@ final class CheckpointSession implements ActorLocal {
     writer = new Writer(writer.kind(), writer.name(), writer.fencingToken(), reader.readVarInt());
     sequence = reader.readVarLong();
     isClaimConfirmed = Arrays.equals(decodeTokens(), new long[] {writer.fencingToken()});
+    restorerHash = decodeRestorerHash();
     rewriter = reader.readBoolean() ? StateRewriter.readSnapshot(reader) : null;
     waitingCallbacks = List.of();
     isWriting = false;
@@ -208,6 +227,10 @@ final class CheckpointSession implements ActorLocal {
     }
     waitingCallbacks = List.of();
     waitingState = null;
+    int sentHash = restorerHash; // A restore may change the field before the result arrives.
+    if (state != null && rewriter == null) {
+      state = state.withKeeperHash(sentHash);
+    }
     Write write =
         new Write(
             writer,
@@ -216,18 +239,26 @@ final class CheckpointSession implements ActorLocal {
             waitingWakeUp);
     byte[] schema = state == null ? new byte[0] : state.schema();
     long[] sourceTokens = beginClaim();
-    if (sourceTokens.length > 0) {
+    boolean hasMoved = sourceTokens.length > 0;
+    Consumer<Outcome<Loaded>> onFirstSaved =
+        outcome -> {
+          if (!(outcome instanceof Outcome.Ok<Loaded> ok)) {
+            completeWrite(outcome, callbacks);
+          } else if (checkOwner(ok.value())) {
+            handleFirstSaved(
+                StateRewriter.createForFirstSave(ok.value().state(), schema, sentHash), hasMoved);
+            completeWrite(outcome, callbacks);
+          }
+        };
+    if (hasMoved) {
       context.runEffect(
           StoreEffects.TRANSFER_AND_SAVE,
           new StoreEffects.MovedWrite(sourceTokens, write, rewriter != null),
-          outcome -> handleFirstSaved(outcome, schema, callbacks));
+          onFirstSaved);
     } else if (rewriter != null || state == null) {
       context.runEffect(CheckpointStore.SAVE, write, outcome -> handleSaved(outcome, callbacks));
     } else {
-      context.runEffect(
-          StoreEffects.LOAD_AND_SAVE,
-          write,
-          outcome -> handleFirstSaved(outcome, schema, callbacks));
+      context.runEffect(StoreEffects.LOAD_AND_SAVE, write, onFirstSaved);
     }
   }
 
@@ -242,17 +273,17 @@ final class CheckpointSession implements ActorLocal {
     }
   }
 
-  private void handleFirstSaved(
-      Outcome<Loaded> outcome, byte[] schema, List<WriteCallback> callbacks) {
-    if (outcome instanceof Outcome.Ok<Loaded> ok) {
-      if (!checkOwner(ok.value())) {
-        return;
-      }
-      StateRewriter loadedRewriter = StateRewriter.createForFirstSave(ok.value().state(), schema);
-      loadedRewriter.checkRewritable();
-      rewriter = rewriter == null ? loadedRewriter : rewriter;
+  /** Throws if the store has written nothing because of {@code loaded}'s conflict. */
+  private void handleFirstSaved(StateRewriter loaded, boolean hasMoved) {
+    loaded.checkRewritable();
+    if (rewriter != null) {
+      return;
     }
-    completeWrite(outcome, callbacks);
+    if (hasMoved && StoreClaim.getMovedSchema(context).length > 0) {
+      rewriter = loaded; // The state moves on with the components that it arrived with.
+    } else {
+      setRestoredRewriter(loaded);
+    }
   }
 
   private void completeWrite(Outcome<?> outcome, List<WriteCallback> callbacks) {
@@ -269,7 +300,7 @@ final class CheckpointSession implements ActorLocal {
   private void beginRestore() {
     long[] tokens = decodeTokens();
     if (tokens.length == 0) {
-      claim.encoded = Codecs.toBytes(TOKENS_CODEC, new long[] {-writer.fencingToken()});
+      encodeClaim(new long[] {-writer.fencingToken()});
     } else if (tokens[0] > 0) {
       long[] unusedSourceTokens = beginClaim();
     }
@@ -285,11 +316,9 @@ final class CheckpointSession implements ActorLocal {
       return new long[0];
     }
     long[] sourceTokens = listSourceTokens();
-    claim.encoded =
-        Codecs.toBytes(
-            TOKENS_CODEC,
-            LongStream.concat(Arrays.stream(sourceTokens), LongStream.of(writer.fencingToken()))
-                .toArray());
+    encodeClaim(
+        LongStream.concat(Arrays.stream(sourceTokens), LongStream.of(writer.fencingToken()))
+            .toArray());
     return sourceTokens;
   }
 
@@ -299,6 +328,21 @@ final class CheckpointSession implements ActorLocal {
         .toArray();
   }
 
+  private void encodeClaim(long[] tokens) {
+    WireWriter encoded = new WireWriter(32);
+    TOKENS_CODEC.encode(tokens, encoded);
+    claim.encoded = encoded.writeInt(restorerHash).toByteArray();
+  }
+
+  private int decodeRestorerHash() {
+    if (claim.encoded == null) {
+      return 0;
+    }
+    WireReader reader = new WireReader().wrap(claim.encoded);
+    long[] unusedTokens = TOKENS_CODEC.decode(reader);
+    return reader.getRemaining() == 0 ? 0 : reader.readInt();
+  }
+
   private long[] decodeTokens() {
     return claim.encoded == null ? new long[0] : Codecs.fromBytes(TOKENS_CODEC, claim.encoded);
   }
@@ -306,7 +350,7 @@ final class CheckpointSession implements ActorLocal {
   private void confirmClaim() {
     if (!isClaimConfirmed) {
       isClaimConfirmed = true;
-      claim.encoded = Codecs.toBytes(TOKENS_CODEC, new long[] {writer.fencingToken()});
+      encodeClaim(new long[] {writer.fencingToken()});
     }
   }
 

@@ -48,6 +48,10 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
 
   @Override
   public void restoreState(byte[] state) {
+    if (state.length > 0 && !StoredState.hasFooter(state)) {
+      throw new IncompatibleSchemaException(
+          "the moved state is a plain actor's, and must not replace the checkpoint of a durable one");
+    }
     migratedState = state;
   }
 
@@ -55,6 +59,10 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
   public void onStart(ActorContext<M, R> context, StartReason reason) {
     if (snapshot == null) {
       new Restore(context, reason).attempt();
+      if (definition.isRestarted() && reason == StartReason.CREATED) {
+        // Until its wake-up is durable, nothing would start this actor again.
+        context.getLocal(StoreClaim.class, StoreClaim::new).deferStart(context);
+      }
     } else {
       restored = new RestoredActor<>(context, definition, createAbsentState());
       restored.startFromSnapshot(snapshot);
@@ -114,6 +122,10 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
 
   @Override
   public void onStop(ActorContext<M, R> context, StopReason reason, @Nullable Owner winner) {
+    if (reason == StopReason.MIGRATED || reason == StopReason.SHUTDOWN) {
+      // The creation has timed out. A failed start would also refuse the waiting messages.
+      context.getLocal(StoreClaim.class, StoreClaim::new).confirmStart(context);
+    }
     if (restored != null) {
       restored.handleStop(reason);
     } else if (reason == StopReason.SHUTDOWN && migratedState.length > 0) {
@@ -156,7 +168,8 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
 
     /** The stop follows the waiting messages, which would otherwise start a successor. */
     private void stopUnlessStateIsUnsaved() {
-      if (migratedState.length == 0) {
+      if (migratedState.length == 0
+          && (!definition.isRestarted() || reason == StartReason.ON_DEMAND)) {
         context.schedule(
             0,
             () -> {
@@ -209,7 +222,9 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
     private DurableState<S> decodeState(byte @Nullable [] bytes, StateRewriter rewriter) {
       try {
         rewriter.checkReadable();
-        rewriter.checkRewritable();
+        if (definition.isRestarted() || reason == StartReason.CREATED) {
+          rewriter.checkRewritable(); // Such a start writes, or fires a reminder.
+        }
         return new DurableState<>(definition.stateCodec(), definition.initialState(), bytes);
       } catch (IncompatibleSchemaException | MalformedMessageException e) {
         throw new UnreadableStateException(e);

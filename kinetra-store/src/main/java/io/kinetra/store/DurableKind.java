@@ -5,6 +5,7 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DurableKind<S, M, R> {
   private static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+  /**
+   * Stands for a moved {@link StoredState}, so that it conflicts with a plain kind's moved state.
+   */
+  record MovedState(byte[] stateOfDurableActor) {}
 
   /** What every actor of the kind shares. {@code idleTimeout} is null for no passivation. */
   record Definition<S, M, R>(
@@ -34,6 +40,8 @@ public final class DurableKind<S, M, R> {
     @Override
     public void configure(ApplicationBuilder builder) {
       builder.addSharedType("the durable state of kind '" + name + "'", stateCodec);
+      builder.addSharedType(
+          "the moved state of kind '" + name + "'", Codecs.forType(MovedState.class));
       WakeUpPoller poller = new WakeUpPoller(toKind(), isRestarted);
       builder.addStartTask(poller::poll);
       if (isRestarted) {

@@ -54,12 +54,13 @@ final class FirstSaves {
       result = loaded;
       StoredState state = StoredState.fromBytes(Objects.requireNonNull(write.state()));
       try {
-        StateRewriter rewriter = StateRewriter.createForFirstSave(loaded.state(), state.schema());
+        StateRewriter rewriter =
+            StateRewriter.createForFirstSave(loaded.state(), state.schema(), state.keeperHash());
         write =
             new Write(
                 write.writer(),
                 write.sequence(),
-                rewriter.rewrite(state).toBytes(),
+                rewriter.rewrite(state.withKeeperHash(0)).toBytes(),
                 write.wakeUp());
       } catch (IncompatibleSchemaException e) {
         isFinished = true; // The activation finds the same conflict in the state that it gets back.

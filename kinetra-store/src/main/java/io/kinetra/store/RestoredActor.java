@@ -35,6 +35,8 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   private final DurableKind.Definition<S, M, R> definition;
   private final DurableState<S> state;
+  private final CheckpointSession session;
+  private final StoreClaim claim;
   private final StateWriter writer;
   private final InputGate inputGate;
   private final DurableActor<S, M, R> actor;
@@ -68,11 +70,13 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     super(context);
     this.definition = definition;
     this.state = state;
+    session = CheckpointSession.of(context);
+    claim = context.getLocal(StoreClaim.class, StoreClaim::new);
     inputGate = new InputGate(context, () -> {});
     writer =
         new StateWriter(context, state, this::createWakeUp, this::updateGates, this::runGuarded);
     actor = Objects.requireNonNull(definition.factory().get(), "the factory returned null");
-    CheckpointSession.of(context).setClaimChecker(() -> runCallback(this::checkClaim));
+    session.setClaimChecker(() -> runCallback(this::checkClaim));
   }
 
   void start(StartReason reason) {
@@ -194,11 +198,9 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   /** Passes unsaved changes to the successor, or to the node, which repeats a failed write. */
   private void saveFinalState(StopReason reason) {
-    StoreClaim claim = context.getLocal(StoreClaim.class, StoreClaim::new);
     claim.loss = null;
     try {
       if (reason == StopReason.MIGRATED) {
-        writer.checkWritable();
         claim.finalState = encodeUnsavedState();
       } else if ((reason == StopReason.SHUTDOWN || reason == StopReason.FAILED) && !isSaved()) {
         writer.startWrite();
@@ -244,7 +246,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   private void requirePersistedVersion() {
     if (isDeleteRequested) {
       isDeleteRequested = false;
-      CheckpointSession.of(context).discardUnknownComponents();
+      session.discardUnknownComponents();
     }
     if (isPersistRequested) {
       isPersistRequested = false;
@@ -300,6 +302,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   @Override
   public void setState(S value) {
+    session.checkRewritable();
     state.setValue(value);
   }
 
@@ -416,6 +419,9 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   }
 
   private void updateGates() {
+    if (writer.getDurableVersion() > 0) {
+      claim.confirmStart(context);
+    }
     runGuarded(() -> gate.releaseOutputs(writer.getDurableVersion()));
     if (!writer.hasPendingVersion()) {
       throwDeferredFailure();

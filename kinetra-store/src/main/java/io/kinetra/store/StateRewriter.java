@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a stored state against this release's schema, and keeps its unknown components. */
 final class StateRewriter {
+  /**
+   * The restorer hash of a state that has every component of its checkpoint. Real hashes are odd.
+   */
+  static final int COMPLETE = 2;
+
   private final byte[] ownSchema;
   private @Nullable UnknownComponents unknownComponents;
   private @Nullable String readConflict;
@@ -26,7 +31,7 @@ final class StateRewriter {
     try {
       if (storedBytes != null) {
         inspect(StoredState.fromBytes(storedBytes));
-        keptBytes = unknownComponents == null || unknownComponents.isEmpty() ? null : storedBytes;
+        keptBytes = unknownComponents == null ? null : storedBytes;
       }
     } catch (IncompatibleSchemaException | MalformedMessageException e) {
       readConflict = e.getMessage();
@@ -35,13 +40,17 @@ final class StateRewriter {
   }
 
   /**
-   * Returns the rewriter for a save without a restore. If an older release kept components in the
-   * store, it could not keep them in the state that it passed on in a move, so this save would
-   * reset them.
+   * Returns the rewriter for a save without a restore. An older release may have passed the state
+   * on without the components that it does not know, and this save would then reset them.
+   *
+   * @param restorerHash the {@link #computeRestorerHash} that came with the state, or 0 to judge by
+   *     the checkpoint's last writer
    */
-  static StateRewriter createForFirstSave(byte @Nullable [] storedBytes, byte[] ownSchema) {
+  static StateRewriter createForFirstSave(
+      byte @Nullable [] storedBytes, byte[] ownSchema, int restorerHash) {
     StateRewriter rewriter = new StateRewriter(storedBytes, ownSchema);
-    if (rewriter.keeperHash != 0 && rewriter.keeperHash != rewriter.computeOwnHash()) {
+    int hash = restorerHash == 0 || storedBytes == null ? rewriter.keeperHash : restorerHash;
+    if (hash != 0 && hash != COMPLETE && hash != rewriter.computeOwnHash()) {
       rewriter.rewriteConflict = "it has components that an older release kept; restore it first";
     }
     return rewriter;
@@ -58,6 +67,26 @@ final class StateRewriter {
     return snapshot.getRemaining() == 0
         ? new StateRewriter(null, new byte[0])
         : new StateRewriter(snapshot.readBytes(), snapshot.readBytes());
+  }
+
+  /**
+   * Returns the unknown components if a state that moves with {@code movedSchema} can take them
+   * along.
+   */
+  @Nullable UnknownComponents findMovableComponents(byte[] movedSchema) {
+    return hasSchema(movedSchema) ? unknownComponents : null;
+  }
+
+  /**
+   * Returns this schema's hash if the restored state moves without some components, {@link
+   * #COMPLETE} if it moves with all, and 0 if it moves without a schema, and so may lose later
+   * ones.
+   */
+  int computeRestorerHash(byte[] movedSchema) {
+    if (unknownComponents != null && !hasSchema(movedSchema)) {
+      return computeOwnHash();
+    }
+    return movedSchema.length == 0 ? 0 : COMPLETE;
   }
 
   boolean hasSchema(byte[] schema) {
@@ -106,6 +135,8 @@ final class StateRewriter {
           UnknownComponents.extract(
               stored.value(), hasStoredSchema ? Schema.fromBytes(stored.schema()) : schema, schema);
       rewriteConflict = unknownComponents.getRewriteConflict();
+      // The extraction holds a copy of the value.
+      unknownComponents = unknownComponents.isEmpty() ? null : unknownComponents;
     } catch (IncompatibleSchemaException | MalformedMessageException e) {
       if (hasStoredSchema) {
         throw e;

@@ -109,7 +109,7 @@ final class StateWriter {
     if (isSaved()) {
       return new byte[0];
     }
-    StoredState unsaved = pending != null && isFrozen ? pending.state() : state.encode();
+    StoredState unsaved = encodeCurrentVersion().state();
     return session
         .addUnknownComponents(unsaved == null ? state.encodeInitialValue() : unsaved)
         .toBytes();
@@ -150,11 +150,6 @@ final class StateWriter {
           handleResult(version, cause);
           callbacks.forEach(callback -> callback.complete(cause));
         });
-  }
-
-  /** Throws if the current version could never be written. */
-  void checkWritable() {
-    EncodedVersion unusedVersion = encodeCurrentVersion();
   }
 
   private EncodedVersion encodeCurrentVersion() {

@@ -3,6 +3,7 @@ package io.kinetra.store;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
+import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.Write;
@@ -34,7 +35,7 @@ final class StoreEffects {
    */
   static final Effect<MovedWrite, Loaded> TRANSFER_AND_SAVE =
       new Effect<>(
-          "kinetra.checkpoint.transfer_and_save",
+          Call.TRANSFER_EFFECT_NAME,
           Codecs.forType(MovedWrite.class),
           LOAD_AND_SAVE.outputCodec(),
           LOAD_AND_SAVE.maxConcurrency(),

@@ -17,7 +17,9 @@ import java.util.Arrays;
  * @param value the output of the application's codec
  * @param schema the encoded {@link Schema} of {@code value}, or empty if its codec has none
  * @param reminders the encoded {@link Reminders} of a durable actor, or empty
- * @param keeperHash the hash of the last writer's own schema if it kept unknown components, or 0
+ * @param keeperHash the hash of the last writer's own schema if it kept unknown components, or 0.
+ *     In the input of a first save, it is the {@code restorerHash} of {@link
+ *     StateRewriter#createForFirstSave}
  */
 record StoredState(byte[] value, byte[] schema, byte[] reminders, int keeperHash) {
   private static final byte[] EMPTY = {};
@@ -40,16 +42,18 @@ record StoredState(byte[] value, byte[] schema, byte[] reminders, int keeperHash
     return codec instanceof Schema.Provider provider ? provider.getEncodedSchema() : EMPTY;
   }
 
+  static boolean hasFooter(byte[] bytes) {
+    return bytes.length >= FOOTER_LENGTH
+        && new WireReader().wrap(bytes, bytes.length - Long.BYTES, Long.BYTES).readLong() == MAGIC;
+  }
+
   static StoredState fromBytes(byte[] bytes) {
-    int footerOffset = bytes.length - FOOTER_LENGTH;
-    if (footerOffset < 0) {
+    if (!hasFooter(bytes)) {
       return new StoredState(bytes, EMPTY, EMPTY);
     }
+    int footerOffset = bytes.length - FOOTER_LENGTH;
     WireReader reader = new WireReader().wrap(bytes, footerOffset, FOOTER_LENGTH);
     int valueLength = reader.readInt();
-    if (reader.readLong() != MAGIC) {
-      return new StoredState(bytes, EMPTY, EMPTY);
-    }
     reader.wrap(bytes, 0, footerOffset).skip(valueLength);
     int version = reader.readUnsignedByte();
     if (version != VERSION) {
@@ -63,6 +67,10 @@ record StoredState(byte[] value, byte[] schema, byte[] reminders, int keeperHash
         schema,
         reader.readRawBytes(reader.getRemaining()),
         keeperHash);
+  }
+
+  StoredState withKeeperHash(int hash) {
+    return new StoredState(value, schema, reminders, hash);
   }
 
   byte[] toBytes() {

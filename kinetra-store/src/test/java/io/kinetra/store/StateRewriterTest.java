@@ -232,9 +232,6 @@ class StateRewriterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F50: the extraction keeps a copy of the restored value",
-      withExceptions = AssertionError.class)
   void keepsNoCopyOfAStateWithoutUnknownComponents() {
     StoredState state = StoredState.encode(Codecs.forType(byte[].class), new byte[1_000]);
 

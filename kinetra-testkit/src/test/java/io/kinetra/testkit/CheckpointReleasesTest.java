@@ -16,7 +16,8 @@ import io.kinetra.store.InMemoryCheckpointStore;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Confirmed checkpoints through deploys and rollbacks that change their actor or their type. */
 class CheckpointReleasesTest {
@@ -142,9 +143,6 @@ class CheckpointReleasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "U7: a durable kind declares no type of its moved state",
-      withExceptions = AssertionError.class)
   void refusesANodeOnWhichAMovableKindIsDurable() {
     startAndSave(createPlainKind(COINS, COINS), new Coins(500));
 
@@ -156,9 +154,6 @@ class CheckpointReleasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S5: a durable actor writes any moved bytes",
-      withExceptions = AssertionError.class)
   void neverWritesAPlainActorsMovedStateAsADurableOne() {
     Codec<Coins> handWritten =
         Codecs.of((value, writer) -> COINS.encode(new Coins(1), writer), reader -> new Coins(1));
@@ -170,9 +165,6 @@ class CheckpointReleasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "U7: the scalar codecs have no schema in the store",
-      withExceptions = AssertionError.class)
   void refusesToReadARecordWithAScalarCodec() {
     startAndSave(createDurableKind(COINS, new Coins(0)), new Coins(500));
 
@@ -182,9 +174,6 @@ class CheckpointReleasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "U8: restored unknown components do not move",
-      withExceptions = AssertionError.class)
   void movesTheComponentsThatAnOldReleaseOnlyRestored() {
     startAndSave(createPlainKind(GEMS, GEMS), new Gems(1, 700));
     restartAll(createPlainKind(COINS, COINS));
@@ -196,9 +185,6 @@ class CheckpointReleasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S5: the first save is guarded only after an old save",
-      withExceptions = AssertionError.class)
   void savesNoStateThatAnOldReleaseRestoredAndMovedWithoutItsComponents() {
     startAndSave(createPlainKind(GEMS, GEMS), new Gems(1, 700));
     restartAll(createPlainKind(COINS, Codecs.of(COINS::encode, reader -> new Coins(1))));
@@ -210,14 +196,14 @@ class CheckpointReleasesTest {
     assertThat(exchangeState(null)).isEqualTo("Gems[coins=1, gems=700]");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "S6: the guard of the first save refuses an intact state",
-      withExceptions = AssertionError.class)
-  void savesAStateThatMovedWholeThroughAnOldRelease() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void savesAStateThatMovedWholeThroughAnOldRelease(boolean isRestored) {
     startAndSave(createPlainKind(GEMS, GEMS), new Gems(0, 7));
-    restartAll(release);
-    exchangeState(null);
+    if (isRestored) {
+      restartAll(release);
+      exchangeState(null);
+    }
     deploy(createPlainKind(COINS, COINS), 0, 1);
     exchangeState(new Coins(1));
 
@@ -228,9 +214,6 @@ class CheckpointReleasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "U9: a restore refuses a state that it cannot replace",
-      withExceptions = AssertionError.class)
   void readsADurableStateThatItMustNotReplace() {
     NewChest chest = new NewChest(List.of(new Gems(1, 5)));
     startAndSave(createDurableKind(Codecs.forType(NewChest.class), chest), chest);
@@ -240,5 +223,17 @@ class CheckpointReleasesTest {
 
     assertThat(exchangeState(empty)).contains("cannot be replaced");
     assertThat(exchangeState(null)).isEqualTo("OldChest[bags=[Coins[coins=1]]]");
+  }
+
+  @Test
+  void savesNoStateThatArrivedWholeOnAnOldReleaseAndLeftWithoutItsComponents() {
+    startAndSave(createPlainKind(GEMS, GEMS), new Gems(1, 700));
+    deploy(createPlainKind(COINS, Codecs.of(COINS::encode, reader -> new Coins(1))), 0, 1);
+    exchangeState(new Coins(2));
+
+    deploy(createPlainKind(GEMS, GEMS), 0, 1);
+
+    assertThat(exchangeState(new Gems(3, 0))).contains("Unknown");
+    assertThat(exchangeState(null)).isEqualTo("Gems[coins=2, gems=700]");
   }
 }

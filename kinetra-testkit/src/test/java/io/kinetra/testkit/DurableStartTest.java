@@ -18,7 +18,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The reminders and watches of a durable actor that is starting. */
 class DurableStartTest {
@@ -89,9 +88,6 @@ class DurableStartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "D10: create is answered before the wake-up is durable",
-      withExceptions = AssertionError.class)
   void confirmsACreationOnlyOnceTheActorWouldRestart() {
     actors.definition = actors.definition.withRestartAfterHostLoss();
     actors.start(SimulatedCluster.builder(1, 3));
@@ -112,9 +108,21 @@ class DurableStartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F50: a batch of loads is not bounded by its results",
-      withExceptions = AssertionError.class)
+  void confirmsNoCreationThatAStopOfTheClusterInterrupts() {
+    actors.definition = actors.definition.withRestartAfterHostLoss();
+    actors.start(SimulatedCluster.builder(1, 1));
+    List<Outcome<?>> outcomes = new ArrayList<>();
+
+    actors.store.isDown = true;
+    actors.cluster.execute(
+        0, system -> system.create(actors.kind.getRef("a"), Placement.PRIMARY, outcomes::add));
+    actors.cluster.runFor(Duration.ofMillis(10)).leave(0);
+    actors.waitForExit(0);
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
   void restoresLargeStatesInSmallBatches() {
     List<Integer> batchSizes = new ArrayList<>();
     byte[] state = Codecs.toBytes(Codecs.BYTES, new byte[1 << 20]);

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The last changes of an activation reach the store, or the drain reports their loss. */
 class DurableStopTest {
@@ -82,9 +81,6 @@ class DurableStopTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S6: the first save after a move is larger than a save",
-      withExceptions = AssertionError.class)
   void movesAStateJustBelowTheSizeLimit() {
     actors.start(SimulatedCluster.builder(1, 3).setConfig("actor.max_message_size", "64KiB"));
     AtomicLong length = new AtomicLong(64 << 10);

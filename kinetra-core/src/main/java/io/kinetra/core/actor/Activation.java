@@ -475,7 +475,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     }
     runAsStart(() -> Objects.requireNonNull(actor).onStart(this, start.reason));
     // An actor that stops here has run. On demand, each successor would leave the same message.
-    if (!isStopRequested || start.reason != StartReason.ON_DEMAND) {
+    if ((!isStopRequested || start.reason != StartReason.ON_DEMAND)
+        && (extras == null || extras.claim == null || !extras.claim.isStartDeferred)) {
       emit(new Output.Started());
     }
   }

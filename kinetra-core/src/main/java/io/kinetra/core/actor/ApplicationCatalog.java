@@ -49,11 +49,6 @@ public final class ApplicationCatalog {
             return values;
           });
 
-  private static final List<Codec<?>> SCALAR_CODECS =
-      List.of(Codecs.BOOLEAN, Codecs.LONG, Codecs.STRING, Codecs.BYTES);
-  private static final List<Class<?>> SCALAR_TYPES =
-      List.of(Boolean.class, Long.class, String.class, byte[].class);
-
   /** What a {@link FencedStore} reports. */
   public record StoreSummary(long storeId, long highestToken) {
     public StoreSummary {
@@ -185,9 +180,7 @@ public final class ApplicationCatalog {
 
     @Override
     public ApplicationBuilder addSharedType(String name, Codec<?> codec) {
-      int index = SCALAR_CODECS.indexOf(codec);
-      if ((index < 0 ? codec : Codecs.forType(SCALAR_TYPES.get(index)))
-          instanceof Schema.Provider provider) {
+      if (codec instanceof Schema.Provider provider) {
         schemas.put(name, provider.getSchema());
       }
       return this;

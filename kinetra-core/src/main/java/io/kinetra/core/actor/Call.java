@@ -26,6 +26,12 @@ public final class Call<T> extends Input implements Output {
   /** Begins the names of the checkpoint store's effects. */
   public static final String STORE_EFFECT_PREFIX = "kinetra.checkpoint.";
 
+  /** Names the first save of a moved state. */
+  public static final String TRANSFER_EFFECT_NAME = STORE_EFFECT_PREFIX + "transfer_and_save";
+
+  /** Room for the predecessors' tokens, so that every state that can be saved can also move. */
+  private static final int TRANSFER_EXTRA_BYTES = 64 << 10;
+
   private static final byte[] NO_PAYLOAD = {};
 
   public final Type type;
@@ -85,6 +91,13 @@ public final class Call<T> extends Input implements Output {
 
   public Effect<?, ?> getEffect() {
     return (Effect<?, ?>) target;
+  }
+
+  /** Returns by how much the payload may exceed {@code actor.max_message_size}. */
+  int getExtraBytes() {
+    return type == Type.EFFECT && getEffect().name().equals(TRANSFER_EFFECT_NAME)
+        ? TRANSFER_EXTRA_BYTES
+        : 0;
   }
 
   boolean isStoreCall() {

@@ -167,6 +167,10 @@ abstract class Scope implements ActorSystem {
    * sent.
    */
   final <T> @Nullable Refusal encode(Codec<T> codec, T value) {
+    return encode(codec, value, executor.environment.maxMessageBytes());
+  }
+
+  private <T> @Nullable Refusal encode(Codec<T> codec, T value, long maxBytes) {
     WireWriter writer = executor.writer.clear();
     try {
       codec.encode(value, writer);
@@ -174,7 +178,7 @@ abstract class Scope implements ActorSystem {
       executor.codecFailure = reportFailure("encoder", failure);
       return Refusal.MALFORMED;
     }
-    if (writer.getLength() > executor.environment.maxMessageBytes()) {
+    if (writer.getLength() > maxBytes) {
       return Refusal.TOO_LARGE;
     }
     return executor.isOutputFull() ? Refusal.OVERLOADED : null;
@@ -223,7 +227,8 @@ abstract class Scope implements ActorSystem {
 
   private <P> void startCall(Call<?> call, Codec<P> codec, P payload) {
     checkAccess();
-    Refusal refusal = canSend() ? encode(codec, payload) : Refusal.UNAVAILABLE;
+    long maxBytes = executor.environment.maxMessageBytes() + call.getExtraBytes();
+    Refusal refusal = canSend() ? encode(codec, payload, maxBytes) : Refusal.UNAVAILABLE;
     if (refusal == null) {
       call.payload = executor.takeEncoded();
     }

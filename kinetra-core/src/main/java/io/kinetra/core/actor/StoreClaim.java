@@ -2,6 +2,7 @@ package io.kinetra.core.actor;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
+import io.kinetra.core.codec.UnknownComponents;
 import org.jspecify.annotations.Nullable;
 
 /** The claims in a store that an actor's state in memory continues. They move with that state. */
@@ -23,6 +24,40 @@ public final class StoreClaim implements ActorLocal {
 
   /** Why a stop for a drain has lost changes, if it has. */
   public @Nullable String loss;
+
+  /** What a restore has left out of the state in memory, which a move puts back. */
+  public @Nullable UnknownComponents unknownComponents;
+
+  /** Whether the start is complete only at {@link #confirmStart}, and not after its callback. */
+  boolean isStartDeferred;
+
+  private long creationDeadlineNanos;
+
+  /** Makes the creator wait for {@link #confirmStart}. A move waits for it as for any caller. */
+  public void deferStart(ActorContext<?, ?> context) {
+    if (context instanceof Activation<?, ?> activation) {
+      isStartDeferred = true;
+      creationDeadlineNanos =
+          activation.getNanoTime() + activation.executor.environment.requestTimeoutNanos();
+      activation.addOpenReply(creationDeadlineNanos);
+    }
+  }
+
+  /** Answers the creation and the lookups that wait for a deferred start. */
+  public void confirmStart(ActorContext<?, ?> context) {
+    if (isStartDeferred && context instanceof Activation<?, ?> activation) {
+      isStartDeferred = false;
+      activation.removeOpenReply(creationDeadlineNanos);
+      activation.emit(new Output.Started());
+    }
+  }
+
+  /** Returns the encoded schema with which the actor's state moves, or no bytes if it has none. */
+  public static byte[] getMovedSchema(ActorContext<?, ?> context) {
+    return context instanceof Activation<?, ?> activation
+        ? activation.getRecord().getMovedSchema()
+        : new byte[0];
+  }
 
   /** Returns the limit on the encoded input of a write by {@code context}. */
   public static long getMaxWriteBytes(ActorContext<?, ?> context) {

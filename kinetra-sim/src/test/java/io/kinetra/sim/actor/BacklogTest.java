@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One-way messages are dropped if their backlog keeps growing, and not because they have waited.
@@ -109,7 +108,6 @@ class BacklogTest {
   }
 
   @Test
-  @ExpectedToFail(value = "F59: a pause counts as overload", withExceptions = AssertionError.class)
   void dropsNothingAfterPauses() {
     startLoad(200, 50);
 
@@ -121,7 +119,6 @@ class BacklogTest {
   }
 
   @Test
-  @ExpectedToFail(value = "F59: a hold counts as overload", withExceptions = AssertionError.class)
   void dropsNothingAfterAHoldOf12Seconds() {
     startLoad(200, 50);
 
@@ -132,9 +129,6 @@ class BacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F59: a restart trims a shrinking backlog",
-      withExceptions = AssertionError.class)
   void dropsNothingOfABurstThatNeedsRestartsFor25Seconds() {
     getValue(cluster.create(0, worker, Placement.LOCAL));
 
@@ -149,9 +143,6 @@ class BacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S10: bounced messages have no reserve",
-      withExceptions = AssertionError.class)
   void dropsNoAcceptedMessageOfARedirectThatFillsTheHeldLimit() {
     cluster.close();
     cluster = startCluster("1KiB");

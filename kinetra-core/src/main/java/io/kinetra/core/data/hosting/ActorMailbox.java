@@ -4,6 +4,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Mailbox;
 import io.kinetra.core.actor.Turn;
+import io.kinetra.core.data.BacklogTrend;
 import io.kinetra.core.data.migration.PendingStart;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,12 @@ final class ActorMailbox extends Mailbox {
   /** When this mailbox entered its run queue. */
   long readyNanos;
 
+  /** Null while the waiting inputs are little work and have not been found to be an overload. */
+  @Nullable BacklogTrend trend;
+
+  /** When the latest turn that could handle messages ended. */
+  long lastOpenTurnNanos = Long.MIN_VALUE / 2;
+
   private long steadyCostNanos = INITIAL_COST_NANOS;
 
   ActorMailbox(HostedActor actor) {
@@ -66,6 +73,7 @@ final class ActorMailbox extends Mailbox {
 
   /** Takes the gate and the handler time from a turn that has ended. */
   void observeTurn(Turn ended) {
+    lastOpenTurnNanos = isGateClosed ? lastOpenTurnNanos : ended.getEndNanos();
     isGateClosed = actor.activation.isHoldingMessages();
     long costNanos =
         ended.handledCount == 0 ? steadyCostNanos : ended.getHandlerNanos() / ended.handledCount;

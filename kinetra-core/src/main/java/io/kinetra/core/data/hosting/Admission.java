@@ -3,6 +3,7 @@ package io.kinetra.core.data.hosting;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Mailbox;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.BacklogTrend;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
@@ -62,7 +63,7 @@ final class Admission extends DataComponent {
         hasRoom(actor.mailbox)
             && (message.isRequest()
                 ? canAnswerInTime(actor, message) && canSendReplyInTime(message)
-                : !hasStandingQueue(actor));
+                : !isOverloaded(actor));
     if (!isAdmitted) {
       actor.hostedKind.overloadedCount++;
     }
@@ -73,7 +74,7 @@ final class Admission extends DataComponent {
   boolean admitsUpdate(@Nullable HostedActor watcher) {
     return watcher == null
         ? hasRoom(mailboxes.nodeMailbox)
-        : hasRoom(watcher.mailbox) && !hasStandingQueue(watcher);
+        : hasRoom(watcher.mailbox) && !isOverloaded(watcher);
   }
 
   /** Returns whether the payload of a reply or of an effect's result may be queued. */
@@ -127,6 +128,28 @@ final class Admission extends DataComponent {
       return false;
     }
     return true;
+  }
+
+  /**
+   * Returns whether a one-way message or an update must be dropped. Nobody repeats those, so a
+   * standing queue is not enough: it must also have kept growing while the actor could run.
+   */
+  private boolean isOverloaded(HostedActor actor) {
+    ActorMailbox mailbox = actor.mailbox;
+    if (mailbox == null) {
+      return false;
+    }
+    BacklogTrend trend = mailbox.trend;
+    if (trend == null || !trend.isOverloaded()) {
+      if (mailbox.estimateWorkNanos() <= maxDelayNanos / SHEDDING_DIVISOR) {
+        mailbox.trend = null;
+        return false;
+      }
+      trend = trend == null ? new BacklogTrend(time.getNowNanos(), maxDelayNanos) : trend;
+      mailbox.trend = trend;
+      trend.observe(mailbox.lastOpenTurnNanos, mailbox.getCount());
+    }
+    return trend.isOverloaded() && hasStandingQueue(actor);
   }
 
   /**

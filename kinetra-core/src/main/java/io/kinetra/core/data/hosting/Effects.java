@@ -32,6 +32,9 @@ public final class Effects extends DataComponent {
   private static final int MAX_BATCH_COUNT = 1_024;
   private static final int MAX_BATCH_BYTES = 8 << 20;
 
+  private static final int BATCH_GROWTH_FACTOR = 4;
+
+  private static final String STORE_LOAD_PREFIX = Call.STORE_EFFECT_PREFIX + "load";
   private static final String STORE_WRITE_SUFFIX = "save";
   private static final long SLOW_STORE_NANOS = 250_000_000;
   private static final long STORE_RECOVERY_NANOS = 5_000_000_000L;
@@ -41,6 +44,7 @@ public final class Effects extends DataComponent {
     final String name;
     final boolean isAsync;
     final boolean isBatched;
+    final boolean returnsStates;
     final int maxRunningCount;
     final ObjectLinkedOpenHashSet<Invocation> waiting = new ObjectLinkedOpenHashSet<>(0);
 
@@ -50,6 +54,7 @@ public final class Effects extends DataComponent {
     int runningCount;
     int unfinishedCount;
     int pendingCount;
+    int maxBatchCount;
     long byteCount;
     long startedCount;
     long failedCount;
@@ -60,8 +65,24 @@ public final class Effects extends DataComponent {
       name = effect.name();
       isAsync = catalog.isAsyncEffect(name);
       isBatched = catalog.isBatchEffect(name);
+      returnsStates = name.startsWith(STORE_LOAD_PREFIX) || name.equals(Call.TRANSFER_EFFECT_NAME);
+      maxBatchCount = returnsStates ? 1 : MAX_BATCH_COUNT;
       int defaultConcurrency = isAsync ? DEFAULT_ASYNC_CONCURRENCY : threadCount;
       maxRunningCount = effect.maxConcurrency() == 0 ? defaultConcurrency : effect.maxConcurrency();
+    }
+
+    /**
+     * A load's input does not show the size of its result, so the previous batch stands in for it.
+     */
+    void observeResult(int callCount, EffectResult result) {
+      if (returnsStates) {
+        long fittingCount = (long) callCount * MAX_BATCH_BYTES / Math.max(1, result.bytes().length);
+        long count =
+            result.isSuccess()
+                ? Math.min(fittingCount, (long) BATCH_GROWTH_FACTOR * callCount)
+                : callCount / BATCH_GROWTH_FACTOR;
+        maxBatchCount = (int) Math.max(1, Math.min(count, MAX_BATCH_COUNT));
+      }
     }
 
     EffectStatus getStatus() {
@@ -234,6 +255,7 @@ public final class Effects extends DataComponent {
     if (batch == null) {
       return;
     }
+    batch.get(0).queue.observeResult(batch.size(), result);
     List<EffectResult> results =
         result.isSuccess() && batch.get(0).queue.isBatched
             ? Codecs.fromBytes(ApplicationCatalog.BATCH_CODEC, result.bytes()).stream()
@@ -336,7 +358,7 @@ public final class Effects extends DataComponent {
         }
       } while (queue.isBatched
           && !queue.waiting.isEmpty()
-          && batch.size() < MAX_BATCH_COUNT
+          && batch.size() < queue.maxBatchCount
           && byteCount < MAX_BATCH_BYTES);
       if (batch.isEmpty()) {
         continue;

@@ -67,6 +67,11 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   }
 
   @Override
+  public byte[] getMovedSchema() {
+    return hostedKind.movedStates.encodedSchema;
+  }
+
+  @Override
   public boolean isRunning() {
     return phase == RUNNING;
   }

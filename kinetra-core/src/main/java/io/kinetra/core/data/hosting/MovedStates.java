@@ -32,7 +32,7 @@ final class MovedStates {
       @Nullable UnknownComponents components) {}
 
   private final @Nullable Schema schema;
-  private final byte[] encodedSchema;
+  final byte[] encodedSchema;
   private final Object2ObjectOpenHashMap<Object, Arrival> keptByActor =
       new Object2ObjectOpenHashMap<>(0);
 
@@ -41,8 +41,14 @@ final class MovedStates {
     encodedSchema = schema == null ? NO_BYTES : schema.toBytes();
   }
 
-  /** Returns what to send for {@code state}. */
-  byte @Nullable [] wrapState(Object actor, byte @Nullable [] state, byte @Nullable [] claim) {
+  /**
+   * Returns what to send for {@code state}; {@code restored} is what its checkpoint had beyond it.
+   */
+  byte @Nullable [] wrapState(
+      Object actor,
+      byte @Nullable [] state,
+      byte @Nullable [] claim,
+      @Nullable UnknownComponents restored) {
     Arrival arrival = keptByActor.isEmpty() ? null : keptByActor.remove(actor);
     if (state == null) {
       return null;
@@ -50,7 +56,8 @@ final class MovedStates {
     if (arrival != null && arrival.stateHash() == computeHash(state)) {
       return addHeader(claim, arrival.stateSchema(), arrival.senderSchema(), state);
     }
-    UnknownComponents kept = arrival == null ? null : arrival.components();
+    UnknownComponents kept =
+        arrival == null || arrival.components() == null ? restored : arrival.components();
     try {
       byte[] wrapped =
           kept == null
@@ -62,7 +69,7 @@ final class MovedStates {
                   kept.insertInto(state));
       return wrapped.length <= MAX_LENGTH ? wrapped : addHeader(claim, NO_BYTES, NO_BYTES, state);
     } catch (MalformedMessageException e) {
-      return wrapState(actor, state, claim); // The actor has saved with another codec.
+      return wrapState(actor, state, claim, null); // The actor has saved with another codec.
     }
   }
 

@@ -222,7 +222,8 @@ final class OutputDispatcher extends DataComponent {
     activations.end(
         actor,
         stopped.reason(),
-        actor.hostedKind.movedStates.wrapState(actor, state, claim.encoded),
+        actor.hostedKind.movedStates.wrapState(
+            actor, state, claim.encoded, claim.unknownComponents),
         stopped.cause() == null ? claim.loss : stopped.cause());
   }
 

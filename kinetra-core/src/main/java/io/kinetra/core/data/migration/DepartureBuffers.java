@@ -4,6 +4,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.BacklogTrend;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
@@ -12,6 +13,7 @@ import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -29,7 +31,7 @@ public final class DepartureBuffers extends DataComponent {
 
   private static final long OVERFLOW_DELAY_NANOS = 200_000_000;
 
-  /** A backlog that is both older and longer than this is no burst, pause or stall of the store. */
+  /** A backlog that keeps growing is cut to this age, or else to this length. */
   private static final long MAX_BACKLOG_NANOS = 8_000_000_000L;
 
   private static final int MIN_BACKLOG_COUNT = 32;
@@ -59,6 +61,11 @@ public final class DepartureBuffers extends DataComponent {
   private final Object2LongOpenHashMap<ActorKey> slowestReplyNanosByName =
       new Object2LongOpenHashMap<>(0);
   private final long maxOverflowBytes;
+
+  /** The backlogs with which actors have last restarted here. */
+  private final Object2ObjectOpenHashMap<ActorKey, BacklogTrend> trendsByName =
+      new Object2ObjectOpenHashMap<>(0);
+
   private long bufferedBytes;
   private long overflowBytes;
 
@@ -146,7 +153,16 @@ public final class DepartureBuffers extends DataComponent {
    */
   void trimBacklog(Departure departure) {
     ArrayDeque<BufferedMessage> messages = departure.messages;
-    while (messages.size() > MIN_BACKLOG_COUNT
+    if (messages.size() <= MIN_BACKLOG_COUNT) {
+      return;
+    }
+    BacklogTrend trend =
+        trendsByName.computeIfAbsent(
+            departure.actor.getKey(),
+            unused -> new BacklogTrend(departure.stopNanos, MAX_BACKLOG_NANOS / 2));
+    trend.observe(departure.stopNanos, messages.size());
+    while (trend.isOverloaded()
+        && messages.size() > MIN_BACKLOG_COUNT
         && departure.stopNanos - messages.element().receivedNanos() > MAX_BACKLOG_NANOS) {
       arrivals.refuse(messages.remove(), BACKLOGGED);
     }
@@ -162,6 +178,9 @@ public final class DepartureBuffers extends DataComponent {
   }
 
   void handleFinish(Departure departure, boolean hasActorLeft) {
+    if (hasActorLeft || departure.messages.size() < MIN_BACKLOG_COUNT) {
+      trendsByName.remove(departure.actor.getKey());
+    }
     if (hasActorLeft || !cluster.isDraining()) {
       waitSharesByName.removeDouble(departure.actor.getKey());
       slowestReplyNanosByName.removeLong(departure.actor.getKey());

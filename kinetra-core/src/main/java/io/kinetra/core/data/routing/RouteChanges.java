@@ -8,6 +8,7 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.link.LinkConfig;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
@@ -80,6 +81,12 @@ final class RouteChanges extends DataComponent {
   private final OutputLog outputs;
   private final DeadLetters deadLetters;
   private final long maxHeldBytes;
+
+  /**
+   * Leaves room for what the links had accepted, because only a new message can still be refused.
+   */
+  private final long maxBouncedBytes;
+
   private final Object2ObjectOpenHashMap<ActorKey, RouteChange> routeChanges =
       new Object2ObjectOpenHashMap<>();
   private long heldBytes;
@@ -97,6 +104,7 @@ final class RouteChanges extends DataComponent {
     this.outputs = outputs;
     this.deadLetters = deadLetters;
     maxHeldBytes = config.get(DataConfig.MAX_HELD_SIZE);
+    maxBouncedBytes = maxHeldBytes + config.get(LinkConfig.TOTAL_QUEUE);
   }
 
   boolean contains(ActorKey key) {
@@ -123,7 +131,9 @@ final class RouteChanges extends DataComponent {
     if (cluster.isMarkedDead(change.suggestedSlot)) {
       return Refusal.UNAVAILABLE;
     }
-    return tryAdd(change.unsent, new Held(envelope, source)) ? null : Refusal.OVERLOADED;
+    return tryAdd(change.unsent, new Held(envelope, source), maxHeldBytes)
+        ? null
+        : Refusal.OVERLOADED;
   }
 
   void handleBounce(int slot, RoutingMessages.Bounce bounce) {
@@ -143,7 +153,7 @@ final class RouteChanges extends DataComponent {
     change.suggestedSlot = bounce.suggestedSlot();
     change.suggestedGeneration = bounce.suggestedGeneration();
     change.attempt = change.bounced.isEmpty() ? envelope.attempt() : change.attempt;
-    if (!tryAdd(change.bounced, new Held(envelope, source))) {
+    if (!tryAdd(change.bounced, new Held(envelope, source), maxBouncedBytes)) {
       refuse(envelope, OVERLOADED);
     }
     if (change.flushId == 0) {
@@ -353,8 +363,8 @@ final class RouteChanges extends DataComponent {
     return true;
   }
 
-  private boolean tryAdd(Collection<Held> queue, Held held) {
-    if (heldBytes >= maxHeldBytes) {
+  private boolean tryAdd(Collection<Held> queue, Held held, long maxBytes) {
+    if (heldBytes >= maxBytes) {
       return false;
     }
     heldBytes += getSize(held);
