@@ -158,4 +158,31 @@ class SlowClientTest {
           .isGreaterThan(TestApplication.LARGE_REPLY_LENGTH);
     }
   }
+
+  @Test
+  void disconnectsHttpClientsWhoseUnreadRepliesExceedTheBudget() throws Exception {
+    TestGateway gateway = new TestGateway(node, Gateway.builder());
+    gateway.createRoom("a");
+    List<Socket> sockets = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      Socket socket = gateway.connect();
+      sockets.add(socket);
+      socket.setReceiveBufferSize(128 << 10);
+      socket
+          .getOutputStream()
+          .write(
+              "POST /v1/actors/broken/large/name HTTP/1.0\r\n\r\n"
+                  .getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+    }
+
+    List<Boolean> completions = new ArrayList<>();
+    for (Socket socket : sockets) {
+      try (socket) {
+        completions.add(
+            socket.getInputStream().readAllBytes().length > TestApplication.LARGE_REPLY_LENGTH);
+      }
+    }
+    assertThat(completions).startsWith(false).endsWith(true);
+  }
 }

@@ -237,7 +237,7 @@ final class HttpApi {
         StaticFiles.File file = gateway.staticFiles.getFile(decodePath(path));
         FullHttpResponse response = createResponse(200, file.getContentType(), file.getContent());
         response.headers().set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE);
-        responder.accept(response);
+        responder.accept(response.replace(response.content().asReadOnly()));
       }
     }
   }

@@ -231,6 +231,10 @@ final class HttpConnection extends Connection<FullHttpRequest> {
               new DefaultHttpResponse(
                   response.protocolVersion(), response.status(), response.headers()),
               channel.voidPromise());
+      // A read-only body is a cached file, which all its downloads share.
+      if (!response.content().isReadOnly() && channel.isActive()) {
+        gateway.outputBudget.setUnsentLength(channel, response.content().capacity());
+      }
       writeNextChunk(response.content());
     }
   }
@@ -249,6 +253,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
               } else if (body.isReadable()) {
                 writeNextChunk(body);
               } else {
+                gateway.outputBudget.releaseChannel(channel);
                 ioThread.execute(this::finishResponse);
               }
             });
@@ -275,6 +280,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     super.handlerRemoved(context);
+    gateway.outputBudget.releaseChannel(channel);
     isClosing = true;
     while (!retainedRequests.isEmpty()) {
       retainedRequests.remove().release();

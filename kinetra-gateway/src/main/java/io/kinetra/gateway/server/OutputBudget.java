@@ -2,13 +2,23 @@ package io.kinetra.gateway.server;
 
 import io.netty.channel.Channel;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Bounds the unsent output of all WebSockets, by disconnecting the client that has the most. */
+/**
+ * Bounds the unsent output of all connections. It disconnects the client with the highest product
+ * of unsent bytes and waiting time, which spares a large reply that is being read.
+ */
 final class OutputBudget {
+  private record Backlog(long length, long startNanos) {
+    double computeCost(long nowNanos) {
+      return length * (1.0 + (nowNanos - startNanos));
+    }
+  }
+
   private final long maxTotalLength;
-  private final Map<Channel, Long> lengthsByChannel = new HashMap<>();
+  private final Map<Channel, Backlog> backlogsByChannel = new HashMap<>();
   private long totalLength;
 
   OutputBudget(long maxTotalLength) {
@@ -16,19 +26,23 @@ final class OutputBudget {
   }
 
   synchronized void setUnsentLength(Channel channel, long length) {
-    releaseChannel(channel);
-    lengthsByChannel.put(channel, length);
-    totalLength += length;
-    if (totalLength > maxTotalLength) {
-      Channel largest =
-          Collections.max(lengthsByChannel.entrySet(), Map.Entry.comparingByValue()).getKey();
-      releaseChannel(largest);
-      var unused = largest.close();
+    long nowNanos = System.nanoTime();
+    Backlog previous = backlogsByChannel.getOrDefault(channel, new Backlog(0, nowNanos));
+    backlogsByChannel.put(channel, new Backlog(length, previous.startNanos()));
+    totalLength += length - previous.length();
+    while (totalLength > maxTotalLength) {
+      Channel costliest =
+          Collections.max(
+                  backlogsByChannel.entrySet(),
+                  Comparator.comparingDouble(entry -> entry.getValue().computeCost(nowNanos)))
+              .getKey();
+      releaseChannel(costliest);
+      var unused = costliest.close();
     }
   }
 
   synchronized void releaseChannel(Channel channel) {
-    Long length = lengthsByChannel.remove(channel);
-    totalLength -= length == null ? 0 : length;
+    Backlog backlog = backlogsByChannel.remove(channel);
+    totalLength -= backlog == null ? 0 : backlog.length();
   }
 }

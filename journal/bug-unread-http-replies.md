@@ -1,0 +1,24 @@
+# Unread HTTP replies filled the heap
+
+**Found by** an independent model-run test of the clients and connectors.
+
+## Symptom
+
+One player left about 330 replies of 3 MB unread, and the node exited in 3 of 3 runs. 0.2.0 survives this, so it was a regression.
+
+## Cause
+
+Since F44, a response is written in chunks from its array on the heap, and nothing counted those arrays.
+
+## Fix
+
+They count in `OutputBudget`, except cached static files. The budget now disconnects by bytes times waiting time; by bytes alone, a healthy client with
+a slightly larger reply than the stalled ones would always lose.
+
+## Test
+
+`SlowClientTest.disconnectsHttpClientsWhoseUnreadRepliesExceedTheBudget`.
+
+## Cost
+
+A lock for each response that is large or ends its connection.
