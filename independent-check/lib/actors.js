@@ -226,10 +226,13 @@ export const ACTOR_CHECKS = {
 
   *"names-answer"({ requests, faults }) {
     const calls = requests.filter(
-      ({ operation, actor }) => operation === "call" && actor.startsWith("counter/"),
+      ({ operation, actor }) => operation === "call" && /^(counter\/|ledger\/\d)/.test(actor),
     );
-    const outages = faults.filter(({ kind }) => kind === "majority-loss");
     for (const [actor, group] of groupBy(calls, ({ actor }) => actor)) {
+      const outages = faults.filter(
+        ({ kind }) =>
+          kind === "majority-loss" || (kind === "store-crash" && actor.startsWith("ledger/")),
+      );
       const answerTimes = group
         .filter(({ outcome }) => outcome === "ok")
         .map(({ endedMs }) => endedMs ?? 0);

@@ -59,6 +59,7 @@ export class History {
     nodeCount = NODES.length,
     segments = [],
     streamDrops = [],
+    failedMoves = [],
     endMs = Infinity,
     replay,
     delivery = {
@@ -72,6 +73,7 @@ export class History {
     this.replay = replay;
     this.nodes = [...Array(nodeCount).keys()];
     this.segments = segments;
+    this.failedMoves = failedMoves;
     this.dropsByStream = groupBy(streamDrops, ({ token, actor }) => `${token} ${actor}`);
     this.endMs = endMs;
     this.statuses = statuses;
@@ -135,22 +137,28 @@ export class History {
   }
 
   /**
-   * Returns whether a fault allows `activation` to have lost its name by `timeMs`. Any node can be
-   * the target of a move that is under way when a fault begins.
+   * Returns whether a fault allows `activation` to have lost its name by `timeMs`. A fault may
+   * interrupt a move only if it hits the source, or the source has logged that its target failed.
    *
    * @param {Activation} activation
    * @param {number} timeMs
    */
   mayBeLost({ start, events, successor }, timeMs) {
     const last = events.at(-1) ?? start;
+    const hasTargetFailed = this.failedMoves.some(
+      ({ actor, token }) => actor === start.actor && token === start.token,
+    );
     const isMoveInterrupted =
       last.type === "stop" &&
       last.detail === "MIGRATED" &&
       last.timeMs <= timeMs &&
       successor?.start.detail !== "MIGRATED" &&
       this.faults.some(
-        ({ kind, startMs }) =>
-          EVICTING_FAULTS.includes(kind) && Math.abs(startMs - last.timeMs) <= MOVE_MS,
+        ({ kind, nodes, startMs }) =>
+          EVICTING_FAULTS.includes(kind) &&
+          Math.abs(startMs - last.timeMs) <= MOVE_MS &&
+          startMs < (successor?.start.timeMs ?? Infinity) &&
+          (hasTargetFailed || nodes.includes(start.node) || kind === "majority-loss"),
       );
     return isMoveInterrupted || this.hasFault(EVICTING_FAULTS, start.node, start.timeMs, timeMs);
   }

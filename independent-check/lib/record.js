@@ -63,10 +63,12 @@ import { readSegments } from "./streams/record.js";
  * @property {{node: number, generation: number, refutation: number, status: string}[]} members
  *
  * @typedef {{requests: Request[], updates: Update[], faults: Fault[], statuses: Status[], policy?: "available", hasStreams?: boolean, endMs?: number, replay?: import("./replay.js").Replay, delivery?: import("./delivery/checks.js").DeliveryRecord}} ClientRecord
- * @typedef {ClientRecord & {events: ActorEvent[], streamDrops?: ActorEvent[], nodeCount?: number, segments?: import("./streams/record.js").Segment[]}} RunRecord
+ * @typedef {ClientRecord & {events: ActorEvent[], streamDrops?: ActorEvent[], failedMoves?: {actor?: string, token?: string}[], nodeCount?: number, segments?: import("./streams/record.js").Segment[]}} RunRecord
  */
 
 const FORMAT_VERSION = 2;
+const FAILED_MOVE_PATTERN =
+  /Actor "(.*)" with fencing token (\d+) did not move intact: its target failed/g;
 
 export function getNowMs() {
   return Number(process.hrtime.bigint()) / 1e6;
@@ -102,9 +104,24 @@ export function readRecord(directory) {
       events: readEvents(directory, "couriers", addresses),
     },
     streamDrops: readEvents(directory, "stream-drops", addresses),
+    failedMoves: readFailedMoves(directory),
     nodeCount: addresses.length,
     segments: [...readSegments(directory, addresses)],
   };
+}
+
+/**
+ * Returns the activations whose source has logged that the target of their move failed.
+ *
+ * @param {string} directory
+ */
+function readFailedMoves(directory) {
+  return readdirSync(directory)
+    .filter((name) => /^node-\d+\.log$/.test(name))
+    .flatMap((name) => [
+      ...readFileSync(join(directory, name), "utf8").matchAll(FAILED_MOVE_PATTERN),
+    ])
+    .map(([, actor, token]) => ({ actor, token }));
 }
 
 /**

@@ -87,6 +87,15 @@ export const SCHEDULES = {
       createStep("majority-loss", [0, 2, 4], 6_000, 10_000),
     ],
   },
+  "processes-short": {
+    hosts: ONE_HOST,
+    steps: [
+      createStep("kill", [1], 8_000, 3_000),
+      createStep("kill", [2], 0, 5_000),
+      createStep("split", [3, 4], 12_000, 10_000),
+      createStep("drain", [0], 0, 5_000),
+    ],
+  },
   network: {
     hosts: ONE_HOST,
     steps: [

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ACTOR_CHECKS } from "../lib/actors.js";
 import { checkRecord } from "../lib/verdicts.js";
-import { testChecks, testExpectedFailure } from "./support.js";
+import { testChecks } from "./support.js";
 
 /** @import { ActorEvent, Request, RunRecord, Update } from "../lib/record.js" */
 
@@ -173,12 +173,13 @@ const CORRUPTIONS = [
 
 testChecks(ACTOR_CHECKS, createRecord, CORRUPTIONS);
 
+/** @type {(record: RunRecord, promiseName: string) => string | undefined} */
+const findVerdict = (record, promiseName) =>
+  checkRecord(record, ACTOR_CHECKS).find(({ name }) => name === promiseName)?.verdict;
+
 /** @type {(record: RunRecord, promiseName: string) => void} */
 const assertViolated = (record, promiseName) =>
-  assert.equal(
-    checkRecord(record, ACTOR_CHECKS).find(({ name }) => name === promiseName)?.verdict,
-    "VIOLATED",
-  );
+  assert.equal(findVerdict(record, promiseName), "VIOLATED");
 
 /**
  * The move from node 1 to node 2 ends in a blank start at 8.2 s. Node 3 is killed afterwards.
@@ -195,11 +196,24 @@ function createLostMove(killMs) {
 test("state-kept rejects a state that is lost 400 ms before a bystander is killed", () =>
   assertViolated(createLostMove(8_600), "state-kept"));
 
-testExpectedFailure(
-  "state-kept rejects a state that is lost 100 ms before a bystander is killed",
-  "F98: a failure of any node within 250 ms excuses a lost state",
-  () => assertViolated(createLostMove(8_300), "state-kept"),
-);
+test("state-kept rejects a state that is lost 100 ms before a bystander is killed", () =>
+  assertViolated(createLostMove(8_300), "state-kept"));
+
+/** Node 3 is killed between the source's stop and the blank start. */
+const MID_MOVE_MS = 8_150;
+
+test("state-kept rejects a lost state whose source reports no failed target", () =>
+  assertViolated(createLostMove(MID_MOVE_MS), "state-kept"));
+
+test("state-kept rejects a lost state if another move had the failed target", () => {
+  const failedMoves = [{ actor: "ledger/0", token: "10" }];
+  assertViolated({ ...createLostMove(MID_MOVE_MS), failedMoves }, "state-kept");
+});
+
+test("state-kept accepts a state that is lost with the target of its move", () => {
+  const failedMoves = [{ actor: "counter/0", token: "10" }];
+  assert.equal(findVerdict({ ...createLostMove(MID_MOVE_MS), failedMoves }, "state-kept"), "held");
+});
 
 /**
  * Every call to `actor` is refused for 20 s, without a fault.
@@ -217,8 +231,15 @@ function createOutage(actor) {
 test("names-answer rejects 20 s of refusals for a plain name", () =>
   assertViolated(createOutage("counter/0"), "names-answer"));
 
-testExpectedFailure(
-  "names-answer rejects 20 s of refusals for a durable name",
-  "F98: the check omits durable names",
-  () => assertViolated(createOutage("ledger/0"), "names-answer"),
-);
+test("names-answer rejects 20 s of refusals for a durable name", () =>
+  assertViolated(createOutage("ledger/0"), "names-answer"));
+
+test("names-answer excuses only durable names while the store is down", () => {
+  const verdicts = ["ledger/0", "counter/0"].map((actor) => {
+    const record = createOutage(actor);
+    Object.assign(record.requests.at(-1) ?? {}, { outcome: "ok" });
+    record.faults.push({ kind: "store-crash", nodes: [], startMs: 9_500, endMs: 29_000 });
+    return findVerdict(record, "names-answer");
+  });
+  assert.deepEqual(verdicts, ["held", "VIOLATED"]);
+});

@@ -43,16 +43,3 @@ export function testChecks(checks, createFixture, corruptions) {
     });
   }
 }
-
-/**
- * Tests an open bug: passes while `assertBehavior` fails an assertion, and fails once it does not.
- *
- * @param {string} name
- * @param {string} bug
- * @param {() => void} assertBehavior
- */
-export function testExpectedFailure(name, bug, assertBehavior) {
-  test(`${name} (expected to fail; ${bug})`, () => {
-    assert.throws(assertBehavior, assert.AssertionError, "it passes; make it an ordinary test");
-  });
-}
