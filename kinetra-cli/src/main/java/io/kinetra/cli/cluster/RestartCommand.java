@@ -173,6 +173,7 @@ final class RestartCommand implements Callable<Integer> {
   /** Lists the members, and the seeds that run outside the view, that have not been restarted. */
   private List<NodeAddress> listRemainingNodes(ClusterClient client) throws IOException {
     ClusterClient.Contact contact = client.findContact();
+    ClusterReport.requireOneCluster(client, contact);
     return Stream.concat(
             contact.seedStatuses().stream()
                 .filter(
@@ -207,7 +208,9 @@ final class RestartCommand implements Callable<Integer> {
       ClusterClient client, HealthWatch watch, List<NodeAddress> addresses) {
     List<NodeAddress> unhealthy =
         client.queryNodes(addresses).stream()
-            .filter(status -> watch.findProblem(status).isPresent())
+            .filter(
+                status ->
+                    watch.findProblem(status).isPresent() || RestartLock.hasServiceProblem(status))
             .map(ClusterClient::getAddress)
             .toList();
     return addresses.stream()

@@ -166,8 +166,22 @@ final class RestartLock implements AutoCloseable {
       return Optional.of(status);
     }
     return peers.stream()
-        .filter(peer -> isDrainPending(peer) || (movesActors && !RestartCommand.isReady(peer)))
+        .filter(peer -> isDrainPending(peer) || (movesActors && !canReceiveActors(peer, status)))
         .findFirst();
+  }
+
+  /**
+   * Nodes whose services fail, as after a change of the database's password, would otherwise block
+   * each other's repair.
+   */
+  private static boolean canReceiveActors(JsonNode peer, JsonNode source) {
+    return RestartCommand.isReady(peer) || (hasServiceProblem(peer) && hasServiceProblem(source));
+  }
+
+  static boolean hasServiceProblem(JsonNode status) {
+    return ClusterClient.isLeased(status)
+        && !RestartCommand.isReady(status)
+        && !ClusterClient.getBlocker(status).isEmpty();
   }
 
   private static boolean isDrainPending(JsonNode status) {
@@ -177,7 +191,8 @@ final class RestartLock implements AutoCloseable {
   private static String describeObstacle(JsonNode status) {
     return status.path("address").asText()
         + (isDrainPending(status) ? " drains, or is reserved by another restart" : " is not ready")
-        + (status.has("error") ? ": " + status.path("error").asText() : "");
+        + (status.has("error") ? ": " + status.path("error").asText() : "")
+        + (hasServiceProblem(status) ? ": " + ClusterClient.getBlocker(status) : "");
   }
 
   private IOException createRefusal(String cause) {

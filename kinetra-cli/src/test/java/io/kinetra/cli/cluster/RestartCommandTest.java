@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Placement;
+import io.kinetra.api.Service;
 import io.kinetra.cli.KinetraCommand;
 import io.kinetra.cli.node.NodeCommand;
 import io.kinetra.cli.support.ExitStatus;
@@ -273,6 +274,54 @@ class RestartCommandTest {
               runCommand(
                   ExitStatus.FAILURE, "restart --timeout=30s --seeds=" + address + " " + address))
           .contains("no other member runs its kinds");
+    }
+  }
+
+  @Test
+  void restartsANodeWhoseServiceFailsLikeThatOfItsPeer() throws Exception {
+    Service failingService =
+        new Service() {
+          @Override
+          public String findProblem() {
+            return "the password is rejected";
+          }
+        };
+    try (EmbeddedCluster cluster = new EmbeddedCluster(2, builder -> {})) {
+      KinetraNode node =
+          cluster
+              .startAll(
+                  builder -> builder.addApplication(parts -> parts.addService(failingService)))
+              .get(1);
+      node.addAdminCommand(NodeCommand.PREPARE_RESTART, (argument, response) -> {});
+      String restart =
+          "restart --watch=0s --seeds=" + cluster.getAddress(0) + " " + cluster.getAddress(1);
+
+      CompletableFuture<String> output =
+          CompletableFuture.supplyAsync(
+              () -> runCommand(ExitStatus.SUCCESS, restart + " --timeout=30s"));
+      CompletableFuture.anyOf(node.getTermination(), output).join();
+      cluster.startNode(1, builder -> builder);
+
+      assertThat(output.join()).contains("has restarted");
+      assertThat(runCommand(ExitStatus.FAILURE, restart + " --timeout=1s"))
+          .contains("is not ready: the password is rejected");
+    }
+  }
+
+  @Test
+  void refusesSeedsOfTwoClusters() throws Exception {
+    try (EmbeddedCluster first = new EmbeddedCluster(1, builder -> {})) {
+      first.startAll(builder -> builder);
+      try (EmbeddedCluster second = new EmbeddedCluster(1, builder -> {})) {
+        second.startAll(builder -> builder);
+        for (String command : List.of("restart", "upgrade")) {
+          assertThat(
+                  runCommand(
+                      ExitStatus.FAILURE,
+                      command + " --seeds=" + first.getAddress(0) + "," + second.getAddress(0)))
+              .contains("there are 2 clusters");
+        }
+      }
     }
   }
 }
