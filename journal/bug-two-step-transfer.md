@@ -18,3 +18,9 @@ confirmed. The transfer returned true, and the moved state replaced that save.
 **Test.** `OwnStoreTest` loads such a class. `CheckpointStoreTest` checks the transfers of the shipped stores.
 
 **Cost.** An application's own store must implement the method.
+
+## Follow-up
+
+An independent model-run test of the upgrade found that removing the default method broke stores that call it under a lock: 21 of 30 moved actors stayed
+unavailable with an `AbstractMethodError`. The default is back, and a node refuses a store that does not override it.
+`OwnStoreTest.acceptsAStoreThatLocksAroundTheDefaultTransfer` does not compile without it.

@@ -164,8 +164,22 @@ public interface CheckpointStore extends Application, FencedStore {
    * writer holds it now. A name without a claim is claimed too. The comparison and the claim must
    * be one atomic step, or else a moved state can overwrite what another activation saves between
    * them.
+   *
+   * <p>This default takes two steps, so a node refuses a store that does not override it. An
+   * override may call it under a lock or in a transaction that excludes the loads and saves of all
+   * nodes.
    */
-  List<Boolean> transferAll(List<Transfer> transfers) throws Exception;
+  default List<Boolean> transferAll(List<Transfer> transfers) throws Exception {
+    List<Boolean> results = new ArrayList<>();
+    for (Transfer transfer : transfers) {
+      Writer writer = transfer.writer();
+      long token = load(new Writer(writer.kind(), writer.name(), 0)).fencingToken();
+      results.add(
+          (token == 0 || token == transfer.sourceToken() || token == writer.fencingToken())
+              && load(writer).isOwner());
+    }
+    return results;
+  }
 
   /** Performs {@link #load} for each writer. After an exception, any of them may have happened. */
   default List<Loaded> loadAll(List<Writer> writers) throws Exception {

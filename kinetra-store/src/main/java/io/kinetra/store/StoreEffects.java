@@ -8,7 +8,6 @@ import io.kinetra.core.actor.FencedStores;
 import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.Write;
 import java.lang.reflect.Method;
-import java.lang.reflect.Modifier;
 import java.util.List;
 
 /** Connects a {@link CheckpointStore} to a node. */
@@ -80,10 +79,11 @@ final class StoreEffects {
         .setFencedStore(new FencedStores.CheckpointHandler(store));
   }
 
-  /** A class that was compiled without the method would otherwise fail only in the first drain. */
+  /** The default alone is not atomic. */
   private static void requireTransfers(CheckpointStore store) {
     for (Method method : store.getClass().getMethods()) {
-      if (method.getName().equals("transferAll") && Modifier.isAbstract(method.getModifiers())) {
+      if (method.getName().equals("transferAll")
+          && method.getDeclaringClass() == CheckpointStore.class) {
         throw new IllegalArgumentException(
             store.getClass().getName()
                 + " must implement CheckpointStore.transferAll, as one atomic step");

@@ -43,4 +43,36 @@ class OwnStoreTest {
       assertThat(catalog.findStore().getStoreId()).isEqualTo(store.getStoreId());
     }
   }
+
+  @Test
+  void acceptsAStoreThatLocksAroundTheDefaultTransfer() throws Exception {
+    InMemoryCheckpointStore rows = new InMemoryCheckpointStore();
+    CheckpointStore store =
+        new CheckpointStore() {
+          @Override
+          public synchronized Loaded load(Writer writer) {
+            return rows.load(writer);
+          }
+
+          @Override
+          public synchronized boolean save(Write write) {
+            return rows.save(write);
+          }
+
+          @Override
+          public synchronized List<Boolean> transferAll(List<Transfer> transfers) throws Exception {
+            return CheckpointStore.super.transferAll(transfers);
+          }
+        };
+    ApplicationCatalog.of(List.of(store));
+    store.load(new CheckpointStore.Writer("wallet", "a", 5));
+    CheckpointStore.Writer successor = new CheckpointStore.Writer("wallet", "a", 9);
+
+    assertThat(
+            store.transferAll(
+                List.of(
+                    new CheckpointStore.Transfer(4, successor),
+                    new CheckpointStore.Transfer(5, successor))))
+        .containsExactly(false, true);
+  }
 }
