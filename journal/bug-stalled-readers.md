@@ -28,3 +28,6 @@ A lock for each write to a full channel. The disconnected client's pending calls
 An independent model-run test of this fix found that one update of 1 MB disconnected 130 of 400 healthy clients that did not ask for parts, because each got
 a whole copy at once. They now get WebSocket fragments while their channel is writable. A result for such a client still copies the rest of its update first.
 `SlowClientTest.sendsOneLargeUpdateToManyWatchersWithoutDisconnectingAny` shows it.
+
+The next independent test showed that this copy disconnects about 100 of 400 clients whose results are due then. A result now waits behind the update, and
+counts in the budget; only a closing connection copies the rest. The same test has that case.

@@ -13,6 +13,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that read less than the gateway has for them. */
 @Timeout(60)
@@ -119,8 +121,10 @@ class SlowClientTest {
     assertThat(gateway.send("POST /v1/actors/broken/large/name", "").status()).isEqualTo(200);
   }
 
-  @Test
-  void sendsOneLargeUpdateToManyWatchersWithoutDisconnectingAny() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsOneLargeUpdateToManyWatchersWithoutDisconnectingAny(boolean isResultDue)
+      throws Exception {
     TestGateway gateway = new TestGateway(node, Gateway.builder());
     gateway.createRoom("a");
     List<TestWebSocket> watchers = new ArrayList<>();
@@ -132,9 +136,18 @@ class SlowClientTest {
 
     gateway.send("POST /v1/actors/room/a/post", "{\"text\":\"x\",\"repeatCount\":3000000}");
     Thread.sleep(1_000);
+    if (isResultDue) {
+      for (TestWebSocket watcher : watchers) {
+        watcher.send("{'id':77,'op':'ping'}");
+      }
+      Thread.sleep(1_000);
+    }
 
     for (TestWebSocket watcher : watchers) {
       assertThat(watcher.takeMessage().path("op").asText()).isEqualTo("update");
+      if (isResultDue) {
+        assertThat(watcher.takeMessage().path("id").asInt()).isEqualTo(77);
+      }
       watcher.abort();
     }
   }

@@ -3,6 +3,7 @@ package io.kinetra.gateway.server;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
@@ -18,7 +19,7 @@ import java.util.Queue;
 final class FrameWriter {
   private static final int FINAL_TEXT_FRAME = 0x81;
   private static final int MAX_FRAME_HEADER_LENGTH = 10;
-  private static final int PART_LENGTH = 16 << 10;
+  static final int PART_LENGTH = 16 << 10;
   private static final int LAST_PART_FLAG = 1;
   private static final int UPDATE_STREAM_FLAG = 2;
 
@@ -28,10 +29,16 @@ final class FrameWriter {
   private final Channel channel;
   private final IoThread ioThread;
   private final OutputBudget budget;
+  private final UpdateBudget updateBudget;
   private final Runnable flush = this::flushOutput;
 
   /** Empty whenever the channel is writable. */
   private final Queue<ByteBuffer> unfinishedUpdates = new ArrayDeque<>(0);
+
+  /** They wait for the updates, because no message may come between the fragments of another. */
+  private final Queue<byte[]> deferredMessages = new ArrayDeque<>(0);
+
+  private long deferredLength;
 
   /** The bytes written since the channel became unwritable, during which updates wait. */
   private long backlogLength;
@@ -39,7 +46,8 @@ final class FrameWriter {
   private boolean usesParts;
   private boolean isFlushDeferred;
 
-  FrameWriter(Channel channel, IoThread ioThread, OutputBudget budget) {
+  FrameWriter(Channel channel, IoThread ioThread, OutputBudget budget, UpdateBudget updateBudget) {
+    this.updateBudget = updateBudget;
     this.budget = budget;
     this.channel = channel;
     this.ioThread = ioThread;
@@ -57,22 +65,31 @@ final class FrameWriter {
     writeUpdateParts();
   }
 
+  /** Runs when the channel has closed. */
+  void releaseBudgets() {
+    budget.releaseChannel(channel);
+    unfinishedUpdates.forEach(this::releaseUpdate);
+    unfinishedUpdates.clear();
+    deferredMessages.clear();
+  }
+
   void writeUpdate(byte[] message) {
-    if (unfinishedUpdates.isEmpty() && message.length <= PART_LENGTH) {
+    if (!deferredMessages.isEmpty()) {
+      deferMessage(message);
+    } else if (unfinishedUpdates.isEmpty() && message.length <= PART_LENGTH) {
       writeText(message);
     } else {
+      updateBudget.addReference(message);
       unfinishedUpdates.add(ByteBuffer.wrap(message));
       writeUpdateParts();
     }
   }
 
   void writeMessage(byte[] message) {
-    // No message may come between the fragments of another.
-    while (!usesParts && !unfinishedUpdates.isEmpty()) {
-      writeUpdatePart();
-    }
     countBacklog(message.length);
-    if (usesParts && message.length > PART_LENGTH) {
+    if (!usesParts && !unfinishedUpdates.isEmpty()) {
+      deferMessage(message);
+    } else if (usesParts && message.length > PART_LENGTH) {
       for (ByteBuffer rest = ByteBuffer.wrap(message); rest.hasRemaining(); ) {
         writePart(rest, 0);
       }
@@ -82,6 +99,9 @@ final class FrameWriter {
   }
 
   void writeFrame(WebSocketFrame frame) {
+    while (frame instanceof CloseWebSocketFrame && !deferredMessages.isEmpty()) {
+      writeUpdatePart();
+    }
     countBacklog(frame.content().readableBytes());
     writeOutput(frame);
   }
@@ -95,9 +115,30 @@ final class FrameWriter {
   private void writeUpdatePart() {
     ByteBuffer rest = unfinishedUpdates.element();
     if (rest.remaining() <= PART_LENGTH) {
-      unfinishedUpdates.remove();
+      releaseUpdate(unfinishedUpdates.remove());
     }
     writePart(rest, UPDATE_STREAM_FLAG);
+    while (unfinishedUpdates.isEmpty() && !deferredMessages.isEmpty()) {
+      deferredLength -= deferredMessages.element().length;
+      writeText(deferredMessages.remove());
+    }
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // It wraps the whole message.
+  private void releaseUpdate(ByteBuffer update) {
+    updateBudget.removeReference(update.array());
+  }
+
+  private void deferMessage(byte[] message) {
+    deferredMessages.add(message);
+    deferredLength += message.length;
+    reportUnsentLength();
+  }
+
+  private void reportUnsentLength() {
+    if (!channel.isWritable() && channel.isActive()) {
+      budget.setUnsentLength(channel, deferredLength + channel.bytesBeforeWritable());
+    }
   }
 
   private void writePart(ByteBuffer rest, int streamFlag) {
@@ -143,9 +184,7 @@ final class FrameWriter {
 
   private void writeOutput(Object output) {
     var unused = channel.write(output, channel.voidPromise());
-    if (!channel.isWritable() && channel.isActive()) {
-      budget.setUnsentLength(channel, channel.bytesBeforeWritable());
-    }
+    reportUnsentLength();
     if (!isFlushDeferred) {
       isFlushDeferred = true;
       ioThread.deferFlush(flush);

@@ -28,6 +28,10 @@ final class GatewayContext {
   final StaticFiles staticFiles;
   final RateLimiter addressLimiter;
   final OutputBudget outputBudget = new OutputBudget(PlatformDependent.maxDirectMemory() / 4);
+  final UpdateBudget updateBudget =
+      new UpdateBudget(
+          Math.min(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory()) / 8,
+          outputBudget);
   final FailureLog failures = new FailureLog();
 
   final Set<Connection<?>> connections = ConcurrentHashMap.newKeySet();

@@ -37,8 +37,22 @@ final class OutputBudget {
                   Comparator.comparingDouble(entry -> entry.getValue().computeCost(nowNanos)))
               .getKey();
       releaseChannel(costliest);
-      var unused = costliest.close();
+      closeChannel(costliest);
     }
+  }
+
+  synchronized void closeStalledChannels(long timeoutNanos) {
+    backlogsByChannel.forEach(
+        (channel, backlog) -> {
+          if (System.nanoTime() - backlog.startNanos() > timeoutNanos) {
+            // Later, because the caller may be iterating over the watches that the close ends.
+            channel.eventLoop().execute(() -> closeChannel(channel));
+          }
+        });
+  }
+
+  private static void closeChannel(Channel channel) {
+    var unused = channel.close();
   }
 
   synchronized void releaseChannel(Channel channel) {

@@ -21,6 +21,10 @@ final class Subscription {
     return isReplacement;
   }
 
+  boolean needsBudget() {
+    return waitingUpdates.needsBudget();
+  }
+
   List<Update> takeUpdates() {
     return waitingUpdates.takeUpdates();
   }

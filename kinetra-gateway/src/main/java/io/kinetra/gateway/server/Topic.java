@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +24,12 @@ final class Topic<M, R> {
 
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final long FIRST_REFRESH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final GatewayContext gateway;
   private final Target<M, R> target;
   private final Map<Executor, FanOut> fanOutsByThread = new HashMap<>();
+  private final AtomicInteger messageLength = new AtomicInteger();
   private @Nullable Update latestUpdate;
   private volatile boolean isStopped;
 
@@ -86,6 +90,8 @@ final class Topic<M, R> {
 
   private final class Listener implements Watcher<R> {
     private final ActorSystem system;
+    private Cancellable refreshTimer = () -> {};
+    private boolean isAttached;
 
     Listener(ActorSystem system) {
       this.system = system;
@@ -94,15 +100,22 @@ final class Topic<M, R> {
     @Override
     public void onAttached(Owner owner) {
       retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+      isAttached = true;
+      requestState(owner, FIRST_REFRESH_DELAY_NANOS);
+    }
+
+    /** Repeats the route's message until an update arrives, because overload may drop it. */
+    private void requestState(Owner owner, long delayNanos) {
       M message = target.route().refreshMessage();
-      if (message != null && !system.tell(target.ref().pinTo(owner.fencingToken()), message)) {
-        watchOrTimer.cancel();
-        onTerminated();
+      if (message != null && !isStopped) {
+        system.tell(target.ref().pinTo(owner.fencingToken()), message);
+        refreshTimer = system.schedule(delayNanos, () -> requestState(owner, 2 * delayNanos));
       }
     }
 
     @Override
     public void onUpdate(long fencingToken, long sequence, R value) {
+      refreshTimer.cancel();
       if (isStopped) {
         watchOrTimer.cancel();
       } else {
@@ -111,19 +124,27 @@ final class Topic<M, R> {
             new Update(
                 fencingToken,
                 target.route().renderer().isPerCaller(),
+                messageLength,
                 caller -> writeUpdate(caller, fencingToken, sequence, value)));
       }
     }
 
     @Override
     public void onTerminated() {
+      refreshTimer.cancel();
       if (!isDetached) {
         isDetached = true;
         publishUpdate(
             new Update(
                 0,
                 /* isPerCaller= */ false,
+                new AtomicInteger(),
                 caller -> MessageWriter.writeDetached(target.actor())));
+      }
+      if (isAttached) {
+        // A move awaits the acknowledgement of this end, so the new watch travels with the state.
+        attachWatch(system);
+        return;
       }
       long delayNanos = ThreadLocalRandom.current().nextLong(retryDelayNanos / 2, retryDelayNanos);
       retryDelayNanos = Math.min(MAX_RETRY_DELAY_NANOS, retryDelayNanos * 3 / 2);

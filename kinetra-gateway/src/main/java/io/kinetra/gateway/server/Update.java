@@ -1,6 +1,7 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.gateway.auth.Caller;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,19 @@ final class Update {
   private final long fencingToken;
   private final boolean isPerCaller;
   private final Function<Caller, byte[]> writer;
+
+  /** The length of the last message that its topic has encoded. */
+  private final AtomicInteger expectedLength;
+
   private volatile byte @Nullable [] sharedMessage;
 
   /** Creates an update; {@code fencingToken} is 0 if it says that there is no activation. */
-  Update(long fencingToken, boolean isPerCaller, Function<Caller, byte[]> writer) {
+  Update(
+      long fencingToken,
+      boolean isPerCaller,
+      AtomicInteger expectedLength,
+      Function<Caller, byte[]> writer) {
+    this.expectedLength = expectedLength;
     this.fencingToken = fencingToken;
     this.isPerCaller = isPerCaller;
     this.writer = writer;
@@ -28,9 +38,22 @@ final class Update {
     return fencingToken == 0;
   }
 
+  /**
+   * Returns whether {@link #getMessage} would probably allocate a message that is sent in parts.
+   */
+  boolean needsBudget() {
+    return sharedMessage == null && expectedLength.get() > FrameWriter.PART_LENGTH;
+  }
+
+  private byte[] writeMessage(Caller caller) {
+    byte[] message = writer.apply(caller);
+    expectedLength.set(message.length);
+    return message;
+  }
+
   byte[] getMessage(Caller caller) {
     if (isPerCaller) {
-      return writer.apply(caller);
+      return writeMessage(caller);
     }
     byte[] message = sharedMessage;
     return message != null ? message : writeSharedMessage(caller);
@@ -38,7 +61,7 @@ final class Update {
 
   private synchronized byte[] writeSharedMessage(Caller caller) {
     if (sharedMessage == null) {
-      sharedMessage = writer.apply(caller);
+      sharedMessage = writeMessage(caller);
     }
     return sharedMessage;
   }

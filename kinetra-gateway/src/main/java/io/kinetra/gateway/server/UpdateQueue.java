@@ -17,6 +17,15 @@ final class UpdateQueue {
     return updates.isEmpty();
   }
 
+  boolean needsBudget() {
+    for (Update update : updates) {
+      if (update.needsBudget()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Adds {@code update}; returns whether it replaced an older one. */
   boolean addUpdate(Update update) {
     int lastIndex = updates.size() - 1;

@@ -12,11 +12,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The actors that one WebSocket watches or is connected to, and the updates that wait for it. */
 final class Watches {
+  private static final long RETRY_DELAY_MILLIS = 50;
+
   private record Watch(
       Target<?, ?> target, Subscription subscription, @Nullable Presence<?> presence) {}
 
@@ -137,7 +140,9 @@ final class Watches {
         && connection.channel.isWritable()
         && gateway.node.isLeased()) {
       Watch watch = waitingWatches.remove();
-      if (grants.isGranted(watch.target())) {
+      if (watch.subscription().needsBudget() && !gateway.updateBudget.checkCapacity()) {
+        scheduleRetry(watch);
+      } else if (grants.isGranted(watch.target())) {
         watch.subscription().takeUpdates().forEach(update -> sendUpdate(watch, update));
       } else {
         suspendedActors.add(watch.target().actor());
@@ -145,6 +150,24 @@ final class Watches {
         connection.ioThread.execute(() -> grants.renewGrant(watch.target()));
       }
     }
+  }
+
+  private void scheduleRetry(Watch watch) {
+    String actor = watch.target().actor();
+    Runnable retry =
+        () -> {
+          if (watch.equals(watchesByActor.get(actor))) {
+            queueUpdate(actor);
+          }
+        };
+    var unused =
+        connection
+            .channel
+            .eventLoop()
+            .schedule(
+                () -> connection.ioThread.execute(retry),
+                RETRY_DELAY_MILLIS,
+                TimeUnit.MILLISECONDS);
   }
 
   private void sendUpdate(Watch watch, Update update) {

@@ -48,7 +48,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
 
   WebSocketConnection(GatewayContext gateway, Channel channel) {
     super(WebSocketFrame.class, gateway, channel);
-    writer = new FrameWriter(channel, ioThread, gateway.outputBudget);
+    writer = new FrameWriter(channel, ioThread, gateway.outputBudget, gateway.updateBudget);
   }
 
   @Override
@@ -290,7 +290,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     super.handlerRemoved(context);
-    gateway.outputBudget.releaseChannel(channel);
+    writer.releaseBudgets();
     isClosing = true;
     closeSession();
   }

@@ -1,0 +1,113 @@
+package io.kinetra.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Codecs;
+import io.kinetra.node.EmbeddedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Watchers get the state although a request for it is lost, or memory is short. */
+@Timeout(90)
+class WatchDeliveryTest {
+  private static final int WATCHER_COUNT = 30;
+  private static final int LARGE_LENGTH = 3_000_000;
+
+  private final AtomicInteger refreshCount = new AtomicInteger();
+  private final AtomicInteger renderCount = new AtomicInteger();
+
+  /** Publishes each message, except that the first request for its state has no effect. */
+  private final ActorKind<Long, Long> kind =
+      ActorKind.of(
+          "board",
+          Codecs.LONG,
+          Codecs.LONG,
+          () ->
+              (context, length, reply) -> {
+                if (length > 0 || refreshCount.incrementAndGet() > 1) {
+                  context.publish(length);
+                }
+                reply.send(0L);
+              });
+
+  private final GatewayApplication application =
+      new GatewayApplication() {
+        @Override
+        public void configure(ApplicationBuilder builder) {
+          builder.addKind(kind);
+        }
+
+        @Override
+        public void configureRoutes(Routes routes) {
+          routes
+              .expose(kind)
+              .addMethod("grow", caller -> (long) LARGE_LENGTH)
+              .allowWatch(0L)
+              .renderForCaller(
+                  (caller, length) -> {
+                    renderCount.addAndGet(length > 0 ? 1 : 0);
+                    return "x".repeat(length.intValue());
+                  });
+        }
+      };
+
+  private final EmbeddedCluster cluster = new EmbeddedCluster(1, application);
+  private final TestGateway gateway;
+
+  WatchDeliveryTest() throws Exception {
+    gateway =
+        new TestGateway(
+            cluster.startAll(builder -> builder).get(0),
+            Gateway.builder().addApplication(application));
+    EmbeddedCluster.waitUntil(() -> gateway.send("PUT /v1/actors/board/a", "").status() != 503);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void repeatsTheRequestForTheStateUntilAnUpdateArrives() throws Exception {
+    Assertions.assertTimeoutPreemptively(Duration.ofSeconds(30), () -> startWatcher(0));
+    Thread.sleep(500);
+    int count = refreshCount.get();
+
+    Thread.sleep(2_500);
+
+    assertThat(refreshCount).hasValue(count);
+  }
+
+  /** The module's tests run with 256 MiB of direct memory, so the budget is 32 MiB. */
+  @Test
+  void rendersOnlyAsManyUpdatesAsTheBudgetHolds() throws Exception {
+    refreshCount.set(1);
+    List<TestWebSocket> watchers = new ArrayList<>();
+    for (int index = 0; index < WATCHER_COUNT; index++) {
+      watchers.add(startWatcher(index));
+    }
+
+    gateway.send("POST /v1/actors/board/a/grow", "");
+    EmbeddedCluster.waitUntil(() -> renderCount.get() == WATCHER_COUNT);
+
+    // No watcher reads, so the last updates had room only after stalled clients were disconnected.
+    assertThat(gateway.send("GET /metrics", "").body())
+        .containsPattern("kinetra_gateway_connections (\\d|1[0-4])\\.0");
+    watchers.forEach(TestWebSocket::abort);
+  }
+
+  private TestWebSocket startWatcher(int index) throws Exception {
+    TestWebSocket watcher = gateway.openWebSocket("'player':'p" + index + "'");
+    watcher.request("'op':'watch','actor':'board/a'");
+    assertThat(watcher.takeMessage("update").path("op").asText()).isEqualTo("update");
+    return watcher;
+  }
+}
