@@ -32,6 +32,7 @@ final class Activation {
   long startNanos;
   long stateNanos;
   long supersededNanos = Limits.NEVER;
+  int successorHost;
   boolean hasEndedBeforeSuccessor;
 
   /** The next older activation of the name that is still remembered. */
@@ -49,6 +50,11 @@ final class Activation {
 
   int getHost() {
     return process.getNode();
+  }
+
+  void markSuperseded(Activation successor) {
+    supersededNanos = successor.startNanos;
+    successorHost = successor.getHost();
   }
 
   String getName() {

@@ -63,7 +63,7 @@ final class CallJudge {
     overloadBudgets = new long[secondCount];
     Arrays.setAll(overloadCounts, second -> calls.get(second, Column.OVERLOADED));
     Arrays.setAll(overloadBudgets, second -> countOverloadSignals(IntStream.of(second)));
-    nameStages.forEach(stage -> stage.getReachability().getFindings().forEach(this::judgeOutage));
+
     judgeSettledFailures(nameStages);
     judgePlannedMoves();
     if (context.getManifest().checks().expectations().contains(Expectation.OVERLOAD)) {
@@ -104,18 +104,6 @@ final class CallJudge {
   /** Returns whether there was a fault, and the load's last second was settled after it. */
   boolean hasSettledAfterFaults() {
     return secondCount > 0 && isSettled(secondCount - 1) && !isBeforeFaults(secondCount - 1);
-  }
-
-  private void judgeOutage(ReachabilityChecker.Finding finding) {
-    int first = measurement.findSecond(finding.startNanos());
-    int last = measurement.findSecond(finding.violation().timeNanos());
-    double share =
-        divideByCalls(
-            countOverloadSignals(IntStream.rangeClosed(first, last)),
-            IntStream.rangeClosed(first, last));
-    if (StrictMath.pow(share, finding.failureCount()) < FailureBounds.FALSE_ALARM_PROBABILITY) {
-      violations.add(finding.violation());
-    }
   }
 
   /** Each settled period has its own bound, so that a lossy one explains nothing in another. */

@@ -28,13 +28,13 @@ final class CheckpointChecker {
     }
   }
 
-  private final long clockErrorNanos;
+  private final Limits limits;
   private final Violations violations;
   private final Long2ObjectOpenHashMap<List<Claim>> claimsByName = new Long2ObjectOpenHashMap<>();
   private long restoreCount;
 
   CheckpointChecker(Limits limits, Violations violations) {
-    clockErrorNanos = limits.clockErrorNanos();
+    this.limits = limits;
     this.violations = violations;
   }
 
@@ -89,6 +89,7 @@ final class CheckpointChecker {
   }
 
   private boolean hasEndedBefore(NameEvent.Checkpoint left, NameEvent.Checkpoint right) {
-    return left.timeNanos() + clockErrorNanos < right.change().startNanos();
+    return left.timeNanos() + limits.getClockErrorNanos(left.node(), right.node())
+        < right.change().startNanos();
   }
 }

@@ -9,6 +9,7 @@ import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Measurement;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Measures, for one shard of names, the time from each loss of hosts until their names answer. */
@@ -37,6 +38,9 @@ final class FailoverMeter {
   /** By the time of a loss, the last time at which one of its names did not answer. */
   private final Long2LongOpenHashMap unansweredNanos = new Long2LongOpenHashMap();
 
+  /** The times of the losses of which a name had been failing since an earlier impairment. */
+  private final LongOpenHashSet earlyLossTimes = new LongOpenHashSet();
+
   FailoverMeter(CheckContext context, GroundTruth truth, HostChanges changes, NameHosts hosts) {
     measurement = context.getMeasurement();
     this.truth = truth;
@@ -44,7 +48,8 @@ final class FailoverMeter {
     this.hosts = hosts;
   }
 
-  void onCall(NameEvent.Call call) {
+  /** {@code outageStartNanos} is when a call to the name first failed since its last answer. */
+  void onCall(NameEvent.Call call, long outageStartNanos) {
     long hostKey = hosts.findHostKey(call);
     Loss loss = changes.findLoss(hostKey);
     if (loss == null
@@ -68,6 +73,9 @@ final class FailoverMeter {
       if (call.result() != RequestResult.OK) {
         outages.putAndMoveToLast(call.nameId(), new Outage(loss, call.timeNanos()));
       }
+      if (outageStartNanos < loss.timeNanos) {
+        earlyLossTimes.add(loss.timeNanos);
+      }
     }
   }
 
@@ -86,6 +94,10 @@ final class FailoverMeter {
     while (!outages.isEmpty() && findOutage(outages.firstLongKey(), nowNanos) == null) {
       outages.removeFirst();
     }
+  }
+
+  boolean hasFailedBefore(Loss loss) {
+    return earlyLossTimes.contains(loss.timeNanos);
   }
 
   long getFailoverNanos(Loss loss) {

@@ -40,11 +40,15 @@ final class FaultSummary {
   FaultFigures computeFigures() {
     List<FaultFigures.Failover> failovers = new ArrayList<>();
     for (HostChanges.Loss loss : changes.getLosses()) {
+      long startNanos =
+          nameStages.stream().anyMatch(stage -> stage.getFailover().hasFailedBefore(loss))
+              ? loss.impairmentNanos
+              : loss.timeNanos;
       failovers.add(
           new FaultFigures.Failover(
-              toScenarioSeconds(loss.timeNanos),
+              toScenarioSeconds(startNanos),
               loss.hostCount,
-              Limits.toSeconds(getFailoverNanos(loss))));
+              Limits.toSeconds(loss.timeNanos - startNanos + getFailoverNanos(loss))));
     }
     failovers.sort(Comparator.comparingDouble(FaultFigures.Failover::atSeconds));
     SortedMap<Integer, Long> refusalCounts = new TreeMap<>();

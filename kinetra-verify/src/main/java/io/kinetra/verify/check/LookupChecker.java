@@ -50,14 +50,14 @@ final class LookupChecker {
   /** Runs once the clock error has passed since the lookup ended. */
   void check(NameEvent.Answer answer, long nowNanos) {
     Records.Lookup lookup = answer.lookup();
-    long startNanos = lookup.startNanos() - context.getLimits().clockErrorNanos();
+
     if (lookup.result() == RequestResult.OK) {
-      checkOwner(answer, startNanos);
+      checkOwner(answer);
       return;
     }
     Activation newest = names.findNewest(lookup.nameId());
     if (newest != null
-        && newest.stateNanos < startNanos
+        && isBeforeLookup(newest.stateNanos, newest.getHost(), answer)
         && mustBeFound(newest, answer.node(), nowNanos)) {
       report(
           violations,
@@ -80,12 +80,18 @@ final class LookupChecker {
         && core.get(holder.getHost());
   }
 
-  private void checkOwner(NameEvent.Answer answer, long startNanos) {
+  private boolean isBeforeLookup(long timeNanos, int node, NameEvent.Answer answer) {
+    return timeNanos
+        < answer.lookup().startNanos()
+            - context.getLimits().getClockErrorNanos(node, answer.node());
+  }
+
+  private void checkOwner(NameEvent.Answer answer) {
     Records.Lookup lookup = answer.lookup();
     Activation owner = names.find(lookup.nameId(), lookup.host(), lookup.fencingToken());
     if (owner == null) {
       if (!context.hasGap(lookup.host())
-          && answer.timeNanos() - startNanos < NameTable.RETENTION_NANOS) {
+          && answer.timeNanos() - lookup.startNanos() < NameTable.RETENTION_NANOS) {
         report(
             violations,
             answer,
@@ -93,12 +99,13 @@ final class LookupChecker {
                 + Records.formatActivation(lookup.host(), lookup.fencingToken())
                 + ", which had not started under that name or had ended long before");
       }
-    } else if (context.getManifest().isExclusive() && owner.supersededNanos < startNanos) {
+    } else if (context.getManifest().isExclusive()
+        && isBeforeLookup(owner.supersededNanos, owner.successorHost, answer)) {
       report(
           violations,
           answer,
           "activation=" + owner + ", which had been replaced at time_ns=" + owner.supersededNanos);
-    } else if (owner.hasEnded() && owner.stateNanos < startNanos) {
+    } else if (owner.hasEnded() && isBeforeLookup(owner.stateNanos, owner.getHost(), answer)) {
       report(
           violations,
           answer,

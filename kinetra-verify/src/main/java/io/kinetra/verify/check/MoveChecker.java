@@ -96,7 +96,9 @@ final class MoveChecker {
         newer != null && newer != origin;
         newer = newer.previous) {
       boolean isLater =
-          newer.startNanos + context.getLimits().clockErrorNanos() >= origin.stateNanos;
+          newer.startNanos
+                  + context.getLimits().getClockErrorNanos(newer.getHost(), origin.getHost())
+              >= origin.stateNanos;
       successor = isLater ? newer : successor;
     }
     return successor;

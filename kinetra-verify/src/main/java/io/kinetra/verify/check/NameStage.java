@@ -37,21 +37,22 @@ final class NameStage {
   /** The events that are judged once their causes on other machines' clocks must have appeared. */
   private final ArrayDeque<NameEvent> deferredEvents = new ArrayDeque<>();
 
+  /** The starts and resumes that have not been compared with the activations on their clock. */
+  private final ArrayDeque<NameEvent.Transition> uncomparedStarts = new ArrayDeque<>();
+
   NameStage(CheckContext context, int shard, ClusterStage cluster) {
     this.shard = shard;
     clockErrorNanos = context.getLimits().clockErrorNanos();
-    names = new NameTable(context.getManifest().isExclusive() ? clockErrorNanos : 0);
+    names = new NameTable(context);
     truth = cluster.getTruth();
     duplicates = new DuplicateChecker(truth, violations);
-    ownership =
-        new OwnershipChecker(
-            context.getManifest().isExclusive(), truth, names, duplicates, violations);
+    ownership = new OwnershipChecker(context, truth, names, duplicates, violations);
     lookups = new LookupChecker(context, truth, names, violations);
     hosts = new NameHosts(context, names, cluster.getViews());
     owners = new OwnerSampler(context);
     overload = new OverloadMeter(context.getMeasurement(), cluster.getRoles(), hosts);
     failover = new FailoverMeter(context, truth, cluster.getChanges(), hosts);
-    reachability = new ReachabilityChecker(context, truth, names);
+    reachability = new ReachabilityChecker(context, truth, names, violations);
     settledFailures = new SettledFailures(context, truth, names);
     checkpoints = new CheckpointChecker(context.getLimits(), violations);
     moves = new MoveChecker(context, truth, names, violations);
@@ -105,10 +106,6 @@ final class NameStage {
     return failover;
   }
 
-  ReachabilityChecker getReachability() {
-    return reachability;
-  }
-
   SettledFailures getSettledFailures() {
     return settledFailures;
   }
@@ -151,13 +148,16 @@ final class NameStage {
       boolean isFirstStart = kind == ActorEvent.STARTED && transition.activation().previous == null;
       if (kind != ActorEvent.SUSPENDED && kind != ActorEvent.STOPPED && !isFirstStart) {
         deferredEvents.add(event);
+        if (clockErrorNanos > 0 && kind != ActorEvent.LOST) {
+          uncomparedStarts.add(transition);
+        }
       }
     } else if (event instanceof NameEvent.Answer answer) {
       failover.onAnswer(answer.lookup().nameId(), event.timeNanos(), false);
       reachability.onAnswer(event.timeNanos(), event.node(), answer.lookup().nameId(), false);
       deferredEvents.add(event);
     } else if (event instanceof NameEvent.Call call) {
-      failover.onCall(call);
+      failover.onCall(call, reachability.findOutageStart(call.nameId()));
       if (call.result() != RequestResult.OK) {
         overload.onFailure(call);
         if (!isExcusedRefusal(call, outboxes)) {
@@ -195,6 +195,9 @@ final class NameStage {
   }
 
   private void judgeDeferred(long nowNanos) {
+    while (!uncomparedStarts.isEmpty() && uncomparedStarts.getFirst().timeNanos() < nowNanos) {
+      ownership.checkOverlapsOnOneClock(uncomparedStarts.removeFirst());
+    }
     while (!deferredEvents.isEmpty()
         && deferredEvents.getFirst().timeNanos() + clockErrorNanos < nowNanos) {
       NameEvent event = deferredEvents.removeFirst();

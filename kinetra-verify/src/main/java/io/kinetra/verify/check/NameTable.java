@@ -13,11 +13,17 @@ final class NameTable {
   private final Long2ObjectOpenHashMap<Activation> newestByName = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Activation> endedActivations = new ArrayDeque<>();
 
-  /** Two starts that are closer than this are ordered by their fencing tokens. */
-  final long orderErrorNanos;
+  private final CheckContext context;
 
-  NameTable(long orderErrorNanos) {
-    this.orderErrorNanos = orderErrorNanos;
+  NameTable(CheckContext context) {
+    this.context = context;
+  }
+
+  /** Returns the distance below which the two starts are ordered by their fencing tokens. */
+  long getOrderErrorNanos(Activation activation, Activation other) {
+    return context.getManifest().isExclusive()
+        ? context.getLimits().getClockErrorNanos(activation.getHost(), other.getHost())
+        : 0;
   }
 
   @Nullable Activation findNewest(long nameId) {
@@ -60,8 +66,7 @@ final class NameTable {
     Activation older = findNewest(activation.nameId);
     while (older != null
         && older.fencingToken > activation.fencingToken
-        && older.getHost() != activation.getHost()
-        && older.startNanos + orderErrorNanos > activation.startNanos) {
+        && older.startNanos + getOrderErrorNanos(older, activation) > activation.startNanos) {
       successor = older;
       older = older.previous;
       successor.previousUnended = older;
@@ -70,7 +75,7 @@ final class NameTable {
       activation.previous = newestByName.put(activation.nameId, activation);
     } else {
       activation.previous = older;
-      activation.supersededNanos = successor.startNanos;
+      activation.markSuperseded(successor);
       successor.previous = activation;
       successor.previousUnended = activation;
     }

@@ -7,6 +7,7 @@ import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.report.Violations;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * S1, S4 and the durability part of P4, for one shard of names. Under the exclusive policy, two
@@ -16,6 +17,7 @@ import java.util.List;
  */
 final class OwnershipChecker {
   private final boolean isExclusive;
+  private final Limits limits;
   private final GroundTruth truth;
   private final NameTable names;
   private final DuplicateChecker duplicates;
@@ -25,12 +27,13 @@ final class OwnershipChecker {
   private long lostUntakenCount;
 
   OwnershipChecker(
-      boolean isExclusive,
+      CheckContext context,
       GroundTruth truth,
       NameTable names,
       DuplicateChecker duplicates,
       Violations violations) {
-    this.isExclusive = isExclusive;
+    isExclusive = context.getManifest().isExclusive();
+    limits = context.getLimits();
     this.truth = truth;
     this.names = names;
     this.duplicates = duplicates;
@@ -75,6 +78,23 @@ final class OwnershipChecker {
       }
       return;
     }
+    forEachRival(transition, other -> checkPair(transition, other, nowNanos));
+  }
+
+  /** Runs after all events at the time of a start or resume, which one clock orders exactly. */
+  void checkOverlapsOnOneClock(NameEvent.Transition transition) {
+    forEachRival(
+        transition,
+        other -> {
+          if (limits.getClockErrorNanos(transition.node(), other.getHost()) == 0
+              && other.isRunning(transition.timeNanos())) {
+            checkPair(transition, other, transition.timeNanos());
+          }
+        });
+  }
+
+  private void forEachRival(NameEvent.Transition transition, Consumer<Activation> consumer) {
+    Activation activation = transition.activation();
     for (Activation other = names.findNewest(activation.nameId);
         other != null;
         other = other.findPreviousUnended()) {
@@ -85,7 +105,7 @@ final class OwnershipChecker {
           && !isEarlySuccessor(activation, other)
           && !other.hasEnded()
           && other.stateNanos <= transition.timeNanos()) {
-        checkPair(transition, other, nowNanos);
+        consumer.accept(other);
       }
     }
   }
@@ -112,7 +132,7 @@ final class OwnershipChecker {
     return other.fencingToken > activation.fencingToken
         && activation.supersededNanos <= activation.startNanos
         && activation.hasEnded()
-        && activation.stateNanos < other.startNanos + names.orderErrorNanos;
+        && activation.stateNanos < other.startNanos + names.getOrderErrorNanos(activation, other);
   }
 
   private void checkPair(NameEvent.Transition transition, Activation other, long nowNanos) {
@@ -153,7 +173,7 @@ final class OwnershipChecker {
     for (Activation other = successor.previous;
         other != null && other.supersededNanos == Limits.NEVER;
         other = other.previous) {
-      other.supersededNanos = nowNanos;
+      other.markSuperseded(successor);
       other.hasEndedBeforeSuccessor = other.hasEnded();
       if (isExclusive) {
         newlySuperseded.add(other);

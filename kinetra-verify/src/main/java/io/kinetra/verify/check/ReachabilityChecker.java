@@ -5,6 +5,8 @@ import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Situation;
 import io.kinetra.verify.report.Violation;
+import io.kinetra.verify.report.Violations;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,20 +16,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * That no name of one shard stays unreachable for more than 15 s. P4 requires it of a name that
  * runs on a healthy host, whichever other nodes fail. S7 requires it of every name while a quorum
- * is well connected, and counts from the latest fault.
+ * is well connected. Both apply to all callers together and to each one.
  */
 final class ReachabilityChecker {
-  /** P4 regards a name as unreachable between failed calls that are at most this far apart. */
+  /** A name stays unreachable between failed calls that are at most this far apart. */
   private static final long DEMAND_NANOS = 3 * Limits.SECOND;
 
   /** The attempts of a client that retries for 15 s. Fewer failures may be separate accidents. */
   private static final int MIN_FAILURE_COUNT = 8;
 
   private static final long RETENTION_NANOS = 120 * Limits.SECOND;
-  private static final int MAX_FINDING_COUNT = 1_000;
-
-  /** Consecutive failures, which are a violation unless overload failed most calls anyway. */
-  record Finding(long startNanos, int failureCount, Violation violation) {}
 
   /** Consecutive failed calls. */
   private static final class Streak {
@@ -48,22 +46,42 @@ final class ReachabilityChecker {
     }
   }
 
-  /** The failures of one name since its last answer. */
-  private static final class Outage {
+  /** The failures of one or all callers of a name since their last answer. */
+  private static final class Failures {
+    long firstNanos = Limits.NEVER;
     long lastNanos;
     boolean hasFailedRequest;
     @Nullable Activation owner;
     @Nullable Streak ownerStreak;
     @Nullable Streak quorumStreak;
+
+    /** The last activation whose host's fault has restarted {@link #quorumStreak}. */
+    @Nullable Activation failedOwner;
+
+    /** A lookup can find the owner of a name although no message gets through to it. */
+    boolean isEndedBy(boolean isFromActor) {
+      return isFromActor || !hasFailedRequest;
+    }
+  }
+
+  /** The recent failures of one name. */
+  private static final class Outage {
+    long lastNanos;
+    Failures allCallers = new Failures();
+
+    /** Ordered by the last failure. */
+    final Int2ObjectLinkedOpenHashMap<Failures> byCaller = new Int2ObjectLinkedOpenHashMap<>(1);
   }
 
   private final CheckContext context;
   private final GroundTruth truth;
   private final NameTable names;
   private final Long2ObjectLinkedOpenHashMap<Outage> outages = new Long2ObjectLinkedOpenHashMap<>();
-  private final List<Finding> findings = new ArrayList<>();
+  private final Violations violations;
 
-  ReachabilityChecker(CheckContext context, GroundTruth truth, NameTable names) {
+  ReachabilityChecker(
+      CheckContext context, GroundTruth truth, NameTable names, Violations violations) {
+    this.violations = violations;
     this.context = context;
     this.truth = truth;
     this.names = names;
@@ -89,9 +107,18 @@ final class ReachabilityChecker {
   void onFailure(NameEvent.Call call) {
     if (!context.getMeasurement().hasEnded(call.timeNanos())) {
       Outage outage = outages.get(call.nameId());
-      outage.hasFailedRequest |= !call.isLookup();
-      checkOwner(call, outage);
-      checkQuorum(call, outage);
+      Failures own = outage.byCaller.get(call.node());
+      // Other callers may have been answered during a gap.
+      if (own == null || call.startNanos() - own.lastNanos > DEMAND_NANOS) {
+        own = new Failures();
+      }
+      outage.byCaller.putAndMoveToLast(call.node(), own);
+      boolean hasOtherAnswer = own.firstNanos < outage.allCallers.firstNanos;
+      addFailure(call, outage.allCallers, "").forEach(violations::add);
+      List<Violation> ownViolations = addFailure(call, own, " of that node");
+      if (hasOtherAnswer) {
+        ownViolations.forEach(violations::add);
+      }
     }
   }
 
@@ -102,15 +129,23 @@ final class ReachabilityChecker {
       return;
     }
     Situation situation = truth.getSituation(nowNanos);
-    // A lookup can find the owner of a name although no message gets through to it.
     if ((situation.healthy().get(caller) || situation.quorum().get(caller))
-        && (isFromActor || !outage.hasFailedRequest)) {
-      outage.ownerStreak = null;
-      outage.quorumStreak = null;
-      outage.hasFailedRequest = false;
-      if (outage.lastNanos < nowNanos) {
-        outages.remove(nameId);
-      }
+        && outage.allCallers.isEndedBy(isFromActor)) {
+      outage.allCallers = new Failures();
+    }
+    Int2ObjectLinkedOpenHashMap<Failures> byCaller = outage.byCaller;
+    if (byCaller.containsKey(caller) && byCaller.get(caller).isEndedBy(isFromActor)) {
+      byCaller.remove(caller);
+    }
+    while (!byCaller.isEmpty()
+        && nowNanos - byCaller.get(byCaller.firstIntKey()).lastNanos
+            > DEMAND_NANOS + Limits.REQUEST_TIMEOUT_NANOS) {
+      byCaller.removeFirst();
+    }
+    if (outage.lastNanos < nowNanos
+        && byCaller.isEmpty()
+        && outage.allCallers.firstNanos == Limits.NEVER) {
+      outages.remove(nameId);
     }
   }
 
@@ -121,14 +156,46 @@ final class ReachabilityChecker {
     }
   }
 
-  List<Finding> getFindings() {
-    return findings;
+  /** Returns when the first call since the name's last answer failed, or {@link Limits#NEVER}. */
+  long findOutageStart(long nameId) {
+    Outage outage = outages.get(nameId);
+    return outage == null ? Limits.NEVER : outage.allCallers.firstNanos;
   }
 
-  private void checkOwner(NameEvent.Call call, Outage outage) {
+  private List<Violation> addFailure(NameEvent.Call call, Failures failures, String scope) {
+    failures.firstNanos = Math.min(failures.firstNanos, call.timeNanos());
+    failures.lastNanos = call.timeNanos();
+    failures.hasFailedRequest |= !call.isLookup();
+    List<Violation> found = new ArrayList<>();
+    Streak ownerStreak = extendOwnerStreak(call, failures);
+    if (ownerStreak != null) {
+      found.add(
+          createViolation(
+              "P4",
+              ownerStreak,
+              call,
+              scope,
+              "activation=" + failures.owner + " ran on a healthy host"));
+    }
+    Streak quorumStreak = extendQuorumStreak(call, failures);
+    if (quorumStreak != null) {
+      found.add(
+          createViolation(
+              "S7",
+              quorumStreak,
+              call,
+              scope,
+              "a quorum had been well connected, with no new fault since time_ns="
+                  + truth.findLastOnset(call.timeNanos())));
+    }
+    return found;
+  }
+
+  /** Returns the streak if {@code call} makes it violate P4. */
+  private @Nullable Streak extendOwnerStreak(NameEvent.Call call, Failures failures) {
     Activation owner = names.findNewest(call.nameId());
     if (owner == null || !owner.isRunning(call.timeNanos()) || !call.isLeased()) {
-      return;
+      return null;
     }
     Predicate<Situation> isRoutable =
         situation ->
@@ -137,72 +204,87 @@ final class ReachabilityChecker {
                 && situation.network().canReach(call.node(), owner.getHost())
                 && (context.getManifest().isExclusive() || situation.core().get(call.node()));
     if (!truth.holdsThroughout(call.startNanos(), call.timeNanos(), isRoutable)) {
-      return;
+      return null;
     }
-    Streak streak = outage.ownerStreak;
+    Streak streak = failures.ownerStreak;
     if (streak == null
-        || outage.owner != owner
+        || failures.owner != owner
         || call.timeNanos() - streak.lastNanos > DEMAND_NANOS) {
       streak = new Streak(call.timeNanos());
-      outage.owner = owner;
-      outage.ownerStreak = streak;
+      failures.owner = owner;
+      failures.ownerStreak = streak;
     }
     streak.add(call);
-    if (call.startNanos() - streak.startNanos > Limits.UNROUTABLE_NANOS) {
-      outage.ownerStreak = null;
-      if (truth.holdsThroughout(streak.startNanos, call.timeNanos(), isRoutable)) {
-        addFinding("P4", streak, call, "activation=" + owner + " ran on a healthy host");
-      }
+    if (call.startNanos() - streak.startNanos <= Limits.UNROUTABLE_NANOS) {
+      return null;
     }
+    failures.ownerStreak = null;
+    return truth.holdsThroughout(streak.startNanos, call.timeNanos(), isRoutable) ? streak : null;
   }
 
-  private void checkQuorum(NameEvent.Call call, Outage outage) {
-    long onsetNanos = truth.findLastOnset(call.timeNanos());
-    if (call.startNanos() < onsetNanos
-        || !truth.holdsThroughout(
-            call.startNanos(), call.timeNanos(), situation -> situation.hosts().get(call.node()))) {
-      return;
+  /** Returns the streak if {@code call} makes it violate S7. */
+  private @Nullable Streak extendQuorumStreak(NameEvent.Call call, Failures failures) {
+    if (!truth.holdsThroughout(
+        call.startNanos(), call.timeNanos(), situation -> situation.hosts().get(call.node()))) {
+      return null;
     }
-    Streak streak = outage.quorumStreak;
-    if (streak == null || streak.startNanos < onsetNanos) {
-      streak = new Streak(call.startNanos());
-      outage.quorumStreak = streak;
+    Streak streak = failures.quorumStreak;
+    if (noteHostFault(call, failures) || streak == null || !isContinuedBy(streak, call)) {
+      // A call that was in flight when a fault began shows no outage before that fault.
+      streak = new Streak(Math.max(call.startNanos(), truth.findLastOnset(call.timeNanos())));
+      failures.quorumStreak = streak;
     }
     streak.add(call);
     // Nothing is known of the name during a gap between calls, so the longest one does not count.
-    if (streak.failureCount >= MIN_FAILURE_COUNT
-        && call.startNanos() - streak.startNanos - streak.longestGapNanos
-            > Limits.UNROUTABLE_NANOS) {
-      outage.quorumStreak = null;
-      addFinding(
-          "S7",
-          streak,
-          call,
-          "a quorum had been well connected, with no new fault since time_ns=" + onsetNanos);
+    if (streak.failureCount < MIN_FAILURE_COUNT
+        || call.startNanos() - streak.startNanos - streak.longestGapNanos
+            <= Limits.UNROUTABLE_NANOS) {
+      return null;
     }
+    failures.quorumStreak = null;
+    return streak;
   }
 
-  private void addFinding(
-      String invariant, Streak streak, NameEvent.Call call, String circumstance) {
-    if (findings.size() < MAX_FINDING_COUNT) {
-      String message =
-          call.describeFailure()
-              + "; all "
-              + streak.failureCount
-              + " calls since time_ns="
-              + streak.startNanos
-              + " had failed although "
-              + circumstance;
-      findings.add(
-          new Finding(
-              streak.startNanos,
-              streak.failureCount,
-              new Violation(
-                  invariant,
-                  call.timeNanos(),
-                  message,
-                  call.node(),
-                  WorkloadNames.format(call.nameId()))));
+  /** Across a new fault, only frequent calls from the same quorum show that one outage lasts. */
+  private boolean isContinuedBy(Streak streak, NameEvent.Call call) {
+    return truth.findLastOnset(call.timeNanos()) <= streak.lastNanos
+        || (call.startNanos() - streak.lastNanos <= DEMAND_NANOS
+            && truth.isInLastingQuorum(call.node(), streak.startNanos, call.timeNanos()));
+  }
+
+  /**
+   * Returns whether a fault has just taken the name's own host out of the quorum, which begins a
+   * new failover. That counts once for each activation.
+   */
+  private boolean noteHostFault(NameEvent.Call call, Failures failures) {
+    Activation owner = names.findNewest(call.nameId());
+    Streak streak = failures.quorumStreak;
+    if (owner == null
+        || streak == null
+        || owner == failures.failedOwner
+        || owner.hasEnded()
+        || truth.findLastOnset(call.timeNanos()) <= streak.lastNanos
+        || !isInQuorum(owner, Math.max(owner.startNanos, streak.lastNanos))
+        || isInQuorum(owner, call.timeNanos())) {
+      return false;
     }
+    failures.failedOwner = owner;
+    return true;
+  }
+
+  private boolean isInQuorum(Activation activation, long timeNanos) {
+    return activation.process.isAlive(timeNanos)
+        && truth.getSituation(timeNanos).quorum().get(activation.getHost());
+  }
+
+  private static Violation createViolation(
+      String invariant, Streak streak, NameEvent.Call call, String scope, String circumstance) {
+    String message =
+        call.describeFailure()
+            + ("; all " + streak.failureCount + " calls" + scope)
+            + (" since time_ns=" + streak.startNanos)
+            + (" had failed although " + circumstance);
+    return new Violation(
+        invariant, call.timeNanos(), message, call.node(), WorkloadNames.format(call.nameId()));
   }
 }

@@ -17,12 +17,12 @@ final class SupersededActivations {
   /** An ended activation's reply cannot be accepted later than this, since its request expires. */
   private static final long RETENTION_NANOS = 60 * Limits.SECOND;
 
-  private final long clockErrorNanos;
+  private final Limits limits;
   private final List<Long2ObjectOpenHashMap<Activation>> activationsByHost = new ArrayList<>();
   private final ArrayDeque<Activation> expiryQueue = new ArrayDeque<>();
 
   SupersededActivations(int nodeCount, Limits limits) {
-    clockErrorNanos = limits.clockErrorNanos();
+    this.limits = limits;
     for (int node = 0; node < nodeCount; node++) {
       activationsByHost.add(new Long2ObjectOpenHashMap<>(0));
     }
@@ -50,8 +50,10 @@ final class SupersededActivations {
       return;
     }
     Activation activation = activationsByHost.get(log.getHost()).get(log.getFencingToken());
-    if (activation != null && log.getTimeNanos() - clockErrorNanos > activation.supersededNanos) {
-      int node = log.isHandled() ? log.getHost() : log.getSender();
+    int node = log.isHandled() ? log.getHost() : log.getSender();
+    if (activation != null
+        && log.getTimeNanos() - limits.getClockErrorNanos(node, activation.successorHost)
+            > activation.supersededNanos) {
       violations.addForName(
           "S1",
           log.getTimeNanos(),

@@ -6,6 +6,7 @@ import io.kinetra.trace.Records;
 import io.kinetra.trace.RunManifest;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -131,19 +132,32 @@ public final class GroundTruth {
   }
 
   /**
-   * Returns since when a node that is not healthy at {@code timeNanos} has not served. If it is
-   * frozen or cut off, an earlier loss or delay that it outlasted as a member does not count.
+   * Returns since when {@code test} has held at {@code timeNanos}; it is called in reverse order.
    */
-  long findUnhealthyStart(int node, long timeNanos) {
+  long findStart(long timeNanos, Predicate<Situation> test) {
     int index = situationTimes.findIndex(timeNanos);
-    Predicate<Situation> isLost =
-        situations.get(index).isIsolated(node)
-            ? situation -> situation.isIsolated(node)
-            : situation -> !situation.canServe(node);
-    while (index > 0 && isLost.test(situations.get(index - 1))) {
+    while (index > 0 && test.test(situations.get(index - 1))) {
       index--;
     }
     return situationTimes.get(index);
+  }
+
+  /**
+   * Returns whether {@code node} was a host of one and the same quorum between the two times: at
+   * least half of the smallest view's voters stayed in it.
+   */
+  public boolean isInLastingQuorum(int node, long startNanos, long endNanos) {
+    BitSet members = (BitSet) getSituation(endNanos).quorum().clone();
+    IntSummaryStatistics voterCounts = new IntSummaryStatistics();
+    return holdsThroughout(
+            startNanos,
+            endNanos,
+            situation -> {
+              members.and(situation.quorum());
+              voterCounts.accept(situation.voterCount());
+              return situation.hosts().get(node);
+            })
+        && 2 * members.cardinality() >= voterCounts.getMin();
   }
 
   /** Returns the time of the last disturbance up to {@code timeNanos}. */
@@ -151,7 +165,7 @@ public final class GroundTruth {
     return disturbanceTimes.findLast(timeNanos);
   }
 
-  /** Returns the last time up to {@code timeNanos} from which S7 allows a new outage. */
+  /** Returns the last time up to {@code timeNanos} at which a new outage can have begun. */
   public long findLastOnset(long timeNanos) {
     return onsetTimes.findLast(timeNanos);
   }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The losses and returns of hosts during the load. Those that happen together form one event. */
@@ -19,8 +20,12 @@ public final class HostChanges {
     public final long timeNanos;
     public int hostCount;
 
+    /** The start of an earlier loss or delay, if one led up to the pause or the cut. */
+    public long impairmentNanos;
+
     private Loss(long timeNanos) {
       this.timeNanos = timeNanos;
+      impairmentNanos = timeNanos;
     }
   }
 
@@ -60,7 +65,7 @@ public final class HostChanges {
   }
 
   public void onCrash(long nowNanos, int node, int generation) {
-    addLoss(nowNanos, node, generation);
+    addLoss(nowNanos, nowNanos, node, generation);
   }
 
   public void onRemoval(ViewHistory.Removal removal) {
@@ -69,8 +74,12 @@ public final class HostChanges {
     Situation situation = truth.getSituation(beforeNanos);
     if (situation.frozen().get(node)
         || (situation.responsive().get(node) && !situation.healthy().get(node))) {
-      long lossNanos = truth.findLastDisturbance(truth.findUnhealthyStart(node, beforeNanos));
-      addLoss(lossNanos, node, removal.generation());
+      long impairmentNanos = findFault(beforeNanos, earlier -> !earlier.canServe(node));
+      long lossNanos =
+          situation.isIsolated(node)
+              ? findFault(beforeNanos, earlier -> earlier.isIsolated(node))
+              : impairmentNanos;
+      addLoss(lossNanos, impairmentNanos, node, removal.generation());
     }
   }
 
@@ -117,7 +126,11 @@ public final class HostChanges {
     return returns;
   }
 
-  private void addLoss(long timeNanos, int node, int generation) {
+  private long findFault(long timeNanos, Predicate<Situation> effect) {
+    return truth.findLastDisturbance(truth.findStart(timeNanos, effect));
+  }
+
+  private void addLoss(long timeNanos, long impairmentNanos, int node, int generation) {
     long hostKey = ViewHistory.toKey(node, generation);
     if (measurement.findSecond(timeNanos) < 0 || lossesByHost.containsKey(hostKey)) {
       return;
@@ -130,6 +143,8 @@ public final class HostChanges {
     if (loss.hostCount++ == 0) {
       losses.add(loss);
     }
+    loss.impairmentNanos =
+        Math.min(loss.impairmentNanos, Math.max(measurement.getSecondNanos(0), impairmentNanos));
     lossesByHost.put(hostKey, loss);
   }
 

@@ -1,5 +1,6 @@
 package io.kinetra.verify.model;
 
+import io.kinetra.scenario.ClusterSpec;
 import io.kinetra.trace.RunManifest;
 
 /**
@@ -10,13 +11,15 @@ import io.kinetra.trace.RunManifest;
  * @param timerSlackNanos the time by which a request's deadline may be noticed late
  * @param pauseNanos the longest pause of a healthy node
  * @param failureSecondCount the seconds with failed calls in a settled cluster that violate P5
+ * @param clocks its machines are the groups of nodes whose times come from one clock
  */
 public record Limits(
     long clockErrorNanos,
     long handoffNanos,
     long timerSlackNanos,
     long pauseNanos,
-    int failureSecondCount) {
+    int failureSecondCount,
+    ClusterSpec clocks) {
   public static final long MILLISECOND = 1_000_000;
   public static final long SECOND = 1_000 * MILLISECOND;
 
@@ -33,11 +36,21 @@ public record Limits(
 
   /** Returns the limits for a run whose machines' clock offsets err by at most the given bound. */
   public static Limits of(RunManifest manifest) {
+    // A replay aligns the clock of each process separately.
+    boolean isReplay = manifest.transport().equals(RunManifest.REPLAY);
+    ClusterSpec clocks =
+        new ClusterSpec(
+            manifest.nodeCount(), isReplay ? manifest.nodeCount() : manifest.machineCount());
     if (manifest.transport().equals(RunManifest.SIMULATOR)) {
-      return new Limits(0, 0, 250 * MILLISECOND, 2 * SECOND, 1);
+      return new Limits(0, 0, 250 * MILLISECOND, 2 * SECOND, 1, clocks);
     }
     return new Limits(
-        2 * manifest.clockErrorNanos(), 250 * MILLISECOND, SECOND, 2_250 * MILLISECOND, 3);
+        2 * manifest.clockErrorNanos(), 250 * MILLISECOND, SECOND, 2_250 * MILLISECOND, 3, clocks);
+  }
+
+  /** Returns the largest error in the difference between the times of the two nodes. */
+  public long getClockErrorNanos(int node, int otherNode) {
+    return clocks.getMachine(node) == clocks.getMachine(otherNode) ? 0 : clockErrorNanos;
   }
 
   /** Returns seconds, rounded to microseconds. */

@@ -17,7 +17,7 @@ public final class Network {
   private static final double MAX_LOSS_RATE = 0.05 + 1e-9;
   private static final double MAX_BURST_LENGTH = 8;
   private static final double MAX_DELAY_NANOS = 500.0 * Limits.MILLISECOND;
-  private static final double MAX_CPU_FACTOR = 20;
+  static final double MAX_CPU_FACTOR = 20;
   private static final double MIN_MACHINE_BITS_PER_SECOND = 10e6;
   private static final double MIN_NODE_BITS_PER_SECOND = 1e6;
 

@@ -6,8 +6,6 @@ import java.util.function.IntConsumer;
 
 /** The present state of each node's process, as the cluster stage knows it. */
 public final class ProcessTable {
-  /** Pauses with less running time than this between them count as one. */
-  private static final long MIN_RUN_NANOS = 1_500 * Limits.MILLISECOND;
 
   private final long maxPauseNanos;
   private final BitSet running = new BitSet();
@@ -53,7 +51,7 @@ public final class ProcessTable {
     frozen.clear(node);
     paused.set(node, event == ProcessEvent.PAUSE);
     if (event == ProcessEvent.PAUSE) {
-      if (nowNanos - resumeNanos[node] >= MIN_RUN_NANOS) {
+      if (hasRunSinceLastPause(nowNanos, node)) {
         earlierPauseNanos[node] = 0;
       }
       pauseStartNanos[node] = nowNanos;
@@ -167,6 +165,12 @@ public final class ProcessTable {
 
   BitSet copyFrozen() {
     return (BitSet) frozen.clone();
+  }
+
+  /** Two pauses count as one if the process ran less between them than a starved node would. */
+  private boolean hasRunSinceLastPause(long nowNanos, int node) {
+    long pauseNanos = Math.min(maxPauseNanos, resumeNanos[node] - pauseStartNanos[node]);
+    return Network.MAX_CPU_FACTOR * (nowNanos - resumeNanos[node]) >= pauseNanos;
   }
 
   private long getFreezeNanos(int node) {

@@ -12,6 +12,7 @@ import java.util.BitSet;
  * @param core the nodes that P5 obliges to agree and to serve; empty if P5 does not apply
  * @param quorum voters with good links among each other that form a quorum; empty if none is found
  * @param hosts the nodes of the quorum that have joined and are not leaving
+ * @param voterCount the members of the latest view; under the available policy, the running nodes
  * @param timeoutProbability the bound on the probability that the network times out a call in the
  *     core
  * @param isCoreComplete whether the core holds every running node
@@ -26,6 +27,7 @@ public record Situation(
     BitSet core,
     BitSet quorum,
     BitSet hosts,
+    int voterCount,
     double timeoutProbability,
     boolean isCoreComplete,
     boolean isFaultFree) {

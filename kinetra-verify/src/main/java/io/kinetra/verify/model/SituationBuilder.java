@@ -71,6 +71,7 @@ final class SituationBuilder {
         core,
         quorum,
         select(node -> quorum.get(node) && processes.isStaying(node)),
+        electorateSize,
         network.computeTimeoutProbability(core),
         core.cardinality() == processes.countRunning(),
         !hasCondition && frozen.isEmpty());

@@ -91,8 +91,9 @@ class AvailabilityCheckerTest {
   }
 
   @Test
-  void countsAnOutageFromTheLatestFault() {
-    refuseEachSecond(11, 29).process(20, 3, ProcessEvent.CRASH).assertAccepted(33);
+  void countsAnOutageFromTheFaultOfItsOwnHost() {
+    refuseEachSecond(11, 29).process(20, 3, ProcessEvent.CRASH).assertRejected(33, "S7", "");
+    history.actor(19.5, 3, 1, ActorEvent.STARTED).assertAccepted(33);
   }
 
   @Test

@@ -39,9 +39,6 @@ class CallStrictnessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F92: the cluster's overload share discards a name's proven outage",
-      withExceptions = AssertionError.class)
   void rejectsAnOutageBesideAnotherNamesOverload() {
     beginOutage()
         .assertRejectedDespite(
@@ -70,9 +67,6 @@ class CallStrictnessTest {
 
   /** Nodes 0 to 2 are a well-connected quorum throughout. */
   @Test
-  @ExpectedToFail(
-      value = "F94: a fault of any node restarts the clock of S7",
-      withExceptions = AssertionError.class)
   void rejectsAnOutageAcrossAnotherNodesCrash() {
     beginOutage()
         .assertRejectedDespite(
@@ -80,9 +74,6 @@ class CallStrictnessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F94: an answer to another caller resets the clock of S7",
-      withExceptions = AssertionError.class)
   void rejectsAnOutageForOneCallerOfTheQuorum() {
     beginOutage().actor(1, 2, 1, ActorEvent.STARTED);
     Outcome<String> reply = new Outcome.Ok<>("", ScriptedHistory.getAddress(2).toString(), 1);

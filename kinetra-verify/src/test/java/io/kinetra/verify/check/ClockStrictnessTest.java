@@ -2,7 +2,6 @@ package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 1 and 2 share a machine and its clock. The other machine's clock errs by up to 25 ms. */
 class ClockStrictnessTest {
@@ -11,9 +10,6 @@ class ClockStrictnessTest {
   private final ScriptedHistory history = new ScriptedHistory().useSockets(0, MACHINE_COUNT);
 
   @Test
-  @ExpectedToFail(
-      value = "F97: the clock error excuses an overlap on one machine",
-      withExceptions = AssertionError.class)
   void rejectsAnOverlapOnOneMachine() {
     history
         .actor(1, 1, 1, ActorEvent.STARTED)
@@ -23,9 +19,6 @@ class ClockStrictnessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F97: starts on one machine are reordered by their tokens",
-      withExceptions = AssertionError.class)
   void rejectsAFallingTokenOnOneMachine() {
     history.actor(5, 1, 3, ActorEvent.STARTED).actor(5.01, 1, 3, ActorEvent.STOPPED);
     history.actor(5.02, 2, 2, ActorEvent.STARTED).actor(5.03, 2, 2, ActorEvent.STOPPED);

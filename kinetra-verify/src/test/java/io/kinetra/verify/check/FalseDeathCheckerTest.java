@@ -12,7 +12,6 @@ import io.kinetra.trace.ProcessEvent;
 import io.kinetra.verify.report.Report;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FalseDeathCheckerTest {
   private final ScriptedHistory history = new ScriptedHistory();
@@ -166,21 +165,21 @@ class FalseDeathCheckerTest {
 
   @Test
   void treatsBackToBackPausesAsOneLongPause() {
-    history.pause(16, 18, 4).pause(18.1, 20, 4).markDead(20, 0, 4).assertAccepted(25);
+    history.pause(16, 18, 4).pause(18.01, 20, 4).markDead(20, 0, 4).assertAccepted(25);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F96: pauses that are less than 1.5 s apart add up",
-      withExceptions = AssertionError.class)
+  void rejectsAVerdictAfterTwoPausesWithAShortRunBetweenThem() {
+    history.pause(16, 18, 4).pause(18.1, 20, 4).markDead(20, 0, 4);
+    history.assertRejected(25, "S2", "marked node=4");
+  }
+
+  @Test
   void rejectsAnEvictionAfterRepeatedShortPauses() {
     history.evictLastNode(20).assertRejectedDespite(25, "S2", "was evicted", this::repeatPauses);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F96: pauses that are less than 1.5 s apart add up",
-      withExceptions = AssertionError.class)
   void rejectsAVerdictAfterRepeatedShortPauses() {
     history.markDead(20, 0, 4).assertRejectedDespite(25, "S2", "marked node=4", this::repeatPauses);
   }

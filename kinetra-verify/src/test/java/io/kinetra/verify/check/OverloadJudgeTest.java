@@ -132,6 +132,18 @@ class OverloadJudgeTest {
   }
 
   @Test
+  void datesALossFromAnEarlierImpairmentDuringWhichTheHostDidNotAnswer() {
+    history.impair(
+        5,
+        30,
+        Impairment.of(
+            Impairment.Kind.LOSS, ScriptedHistory.range(4, 5), ScriptedHistory.range(0, 4), 0.9));
+    history.actor(1, 4, 1, ActorEvent.STARTED).partition(10, 30, 4).evictLastNode(13);
+    assertThat(callHost(4, 5, 14, 0, Refusal.UNAVAILABLE).assertAccepted(20).faults().failovers())
+        .containsExactly(new FaultFigures.Failover(4.999, 1, 8.95));
+  }
+
+  @Test
   void rejectsAJoinerThatMakesANameUnavailable() {
     history.actor(1, 2, 1, ActorEvent.STARTED).process(2, 4, ProcessEvent.CRASH).evictLastNode(5);
     history.process(20, 4, ProcessEvent.START).changeView(21, ALL_NODES, ALL_NODES);
