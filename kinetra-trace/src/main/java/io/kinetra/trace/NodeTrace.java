@@ -111,7 +111,7 @@ public final class NodeTrace implements EventSink {
       body.writeByte(RequestResult.OK.ordinal()).writeVarLong(addresses.findIndex(ok.host()) + 1L);
       body.writeLong(ok.fencingToken()).writeVarLong(counter);
     } else {
-      writeFailure(body, outcome);
+      writeFailure(body, nameId, outcome);
     }
     writer.commit();
   }
@@ -134,7 +134,7 @@ public final class NodeTrace implements EventSink {
       body.writeVarLong(addresses.findIndex(owner.host()) + 1L).writeLong(owner.fencingToken());
       body.writeVarLong(owner.generation()).writeVarLong(owner.refutation());
     } else {
-      writeFailure(body, outcome);
+      writeFailure(body, nameId, outcome);
     }
     writer.commit();
   }
@@ -388,11 +388,18 @@ public final class NodeTrace implements EventSink {
     return body.writeSignedVarLong(startNanos - scheduledNanos);
   }
 
-  private static void writeFailure(WireWriter body, Outcome<?> outcome) {
+  private void writeFailure(WireWriter body, long nameId, Outcome<?> outcome) {
     if (outcome instanceof Outcome.Refused<?> refused) {
       body.writeByte(RequestResult.REFUSED.ordinal()).writeByte(refused.reason().ordinal());
     } else {
       body.writeByte(RequestResult.UNKNOWN.ordinal());
+    }
+    View view = recentViews.getLatest();
+    if (view.getMemberCount() > 0) {
+      ActorKey key = ActorKey.of(WorkloadNames.KIND_NAME, WorkloadNames.format(nameId));
+      shards = shards.advanceTo(view);
+      int slot = shards.getPrimary(ShardTable.getShard(key));
+      writeAddress(body, slot < 0 ? NodeAddress.NONE : view.getAddress(slot));
     }
   }
 

@@ -241,9 +241,8 @@ public final class Records {
       @Nullable Refusal refusal,
       int host,
       long fencingToken,
-      int generation,
-      int refutation) {
-    public static Lookup read(TraceEvent event) {
+      int generation, int refutation, int primary) {
+ public static Lookup read(TraceEvent event) {
       WireReader body = event.openBody();
       long nameId = body.readVarLong() - 1;
       long startNanos = event.getTimeNanos() - body.readSignedVarLong();
@@ -255,12 +254,9 @@ public final class Records {
             result,
             null,
             readNode(body),
-            body.readLong(),
-            body.readVarInt(),
-            body.readVarInt());
-      }
-      Refusal refusal = result == RequestResult.REFUSED ? body.readChoice(REFUSALS) : null;
-      return new Lookup(nameId, startNanos, result, refusal, NodeAddresses.NO_NODE, 0, 0, 0);
+            body.readLong(), body.readVarInt(), body.readVarInt(), NodeAddresses.NO_NODE); }
+ Refusal refusal = result == RequestResult.REFUSED ? body.readChoice(REFUSALS) : null;
+      return new Lookup(nameId, startNanos, result, refusal, NodeAddresses.NO_NODE, 0, 0, 0, readPrimary(body));
     }
   }
 
@@ -287,8 +283,8 @@ public final class Records {
       @Nullable Refusal refusal,
       int host,
       long fencingToken,
-      long counter) {
-    public static Request read(TraceEvent event) {
+      long counter, int primary) {
+ public static Request read(TraceEvent event) {
       WireReader body = event.openBody();
       long sequence = body.readVarLong();
       long nameId = body.readVarLong() - 1;
@@ -313,8 +309,7 @@ public final class Records {
           result,
           refusal,
           host,
-          fencingToken,
-          counter);
+          fencingToken, counter, readPrimary(body));
     }
   }
 
@@ -405,6 +400,11 @@ public final class Records {
           endNanos == Long.MAX_VALUE ? endNanos : endNanos + event.getOffsetNanos(),
           body.readString());
     }
+  }
+
+  /** Reads the name's primary in the caller's view, which only a failed call may have. */
+  private static int readPrimary(WireReader body) {
+    return body.getRemaining() > 0 ? readNode(body) : NodeAddresses.NO_NODE;
   }
 
   private static int readNode(WireReader body) {

@@ -15,7 +15,7 @@ final class CallCounts {
     OVERLOADED,
     /** The requests that a stalled node never sent. They are not among the calls. */
     SKIPPED,
-    /** The datagrams that a full queue dropped. */
+    /** The data datagrams that a full queue dropped. */
     DROPPED
   }
 

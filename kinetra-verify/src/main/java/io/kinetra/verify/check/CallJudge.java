@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.scenario.Expectation;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.verify.check.CallCounts.Column;
+import io.kinetra.verify.check.FailedCalls.Group;
 import io.kinetra.verify.model.FailureBounds;
 import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.Limits;
@@ -12,11 +13,14 @@ import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.report.Violations;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Judges the failed calls at the end of a run. A failure that loss or overload may have caused
@@ -25,12 +29,6 @@ import java.util.stream.IntStream;
 final class CallJudge {
   /** The share of failed calls from which a cluster without faults counts as overloaded. */
   static final double OVERLOAD_SHARE = 0.01;
-
-  /** A full datagram holds about this many messages. */
-  private static final int CALLS_PER_DATAGRAM = 16;
-
-  /** A full queue fails calls that are at most one request timeout away from it. */
-  private static final int OVERLOAD_REACH_SECONDS = 3;
 
   /** A drain ends with its process's stop at most this long after it began. */
   private static final long DRAIN_NANOS = 30 * Limits.SECOND;
@@ -42,30 +40,31 @@ final class CallJudge {
   private final int secondCount;
   private final Violations violations = new Violations();
 
-  /** For each second, the failures that its refusals and dropped datagrams can still explain. */
-  private final long[] overloadBudgets;
+  private final NodeCounts signs;
+  private final Disturbances disturbances;
 
   /** For each second, the calls that overload failed. */
   private final long[] overloadCounts;
 
   CallJudge(
       CheckContext context,
-      GroundTruth truth,
-      CallCounts calls,
+      ClusterStage cluster,
+      TrafficStatistics traffic,
       List<NameStage> nameStages,
       long runEndNanos) {
     this.context = context;
-    this.truth = truth;
-    this.calls = calls;
+    truth = cluster.getTruth();
+    calls = traffic.getCalls();
+    signs = traffic.getOverloadSigns();
+    disturbances = new Disturbances(context, cluster);
     measurement = context.getMeasurement();
     secondCount = measurement.findSecond(measurement.getLoadEndNanos(runEndNanos) - 1) + 1;
     overloadCounts = new long[secondCount];
-    overloadBudgets = new long[secondCount];
+
     Arrays.setAll(overloadCounts, second -> calls.get(second, Column.OVERLOADED));
-    Arrays.setAll(overloadBudgets, second -> countOverloadSignals(IntStream.of(second)));
 
     judgeSettledFailures(nameStages);
-    judgePlannedMoves();
+    judgePlannedMoves(nameStages);
     if (context.getManifest().checks().expectations().contains(Expectation.OVERLOAD)) {
       judgeRecoveryFromOverload();
     }
@@ -108,83 +107,79 @@ final class CallJudge {
 
   /** Each settled period has its own bound, so that a lossy one explains nothing in another. */
   private void judgeSettledFailures(List<NameStage> nameStages) {
-    Map<Long, SortedMap<Integer, SettledFailures.Group>> groupsByPeriod = new TreeMap<>();
-    for (NameStage stage : nameStages) {
-      stage
-          .getSettledFailures()
-          .getGroupsBySecond()
-          .forEach(
-              (second, group) ->
-                  groupsByPeriod
-                      .computeIfAbsent(
-                          truth.findLastDisturbance(group.first().timeNanos()),
-                          unused -> new TreeMap<>())
-                      .merge(second, group, SettledFailures.Group::merge));
+    OverloadBudgets budgets = new OverloadBudgets(context, calls, signs);
+    Map<Long, List<Group>> groupsByPeriod = new TreeMap<>();
+    for (Group group :
+        mergeGroups(nameStages, stage -> stage.getSettledFailures().getFailedCalls())) {
+      long explainedCount = budgets.explainCalls(group);
+      overloadCounts[group.path().second()] += explainedCount;
+      if (explainedCount < group.count()) {
+        groupsByPeriod
+            .computeIfAbsent(
+                truth.findLastDisturbance(group.first().timeNanos()), unused -> new ArrayList<>())
+            .add(new Group(group.path(), group.count() - explainedCount, group.first()));
+      }
     }
     groupsByPeriod.forEach(
         (disturbanceNanos, groups) -> {
           int first = measurement.findSecond(disturbanceNanos + Limits.CONVERGENCE_NANOS);
-          judgeGroups(groups, IntStream.rangeClosed(Math.max(0, first), groups.lastKey()));
+          int last = groups.get(groups.size() - 1).path().second();
+          judgeGroups(
+              groups,
+              IntStream.rangeClosed(Math.max(0, first), last),
+              group ->
+                  group.createViolation(
+                      "P5",
+                      "the last fault had been over 30 s before, at time_ns=" + disturbanceNanos));
         });
   }
 
-  private void judgePlannedMoves() {
-    SortedMap<Integer, SettledFailures.Group> groups = new TreeMap<>();
-    int[] seconds = listSeconds().filter(this::isInPlannedMove).toArray();
-    for (int second : seconds) {
-      long count = calls.get(second, Column.UNKNOWN);
-      if (count > 0) {
-        String message =
-            count + " requests that began in this second ended as unknown during a planned move";
-        groups.put(
-            second,
-            new SettledFailures.Group(
-                count,
-                new Violation(
-                    "S6",
-                    measurement.getSecondNanos(second),
-                    message,
-                    NodeAddresses.NO_NODE,
-                    null)));
-      }
-    }
-    judgeGroups(groups, Arrays.stream(seconds));
+  /** Overload explains no unknown outcome here, since S9 has the excess refused. */
+  private void judgePlannedMoves(List<NameStage> nameStages) {
+    BitSet drainSeconds = new BitSet();
+    listSeconds().filter(this::isNearGracefulStop).forEach(drainSeconds::set);
+    List<Group> groups =
+        Stream.concat(
+                mergeGroups(nameStages, stage -> stage.getUnknownOutcomes().ofMovingNames).stream(),
+                mergeGroups(nameStages, stage -> stage.getUnknownOutcomes().ofOtherNames).stream()
+                    .filter(group -> drainSeconds.get(group.path().second())))
+            .filter(group -> isUndisturbed(group.path()))
+            .sorted(Comparator.comparing(Group::first, NameEvent.ORDER))
+            .toList();
+    groups.forEach(group -> drainSeconds.set(group.path().second()));
+    judgeGroups(
+        groups,
+        drainSeconds.stream().filter(this::hasNoConcurrentFault),
+        group ->
+            group.createViolation(
+                "S6",
+                group.count()
+                    + " requests on this path that began in one second ended as unknown during a planned move"));
+  }
+
+  /** Returns the groups of all shards that began during the load. */
+  private List<Group> mergeGroups(
+      List<NameStage> nameStages, Function<NameStage, FailedCalls> source) {
+    FailedCalls merged = new FailedCalls();
+    nameStages.forEach(stage -> merged.addAll(source.apply(stage)));
+    return merged.listGroups().stream()
+        .filter(group -> group.path().second() >= 0 && group.path().second() < secondCount)
+        .toList();
   }
 
   private void judgeGroups(
-      SortedMap<Integer, SettledFailures.Group> groups, IntStream judgedSeconds) {
-    List<Violation> unexplained = new ArrayList<>();
-    long unexplainedCount = 0;
-    for (Map.Entry<Integer, SettledFailures.Group> entry : groups.entrySet()) {
-      long count = subtractOverload(entry.getKey(), entry.getValue().count());
-      unexplainedCount += count;
-      if (count > 0) {
-        unexplained.add(entry.getValue().first());
-      }
-    }
+      List<Group> groups, IntStream judgedSeconds, Function<Group, Violation> toViolation) {
     double meanCount =
         judgedSeconds
             .mapToDouble(
                 second ->
                     calls.get(second, Column.CALLS) * getSituation(second).timeoutProbability())
             .sum();
-    if (unexplainedCount > FailureBounds.computeExplainedCount(meanCount)
-        && unexplained.size() >= context.getLimits().failureSecondCount()) {
-      unexplained.forEach(violations::add);
+    if (groups.stream().mapToLong(Group::count).sum()
+            > FailureBounds.computeExplainedCount(meanCount)
+        && !FailedCalls.areExplainedByStalls(groups, signs, context)) {
+      groups.stream().map(toViolation).forEach(violations::add);
     }
-  }
-
-  /** Returns how many of a second's {@code failureCount} the overload near it does not explain. */
-  private long subtractOverload(int second, long failureCount) {
-    long remainingCount = failureCount;
-    int last = Math.min(secondCount - 1, second + OVERLOAD_REACH_SECONDS);
-    for (int source = Math.max(0, second - OVERLOAD_REACH_SECONDS); source <= last; source++) {
-      long explainedCount = Math.min(remainingCount, overloadBudgets[source]);
-      overloadBudgets[source] -= explainedCount;
-      overloadCounts[second] += explainedCount;
-      remainingCount -= explainedCount;
-    }
-    return remainingCount;
   }
 
   private void judgeRecoveryFromOverload() {
@@ -209,12 +204,33 @@ final class CallJudge {
     }
   }
 
-  private boolean isInPlannedMove(int second) {
+  private boolean isNearGracefulStop(int second) {
     long startNanos = measurement.getSecondNanos(second);
-    long endNanos = startNanos + OVERLOAD_REACH_SECONDS * Limits.SECOND;
-    return truth.hasStop(startNanos - Limits.UNROUTABLE_NANOS, startNanos + DRAIN_NANOS)
-        && truth.isOnlyPlanned(measurement.getLookBackNanos(startNanos), endNanos)
-        && truth.hasLastingMember(startNanos, endNanos);
+    return truth.hasStop(startNanos - Limits.UNROUTABLE_NANOS, startNanos + DRAIN_NANOS);
+  }
+
+  private boolean isUndisturbed(FailedCalls.Path path) {
+    long startNanos = measurement.getSecondNanos(path.second());
+    long lookBackNanos = measurement.getLookBackNanos(startNanos);
+    return hasNoConcurrentFault(path.second())
+        && (truth.isOnlyPlanned(lookBackNanos, startNanos)
+            || path.listNodes(context.getManifest().nodeCount())
+                .noneMatch(
+                    disturbances.findImpairedNodes(
+                            lookBackNanos + Disturbances.AFTERMATH_NANOS, startNanos)
+                        ::get));
+  }
+
+  /** While names and shards move, a request may be redirected to any node. */
+  private boolean hasNoConcurrentFault(int second) {
+    long startNanos = measurement.getSecondNanos(second);
+    long endNanos = startNanos + NodeCounts.REACH_SECONDS * Limits.SECOND;
+    long lookBackNanos = measurement.getLookBackNanos(startNanos);
+    return truth.hasLastingMember(startNanos, endNanos)
+        && (truth.isOnlyPlanned(lookBackNanos, endNanos)
+            || (truth.isOnlyPlanned(
+                    Math.max(lookBackNanos, startNanos - Disturbances.AFTERMATH_NANOS), endNanos)
+                && disturbances.findImpairedNodes(startNanos, endNanos).isEmpty()));
   }
 
   private boolean isSettled(int second) {
@@ -226,7 +242,7 @@ final class CallJudge {
 
   private boolean isCalm(int second) {
     return isSettled(second)
-        || (isBeforeFaults(second + OVERLOAD_REACH_SECONDS)
+        || (isBeforeFaults(second + NodeCounts.REACH_SECONDS)
             && getSituation(second).isCoreReliable());
   }
 
@@ -237,15 +253,6 @@ final class CallJudge {
 
   private Situation getSituation(int second) {
     return truth.getSituation(measurement.getSecondNanos(second));
-  }
-
-  private long countOverloadSignals(IntStream seconds) {
-    return seconds
-        .mapToLong(
-            second ->
-                calls.get(second, Column.OVERLOADED)
-                    + CALLS_PER_DATAGRAM * calls.get(second, Column.DROPPED))
-        .sum();
   }
 
   private double divideByCalls(long count, IntStream seconds) {

@@ -21,6 +21,9 @@ final class FaultSummary {
   private final CallCounts toBystanders = new CallCounts();
   private final CallCounts toSlowHosts = new CallCounts();
 
+  private final FailedCalls bystanderFailures = new FailedCalls();
+  private final NodeCounts bySlowHost = new NodeCounts();
+
   FaultSummary(Measurement measurement, HostChanges changes, List<NameStage> nameStages) {
     this.measurement = measurement;
     this.changes = changes;
@@ -28,13 +31,19 @@ final class FaultSummary {
     for (NameStage stage : nameStages) {
       toBystanders.addAll(stage.getOverload().toBystanders);
       toSlowHosts.addAll(stage.getOverload().toSlowHosts);
+      bystanderFailures.addAll(stage.getOverload().bystanderFailures);
+      bySlowHost.addAll(stage.getOverload().bySlowHost);
     }
   }
 
-  void submitTo(OverloadJudge judge, CallCounts allCalls, long runEndNanos) {
+  void submitTo(OverloadJudge judge, CallCounts allCalls, NodeCounts signs, long runEndNanos) {
     changes.getLosses().forEach(loss -> judge.judgeFailover(loss, getFailoverNanos(loss)));
     int secondCount = measurement.findSecond(measurement.getLoadEndNanos(runEndNanos) - 1) + 1;
-    judge.judgeCalls(allCalls, toBystanders, toSlowHosts, secondCount);
+    for (OverloadJudge.Period period : judge.listPeriods(secondCount)) {
+      judge.judgeBystanders(period, allCalls, toBystanders, bystanderFailures, signs);
+      judge.judgeSlowHosts(period, toSlowHosts);
+      judge.judgeCapacities(period, bySlowHost);
+    }
   }
 
   FaultFigures computeFigures() {

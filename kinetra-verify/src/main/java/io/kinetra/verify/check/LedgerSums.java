@@ -1,26 +1,48 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.api.Refusal;
 import io.kinetra.trace.LedgerCounters;
 import io.kinetra.trace.LedgerIds;
 import io.kinetra.trace.OneWayStep;
+import io.kinetra.verify.model.FailureHistory;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Measurement;
 import io.kinetra.verify.report.LedgerRow;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Adds up the {@link LedgerCounters} of some nodes, by the second in which a message was sent. */
 final class LedgerSums {
+  /** Every queue on a message's path holds more of the workload's one-way messages than this. */
+  static final int MIN_BACKLOG_COUNT = 256;
+
   private final Map<Integer, SortedMap<String, Long>> countersBySecond = new TreeMap<>();
 
   /** For each node (upper half) and second, the messages that it has accepted or handled. */
   private final Long2LongOpenHashMap nodeCounts = new Long2LongOpenHashMap();
 
-  void addSample(int node, int second, SortedMap<String, Long> counters) {
+  /** For each node and second, when the node last reported accepted messages for it. */
+  private final Long2LongOpenHashMap reportTimes = new Long2LongOpenHashMap();
+
+  /** For each second, when a drop of one of its messages was last reported. */
+  private final Int2LongOpenHashMap dropTimes = new Int2LongOpenHashMap();
+
+  void addSample(long nowNanos, int node, int second, SortedMap<String, Long> counters) {
+    if (counters.containsKey(LedgerCounters.ACCEPTED)) {
+      reportTimes.put(toKey(node, second), nowNanos);
+    }
+    if (Stream.of(Refusal.values())
+        .map(LedgerCounters::getDroppedName)
+        .anyMatch(counters::containsKey)) {
+      dropTimes.mergeLong(second, nowNanos, Math::max);
+    }
     addCounters(second, counters);
     addNodeCount(node, second, counters.getOrDefault(LedgerCounters.ACCEPTED, 0L));
     addNodeCount(node, second, counters.getOrDefault(LedgerCounters.HANDLED, 0L));
@@ -29,15 +51,18 @@ final class LedgerSums {
   void addAll(LedgerSums other) {
     other.countersBySecond.forEach(this::addCounters);
     other.nodeCounts.forEach(nodeCounts::addTo);
+    reportTimes.putAll(other.reportTimes);
+    other.dropTimes.forEach((second, nanos) -> dropTimes.mergeLong(second, nanos, Math::max));
   }
 
   /** Counts a step of a traced message, whose other end only another machine may know. */
-  void addStep(int node, OneWayStep step) {
+  void addStep(long nowNanos, int node, OneWayStep step) {
     addNodeCount(node, LedgerIds.getSecond(step.id()), 1);
     boolean isAccepted = step.detail() instanceof OneWayStep.Accepted;
     String name = isAccepted ? LedgerCounters.ACCEPTED : LedgerCounters.HANDLED;
     if (step.detail() instanceof OneWayStep.Dropped dropped) {
       name = LedgerCounters.getDroppedName(dropped.reason());
+      dropTimes.mergeLong(LedgerIds.getSecond(step.id()), nowNanos, Math::max);
     }
     long hash = LedgerIds.computeHash(step.sender(), step.id());
     SortedMap<String, Long> counters = getCounters(LedgerIds.getSecond(step.id()));
@@ -45,8 +70,17 @@ final class LedgerSums {
     counters.merge(LedgerCounters.MESSAGE_HASH, isAccepted ? hash : -hash, Long::sum);
   }
 
+  /** Returns whether the node had enough messages near {@code second} to fill a queue. */
+  boolean mayHaveBacklog(int node, int second) {
+    return NodeCounts.listNearbySeconds(second)
+            .mapToLong(nearby -> nodeCounts.get(toKey(node, nearby)))
+            .sum()
+        >= MIN_BACKLOG_COUNT;
+  }
+
   /** Returns a row for each second of the load, and for each later one that has counts. */
-  List<LedgerRow> createRows(Measurement measurement, TransitBounds bounds) {
+  List<LedgerRow> createRows(CheckContext context, TransitBounds bounds, CallCounts calls) {
+    Measurement measurement = context.getMeasurement();
     List<LedgerRow> rows = new ArrayList<>();
     for (int second = 0; second < bounds.getSecondCount(); second++) {
       countersBySecond.putIfAbsent(second, new TreeMap<>());
@@ -69,9 +103,32 @@ final class LedgerSums {
                   failureCount,
                   peakNodeCount,
                   bounds.isObserved(deadlineNanos),
-                  bounds.isUndisturbed(startNanos, deadlineNanos)));
+                  bounds.isUndisturbed(startNanos, deadlineNanos),
+                  !dropTimes.containsKey((int) second)
+                      || !bounds.explainsDrop(
+                          startNanos, dropTimes.get((int) second), node -> true),
+                  calls.sum(NodeCounts.listNearbySeconds(second), CallCounts.Column.OVERLOADED) == 0
+                      && IntStream.range(0, context.getManifest().nodeCount())
+                          .noneMatch(node -> mayHaveBacklog(node, second)),
+                  bounds
+                      .listFailures(startNanos, deadlineNanos)
+                      .allMatch(
+                          failure ->
+                              context.getAssumedNodes().get(failure.node)
+                                  || hasReportedBefore(
+                                      failure, second, startNanos + Limits.SECOND))));
         });
     return rows;
+  }
+
+  private boolean hasReportedBefore(
+      FailureHistory.Failure failure, int second, long secondEndNanos) {
+    long reportNanos = reportTimes.getOrDefault(toKey(failure.node, second), Limits.NEVER);
+    return reportNanos >= secondEndNanos && reportNanos <= failure.startNanos;
+  }
+
+  private static long toKey(int node, int second) {
+    return (long) node << Integer.SIZE | second;
   }
 
   private void addCounters(int second, SortedMap<String, Long> counters) {
@@ -79,7 +136,7 @@ final class LedgerSums {
   }
 
   private void addNodeCount(int node, int second, long count) {
-    nodeCounts.addTo((long) node << Integer.SIZE | second, count);
+    nodeCounts.addTo(toKey(node, second), count);
   }
 
   private SortedMap<String, Long> getCounters(int second) {

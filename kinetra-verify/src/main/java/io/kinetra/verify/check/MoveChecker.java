@@ -3,8 +3,11 @@ package io.kinetra.verify.check;
 import io.kinetra.api.StopReason;
 import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.Situation;
 import io.kinetra.verify.report.Violations;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,16 +24,22 @@ final class MoveChecker {
    */
   private static final long TARGET_NANOS = 5 * Limits.SECOND;
 
+  /** A state that did not arrive. */
+  private record Loss(Activation origin, @Nullable Activation successor, String problem) {}
+
   private final CheckContext context;
+  private final ClusterStage cluster;
   private final GroundTruth truth;
   private final NameTable names;
   private final Violations violations;
   private final ArrayDeque<Activation> stopped = new ArrayDeque<>();
+  private final List<Loss> losses = new ArrayList<>();
   private long moveCount;
 
-  MoveChecker(CheckContext context, GroundTruth truth, NameTable names, Violations violations) {
+  MoveChecker(CheckContext context, ClusterStage cluster, NameTable names, Violations violations) {
     this.context = context;
-    this.truth = truth;
+    this.cluster = cluster;
+    truth = cluster.getTruth();
     this.names = names;
     this.violations = violations;
   }
@@ -56,34 +65,60 @@ final class MoveChecker {
     return moveCount;
   }
 
-  private void judge(Activation origin) {
-    long stopNanos = origin.stateNanos;
-    if (!truth.isOnlyPlanned(
-            context.getMeasurement().getLookBackNanos(stopNanos), stopNanos + MOVE_NANOS)
-        || !truth.hasLastingMember(stopNanos - Limits.SECOND, stopNanos + TARGET_NANOS)) {
-      return;
+  /** Judges the lost states, now that all faults are known. */
+  void finish() {
+    Disturbances disturbances = new Disturbances(context, cluster);
+    for (Loss loss : losses) {
+      if (!isExplained(loss, disturbances)) {
+        moveCount++;
+        report(loss.origin(), loss.problem());
+      }
     }
-    Activation successor = findSuccessor(origin);
+  }
 
+  private void judge(Activation origin) {
+    Activation successor = findSuccessor(origin);
     if (origin.stopReason == StopReason.MIGRATED && !context.getAssumedNodes().isEmpty()) {
       return; // The successor may run on a machine whose events are not checked.
     }
-    moveCount++;
     long expectedCount = Math.max(0, origin.inheritedCount) + origin.handledCount;
     if (origin.stopReason == StopReason.SHUTDOWN) {
-      report(origin, "was shut down, although another node could have taken it");
+      losses.add(
+          new Loss(origin, null, "was shut down, although another node could have taken it"));
     } else if (successor == null || successor.inheritedCount == Activation.NOT_INHERITED) {
-      report(origin, "handed over its state, but no activation began with it");
+      losses.add(
+          new Loss(origin, successor, "handed over its state, but no activation began with it"));
     } else if (origin.handledCount > 0 && successor.inheritedCount != expectedCount) {
-      report(
-          origin,
-          "had counted "
-              + expectedCount
-              + " messages, but activation="
-              + successor
-              + " began with "
-              + successor.inheritedCount);
+      String problem =
+          ("had counted " + expectedCount + " messages")
+              + (", but activation=" + successor + " began with " + successor.inheritedCount);
+      losses.add(new Loss(origin, successor, problem));
+    } else {
+      moveCount++;
     }
+  }
+
+  /**
+   * An earlier fault counts only at the source. Any node may have been the target, so that its
+   * fault counts while the state was in transit.
+   */
+  private boolean isExplained(Loss loss, Disturbances disturbances) {
+    long stopNanos = loss.origin().stateNanos;
+    long lookBackNanos = context.getMeasurement().getLookBackNanos(stopNanos);
+    long endNanos = stopNanos + (loss.origin().stopReason == StopReason.SHUTDOWN ? 0 : MOVE_NANOS);
+    if (loss.successor() != null) {
+      endNanos = Math.min(endNanos, loss.successor().startNanos);
+    }
+    if (!truth.hasLastingMember(stopNanos - Limits.SECOND, stopNanos + TARGET_NANOS)) {
+      return true;
+    }
+    return !truth.isOnlyPlanned(lookBackNanos, stopNanos + MOVE_NANOS)
+        && (!disturbances.findImpairedNodes(stopNanos, endNanos).isEmpty()
+            || !truth.holdsThroughout(
+                stopNanos - Disturbances.AFTERMATH_NANOS, endNanos, Situation::isCoreReliable)
+            || disturbances
+                .findImpairedNodes(lookBackNanos, stopNanos)
+                .get(loss.origin().getHost()));
   }
 
   /**

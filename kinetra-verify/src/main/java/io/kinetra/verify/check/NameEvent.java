@@ -38,6 +38,7 @@ sealed interface NameEvent {
   /**
    * A call that failed, or a request whose reply was slow.
    *
+   * @param primary the name's primary in the caller's view, or -1 if the trace lacks it
    * @param isLeased whether the caller held a lease when the call began and when it ended
    */
   record Call(
@@ -48,7 +49,8 @@ sealed interface NameEvent {
       RequestResult result,
       @Nullable Refusal refusal,
       boolean isLookup,
-      boolean isLeased)
+      boolean isLeased,
+      int primary)
       implements NameEvent {
     String describeFailure() {
       return "name="
@@ -65,11 +67,14 @@ sealed interface NameEvent {
   record Reply(long timeNanos, int node, long nameId) implements NameEvent {}
 
   /** The failed requests to untraced names that began in the second from {@code startNanos}. */
-  record UntracedFailures(long timeNanos, int node, long startNanos, long count)
+  record UntracedFailures(long timeNanos, int node, long startNanos, long count, long unknownCount)
       implements NameEvent {}
 
   /** The start or end of a traced one-way message. */
   record OneWay(long timeNanos, int node, OneWayStep step) implements NameEvent {}
+
+  /** The node now sends the name's messages to {@code target}. */
+  record Route(long timeNanos, int node, long nameId, int target) implements NameEvent {}
 
   /** A restore or a durable save. */
   record Checkpoint(long timeNanos, int node, Activation activation, StateChange change)

@@ -5,6 +5,7 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.RequestResult;
 import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.Measurement;
 import io.kinetra.verify.report.Violations;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ final class NameStage {
 
   private final int shard;
   private final long clockErrorNanos;
+  private final Measurement measurement;
   private final Violations violations = new Violations();
   private final NameTable names;
   private final DuplicateChecker duplicates;
@@ -30,6 +32,7 @@ final class NameStage {
   private final FailoverMeter failover;
   private final ReachabilityChecker reachability;
   private final SettledFailures settledFailures;
+  private final UnknownOutcomes unknownOutcomes;
   private final CheckpointChecker checkpoints;
   private final MoveChecker moves;
   private final OneWayChecker oneWayMessages;
@@ -42,6 +45,7 @@ final class NameStage {
 
   NameStage(CheckContext context, int shard, ClusterStage cluster) {
     this.shard = shard;
+    measurement = context.getMeasurement();
     clockErrorNanos = context.getLimits().clockErrorNanos();
     names = new NameTable(context);
     truth = cluster.getTruth();
@@ -54,8 +58,9 @@ final class NameStage {
     failover = new FailoverMeter(context, truth, cluster.getChanges(), hosts);
     reachability = new ReachabilityChecker(context, truth, names, violations);
     settledFailures = new SettledFailures(context, truth, names);
+    unknownOutcomes = new UnknownOutcomes(names);
     checkpoints = new CheckpointChecker(context.getLimits(), violations);
-    moves = new MoveChecker(context, truth, names, violations);
+    moves = new MoveChecker(context, cluster, names, violations);
     oneWayMessages = new OneWayChecker(context, cluster, names, violations);
   }
 
@@ -76,6 +81,7 @@ final class NameStage {
     moves.check(endNanos);
     if (isFinal) {
       oneWayMessages.finish(endNanos);
+      moves.finish();
     }
     failover.expire(endNanos);
     reachability.expire(endNanos);
@@ -108,6 +114,10 @@ final class NameStage {
 
   SettledFailures getSettledFailures() {
     return settledFailures;
+  }
+
+  UnknownOutcomes getUnknownOutcomes() {
+    return unknownOutcomes;
   }
 
   CheckpointChecker getCheckpoints() {
@@ -159,26 +169,42 @@ final class NameStage {
     } else if (event instanceof NameEvent.Call call) {
       failover.onCall(call, reachability.findOutageStart(call.nameId()));
       if (call.result() != RequestResult.OK) {
-        overload.onFailure(call);
-        if (!isExcusedRefusal(call, outboxes)) {
-          reachability.onFailure(call);
-        }
-        settledFailures.onFailure(call);
+        applyFailure(call, outboxes);
       }
     } else if (event instanceof NameEvent.OneWay step) {
       oneWayMessages.onStep(step);
     } else if (event instanceof NameEvent.Reply reply) {
       reachability.onAnswer(event.timeNanos(), event.node(), reply.nameId(), true);
     } else if (event instanceof NameEvent.UntracedFailures failures) {
-      settledFailures.onFailures(failures);
+      FailedCalls.Path path =
+          new FailedCalls.Path(measurement.findSecond(failures.startNanos()), event.node(), -1, -1);
+      settledFailures.onFailures(failures, path);
+      unknownOutcomes.onFailures(failures, path);
+    } else if (event instanceof NameEvent.Route route) {
+      oneWayMessages.onRoute(route);
     } else {
       checkpoints.onCheckpoint((NameEvent.Checkpoint) event);
     }
   }
 
+  private void applyFailure(NameEvent.Call call, List<Outbox> outboxes) {
+    FailedCalls.Path path =
+        new FailedCalls.Path(
+            measurement.findSecond(call.startNanos()),
+            call.node(),
+            hosts.findMemberHost(call),
+            call.primary());
+    overload.onFailure(call, path);
+    if (!isExcusedRefusal(call, outboxes)) {
+      reachability.onFailure(call);
+    }
+    settledFailures.onFailure(call, path);
+    unknownOutcomes.onFailure(call, path);
+  }
+
   /**
-   * S9 excuses from P4 and S7 the refusals as overloaded of a host that keeps answering. Where the
-   * host is not known, any slow node that keeps answering may be it.
+   * S9 excuses from P4 and S7 the refusals as overloaded of a host that keeps answering. A name
+   * without a host starts on its primary; where the trace lacks that, any slow node may be it.
    */
   private boolean isExcusedRefusal(NameEvent.Call call, List<Outbox> outboxes) {
     if (call.refusal() != Refusal.OVERLOADED) {
@@ -187,7 +213,8 @@ final class NameStage {
     long sinceNanos = call.timeNanos() - ANSWER_GAP_NANOS;
     IntPredicate isAnswering =
         node -> outboxes.stream().anyMatch(outbox -> outbox.getLastReplyNanos(node) >= sinceNanos);
-    int host = hosts.findMemberHost(call);
+    int memberHost = hosts.findMemberHost(call);
+    int host = memberHost >= 0 ? memberHost : call.primary();
     return host >= 0
         ? isAnswering.test(host)
         : truth.getSituation(call.timeNanos()).network().getSlowNodes().stream()

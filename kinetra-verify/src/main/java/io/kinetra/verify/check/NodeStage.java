@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.core.transport.Channel;
 import io.kinetra.trace.DropReason;
 import io.kinetra.trace.EventType;
 import io.kinetra.trace.LoadSample;
@@ -124,10 +125,11 @@ final class NodeStage {
       case STATE -> onState(nowNanos, node, state);
       case LOAD -> onLoad(nowNanos, node);
       case ONE_WAY -> onOneWay(nowNanos, node);
-      case LEDGER -> onLedger(node);
+      case LEDGER -> onLedger(nowNanos, node);
       case NOTE -> onNote(nowNanos, node, state);
       case VIOLATION -> onViolation(nowNanos, node);
-      case FAULT, PHASE, CONDITION, ROUTE, FAILURE, TELL, CALLER, MOVE, STEP, EXCEPTION -> {}
+      case ROUTE -> onRoute(nowNanos, node);
+      case FAULT, PHASE, CONDITION, FAILURE, TELL, CALLER, MOVE, STEP, EXCEPTION -> {}
     }
   }
 
@@ -207,10 +209,13 @@ final class NodeStage {
 
   private void onLoad(long nowNanos, int node) {
     LoadSample sample = LoadSample.read(event);
-    long failedCount = statistics.addSample(sample);
+    long failedCount = statistics.addSample(node, sample);
     if (failedCount > 0) {
       long startNanos = context.getMeasurement().getSecondNanos(sample.second());
-      outbox.add(node, new NameEvent.UntracedFailures(nowNanos, node, startNanos, failedCount));
+      outbox.add(
+          node,
+          new NameEvent.UntracedFailures(
+              nowNanos, node, startNanos, failedCount, sample.getCount(LoadSample.UNKNOWN)));
     }
   }
 
@@ -219,13 +224,19 @@ final class NodeStage {
     if (context.getAssumedNodes().isEmpty()) {
       outbox.add(step.target().id(), new NameEvent.OneWay(nowNanos, node, step));
     } else {
-      statistics.getLedger().addStep(node, step);
+      statistics.getLedger().addStep(nowNanos, node, step);
     }
   }
 
-  private void onLedger(int node) {
+  private void onRoute(long nowNanos, int node) {
+    Records.Route route = Records.Route.read(event);
+    outbox.add(
+        route.name().id(), new NameEvent.Route(nowNanos, node, route.name().id(), route.host()));
+  }
+
+  private void onLedger(long nowNanos, int node) {
     LoadSample sample = LoadSample.read(event);
-    statistics.getLedger().addSample(node, sample.second(), sample.counters());
+    statistics.getLedger().addSample(nowNanos, node, sample.second(), sample.counters());
   }
 
   private void onNote(long nowNanos, int node, NodeState state) {
@@ -274,14 +285,18 @@ final class NodeStage {
         || (request.result() == RequestResult.OK && elapsedNanos < SLOW_REPLY_NANOS)) {
       return;
     }
-    addCall(
-        nowNanos,
-        state,
+    outbox.add(
         request.nameId(),
-        request.startNanos(),
-        request.result(),
-        request.refusal(),
-        /* isLookup= */ false);
+        new NameEvent.Call(
+            nowNanos,
+            node,
+            request.nameId(),
+            request.startNanos(),
+            request.result(),
+            request.refusal(),
+            /* isLookup= */ false,
+            state.process.isLeasedAtBoth(request.startNanos(), nowNanos),
+            request.primary()));
     long slackNanos = context.getLimits().timerSlackNanos();
     if (state.process.hasRunFor(
         slackNanos, request.startNanos() + Limits.REQUEST_TIMEOUT_NANOS, nowNanos)) {
@@ -296,31 +311,19 @@ final class NodeStage {
       LookupChecker.checkCallerKnowledge(nowNanos, node, lookup, state.finality, violations);
       outbox.add(lookup.nameId(), new NameEvent.Answer(nowNanos, node, lookup));
     } else {
-      addCall(
-          nowNanos,
-          state,
+      outbox.add(
           lookup.nameId(),
-          lookup.startNanos(),
-          lookup.result(),
-          lookup.refusal(),
-          /* isLookup= */ true);
+          new NameEvent.Call(
+              nowNanos,
+              node,
+              lookup.nameId(),
+              lookup.startNanos(),
+              lookup.result(),
+              lookup.refusal(),
+              /* isLookup= */ true,
+              state.process.isLeasedAtBoth(lookup.startNanos(), nowNanos),
+              lookup.primary()));
     }
-  }
-
-  private void addCall(
-      long nowNanos,
-      NodeState state,
-      long nameId,
-      long startNanos,
-      RequestResult result,
-      @Nullable Refusal refusal,
-      boolean isLookup) {
-    ProcessLife process = state.process;
-    boolean isLeased = process.isLeased(startNanos) && process.isLeased(nowNanos);
-    outbox.add(
-        nameId,
-        new NameEvent.Call(
-            nowNanos, process.getNode(), nameId, startNanos, result, refusal, isLookup, isLeased));
   }
 
   private void onDatagram(long nowNanos, int node, NodeState state) {
@@ -333,14 +336,16 @@ final class NodeStage {
           state.finality.onDelivered(nowNanos, datagram, header);
         }
       }
-      case DROPPED -> onDropped(nowNanos, node, state, datagram.getReason());
+      case DROPPED -> onDropped(nowNanos, node, state, datagram);
       case REJECTED -> state.finality.onRejected(datagram);
     }
   }
 
-  private void onDropped(long nowNanos, int node, NodeState state, @Nullable Enum<?> reason) {
-    if (reason == DropReason.QUEUE_FULL || reason == DropReason.RECEIVE_BUFFER_FULL) {
-      statistics.countDropped(nowNanos);
+  private void onDropped(long nowNanos, int node, NodeState state, Records.Datagram datagram) {
+    Enum<?> reason = datagram.getReason();
+    if (datagram.channel() == Channel.DATA
+        && (reason == DropReason.QUEUE_FULL || reason == DropReason.RECEIVE_BUFFER_FULL)) {
+      statistics.countDropped(nowNanos, datagram);
     }
     if (reason == DropReason.QUEUE_FULL && nowNanos / Limits.SECOND != state.congestionSecond) {
       state.congestionSecond = nowNanos / Limits.SECOND;

@@ -4,12 +4,11 @@ import io.kinetra.api.Refusal;
 import io.kinetra.trace.LedgerIds;
 import io.kinetra.trace.OneWayStep;
 import io.kinetra.trace.Records;
-import io.kinetra.verify.model.FailureHistory;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.report.OneWayMessages;
+import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.report.Violations;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,12 +18,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * S10, for the traced one-way messages to one shard of names: each accepted message ends once, is
- * dropped only for overload or in a disturbed cluster, and lacks an end only if a node on its path
- * has failed. The two ends of a message may arrive in either order, since clocks differ.
+ * dropped only for overload or a fault on its path, and lacks an end only if a node on its path has
+ * failed. The two ends of a message may arrive in either order, since clocks differ.
  */
 final class OneWayChecker {
   private record MessageKey(int sender, long id) {}
@@ -47,25 +48,26 @@ final class OneWayChecker {
   /** An accepted message without an end. */
   private static final class OpenMessage {
     final NameEvent.OneWay acceptance;
+    final MessagePaths.Start start;
 
     /** The first invocation for a later message of its stream. */
     NameEvent.@Nullable OneWay overtaker;
 
-    OpenMessage(NameEvent.OneWay acceptance) {
-      this.acceptance = acceptance;
+    OpenMessage(MessagePaths.Start start) {
+      this.start = start;
+      acceptance = start.acceptance();
     }
   }
 
   /** The handling of a message that had waited, as in the mailbox of a slow actor. */
   private record LateHandling(long sentNanos, long handledNanos) {}
 
-  private record Drop(long sentNanos, NameEvent.OneWay event, OneWayStep.Dropped detail) {}
-
-  /** When a node first was a name's host or primary, and a bound on its generations as such. */
-  private record Role(long startNanos, int maxGeneration) {
-    Role merge(Role other) {
-      return new Role(
-          Math.min(startNanos, other.startNanos), Math.max(maxGeneration, other.maxGeneration));
+  private record Drop(
+      MessagePaths.Start start, NameEvent.OneWay event, OneWayStep.Dropped detail, int host) {
+    String describeProblem() {
+      return ("was dropped by node=" + event.node())
+          + (" with reason=" + Records.formatConstant(detail.reason()))
+          + (" (" + detail.text() + "), which no fault explains");
     }
   }
 
@@ -79,8 +81,12 @@ final class OneWayChecker {
   private final Map<Long, LateHandling> lateHandlingsByName = new HashMap<>();
   private final List<Drop> drops = new ArrayList<>();
 
-  /** By the hash of a name and a host or primary, to which a cached route may still lead. */
-  private final Long2ObjectOpenHashMap<Role> roles = new Long2ObjectOpenHashMap<>();
+  private final MessagePaths paths;
+
+  /** The first drop as overloaded of each node (upper half) and second. */
+  private final Map<Long, Drop> overloadDrops = new LinkedHashMap<>();
+
+  private final Long2IntOpenHashMap openCountsByName = new Long2IntOpenHashMap();
 
   private final SortedMap<String, Long> droppedCounts = new TreeMap<>();
   private long acceptedCount;
@@ -88,6 +94,7 @@ final class OneWayChecker {
   private long unknownCount;
   private long pendingCount;
   private long lostCount;
+  private boolean isFinished;
 
   OneWayChecker(
       CheckContext context, ClusterStage cluster, NameTable names, Violations violations) {
@@ -95,17 +102,16 @@ final class OneWayChecker {
     this.cluster = cluster;
     this.names = names;
     this.violations = violations;
+    paths = new MessagePaths(context.getLimits(), cluster.getFailures(), names);
   }
 
   /** Runs when the name table has applied a transition of {@code activation}. */
   void onTransition(Activation activation) {
-    Activation former = activation.hasEnded() ? activation : activation.previous;
-    if (former != null) {
-      roles.merge(
-          hashHost(former.nameId, former.getHost()),
-          new Role(former.startNanos, former.generation),
-          Role::merge);
-    }
+    paths.onTransition(activation);
+  }
+
+  void onRoute(NameEvent.Route route) {
+    paths.onRoute(route);
   }
 
   void onStep(NameEvent.OneWay event) {
@@ -113,11 +119,8 @@ final class OneWayChecker {
     MessageKey key = new MessageKey(step.sender(), step.id());
     if (step.detail() instanceof OneWayStep.Accepted route) {
       acceptedCount++;
-      roles.merge(
-          hashPrimary(event, route.primary()),
-          new Role(event.timeNanos(), route.viewNumber()),
-          Role::merge);
-      OpenMessage message = new OpenMessage(event);
+      openCountsByName.addTo(step.target().id(), 1);
+      OpenMessage message = new OpenMessage(paths.onAcceptance(event, route));
       openMessages.put(key, message);
       backlogs.computeIfAbsent(StreamKey.of(step), unused -> new Backlog()).messages.add(message);
       NameEvent.OneWay earlyEnd = unmatchedEnds.remove(key);
@@ -138,23 +141,44 @@ final class OneWayChecker {
   void finish(long endNanos) {
     TransitBounds bounds = new TransitBounds(context, cluster, endNanos);
     openMessages.values().forEach(message -> judgeOpenMessage(message, bounds));
-    for (Drop drop : drops) {
-      if (bounds.isUndisturbed(drop.sentNanos(), drop.event().timeNanos())) {
-        report(
-            "S10",
-            drop.event(),
-            "was dropped by node="
-                + drop.event().node()
-                + " with reason="
-                + Records.formatConstant(drop.detail().reason())
-                + " ("
-                + drop.detail().text()
-                + "), which no fault explains");
-      }
-    }
+    Predicate<Drop> isExplained =
+        drop ->
+            bounds.explainsDrop(
+                drop.start().acceptance().timeNanos(),
+                drop.event().timeNanos(),
+                node ->
+                    node == drop.event().node()
+                        || paths.mayBeOnPath(node, drop.start(), drop.event().timeNanos()));
+    overloadDrops.values().removeIf(isExplained);
+    drops.removeIf(isExplained);
+    drops.forEach(drop -> report("S10", drop.event(), drop.describeProblem()));
+    isFinished = true;
     for (NameEvent.OneWay end : unmatchedEnds.values()) {
       if (!context.hasGap(end.step().sender())) {
         report("S10", end, "ended twice, or was never accepted");
+      }
+    }
+  }
+
+  /** Reports the drops as overloaded for which {@code traffic} shows no load on their path. */
+  void judgeOverloadDrops(TrafficStatistics traffic, Violations target) {
+    if (!isFinished) {
+      return;
+    }
+    for (Drop drop : overloadDrops.values()) {
+      MessagePaths.Start start = drop.start();
+      int second = context.getMeasurement().findSecond(drop.event().timeNanos());
+      if (IntStream.of(
+              start.acceptance().node(), start.shard().primary(), drop.host(), drop.event().node())
+          .noneMatch(
+              node ->
+                  traffic
+                          .getOverloadSigns()
+                          .hasNearbyCount(node, second, CallCounts.Column.OVERLOADED)
+                      || traffic.getLedger().mayHaveBacklog(node, second))) {
+        target.add(
+            createViolation(
+                "S10", drop.event(), drop.describeProblem() + ", nor any load on its path"));
       }
     }
   }
@@ -173,8 +197,19 @@ final class OneWayChecker {
       return;
     }
     OneWayStep.Detail detail = end.step().detail();
-    if (detail instanceof OneWayStep.Dropped dropped && dropped.reason() != Refusal.OVERLOADED) {
-      drops.add(new Drop(message.acceptance.timeNanos(), end, dropped));
+    long nameId = end.step().target().id();
+    int openCount = openCountsByName.addTo(nameId, -1);
+    openCountsByName.remove(nameId, 0);
+    if (detail instanceof OneWayStep.Dropped dropped) {
+      Activation owner = names.findNewest(nameId);
+      Drop drop =
+          new Drop(message.start, end, dropped, owner == null ? end.node() : owner.getHost());
+      if (dropped.reason() != Refusal.OVERLOADED) {
+        drops.add(drop);
+      } else if (openCount < LedgerSums.MIN_BACKLOG_COUNT) {
+        overloadDrops.putIfAbsent(
+            (long) end.node() << Integer.SIZE | (end.timeNanos() / Limits.SECOND), drop);
+      }
     }
     NameEvent.OneWay overtaker = message.overtaker;
     if (overtaker == null) {
@@ -217,7 +252,7 @@ final class OneWayChecker {
         overtaker == null ? bounds.findDeadline(findWaitEnd(message)) : overtaker.timeNanos();
     if (bounds
         .listFailures(sentNanos, lastNanos)
-        .anyMatch(failure -> mayBeOnPath(failure, message.acceptance, lastNanos))) {
+        .anyMatch(failure -> paths.mayBeOnPath(failure, message.start, lastNanos))) {
       unknownCount++;
     } else if (!bounds.isObserved(
         overtaker == null ? lastNanos : lastNanos + TransitBounds.TRANSIT_NANOS)) {
@@ -252,62 +287,15 @@ final class OneWayChecker {
         : endNanos;
   }
 
-  /**
-   * The path holds the sender, the primary and backups of the name, and its present and former
-   * hosts. Unless one activation ran throughout, it may also hold any node that was to start one.
-   */
-  private boolean mayBeOnPath(
-      FailureHistory.Failure failure, NameEvent.OneWay acceptance, long lastNanos) {
-    OneWayStep.Accepted route = (OneWayStep.Accepted) acceptance.step().detail();
-    long nameId = acceptance.step().target().id();
-    int node = failure.node;
-    if (node == acceptance.node()
-        || node == route.primary()
-        || route.backups().contains(node)
-        || hadRole(failure, hashPrimary(acceptance, node), lastNanos)
-        || hadRole(failure, hashHost(nameId, node), lastNanos)) {
-      return true;
-    }
-    Activation owner = names.findNewest(nameId);
-    while (owner != null && owner.startNanos > lastNanos) {
-      owner = owner.previous;
-    }
-    return owner == null
-        || owner.getHost() == node
-        || owner.startNanos > acceptance.timeNanos()
-        || (owner.hasEnded() && owner.stateNanos <= lastNanos)
-        || cluster
-            .getFailures()
-            .mayHaveOtherShards(failure, route.viewNumber(), acceptance.timeNanos(), lastNanos);
-  }
-
-  /** A route names a generation, so it leads to no later one of the same node. */
-  private boolean hadRole(FailureHistory.Failure failure, long roleHash, long lastNanos) {
-    Role role = roles.get(roleHash);
-    return role != null
-        && role.startNanos() - context.getLimits().clockErrorNanos() <= lastNanos
-        && failure.generation <= role.maxGeneration();
-  }
-
-  private static long hashHost(long nameId, int host) {
-    return HashCommon.murmurHash3(nameId) + host;
-  }
-
-  /** Only a sender that has used a primary can have a cached route to it. */
-  private static long hashPrimary(NameEvent.OneWay acceptance, int primary) {
-    return hashHost(hashHost(acceptance.step().target().id(), acceptance.node()), primary);
-  }
-
   private void report(String invariant, NameEvent.OneWay event, String problem) {
+    violations.add(createViolation(invariant, event, problem));
+  }
+
+  private static Violation createViolation(
+      String invariant, NameEvent.OneWay event, String problem) {
     String name = event.step().target().format();
-    violations.addForName(
-        invariant,
-        event.timeNanos(),
-        event.node(),
-        name,
-        "the one-way message_id=%s to name=%s %s",
-        event.step().formatId(),
-        name,
-        problem);
+    String message =
+        "the one-way message_id=" + event.step().formatId() + " to name=" + name + " " + problem;
+    return new Violation(invariant, event.timeNanos(), message, event.node(), name);
   }
 }

@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.RunManifest;
 import io.kinetra.verify.check.CallCounts.Column;
+import io.kinetra.verify.model.FailureBounds;
 import io.kinetra.verify.model.FailureHistory;
 import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.HostChanges;
@@ -11,7 +12,9 @@ import io.kinetra.verify.model.Measurement;
 import io.kinetra.verify.model.NodeRoles;
 import io.kinetra.verify.model.ViewHistory;
 import io.kinetra.verify.report.Violations;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -38,6 +41,17 @@ final class OverloadJudge {
 
   private static final double MAX_SIMULATED_CPU_FACTOR = 300;
 
+  private static final double MIN_CAPACITY_SHARE = 0.7;
+  private static final int CAPACITY_WINDOW_SECONDS = 10;
+
+  /** Consecutive seconds of the load; {@code end} is exclusive. */
+  record Period(int first, int end) {
+    IntStream listSeconds() {
+      return IntStream.range(first, end);
+    }
+  }
+
+  private final CheckContext context;
   private final Measurement measurement;
   private final Limits limits;
   private final boolean isSimulated;
@@ -52,6 +66,7 @@ final class OverloadJudge {
       NodeRoles roles,
       FailureHistory failures,
       Violations violations) {
+    this.context = context;
     measurement = context.getMeasurement();
     limits = context.getLimits();
     isSimulated = context.getManifest().transport().equals(RunManifest.SIMULATOR);
@@ -95,66 +110,108 @@ final class OverloadJudge {
     }
   }
 
-  /** Judges each period of consecutive seconds in which S9 applies. */
-  void judgeCalls(
-      CallCounts all, CallCounts toBystanders, CallCounts toSlowHosts, int secondCount) {
+  /** Returns the periods in which S9 applies. */
+  List<Period> listPeriods(int secondCount) {
+    List<Period> periods = new ArrayList<>();
     int first = 0;
     for (int second = 0; second <= secondCount; second++) {
-      if (second < secondCount && isJudged(second)) {
-        continue;
+      if (second == secondCount || !isJudged(second)) {
+        if (second > first) {
+          periods.add(new Period(first, second));
+        }
+        first = second + 1;
       }
-      // A bystander's refusals may show its own overload, unless it has had none in a simulation.
-      boolean countsRefusals =
-          isSimulated && all.sum(IntStream.range(first - 3, first - 1), Column.OVERLOADED) == 0;
-      judgeBystanders(toBystanders, first, second, countsRefusals);
-      judgeSlowHosts(toSlowHosts, first, second);
-      first = second + 1;
     }
+    return periods;
   }
 
-  private void judgeBystanders(CallCounts calls, int first, int end, boolean countsRefusals) {
-    long[] failureCounts =
-        IntStream.range(first, end)
-            .mapToLong(
-                second ->
-                    calls.get(second, Column.FAILED)
-                        + (countsRefusals ? calls.get(second, Column.OVERLOADED) : 0))
-            .filter(count -> count > 0)
-            .toArray();
-    long failureCount = Arrays.stream(failureCounts).sum();
-    long callCount = calls.sum(IntStream.range(first, end), Column.CALLS);
+  void judgeBystanders(
+      Period period, CallCounts all, CallCounts calls, FailedCalls failedCalls, NodeCounts signs) {
+    // A bystander's refusals may show its own overload, unless it has had none in a simulation.
+    boolean countsRefusals =
+        isSimulated
+            && all.sum(IntStream.range(period.first() - 3, period.first() - 1), Column.OVERLOADED)
+                == 0;
+    long failureCount =
+        calls.sum(period.listSeconds(), Column.FAILED)
+            + (countsRefusals ? calls.sum(period.listSeconds(), Column.OVERLOADED) : 0);
+    long callCount = calls.sum(period.listSeconds(), Column.CALLS);
+    List<FailedCalls.Group> groups =
+        failedCalls.listGroups().stream()
+            .filter(
+                group ->
+                    group.path().second() >= period.first() && group.path().second() < period.end())
+            .toList();
     if (failureCount > Math.ceil(MAX_BYSTANDER_FAILURE_SHARE * callCount)
-        && failureCounts.length >= limits.failureSecondCount()) {
+        && (isSimulated || !FailedCalls.areExplainedByStalls(groups, signs, context))) {
       reportPeriod(
-          first,
-          end,
-          failureCount,
-          callCount,
-          "between nodes that were neither slow nor returning");
+          period, failureCount, callCount, "between nodes that were neither slow nor returning");
     }
   }
 
-  private void judgeSlowHosts(CallCounts calls, int first, int end) {
-    long failureCount = calls.sum(IntStream.range(first, end), Column.FAILED);
-    long callCount = calls.sum(IntStream.range(first, end), Column.CALLS);
-    long admittedCount = callCount - calls.sum(IntStream.range(first, end), Column.OVERLOADED);
+  void judgeSlowHosts(Period period, CallCounts calls) {
+    long failureCount = calls.sum(period.listSeconds(), Column.FAILED);
+    long callCount = calls.sum(period.listSeconds(), Column.CALLS);
+    long admittedCount = callCount - calls.sum(period.listSeconds(), Column.OVERLOADED);
     if (callCount >= MIN_UNANSWERED_COUNT
         && failureCount == admittedCount
-        && (end - first) * Limits.SECOND >= QUIET_NANOS) {
-      reportPeriod(first, end, callCount, callCount, "to slow hosts");
+        && (period.end() - period.first()) * Limits.SECOND >= QUIET_NANOS) {
+      reportPeriod(period, callCount, callCount, "to slow hosts");
     } else if (admittedCount >= MIN_ADMITTED_COUNT
         && failureCount > MAX_ADMITTED_FAILURE_SHARE * admittedCount) {
-      reportPeriod(first, end, failureCount, admittedCount, "that were admitted for slow hosts");
+      reportPeriod(period, failureCount, admittedCount, "that were admitted for slow hosts");
     }
   }
 
-  private void reportPeriod(int first, int end, long failureCount, long callCount, String subject) {
+  void judgeCapacities(Period period, NodeCounts calls) {
+    for (int host = 0; host < context.getManifest().nodeCount(); host++) {
+      judgeCapacity(period, calls, host);
+    }
+  }
+
+  /**
+   * A host's capacity is at least what it has answered in an earlier window under the same faults.
+   */
+  private void judgeCapacity(Period period, NodeCounts calls, int host) {
+    long capacity = 0;
+    for (int first = period.first(); first + CAPACITY_WINDOW_SECONDS <= period.end(); first++) {
+      Period window = new Period(first, first + CAPACITY_WINDOW_SECONDS);
+      ToLongFunction<Column> sumColumn =
+          column -> window.listSeconds().mapToLong(second -> calls.get(host, second, column)).sum();
+      long offeredCount = sumColumn.applyAsLong(Column.CALLS);
+      long answeredCount =
+          offeredCount
+              - sumColumn.applyAsLong(Column.FAILED)
+              - sumColumn.applyAsLong(Column.OVERLOADED);
+      long startNanos = measurement.getSecondNanos(first);
+      if (truth.findLastDisturbance(measurement.getSecondNanos(window.end())) >= startNanos) {
+        capacity = 0;
+      } else if (FailureBounds.computeExplainedCount(answeredCount + 1.0)
+          < MIN_CAPACITY_SHARE * Math.min(capacity, offeredCount)) {
+        violations.add(
+            "S9",
+            startNanos,
+            host,
+            "in the next %d s, the slow node=%d answered %d of %d traced requests, although it had shown a capacity of %d",
+            CAPACITY_WINDOW_SECONDS,
+            host,
+            answeredCount,
+            offeredCount,
+            capacity);
+        return;
+      } else {
+        capacity = Math.max(capacity, answeredCount);
+      }
+    }
+  }
+
+  private void reportPeriod(Period period, long failureCount, long callCount, String subject) {
     violations.add(
         "S9",
-        measurement.getSecondNanos(first),
+        measurement.getSecondNanos(period.first()),
         NodeAddresses.NO_NODE,
         "in the next %d s, %d of the %d traced requests %s failed",
-        end - first,
+        period.end() - period.first(),
         failureCount,
         callCount,
         subject);

@@ -91,6 +91,10 @@ final class ProcessLife {
     return Math.min(lapseNanos, Math.min(endNanos, gapNanos));
   }
 
+  boolean isLeasedAtBoth(long startNanos, long endNanos) {
+    return isLeased(startNanos) && isLeased(endNanos);
+  }
+
   boolean isLeased(long timeNanos) {
     for (int i = lapses.size() - 2; i >= 0 && timeNanos < lapses.getLong(i + 1); i -= 2) {
       if (timeNanos >= lapses.getLong(i)) {

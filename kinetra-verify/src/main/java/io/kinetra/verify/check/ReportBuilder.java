@@ -62,12 +62,17 @@ final class ReportBuilder {
     violations.add(cluster.getViolations());
     nameStages.forEach(stage -> violations.add(stage.getViolations()));
     senderStages.forEach(stage -> violations.add(stage.getViolations()));
-    calls = new CallJudge(context, cluster.getTruth(), traffic.getCalls(), nameStages, runEndNanos);
+    nameStages.forEach(stage -> traffic.getOverloadSigns().addAll(stage.getOverload().signs));
+    Violations drops = new Violations();
+    nameStages.forEach(stage -> stage.getOneWayMessages().judgeOverloadDrops(traffic, drops));
+    violations.add(drops);
+    calls = new CallJudge(context, cluster, traffic, nameStages, runEndNanos);
     violations.add(calls.getViolations());
     ledger =
         traffic
             .getLedger()
-            .createRows(context.getMeasurement(), new TransitBounds(context, cluster, runEndNanos));
+            .createRows(
+                context, new TransitBounds(context, cluster, runEndNanos), traffic.getCalls());
     hasAllNodes = context.getAssumedNodes().isEmpty();
     faults = new FaultSummary(context.getMeasurement(), cluster.getChanges(), nameStages);
     faults.submitTo(
@@ -78,6 +83,7 @@ final class ReportBuilder {
             cluster.getFailures(),
             calls.getViolations()),
         traffic.getCalls(),
+        traffic.getOverloadSigns(),
         runEndNanos);
     if (hasAllNodes) {
       Violations imbalances = new Violations();

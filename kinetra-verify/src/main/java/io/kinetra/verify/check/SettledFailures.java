@@ -2,13 +2,9 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
-import io.kinetra.trace.WorkloadNames;
 import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Situation;
-import io.kinetra.verify.report.Violation;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,19 +12,11 @@ import org.jspecify.annotations.Nullable;
  * compares them with what loss and overload explain.
  */
 final class SettledFailures {
-  /** The failures that began in one second, and the earliest of them. */
-  record Group(long count, Violation first) {
-    Group merge(Group other) {
-      return new Group(
-          count + other.count,
-          Violation.ORDER.compare(first, other.first) <= 0 ? first : other.first);
-    }
-  }
 
   private final CheckContext context;
   private final GroundTruth truth;
   private final NameTable names;
-  private final Map<Integer, Group> groupsBySecond = new TreeMap<>();
+  private final FailedCalls failedCalls = new FailedCalls();
 
   SettledFailures(CheckContext context, GroundTruth truth, NameTable names) {
     this.context = context;
@@ -36,7 +24,7 @@ final class SettledFailures {
     this.names = names;
   }
 
-  void onFailure(NameEvent.Call call) {
+  void onFailure(NameEvent.Call call, FailedCalls.Path path) {
     if (call.refusal() == Refusal.OVERLOADED
         || !isSettled(call.node(), call.startNanos(), call.timeNanos())) {
       return;
@@ -45,23 +33,18 @@ final class SettledFailures {
     Activation newest = names.findNewest(call.nameId());
     if (newest == null
         || !(hasFinishedSince(newest, call) || hasFinishedSince(newest.previous, call))) {
-      add(call, call.startNanos(), 1, WorkloadNames.format(call.nameId()), call.describeFailure());
+      failedCalls.add(path, 1, call);
     }
   }
 
-  void onFailures(NameEvent.UntracedFailures failures) {
+  void onFailures(NameEvent.UntracedFailures failures, FailedCalls.Path path) {
     if (isSettled(failures.node(), failures.startNanos(), failures.timeNanos())) {
-      add(
-          failures,
-          failures.startNanos(),
-          failures.count(),
-          null,
-          failures.count() + " requests of node=" + failures.node() + " to untraced names failed");
+      failedCalls.add(path, failures.count(), failures);
     }
   }
 
-  Map<Integer, Group> getGroupsBySecond() {
-    return groupsBySecond;
+  FailedCalls getFailedCalls() {
+    return failedCalls;
   }
 
   private boolean isSettled(int caller, long startNanos, long endNanos) {
@@ -72,18 +55,6 @@ final class SettledFailures {
         && situation.isCoreReliable()
         && context.getMeasurement().findSecond(startNanos) >= 0
         && !context.getMeasurement().hasEnded(endNanos);
-  }
-
-  private void add(
-      NameEvent event, long startNanos, long count, @Nullable String name, String problem) {
-    String message =
-        problem
-            + "; the last fault had been over 30 s before, at time_ns="
-            + truth.findLastDisturbance(startNanos);
-    groupsBySecond.merge(
-        context.getMeasurement().findSecond(startNanos),
-        new Group(count, new Violation("P5", event.timeNanos(), message, event.node(), name)),
-        Group::merge);
   }
 
   private static boolean hasFinishedSince(@Nullable Activation activation, NameEvent.Call call) {

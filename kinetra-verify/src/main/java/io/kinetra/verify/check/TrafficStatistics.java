@@ -24,6 +24,7 @@ final class TrafficStatistics {
   private final Histogram latencyMicros = load.getHistogram(LoadSample.LATENCY);
   private final Int2LongOpenHashMap controlByteCounts = new Int2LongOpenHashMap();
   private final CallCounts calls = new CallCounts();
+  private final NodeCounts signs = new NodeCounts();
   private final LedgerSums ledger = new LedgerSums();
   private final BitSet nodesWithGaps = new BitSet();
   private long eventCount;
@@ -101,7 +102,7 @@ final class TrafficStatistics {
   /**
    * Adds a sample, and returns how many of its requests failed for another reason than overload.
    */
-  long addSample(LoadSample sample) {
+  long addSample(int node, LoadSample sample) {
     int second = sample.second();
     if (!measurement.hasStarted(Limits.NEVER - 1)
         || measurement.hasEnded(measurement.getSecondNanos(second))) {
@@ -124,12 +125,22 @@ final class TrafficStatistics {
     calls.add(second, CallCounts.Column.UNKNOWN, unknownCount);
     calls.add(second, CallCounts.Column.SKIPPED, sample.getCount(LoadSample.SKIPPED));
     calls.add(second, CallCounts.Column.OVERLOADED, overloadedCount);
+    signs.add(node, second, CallCounts.Column.SKIPPED, sample.getCount(LoadSample.SKIPPED));
+    // The target of an untraced request is not known, so its refusal counts at the caller.
+    signs.add(node, second, CallCounts.Column.OVERLOADED, overloadedCount);
     return failedCount - overloadedCount;
   }
 
   /** Notes a datagram that a full queue dropped. */
-  void countDropped(long nowNanos) {
-    calls.add(measurement.findSecond(nowNanos), CallCounts.Column.DROPPED, 1);
+  void countDropped(long nowNanos, Records.Datagram datagram) {
+    int second = measurement.findSecond(nowNanos);
+    calls.add(second, CallCounts.Column.DROPPED, 1);
+    signs.add(datagram.from(), second, CallCounts.Column.DROPPED, 1);
+    signs.add(datagram.to(), second, CallCounts.Column.DROPPED, 1);
+  }
+
+  NodeCounts getOverloadSigns() {
+    return signs;
   }
 
   LedgerSums getLedger() {
@@ -144,6 +155,7 @@ final class TrafficStatistics {
     load.add(other.load);
     controlByteCounts.putAll(other.controlByteCounts);
     calls.addAll(other.calls);
+    signs.addAll(other.signs);
     ledger.addAll(other.ledger);
     nodesWithGaps.or(other.nodesWithGaps);
     eventCount += other.eventCount;

@@ -7,6 +7,7 @@ import io.kinetra.verify.model.Measurement;
 import io.kinetra.verify.model.Situation;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,10 +28,13 @@ final class TransitBounds {
   private final long slackNanos;
   private final List<FailureHistory.Failure> failures;
   private final BitSet disturbedSeconds = new BitSet();
+  private final BitSet stalledSeconds = new BitSet();
+  private final Disturbances disturbances;
 
   TransitBounds(CheckContext context, ClusterStage cluster, long runEndNanos) {
     measurement = context.getMeasurement();
     truth = cluster.getTruth();
+    disturbances = new Disturbances(context, cluster);
     loadEndNanos = measurement.getLoadEndNanos(runEndNanos);
     slackNanos = context.getLimits().clockErrorNanos() + context.getLimits().timerSlackNanos();
     failures = cluster.getFailures().listFailures();
@@ -39,12 +43,14 @@ final class TransitBounds {
       disturbedSeconds.set(
           second, !isConnected(startNanos, Math.min(loadEndNanos, startNanos + Limits.SECOND) - 1));
     }
-    failures.forEach(failure -> markDisturbed(failure.startNanos, failure.endNanos));
+    failures.forEach(
+        failure -> markSeconds(disturbedSeconds, failure.startNanos, failure.endNanos));
     for (FailureHistory.Stall stall : cluster.getFailures().getStalls()) {
       if (stall.endNanos() - stall.startNanos() > MAX_STALL_NANOS) {
-        markDisturbed(stall.startNanos(), stall.endNanos());
+        markSeconds(stalledSeconds, stall.startNanos(), stall.endNanos());
       }
     }
+    disturbedSeconds.or(stalledSeconds);
   }
 
   /** Returns the number of seconds of the load. */
@@ -77,6 +83,19 @@ final class TransitBounds {
             < toSecond(startNanos - Limits.CONVERGENCE_NANOS);
   }
 
+  /**
+   * Returns whether the store, or a node that {@code mayBeOnPath} accepts, was disturbed while a
+   * message was in transit. After the load, nodes stop without a drain.
+   */
+  boolean explainsDrop(long sentNanos, long dropNanos, IntPredicate mayBeOnPath) {
+    return !isUndisturbed(sentNanos, dropNanos)
+        && (!isObserved(dropNanos)
+            || stalledSeconds.previousSetBit(toSecond(dropNanos))
+                >= toSecond(sentNanos - Disturbances.AFTERMATH_NANOS)
+            || disturbances.findImpairedOrSlowNodes(sentNanos, dropNanos).stream()
+                .anyMatch(mayBeOnPath));
+  }
+
   /** Returns whether all running nodes served and had good links between the two times. */
   boolean isConnected(long startNanos, long endNanos) {
     return truth.holdsThroughout(startNanos, endNanos, TransitBounds::isHealthy);
@@ -98,9 +117,9 @@ final class TransitBounds {
         && !situation.network().hasSlowNode();
   }
 
-  private void markDisturbed(long startNanos, long endNanos) {
+  private void markSeconds(BitSet seconds, long startNanos, long endNanos) {
     if (isObserved(startNanos)) {
-      disturbedSeconds.set(toSecond(startNanos), toSecond(endNanos) + 1);
+      seconds.set(toSecond(startNanos), toSecond(endNanos) + 1);
     }
   }
 

@@ -152,14 +152,20 @@ public final class FailureHistory {
   public boolean mayHaveOtherShards(
       Failure failure, int viewNumber, long startNanos, long endNanos) {
     return failure.removingViewNumber <= viewNumber
-        || installationsByViewId.values().stream()
-            .filter(
-                view ->
-                    view.viewNumber() < failure.removingViewNumber && view.timeNanos() <= endNanos)
-            .anyMatch(
-                view ->
-                    view.viewNumber() > viewNumber
-                        || view.timeNanos() > startNanos - VIEW_SPREAD_NANOS);
+        || hasOtherView(viewNumber, failure.removingViewNumber, startNanos, endNanos);
+  }
+
+  /**
+   * Returns whether a node may have routed, between the two times, by a view that is below {@code
+   * limitNumber} and is not the one with {@code viewNumber}.
+   */
+  public boolean hasOtherView(int viewNumber, int limitNumber, long startNanos, long endNanos) {
+    return installationsByViewId.values().stream()
+        .filter(view -> view.viewNumber() < limitNumber && view.timeNanos() <= endNanos)
+        .anyMatch(
+            view ->
+                view.viewNumber() > viewNumber
+                    || view.timeNanos() > startNanos - VIEW_SPREAD_NANOS);
   }
 
   private Failure getFailure(long nowNanos, int node, int generation) {

@@ -10,6 +10,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
@@ -158,6 +159,18 @@ public final class GroundTruth {
               return situation.hosts().get(node);
             })
         && 2 * members.cardinality() >= voterCounts.getMin();
+  }
+
+  /** Passes on the situations from {@code startNanos} to {@code endNanos}, the latest first. */
+  public void forEachSituation(long startNanos, long endNanos, Consumer<Situation> consumer) {
+    boolean unused =
+        holdsThroughout(
+            startNanos,
+            endNanos,
+            situation -> {
+              consumer.accept(situation);
+              return true;
+            });
   }
 
   /** Returns the time of the last disturbance up to {@code timeNanos}. */

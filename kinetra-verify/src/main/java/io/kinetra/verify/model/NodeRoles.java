@@ -72,14 +72,8 @@ public final class NodeRoles {
 
   private BitSet findSlowNodes(long startNanos, long endNanos) {
     BitSet nodes = new BitSet();
-    boolean unused =
-        truth.holdsThroughout(
-            startNanos,
-            endNanos,
-            situation -> {
-              nodes.or(situation.network().getSlowNodes());
-              return true;
-            });
+    truth.forEachSituation(
+        startNanos, endNanos, situation -> nodes.or(situation.network().getSlowNodes()));
     return nodes;
   }
 }

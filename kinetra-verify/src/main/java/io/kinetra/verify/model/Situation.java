@@ -55,6 +55,16 @@ public record Situation(
     return frozen.get(node) || (!healthy.get(node) && 2 * cutCount >= responsive.cardinality());
   }
 
+  /** Adds the nodes that are frozen, starved or behind a bad link; without a quorum, all. */
+  public void addImpairedNodes(BitSet nodes, int nodeCount) {
+    for (int node = 0; node < nodeCount && (hosts.isEmpty() || !isCoreComplete); node++) {
+      boolean isRunning = responsive.get(node) || frozen.get(node) || network.isStarved(node);
+      if (hosts.isEmpty() || (isRunning && !quorum.get(node))) {
+        nodes.set(node);
+      }
+    }
+  }
+
   /** Returns whether some nodes are obliged to serve. */
   public boolean hasServingSide() {
     return !core.isEmpty() || !quorum.isEmpty();

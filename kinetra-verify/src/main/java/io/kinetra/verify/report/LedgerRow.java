@@ -23,6 +23,10 @@ import java.util.stream.Stream;
  * @param peakNodeCount the most messages that one node accepted and handled in a second of the run
  * @param isDue whether they had to end before the run did
  * @param isUndisturbed whether no fault allowed a drop for another reason than overload
+ * @param areDropsUndisturbed whether all drops were reported before any fault
+ * @param isIdle whether no request was refused as overloaded, and no node had enough messages to
+ *     fill a queue
+ * @param hasAllAccepted whether each failed node had reported the messages that it accepted
  */
 public record LedgerRow(
     int second,
@@ -32,7 +36,10 @@ public record LedgerRow(
     long failureCount,
     long peakNodeCount,
     @JsonProperty("is_due") boolean isDue,
-    @JsonProperty("is_undisturbed") boolean isUndisturbed) {
+    @JsonProperty("is_undisturbed") boolean isUndisturbed,
+    boolean areDropsUndisturbed,
+    @JsonProperty("is_idle") boolean isIdle,
+    boolean hasAllAccepted) {
 
   /** A node can lose the messages that it sends or hosts, and as many as a primary or backup. */
   private static final int PEAK_COUNTS_PER_FAILURE = 2;
@@ -79,17 +86,21 @@ public record LedgerRow(
     List<Violation> violations = new ArrayList<>();
     OneWayMessages messages = countMessages(true);
     long endedCount = messages.handled() + messages.countDropped();
+    long acceptedCount = getCount(LedgerCounters.ACCEPTED);
+    // A failure explains missing ends, but a surplus only if it has taken counts with it.
+    boolean isExplained = hasFailure && (endedCount < acceptedCount || !hasAllAccepted);
     if (isDue
-        && !hasFailure
-        && (messages.accepted() != endedCount || !isZeroHash(LedgerCounters.MESSAGE_HASH))) {
+        && !isExplained
+        && (acceptedCount != endedCount || !isZeroHash(LedgerCounters.MESSAGE_HASH))) {
       violations.add(
           createViolation(
               "S10",
-              messages.accepted()
-                  + " one-way messages were accepted in this second and no node failed, but "
+              acceptedCount
+                  + " one-way messages were accepted in this second"
+                  + (hasFailure ? ", but " : " and no node failed, but ")
                   + endedCount
                   + " were handled or dropped"
-                  + (messages.accepted() == endedCount ? ", with other ids" : "")));
+                  + (acceptedCount == endedCount ? ", with other ids" : "")));
     }
     long explainedCount = PEAK_COUNTS_PER_FAILURE * failureCount * peakNodeCount;
     if (isDue && failureCount > 0 && messages.unknown() > explainedCount) {
@@ -102,8 +113,7 @@ public record LedgerRow(
                   + " failed nodes explain at most "
                   + explainedCount));
     }
-    if (isUndisturbed
-        && messages.countDropped() > getCount(LedgerCounters.getDroppedName(Refusal.OVERLOADED))) {
+    if (hasUnexplainedDrops(messages)) {
       violations.add(
           createViolation(
               "S10",
@@ -125,6 +135,11 @@ public record LedgerRow(
     return violations;
   }
 
+  private boolean hasUnexplainedDrops(OneWayMessages messages) {
+    long overloadCount = isIdle ? 0 : getCount(LedgerCounters.getDroppedName(Refusal.OVERLOADED));
+    return (isUndisturbed || areDropsUndisturbed) && messages.countDropped() > overloadCount;
+  }
+
   private LedgerRow add(LedgerRow other) {
     return new LedgerRow(
         second,
@@ -134,7 +149,10 @@ public record LedgerRow(
         Math.max(failureCount, other.failureCount),
         Math.max(peakNodeCount, other.peakNodeCount),
         isDue && other.isDue,
-        isUndisturbed && other.isUndisturbed);
+        isUndisturbed && other.isUndisturbed,
+        areDropsUndisturbed && other.areDropsUndisturbed,
+        isIdle && other.isIdle,
+        hasAllAccepted && other.hasAllAccepted);
   }
 
   private long getCount(String counterName) {

@@ -9,7 +9,6 @@ import io.kinetra.core.transport.Channel;
 import io.kinetra.trace.DropReason;
 import io.kinetra.trace.ProcessEvent;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failed calls that violate a promise whatever happens to other names, nodes and callers. */
 class CallStrictnessTest {
@@ -18,18 +17,12 @@ class CallStrictnessTest {
   private final ScriptedHistory history = new ScriptedHistory();
 
   @Test
-  @ExpectedToFail(
-      value = "F92: an overloaded refusal of any node and name explains a failure",
-      withExceptions = AssertionError.class)
   void rejectsAFailureBesideAnotherNamesOverload() {
     history.actor(1, 1, 1, ActorEvent.STARTED).refuse(41, 0, Refusal.UNAVAILABLE);
     history.assertRejectedDespite(60, "P5", "did not answer", () -> refuseOtherName(42, 0));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F92: a datagram that any node drops explains 16 failures",
-      withExceptions = AssertionError.class)
   void rejectsFailuresBesideADroppedControlDatagramOfOtherNodes() {
     history.actor(1, 1, 1, ActorEvent.STARTED);
     for (int sequence = 0; sequence < 16; sequence++) {
@@ -54,9 +47,6 @@ class CallStrictnessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F92: on real processes, any number of failures within 2 s passes",
-      withExceptions = AssertionError.class)
   void rejectsTwoSecondsOfFailuresOnRealProcesses() {
     history.actor(1, 1, 1, ActorEvent.STARTED);
     for (int sequence = 0; sequence < 180; sequence++) {

@@ -8,7 +8,6 @@ import io.kinetra.core.event.MemberStatus;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.StateChange;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An actor moves from node 4 to node 1 at 25 s, and S6 is violated while all nodes are healthy. */
 class MoveStrictnessTest {
@@ -26,34 +25,22 @@ class MoveStrictnessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F95: S6 judges requests only near a graceful stop",
-      withExceptions = AssertionError.class)
   void rejectsAnUnknownOutcomeOfRebalancing() {
     loseOutcome().assertRejected(40, "S6", "");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F95: S6 judges no request within 30 s after any fault",
-      withExceptions = AssertionError.class)
   void rejectsAnUnknownOutcomeLongAfterAShortPause() {
     loseOutcome();
     completeDrain().assertRejectedDespite(40, "S6", "ended as unknown", this::pauseBystander);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F95: S6 judges no state within 30 s after any fault",
-      withExceptions = AssertionError.class)
   void rejectsALostStateLongAfterAShortPause() {
     history.assertRejectedDespite(40, "S6", "no activation began with it", this::pauseBystander);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F95: S6 judges no state within 10 s before any fault",
-      withExceptions = AssertionError.class)
   void rejectsAStateThatWasLostBeforeABystanderCrashed() {
     history.assertRejectedDespite(
         40, "S6", "no activation began with it", () -> history.process(33, 3, ProcessEvent.CRASH));

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 tells an actor on node 1. */
 class OneWayCheckerTest {
@@ -47,6 +46,7 @@ class OneWayCheckerTest {
     handle(2.1, 1);
     accept(3, 2);
     drop(3.1, 2, Refusal.OVERLOADED);
+    history.refuse(3, 0, Refusal.OVERLOADED);
     accept(19, 3);
     assertThat(history.assertAccepted(20).oneWayMessages())
         .isEqualTo(new OneWayMessages(3, 1, new TreeMap<>(Map.of("overloaded", 1L)), 0, 1, 0));
@@ -171,6 +171,23 @@ class OneWayCheckerTest {
         .assertRejected(40, "S10", "no node on its path had failed");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 9, 0", "2, 9, 1", "0, 2.5, 1"})
+  void acceptsALossOnlyWhileItsSendersRouteLeadsToTheFailedNode(
+      int routedNode, double endSeconds, int expectedLostCount) {
+    accept(1.5, 9);
+    handle(1.6, 9);
+    history.atNode(
+        1.7, routedNode, trace -> trace.onRoute(toNanos(1.7), KEY, ScriptedHistory.getAddress(4)));
+    history.atNode(
+        endSeconds,
+        routedNode,
+        trace -> trace.onRoute(toNanos(endSeconds), KEY, ScriptedHistory.getAddress(1)));
+    accept(3, 1);
+    history.process(2, 4, ProcessEvent.CRASH).evictLastNode(6);
+    assertThat(history.check(40).oneWayMessages().lost()).isEqualTo(expectedLostCount);
+  }
+
   @Test
   void rejectsALossBeforeTheCrashOfItsHost() {
     accept(2, 1);
@@ -243,7 +260,7 @@ class OneWayCheckerTest {
   @ParameterizedTest
   @CsvSource({
     "'accepted=2 message_hash=5', 'handled=2 message_hash=-5', ",
-    "'accepted=2 message_hash=5', 'handled=1 dropped_overloaded=1 message_hash=-5', ",
+    "'accepted=300 message_hash=5', 'handled=299 dropped_overloaded=1 message_hash=-5', ",
     "'accepted=2 message_hash=5', 'handled=1 message_hash=-3', S10",
     "'accepted=2 message_hash=5', 'handled=2 message_hash=-6', S10",
     "'accepted=2 message_hash=5', 'handled=1 dropped_unavailable=1 message_hash=-5', S10",
@@ -268,9 +285,6 @@ class OneWayCheckerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F93: a drop as overloaded needs no overload",
-      withExceptions = AssertionError.class)
   void rejectsTheDropOfTheOnlyMessageAsOverloadedAfterAShortPause() {
     history.pause(1.9, 3.4, 1);
     accept(2, 1);
@@ -279,9 +293,6 @@ class OneWayCheckerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F93: an untraced drop as overloaded needs no overload",
-      withExceptions = AssertionError.class)
   void rejectsTheDropOfTheOnlyUntracedMessageAsOverloaded() {
     count(0, "accepted=1 message_hash=5");
     count(1, "dropped_overloaded=1 message_hash=-5");
@@ -289,18 +300,12 @@ class OneWayCheckerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F93: a slow node anywhere excuses every drop",
-      withExceptions = AssertionError.class)
   void rejectsADropBesideASlowBystander() {
     assertDropRejectedDespite(
         Impairment.of(Impairment.Kind.SLOW, ScriptedHistory.range(4, 5), new BitSet(), 2));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F93: a bad link anywhere excuses every drop",
-      withExceptions = AssertionError.class)
   void rejectsADropBesideABystandersBadLink() {
     assertDropRejectedDespite(
         Impairment.of(
@@ -308,9 +313,6 @@ class OneWayCheckerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F93: a slow node anywhere excuses every untraced drop",
-      withExceptions = AssertionError.class)
   void rejectsAnUntracedDropBeforeABystanderSlowsDown() {
     count(0, "accepted=1 message_hash=5");
     count(1, "dropped_unavailable=1 message_hash=-5");
@@ -322,9 +324,6 @@ class OneWayCheckerTest {
 
   /** A crash can lose messages or its own counts, but node 4 has reported that it accepted none. */
   @Test
-  @ExpectedToFail(
-      value = "F93: any failure turns off the balance of untraced messages",
-      withExceptions = AssertionError.class)
   void rejectsASurplusOfUntracedEndsBeforeABystanderCrashes() {
     count(0, "accepted=2 message_hash=5");
     count(1, "handled=3 message_hash=-8");

@@ -14,7 +14,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 calls one name, and node 3 or 4 is slow. */
 class OverloadJudgeTest {
@@ -79,9 +78,6 @@ class OverloadJudgeTest {
 
   /** The host proves a capacity of 10 calls a second while it is slow, and then answers 1. */
   @Test
-  @ExpectedToFail(
-      value = "F95: the 70% of S9 count admitted calls, not the capacity",
-      withExceptions = AssertionError.class)
   void rejectsASlowHostThatAnswersATenthOfItsCapacity() {
     slowNode(3, 70, 100).actor(1, 3, 1, ActorEvent.STARTED);
     callHost(3, 5, 20, 10, Refusal.OVERLOADED);

@@ -1,0 +1,151 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.trace.OneWayStep;
+import io.kinetra.verify.model.FailureHistory;
+import io.kinetra.verify.model.Limits;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes that a traced one-way message to one shard of names may have passed: its sender, the
+ * primary and backups of the name, its present and former hosts, and the sender's routes to it.
+ */
+final class MessagePaths {
+  /** One of the successive routes of a sender to a name. */
+  static final class Route {
+    private final int node;
+    private final long startNanos;
+    private @Nullable Route next;
+
+    private Route(int node, long startNanos) {
+      this.node = node;
+      this.startNanos = startNanos;
+    }
+  }
+
+  /** An accepted message, and its sender's route at that time. */
+  record Start(NameEvent.OneWay acceptance, OneWayStep.Accepted shard, Route route) {}
+
+  /** When a node first was a name's host or primary, and a bound on its generations as such. */
+  private record Role(long startNanos, int maxGeneration) {
+    Role merge(Role other) {
+      return new Role(
+          Math.min(startNanos, other.startNanos), Math.max(maxGeneration, other.maxGeneration));
+    }
+  }
+
+  private final Limits limits;
+  private final FailureHistory failures;
+  private final NameTable names;
+
+  /** By the hash of a name and a host or primary, to which a cached route may still lead. */
+  private final Long2ObjectOpenHashMap<Role> roles = new Long2ObjectOpenHashMap<>();
+
+  /** By the hash of a name and a node that has sent it a one-way message. */
+  private final Long2ObjectOpenHashMap<Route> latestRoutes = new Long2ObjectOpenHashMap<>();
+
+  MessagePaths(Limits limits, FailureHistory failures, NameTable names) {
+    this.limits = limits;
+    this.failures = failures;
+    this.names = names;
+  }
+
+  /** Runs when the name table has applied a transition of {@code activation}. */
+  void onTransition(Activation activation) {
+    Activation former = activation.hasEnded() ? activation : activation.previous;
+    if (former != null) {
+      roles.merge(
+          hashHost(former.nameId, former.getHost()),
+          new Role(former.startNanos, former.generation),
+          Role::merge);
+    }
+  }
+
+  Start onAcceptance(NameEvent.OneWay event, OneWayStep.Accepted shard) {
+    roles.merge(
+        hashPrimary(event, shard.primary()),
+        new Role(event.timeNanos(), shard.viewNumber()),
+        Role::merge);
+    return new Start(
+        event,
+        shard,
+        latestRoutes.computeIfAbsent(
+            hashHost(event.step().target().id(), event.node()),
+            unused -> new Route(event.node(), event.timeNanos())));
+  }
+
+  void onRoute(NameEvent.Route event) {
+    long hash = hashHost(event.nameId(), event.node());
+    Route latest = latestRoutes.get(hash);
+    if (latest != null && latest.node != event.target()) {
+      latest.next = new Route(event.target(), event.timeNanos());
+      latestRoutes.put(hash, latest.next);
+    }
+  }
+
+  /** Returns whether the failed generation may have held the message by {@code lastNanos}. */
+  boolean mayBeOnPath(FailureHistory.Failure failure, Start start, long lastNanos) {
+    return mayPassGeneration(failure.node, failure.generation, start, lastNanos)
+        || failures.mayHaveOtherShards(
+            failure, start.shard().viewNumber(), start.acceptance().timeNanos(), lastNanos);
+  }
+
+  /** Returns whether any generation of the node may have held it by {@code lastNanos}. */
+  boolean mayBeOnPath(int node, Start start, long lastNanos) {
+    return mayPassGeneration(node, 0, start, lastNanos)
+        || failures.hasOtherView(
+            start.shard().viewNumber(),
+            Integer.MAX_VALUE,
+            start.acceptance().timeNanos(),
+            lastNanos);
+  }
+
+  /** Unless one activation ran throughout, the path may hold any node that was to start one. */
+  private boolean mayPassGeneration(int node, int generation, Start start, long lastNanos) {
+    NameEvent.OneWay acceptance = start.acceptance();
+    long nameId = acceptance.step().target().id();
+    if (node == acceptance.node()
+        || node == start.shard().primary()
+        || start.shard().backups().contains(node)
+        || hadRoute(node, start.route(), lastNanos)
+        || hadRole(generation, hashPrimary(acceptance, node), lastNanos)
+        || hadRole(generation, hashHost(nameId, node), lastNanos)) {
+      return true;
+    }
+    Activation owner = names.findNewest(nameId);
+    while (owner != null && owner.startNanos > lastNanos) {
+      owner = owner.previous;
+    }
+    return owner == null
+        || owner.getHost() == node
+        || owner.startNanos > acceptance.timeNanos()
+        || (owner.hasEnded() && owner.stateNanos <= lastNanos);
+  }
+
+  private static boolean hadRoute(int node, Route first, long lastNanos) {
+    for (Route route = first; route != null && route.startNanos <= lastNanos; route = route.next) {
+      if (route.node == node) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A route names a generation, so it leads to no later one of the same node. */
+  private boolean hadRole(int generation, long roleHash, long lastNanos) {
+    Role role = roles.get(roleHash);
+    return role != null
+        && role.startNanos() - limits.clockErrorNanos() <= lastNanos
+        && generation <= role.maxGeneration();
+  }
+
+  private static long hashHost(long nameId, int host) {
+    return HashCommon.murmurHash3(nameId) + host;
+  }
+
+  /** Only a sender that has used a primary can have a cached route to it. */
+  private static long hashPrimary(NameEvent.OneWay acceptance, int primary) {
+    return hashHost(hashHost(acceptance.step().target().id(), acceptance.node()), primary);
+  }
+}
