@@ -51,11 +51,15 @@ public record ReplayReport(
       String actual) {}
 
   /**
-   * Fails at a divergence or a violation, and is inconclusive if the given actors could not run.
+   * Fails at a divergence or a violation, and is inconclusive if the checks are or the given actors
+   * could not run.
    */
   public Verdict getVerdict() {
     Verdict actorVerdict = actors == null ? Verdict.PASS : actors.getVerdict();
-    return !divergences.isEmpty() || check.violationCount() > 0 ? Verdict.FAIL : actorVerdict;
+    if (!divergences.isEmpty() || actorVerdict == Verdict.FAIL) {
+      return Verdict.FAIL;
+    }
+    return check.verdict() == Verdict.PASS ? actorVerdict : check.verdict();
   }
 
   /** Returns the report of {@code run} with the replay's fields added, as one line of JSON. */

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Periods, wrapped rings and lost files must neither invent nor hide a fault or a violation. */
 class PartialRecordingTest {
@@ -50,10 +49,11 @@ class PartialRecordingTest {
     assertThat(Recordings.record(recorded, SETUP + FAULTS).violations()).isEmpty();
   }
 
-  private Replay replayWithoutViolation(Path input, Period period) throws IOException {
+  private Replay replayWithoutViolation(Path input, Period period, Verdict expected)
+      throws IOException {
     Replay replay = new Replay(List.of(input), period, message -> {});
     ReplayReport report = replay.run(directory.resolve("output"), List.of());
-    assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
+    assertThat(report.getVerdict()).as(report.toText()).isEqualTo(expected);
     return replay;
   }
 
@@ -101,13 +101,15 @@ class PartialRecordingTest {
   })
   void periodShowsExactlyItsFaults(String from, String to, String expectedFaults)
       throws IOException {
-    assertThat(describeFaults(replayWithoutViolation(recorded, new Period(from, to))))
+    assertThat(describeFaults(replayWithoutViolation(recorded, new Period(from, to), Verdict.PASS)))
         .isEqualTo(expectedFaults);
   }
 
   @Test
   void dataRingDatesARestartThatTheControlRingHasLost() throws IOException {
-    Replay replay = replayWithoutViolation(copyWithoutSegments(2, "control", 0, 17), Period.WHOLE);
+    Replay replay =
+        replayWithoutViolation(
+            copyWithoutSegments(2, "control", 0, 17), Period.WHOLE, Verdict.INCONCLUSIVE);
     assertThat(replay.formatScenario())
         .containsPattern("at: 6[0-5]\\d*m?s, type: crash, nodes: \\[2\\]")
         .contains("type: partition", "assumes an intact disk")
@@ -119,7 +121,8 @@ class PartialRecordingTest {
   @Test
   void restartBetweenTwoCollectionsIsNamedAndNotDated() throws IOException {
     Replay replay =
-        replayWithoutViolation(copyWithoutSegments(2, "control data", 8, 17), Period.WHOLE);
+        replayWithoutViolation(
+            copyWithoutSegments(2, "control data", 8, 17), Period.WHOLE, Verdict.INCONCLUSIVE);
     assertThat(describeFaults(replay)).doesNotContain("crash[2]");
     assertThat(replay.formatScenario()).contains("lacks a restart of node 2");
   }
@@ -138,7 +141,9 @@ class PartialRecordingTest {
       throws IOException {
     Replay replay =
         replayWithoutViolation(
-            copyWithoutSegments(node, rings, firstNumber, lastNumber), Period.WHOLE);
+            copyWithoutSegments(node, rings, firstNumber, lastNumber),
+            Period.WHOLE,
+            Verdict.INCONCLUSIVE);
     assertThat(replay.getWarnings()).anyMatch(warning -> warning.contains("of node " + node));
     assertThat(describeFaults(replay))
         .contains("crash[4]", "crash[2]")
@@ -153,7 +158,9 @@ class PartialRecordingTest {
         input,
         SETUP
             + "duration: 50s\nfaults: [{at: 2s, type: crash, nodes: [0, 2, 3], restart_after: 1700ms, disk: empty}]");
-    assertThat(replayWithoutViolation(input, new Period(from, null)).formatScenario())
+    assertThat(
+            replayWithoutViolation(input, new Period(from, null), Verdict.INCONCLUSIVE)
+                .formatScenario())
         .doesNotContain("type: delay");
   }
 
@@ -177,7 +184,7 @@ class PartialRecordingTest {
           - {at: 48291ms, type: crash, nodes: [0, "2-5"], restart_after: 7936ms, disk: empty}
           - {at: 48877ms, for: 8005ms, every: 594ms, type: crash, nodes: {random: 1}, restart_after: 653ms, disk: stale}
         """);
-    assertThat(describeFaults(replayWithoutViolation(input, Period.WHOLE)))
+    assertThat(describeFaults(replayWithoutViolation(input, Period.WHOLE, Verdict.INCONCLUSIVE)))
         .contains("crash")
         .doesNotContain("loss", "delay");
   }
@@ -218,17 +225,11 @@ class PartialRecordingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replay passes with a warning although a node's recording is missing",
-      withExceptions = AssertionError.class)
   void isInconclusiveWithoutTheRecordingOfANode() throws IOException {
     assertInconclusiveReplay(copyWithoutSegments(1, "control data", 0, 99));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replay passes with a warning although a node's recording has a gap",
-      withExceptions = AssertionError.class)
   void isInconclusiveWithAGapInTheRecordingOfANode() throws IOException {
     assertInconclusiveReplay(copyWithoutSegments(0, "control", 3, 4));
   }

@@ -19,6 +19,7 @@ final class ClusterRun implements ClusterListener {
   private final CallLog calls = new CallLog(this::getNowNanos);
   private @Nullable SimulatedCluster cluster;
   private String traceDigest = "";
+  private boolean isOutageAllowed;
 
   ClusterRun(Path directory, boolean isCompared) {
     this.directory = directory;
@@ -36,6 +37,14 @@ final class ClusterRun implements ClusterListener {
   @Override
   public Application decorateApplication(int node, Application application) {
     return isCompared ? new LoggedApplication(application, node, calls) : application;
+  }
+
+  void allowOutage() {
+    isOutageAllowed = true;
+  }
+
+  boolean hasCluster(SimulatedCluster other) {
+    return other.equals(cluster);
   }
 
   Path getDirectory() {
@@ -66,7 +75,14 @@ final class ClusterRun implements ClusterListener {
     if (!report.violations().isEmpty()) {
       return "violated invariants " + report.violations();
     }
-    return failures.isEmpty() || areApplicationFailuresAllowed ? null : describe(failures.get(0));
+    if (!failures.isEmpty() && !areApplicationFailuresAllowed) {
+      return describe(failures.get(0));
+    }
+    return isOutageAllowed || report.inconclusiveReasons().isEmpty()
+        ? null
+        : "was inconclusive: "
+            + report.inconclusiveReasons()
+            + ". If the test intends that, call SimulationRun.allowOutage(cluster).";
   }
 
   private long getNowNanos() {

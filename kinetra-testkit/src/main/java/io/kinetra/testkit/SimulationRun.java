@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One seed of a {@link SimulationTest}. When the test ends, each cluster that was built here is
- * closed, and the test fails if an invariant was violated or application code threw an exception.
+ * closed, and the test fails if an invariant was violated, application code threw an exception, or
+ * the report is inconclusive.
  */
 public final class SimulationRun {
   private static final long TEST_STREAM_LABEL = 0x74657374L;
@@ -107,11 +108,13 @@ public final class SimulationRun {
 
   /**
    * Like {@link #runWithFaults}, with 2 to 12 faults of any type that the seed chooses, as {@code
-   * kinetra search} does. It then runs until their drains have ended.
+   * kinetra search} does. It then runs until their drains have ended. Such faults may cause an
+   * outage, so it implies {@link #allowOutage}.
    *
    * @return the faults, with times from the start of this call
    */
   public List<Fault> runWithRandomFaults(SimulatedCluster cluster, Duration duration) {
+    allowOutage(cluster);
     Scenario setup =
         cluster.getSetup().withSeed(random.nextLong()).withDuration(duration.toNanos());
     List<Fault> faults = ScheduleGenerator.generateFaults(setup);
@@ -132,6 +135,14 @@ public final class SimulationRun {
   /** Lets the test pass although actors throw; {@code cluster.getEvents()} lists the exceptions. */
   public void allowApplicationFailures() {
     areApplicationFailuresAllowed = true;
+  }
+
+  /**
+   * Lets the test pass although the report of {@code cluster} is inconclusive, because it lacks a
+   * quorum at its end or for most of its time.
+   */
+  public void allowOutage(SimulatedCluster cluster) {
+    clusterRuns.stream().filter(run -> run.hasCluster(cluster)).forEach(ClusterRun::allowOutage);
   }
 
   List<ClusterRun> getClusterRuns() {

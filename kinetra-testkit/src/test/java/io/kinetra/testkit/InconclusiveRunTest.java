@@ -9,13 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InconclusiveRunTest {
   @Test
-  @ExpectedToFail(
-      value = "The test kit ignores an inconclusive report",
-      withExceptions = AssertionError.class)
   void doesNotPassWithAnInconclusiveReport(@TempDir Path outputDirectory) {
     SimulationRun run = new SimulationRun(1, outputDirectory, false);
     SimulatedCluster cluster = run.startCluster(3);

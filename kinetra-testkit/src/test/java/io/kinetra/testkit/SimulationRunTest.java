@@ -39,6 +39,7 @@ class SimulationRunTest {
   void playsTheOperatorAfterTheLossOfDisks(SimulationRun run) {
     for (String nodes : List.of("[0, 1]", "all")) {
       SimulatedCluster cluster = run.startCluster(3, new Counters(), createStore(run), clients);
+      run.allowOutage(cluster);
       run.runWithFaults(
           cluster,
           Duration.ofSeconds(5),

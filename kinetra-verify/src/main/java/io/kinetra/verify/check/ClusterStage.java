@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.verify.model.Situation;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.scenario.FaultEffect;
@@ -142,7 +143,7 @@ final class ClusterStage {
         truth.invalidate();
       }
       truth.advance(nextSampleNanos + 1);
-      convergence.sample(nextSampleNanos, measurement.hasStarted(nextSampleNanos));
+      convergence.sample(nextSampleNanos, measurement.hasStarted(nextSampleNanos)); checkRecoveryOfUnknownDisks(nextSampleNanos);
     }
     truth.advance(timeNanos);
     roles.advance(timeNanos);
@@ -305,6 +306,16 @@ final class ClusterStage {
     if (unseenReplayedNodes.get(node)) {
       unseenReplayedNodes.clear(node);
       disks.onUnknownDisk(node);
+    }
+  }
+
+  /** P5 would require this cluster to have recovered by itself if its disks were intact. */
+  private void checkRecoveryOfUnknownDisks(long nowNanos) {
+    if (disks.hasOnlyUnknownDisks() && disks.needsOperator() && truth.isSettled(nowNanos)) {
+      Situation situation = truth.getSituation(nowNanos);
+      if (situation.core().isEmpty() && situation.responsive().cardinality() == nodeCount) {
+        violations.addUndecidedCheck("the cluster did not recover within 30 s, and the recordings do not show whether its disks were intact");
+      }
     }
   }
 

@@ -72,6 +72,9 @@ final class FalseDeathChecker {
   void onRemoval(ViewHistory.Removal removal) {
     // A machine that was cut off learns of a removal later than it happened.
     boolean isTimeKnown = removal.isWitnessed() || !processes.hasAssumedNodes();
+    if (followsLostView(removal) && truth.hasOnlyUnknownDisks()) {
+      violations.addUndecidedCheck("a recovery removed members, and the recordings do not show whether disks had been lost");
+    }
     boolean wasHealthy =
         isTimeKnown
             && !followsLostView(removal)

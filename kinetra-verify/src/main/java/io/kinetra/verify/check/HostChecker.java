@@ -109,7 +109,14 @@ final class HostChecker {
   /** Runs at each lease event, and with {@link Limits#NEVER} when no further one can come. */
   void settleLease(long nowNanos) {
     // A data loop that read its clock just before a renewal reached it acts with the earlier time.
-    if (unleased != null && nowNanos - handoffNanos > unleasedNanos) {
+    if (unleased == null || nowNanos - handoffNanos <= unleasedNanos) {
+      unleased = null;
+      return;
+    }
+    if (nowNanos == Limits.NEVER && process.isUnflushed(unleasedNanos)) {
+      // A killed process may have flushed an activation's start, and not the lease before it.
+      violations.addUndecidedCheck("an actor ran on node=" + process.getNode() + " after its last recorded lease, in the last second of a recording that may be incomplete");
+    } else {
       violations.addForName(
           "S1",
           unleasedNanos,
@@ -130,8 +137,7 @@ final class HostChecker {
   private void checkLease(long nowNanos, Activation activation) {
     if (nowNanos - ROUNDING_NANOS >= process.getLeaseExpiryNanos()
         && unleased == null
-        // A killed process may have flushed an activation's start, and not the lease before it.
-        && !process.isUnflushed(nowNanos)
+        
         && process.isObserved(nowNanos)) {
       unleased = activation;
       unleasedNanos = nowNanos;

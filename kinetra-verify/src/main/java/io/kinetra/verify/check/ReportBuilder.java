@@ -106,9 +106,7 @@ final class ReportBuilder {
     long violationCount = violations.stream().mapToLong(Violations::getCount).sum();
     List<Violation> listed = listViolations();
     List<String> reasons =
-        inputDefects.isEmpty()
-            ? CoverageJudge.listInconclusiveReasons(context, cluster.getTruth(), calls, runEndNanos)
-            : inputDefects;
+        inputDefects.isEmpty() ? listInconclusiveReasons() : inputDefects;
     long rollbackNanos = cluster.getDisks().getQuorumRollbackNanos();
     if (!listed.isEmpty()
         && listed.stream().allMatch(violation -> isExplainedByRollback(violation, rollbackNanos))) {
@@ -163,6 +161,16 @@ final class ReportBuilder {
         listWarnings(),
         load,
         ledger);
+  }
+
+  private List<String> listInconclusiveReasons() {
+    List<String> reasons = new ArrayList<>();
+    if (context.getManifest().transport().equals(RunManifest.REPLAY) && !traffic.getNodesWithGaps().isEmpty()) {
+      reasons.add("the recordings of nodes " + NodeRanges.format(traffic.getNodesWithGaps()) + " do not cover the period; collect them, or narrow the period with --from and --to");
+    }
+    violations.stream().flatMap(part -> part.getUndecidedChecks().stream()).limit(Violation.MAX_LISTED_COUNT).forEach(reasons::add);
+    reasons.addAll(CoverageJudge.listInconclusiveReasons(context, cluster.getTruth(), calls, runEndNanos));
+    return reasons;
   }
 
   private OneWayMessages countOneWayMessages() {

@@ -9,7 +9,10 @@ public final class DiskHistory {
   /** The nodes whose disk cannot stand for the member that they were. */
   private final BitSet lost = new BitSet();
 
-  private final BitSet everEmptied = new BitSet();
+  /** The nodes of {@link #lost} whose disk may also be intact. */
+ private final BitSet unknown = new BitSet();
+
+ private final BitSet everEmptied = new BitSet();
   private final BitSet stale = new BitSet();
   private final BitSet fallen = new BitSet();
   private final Int2IntOpenHashMap lastGenerations = new Int2IntOpenHashMap();
@@ -30,7 +33,7 @@ public final class DiskHistory {
     }
     // The old copy of a replaced disk may be that of its predecessor, which is another member.
     if (everEmptied.get(node) || isQuorumStale) {
-      lost.set(node);
+      unknown.clear(node); lost.set(node);
       hasOperatorActed = false;
     }
   }
@@ -38,13 +41,13 @@ public final class DiskHistory {
   /**
    * Notes that a replay does not show what happened to the disk before the node's first process.
    */
-  public void onUnknownDisk(int node) {
+  public void onUnknownDisk(int node) { unknown.set(node, !lost.get(node));
     lost.set(node);
   }
 
   /** Notes that the node has a generation, and so has caught up. */
   public void onAdmission(int node) {
-    lost.clear(node);
+    lost.clear(node); unknown.clear(node);
     stale.clear(node);
   }
 
@@ -54,6 +57,11 @@ public final class DiskHistory {
 
   public boolean hasLostDisks() {
     return !lost.isEmpty();
+  }
+
+  /** Returns whether disks count as lost only because a replay does not show them. */
+  public boolean hasOnlyUnknownDisks() {
+    return !unknown.isEmpty() && unknown.equals(lost);
   }
 
   /** Returns whether a cluster without a quorum may have to wait for an operator. */

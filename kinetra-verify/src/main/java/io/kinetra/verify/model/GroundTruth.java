@@ -114,7 +114,9 @@ public final class GroundTruth {
     return disks.hasLostDisks();
   }
 
-  public boolean needsOperator() {
+  public boolean hasOnlyUnknownDisks() { return disks.hasOnlyUnknownDisks(); }
+
+ public boolean needsOperator() {
     return disks.needsOperator();
   }
 

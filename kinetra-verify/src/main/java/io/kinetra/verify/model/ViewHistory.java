@@ -35,7 +35,7 @@ public final class ViewHistory {
   private record Entry(int number, int[] generations) {}
 
   private final Violations violations;
-  private final boolean isExclusive;
+  private final boolean isExclusive; private final boolean isReplay;
   private final Long2ObjectOpenHashMap<Entry> viewsById = new Long2ObjectOpenHashMap<>();
   private final Int2LongOpenHashMap idsByNumber = new Int2LongOpenHashMap();
   private final Long2LongOpenHashMap removalTimes = new Long2LongOpenHashMap();
@@ -47,7 +47,7 @@ public final class ViewHistory {
 
   public ViewHistory(RunManifest manifest, Violations violations) {
     this.violations = violations;
-    isExclusive = manifest.isExclusive();
+    isExclusive = manifest.isExclusive(); isReplay = manifest.transport().equals(RunManifest.REPLAY);
     empty = new Entry(0, new int[manifest.nodeCount()]);
     latest = empty;
     installed = new Entry[manifest.nodeCount()];
@@ -153,7 +153,7 @@ public final class ViewHistory {
    */
   private void noteEarlierRemovals(long nowNanos, Entry older) {
     for (int node = 0;
-        isExclusive && older.number() < latest.number() && node < installed.length;
+        isReplay && isExclusive && older.number() < latest.number() && node < installed.length;
         node++) {
       int generation = older.generations()[node];
       if (generation != 0 && generation != latest.generations()[node]) {

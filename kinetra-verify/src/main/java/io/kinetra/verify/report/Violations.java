@@ -1,5 +1,7 @@
 package io.kinetra.verify.report;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.TraceEvent;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -13,7 +15,8 @@ public final class Violations {
 
   private final List<Violation> listed = new ArrayList<>();
   private final Object2IntOpenHashMap<String> listedCounts = new Object2IntOpenHashMap<>();
-  private long count;
+  private final SortedSet<String> undecidedChecks = new TreeSet<>();
+ private long count;
 
   @SuppressWarnings("AnnotateFormatMethod")
   public void add(String invariant, long timeNanos, int node, String format, Object... values) {
@@ -50,6 +53,15 @@ public final class Violations {
   /** Adds a {@link EventType#FAILURE} event. */
   public void addFailure(TraceEvent event) {
     add("run", event.getTimeNanos(), event.getNode(), "%s", Records.readNote(event));
+  }
+
+  /** Notes a check that a replay's recordings cannot decide, which makes it inconclusive. */
+  public void addUndecidedCheck(String reason) {
+    undecidedChecks.add(reason);
+  }
+
+  public SortedSet<String> getUndecidedChecks() {
+    return undecidedChecks;
   }
 
   public long getCount() {

@@ -112,6 +112,11 @@ public final class ScriptedHistory {
     return this;
   }
 
+  public ScriptedHistory useReplay() {
+    manifest = RunManifest.of("scripted", RunManifest.REPLAY, 1, NODE_COUNT, NODE_COUNT, true);
+    return this;
+  }
+
   public ScriptedHistory add(double seconds, int node, Consumer<TraceWriter> action) {
     steps.add(new Step(seconds, node, action));
     return this;
