@@ -179,6 +179,14 @@ final class TraceMerger {
           new Mark(
               process.startNanos(), () -> writer.recordRunningProcess(process.startNanos(), node)));
     }
+    if (process.isDataLate()) {
+      marks.add(
+          new Mark(
+              process.startNanos(),
+              () ->
+                  writer.recordNote(
+                      process.startNanos(), node, Records.UNRECORDED_ACTIVATIONS_NOTE)));
+    }
     for (Interval pause : process.pauses()) {
       markEvent(pause.startNanos() + 1, node, ProcessEvent.PAUSE);
       if (!process.isPeriodEnd(pause.endNanos())) {

@@ -8,6 +8,7 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.Application;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.Effect;
 import io.kinetra.api.Reply;
 import io.kinetra.node.storage.FileTrees;
 import io.kinetra.replay.actor.ActorReplay;
@@ -136,6 +137,40 @@ class ActorComparisonTest {
     assertThat(report.warnings()).singleElement().asString().startsWith("gap");
     assertThat(replay(input, application, new Period(null, "1500ms")).getVerdict())
         .isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void otherStoreCallIsInconclusiveUnlessThisBuildRecordedIt() throws IOException {
+    Recordings.record(directory, SCENARIO, createStoreCaller(1));
+    Application changed = createStoreCaller(2);
+    assertThat(replay(directory, changed, Period.WHOLE).getVerdict()).isEqualTo(Verdict.FAIL);
+    for (Path file : FileTrees.listFiles(directory)) {
+      if (file.toString().endsWith(".krec")) {
+        Files.delete(file);
+      }
+    }
+    ActorReport report = replay(directory, changed, Period.WHOLE);
+    assertThat(report.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(report.toText()).contains("other build of Kinetra");
+  }
+
+  private static Application createStoreCaller(long input) {
+    Effect<Long, Long> effect = new Effect<>("kinetra.example", Codecs.LONG, Codecs.LONG);
+    ActorKind<Long, Tiles> kind =
+        ActorKind.<Long, Tiles>of(
+                "world",
+                Codecs.LONG,
+                CODEC,
+                () -> (context, amount, reply) -> context.runEffect(effect, input, outcome -> {}))
+            .withActivationOnDemand();
+    return builder ->
+        builder
+            .addKind(kind)
+            .addEffect(effect, value -> value)
+            .addStartTask(
+                system ->
+                    system.schedule(
+                        Duration.ofMillis(500), () -> system.tell(kind.getRef("w"), 1L)));
   }
 
   /** A recording of a handler that never replied equals that of one that hung. */

@@ -14,6 +14,7 @@ import io.kinetra.verify.report.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.BeforeAll;
@@ -101,7 +102,10 @@ class PartialRecordingTest {
   })
   void periodShowsExactlyItsFaults(String from, String to, String expectedFaults)
       throws IOException {
-    assertThat(describeFaults(replayWithoutViolation(recorded, new Period(from, to), Verdict.PASS)))
+    // Node 4 is down when these periods begin, which they cannot tell from a missing recording.
+    Verdict expected =
+        Arrays.asList("4s", "9s", "18s").contains(from) ? Verdict.INCONCLUSIVE : Verdict.PASS;
+    assertThat(describeFaults(replayWithoutViolation(recorded, new Period(from, to), expected)))
         .isEqualTo(expectedFaults);
   }
 

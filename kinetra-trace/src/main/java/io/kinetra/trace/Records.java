@@ -67,6 +67,9 @@ public final class Records {
   /** The text of the note that a process's later entries may not have reached its recording. */
   public static final String UNFLUSHED_NOTE = "its later events may be unrecorded";
 
+  /** The note of a replayed process whose data loop's recording begins later, or is missing. */
+  public static final String UNRECORDED_ACTIVATIONS_NOTE = "its first activations are unrecorded";
+
   public static String readNote(TraceEvent event) {
     return event.openBody().readString();
   }
@@ -241,8 +244,10 @@ public final class Records {
       @Nullable Refusal refusal,
       int host,
       long fencingToken,
-      int generation, int refutation, int primary) {
- public static Lookup read(TraceEvent event) {
+      int generation,
+      int refutation,
+      int primary) {
+    public static Lookup read(TraceEvent event) {
       WireReader body = event.openBody();
       long nameId = body.readVarLong() - 1;
       long startNanos = event.getTimeNanos() - body.readSignedVarLong();
@@ -254,9 +259,14 @@ public final class Records {
             result,
             null,
             readNode(body),
-            body.readLong(), body.readVarInt(), body.readVarInt(), NodeAddresses.NO_NODE); }
- Refusal refusal = result == RequestResult.REFUSED ? body.readChoice(REFUSALS) : null;
-      return new Lookup(nameId, startNanos, result, refusal, NodeAddresses.NO_NODE, 0, 0, 0, readPrimary(body));
+            body.readLong(),
+            body.readVarInt(),
+            body.readVarInt(),
+            NodeAddresses.NO_NODE);
+      }
+      Refusal refusal = result == RequestResult.REFUSED ? body.readChoice(REFUSALS) : null;
+      return new Lookup(
+          nameId, startNanos, result, refusal, NodeAddresses.NO_NODE, 0, 0, 0, readPrimary(body));
     }
   }
 
@@ -283,8 +293,9 @@ public final class Records {
       @Nullable Refusal refusal,
       int host,
       long fencingToken,
-      long counter, int primary) {
- public static Request read(TraceEvent event) {
+      long counter,
+      int primary) {
+    public static Request read(TraceEvent event) {
       WireReader body = event.openBody();
       long sequence = body.readVarLong();
       long nameId = body.readVarLong() - 1;
@@ -309,7 +320,9 @@ public final class Records {
           result,
           refusal,
           host,
-          fencingToken, counter, readPrimary(body));
+          fencingToken,
+          counter,
+          readPrimary(body));
     }
   }
 

@@ -17,6 +17,7 @@ import io.kinetra.trace.ActorStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class ActivationReplayer {
    *
    * @param period on that process's monotonic clock; earlier inputs run, but are not reported
    * @param isDetailed whether every step is decoded
+   * @param isSameBuild whether this build of Kinetra is known to have written the recording
    * @param replayedVersion the version of the applications that run now, or empty
    */
   record Context(
@@ -41,6 +43,7 @@ final class ActivationReplayer {
       Interval period,
       StepText text,
       boolean isDetailed,
+      BooleanSupplier isSameBuild,
       String replayedVersion) {
     boolean isOtherVersion() {
       return !segment.applicationVersion().equals(replayedVersion);
@@ -274,18 +277,39 @@ final class ActivationReplayer {
     }
     int count =
         mayBeCutOff ? recordedOutputs.size() : Math.max(outputs.size(), recordedOutputs.size());
-    for (int index = 0; index < count; index++) {
+    for (int index = 0; index < count && runner != null; index++) {
       RecordedOutput recorded = index < recordedOutputs.size() ? recordedOutputs.get(index) : null;
       RecordedOutput replayed = index < outputs.size() ? outputs.get(index) : null;
       if (recorded == null || replayed == null || !recorded.matches(replayed)) {
         OutputDifference difference =
             OutputDifference.describe(context.text(), knownKind, recorded, replayed, nowNanos);
-        if (!tryExplain(difference.extent())) {
+        if (!tryExplain(difference.extent()) && !tryExplainByBuild(recorded, replayed)) {
           return difference.text();
         }
       }
     }
     return "";
+  }
+
+  /** The store library runs inside the actor, so that another build of it may make other calls. */
+  private boolean tryExplainByBuild(
+      @Nullable RecordedOutput recorded, @Nullable RecordedOutput replayed) {
+    if (!(isLibraryCall(recorded) || isLibraryCall(replayed))
+        || context.isSameBuild().getAsBoolean()) {
+      return false;
+    }
+    result.addUncompared(
+        "Some calls to the store differ, which the other build of Kinetra that recorded them may explain; replay with that build to compare them.");
+    if (recorded == null || replayed == null || !recorded.matchesExceptPayload(replayed)) {
+      interrupt("they follow a call to the store that another build of Kinetra made differently");
+    }
+    return true;
+  }
+
+  private static boolean isLibraryCall(@Nullable RecordedOutput output) {
+    return output != null
+        && output.type() == RecordedOutput.Type.EFFECT
+        && output.label().startsWith("kinetra.");
   }
 
   /** Notes a difference that the same code can produce, and returns false for any other. */

@@ -2,9 +2,11 @@ package io.kinetra.replay.actor;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Application;
+import io.kinetra.config.BadInputException;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.recording.ActorSegment;
+import io.kinetra.recording.BuildId;
 import io.kinetra.recording.SegmentHeader;
 import io.kinetra.recording.SegmentReader;
 import io.kinetra.recording.SegmentWriter;
@@ -36,6 +38,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +51,11 @@ import org.jspecify.annotations.Nullable;
 public final class ActorReplay {
   private static final int FIRST_REPLAYABLE_FORMAT_VERSION = 3;
 
-  private record ProcessKey(NodeAddress address, long id) {}
+  private record ProcessKey(NodeAddress address, long id) {
+    static ProcessKey of(SegmentHeader header) {
+      return new ProcessKey(header.process().address(), header.process().id());
+    }
+  }
 
   private record ActivationKey(String kindName, String name, long fencingToken) {}
 
@@ -58,6 +65,7 @@ public final class ActorReplay {
   private final String version;
   private final IntSet nameHashes = new IntOpenHashSet();
   private final Warnings warnings = new Warnings();
+  private final Map<Path, Set<ProcessKey>> sameBuildProcessesByDirectory = new HashMap<>();
   private final Set<Path> tornFiles = new HashSet<>();
 
   /** Prepares the replay of {@code selector}'s actor, or of all if it is null. */
@@ -99,6 +107,7 @@ public final class ActorReplay {
   public ActorReport run(List<Path> directories, Function<SegmentHeader, Interval> periods)
       throws IOException {
     List<ActivationResult> results = new ArrayList<>();
+
     boolean hasGap = false;
     for (List<ActorSegment> segments : findSegments(directories)) {
       Interval period = periods.apply(segments.get(0).header());
@@ -169,6 +178,24 @@ public final class ActorReplay {
     return found;
   }
 
+  /** Only the segments of a process's loops name its build. */
+  private boolean isOfSameBuild(ActorSegment segment) {
+    return sameBuildProcessesByDirectory
+        .computeIfAbsent(segment.file().getParent(), ActorReplay::findSameBuildProcesses)
+        .contains(ProcessKey.of(segment.header()));
+  }
+
+  private static Set<ProcessKey> findSameBuildProcesses(Path directory) {
+    try {
+      return RecordingSet.scan(List.of(directory)).processes().stream()
+          .filter(process -> process.getBuildId().equals(BuildId.CURRENT))
+          .map(process -> ProcessKey.of(process.getHeader()))
+          .collect(Collectors.toSet());
+    } catch (IOException | BadInputException e) {
+      return Set.of(); // Without those segments, the build is unknown.
+    }
+  }
+
   private static boolean hasOnlyOldFormats(List<Path> directories) throws IOException {
     boolean hasOldFormat = false;
     for (Path file : RecordingSet.listFiles(directories, SegmentWriter.EXTENSION)) {
@@ -192,10 +219,7 @@ public final class ActorReplay {
         .forEachOrdered(
             segment ->
                 segmentsByProcess
-                    .computeIfAbsent(
-                        new ProcessKey(
-                            segment.header().process().address(), segment.header().process().id()),
-                        unused -> new TreeMap<>())
+                    .computeIfAbsent(ProcessKey.of(segment.header()), unused -> new TreeMap<>())
                     .merge(
                         segment.header().startNanos(),
                         segment,
@@ -237,7 +261,12 @@ public final class ActorReplay {
             segment,
             stripe,
             new ActivationReplayer.Context(
-                segment.header(), period, text, selector != null, version),
+                segment.header(),
+                period,
+                text,
+                selector != null,
+                () -> isOfSameBuild(segment),
+                version),
             replayers);
       }
       replayers.values().forEach(replayer -> results.add(replayer.finish()));

@@ -242,11 +242,17 @@ final class HistoryBuilder {
       warnOfInterval(
           "no recording of the control loop", survey.node, sinceNanos, process.startNanos());
     }
-    long dataNanos = Math.min(toRunTime(survey, survey.firstDataNanos), process.recordedEndNanos());
-    if (dataNanos - process.startNanos() > CRASH_SILENCE_NANOS) {
+    if (process.isDataLate()) {
       warnOfInterval(
-          "no recording of the activations", survey.node, process.startNanos(), dataNanos);
+          "no recording of the activations",
+          survey.node,
+          process.startNanos(),
+          findDataStartNanos(survey));
     }
+  }
+
+  private long findDataStartNanos(ProcessSurvey survey) {
+    return Math.min(toRunTime(survey, survey.firstDataNanos), toRunTime(survey, survey.lastNanos));
   }
 
   private ProcessHistory describeProcess(
@@ -291,6 +297,7 @@ final class HistoryBuilder {
         hasEnded || hasLeft ? aliveNanos : ProcessSurvey.NEVER,
         toRunTime(survey, survey.drainNanos),
         hasLeft,
+        findDataStartNanos(survey) - toRunTime(survey, survey.firstNanos) > CRASH_SILENCE_NANOS,
         survey.hasDataStop || survey.isDataCut,
         position == 0 && evidence.getLastHeardNanos(node, -1) == PeerEvidence.NOT_HEARD
             ? DiskState.INTACT

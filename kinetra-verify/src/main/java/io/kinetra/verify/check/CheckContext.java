@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.scenario.ClusterSpec;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.RunManifest;
 import io.kinetra.verify.model.FigureWindow;
@@ -35,6 +36,10 @@ final class CheckContext {
 
   RunManifest getManifest() {
     return manifest;
+  }
+
+  ClusterSpec getCluster() {
+    return new ClusterSpec(manifest.nodeCount(), manifest.machineCount());
   }
 
   Limits getLimits() {

@@ -1,6 +1,5 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.model.Situation;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.scenario.FaultEffect;
@@ -17,6 +16,7 @@ import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Measurement;
 import io.kinetra.verify.model.NodeRoles;
 import io.kinetra.verify.model.ProcessTable;
+import io.kinetra.verify.model.Situation;
 import io.kinetra.verify.model.ViewHistory;
 import io.kinetra.verify.report.Violations;
 import java.util.BitSet;
@@ -143,7 +143,8 @@ final class ClusterStage {
         truth.invalidate();
       }
       truth.advance(nextSampleNanos + 1);
-      convergence.sample(nextSampleNanos, measurement.hasStarted(nextSampleNanos)); checkRecoveryOfUnknownDisks(nextSampleNanos);
+      convergence.sample(nextSampleNanos, measurement.hasStarted(nextSampleNanos));
+      checkRecoveryOfUnknownDisks(nextSampleNanos);
     }
     truth.advance(timeNanos);
     roles.advance(timeNanos);
@@ -314,7 +315,8 @@ final class ClusterStage {
     if (disks.hasOnlyUnknownDisks() && disks.needsOperator() && truth.isSettled(nowNanos)) {
       Situation situation = truth.getSituation(nowNanos);
       if (situation.core().isEmpty() && situation.responsive().cardinality() == nodeCount) {
-        violations.addUndecidedCheck("the cluster did not recover within 30 s, and the recordings do not show whether its disks were intact");
+        violations.addUndecidedCheck(
+            "the cluster did not recover within 30 s, and the recordings do not show whether its disks were intact");
       }
     }
   }

@@ -73,7 +73,8 @@ final class FalseDeathChecker {
     // A machine that was cut off learns of a removal later than it happened.
     boolean isTimeKnown = removal.isWitnessed() || !processes.hasAssumedNodes();
     if (followsLostView(removal) && truth.hasOnlyUnknownDisks()) {
-      violations.addUndecidedCheck("a recovery removed members, and the recordings do not show whether disks had been lost");
+      violations.addUndecidedCheck(
+          "a recovery removed members, and the recordings do not show whether disks had been lost");
     }
     boolean wasHealthy =
         isTimeKnown

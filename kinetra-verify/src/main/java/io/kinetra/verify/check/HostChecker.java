@@ -115,7 +115,10 @@ final class HostChecker {
     }
     if (nowNanos == Limits.NEVER && process.isUnflushed(unleasedNanos)) {
       // A killed process may have flushed an activation's start, and not the lease before it.
-      violations.addUndecidedCheck("an actor ran on node=" + process.getNode() + " after its last recorded lease, in the last second of a recording that may be incomplete");
+      violations.addUndecidedCheck(
+          "an actor ran on node="
+              + process.getNode()
+              + " after its last recorded lease, in the last second of a recording that may be incomplete");
     } else {
       violations.addForName(
           "S1",
@@ -137,7 +140,6 @@ final class HostChecker {
   private void checkLease(long nowNanos, Activation activation) {
     if (nowNanos - ROUNDING_NANOS >= process.getLeaseExpiryNanos()
         && unleased == null
-        
         && process.isObserved(nowNanos)) {
       unleased = activation;
       unleasedNanos = nowNanos;

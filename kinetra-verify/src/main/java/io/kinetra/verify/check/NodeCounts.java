@@ -2,6 +2,7 @@ package io.kinetra.verify.check;
 
 import io.kinetra.verify.check.CallCounts.Column;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** {@link CallCounts} for each node. A refusal counts at the node that the call was sent to. */
@@ -30,6 +31,12 @@ final class NodeCounts {
   long get(int node, int second, Column column) {
     CallCounts counts = countsByNode.get(node);
     return counts == null ? 0 : counts.get(second, column);
+  }
+
+  CallCounts sumNodes(List<Integer> nodes) {
+    CallCounts sum = new CallCounts();
+    nodes.forEach(node -> sum.addAll(countsByNode.getOrDefault((int) node, new CallCounts())));
+    return sum;
   }
 
   boolean hasNearbyCount(int node, int second, Column column) {

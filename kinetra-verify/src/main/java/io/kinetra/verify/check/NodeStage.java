@@ -245,6 +245,9 @@ final class NodeStage {
       outbox.add(new ClusterEvent.SocketsOpen(nowNanos, node));
     } else if (note.equals(Records.UNFLUSHED_NOTE)) {
       state.process.beginUnflushed(nowNanos);
+    } else if (note.equals(Records.UNRECORDED_ACTIVATIONS_NOTE)) {
+      violations.addUndecidedCheck(
+          "the recorded activations of node=" + node + " do not cover the period");
     }
   }
 

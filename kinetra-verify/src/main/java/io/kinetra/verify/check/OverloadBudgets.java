@@ -22,8 +22,7 @@ final class OverloadBudgets {
   private final CallCounts usedTotals = new CallCounts();
 
   OverloadBudgets(CheckContext context, CallCounts totals, NodeCounts signs) {
-    cluster =
-        new ClusterSpec(context.getManifest().nodeCount(), context.getManifest().machineCount());
+    cluster = context.getCluster();
     this.totals = totals;
     this.signs = signs;
   }

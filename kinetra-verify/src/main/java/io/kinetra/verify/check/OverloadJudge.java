@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.scenario.ClusterSpec;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.RunManifest;
 import io.kinetra.verify.check.CallCounts.Column;
@@ -14,7 +15,8 @@ import io.kinetra.verify.model.ViewHistory;
 import io.kinetra.verify.report.Violations;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -163,26 +165,34 @@ final class OverloadJudge {
     }
   }
 
+  /**
+   * The slow hosts of a machine count together, since a router spends its capacity on the others.
+   */
   void judgeCapacities(Period period, NodeCounts calls) {
-    for (int host = 0; host < context.getManifest().nodeCount(); host++) {
-      judgeCapacity(period, calls, host);
-    }
+    ClusterSpec cluster = context.getCluster();
+    IntStream.range(0, cluster.nodeCount())
+        .filter(
+            host ->
+                period.listSeconds().anyMatch(second -> calls.get(host, second, Column.CALLS) > 0))
+        .boxed()
+        .collect(Collectors.groupingBy(cluster::getMachine, TreeMap::new, Collectors.toList()))
+        .values()
+        .forEach(hosts -> judgeCapacity(period, calls.sumNodes(hosts), hosts));
   }
 
   /**
-   * A host's capacity is at least what it has answered in an earlier window under the same faults.
+   * The hosts' capacity is at least what they have answered in an earlier window under the same
+   * faults.
    */
-  private void judgeCapacity(Period period, NodeCounts calls, int host) {
+  private void judgeCapacity(Period period, CallCounts calls, List<Integer> hosts) {
     long capacity = 0;
     for (int first = period.first(); first + CAPACITY_WINDOW_SECONDS <= period.end(); first++) {
       Period window = new Period(first, first + CAPACITY_WINDOW_SECONDS);
-      ToLongFunction<Column> sumColumn =
-          column -> window.listSeconds().mapToLong(second -> calls.get(host, second, column)).sum();
-      long offeredCount = sumColumn.applyAsLong(Column.CALLS);
+      long offeredCount = calls.sum(window.listSeconds(), Column.CALLS);
       long answeredCount =
           offeredCount
-              - sumColumn.applyAsLong(Column.FAILED)
-              - sumColumn.applyAsLong(Column.OVERLOADED);
+              - calls.sum(window.listSeconds(), Column.FAILED)
+              - calls.sum(window.listSeconds(), Column.OVERLOADED);
       long startNanos = measurement.getSecondNanos(first);
       if (truth.findLastDisturbance(measurement.getSecondNanos(window.end())) >= startNanos) {
         capacity = 0;
@@ -191,10 +201,10 @@ final class OverloadJudge {
         violations.add(
             "S9",
             startNanos,
-            host,
-            "in the next %d s, the slow node=%d answered %d of %d traced requests, although it had shown a capacity of %d",
+            hosts.get(0),
+            "in the next %d s, the slow nodes=%s answered %d of %d traced requests, although they had shown a capacity of %d",
             CAPACITY_WINDOW_SECONDS,
-            host,
+            hosts,
             answeredCount,
             offeredCount,
             capacity);

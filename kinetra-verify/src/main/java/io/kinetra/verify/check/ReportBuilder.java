@@ -105,8 +105,7 @@ final class ReportBuilder {
     ConvergenceChecker convergence = cluster.getConvergence();
     long violationCount = violations.stream().mapToLong(Violations::getCount).sum();
     List<Violation> listed = listViolations();
-    List<String> reasons =
-        inputDefects.isEmpty() ? listInconclusiveReasons() : inputDefects;
+    List<String> reasons = inputDefects.isEmpty() ? listInconclusiveReasons() : inputDefects;
     long rollbackNanos = cluster.getDisks().getQuorumRollbackNanos();
     if (!listed.isEmpty()
         && listed.stream().allMatch(violation -> isExplainedByRollback(violation, rollbackNanos))) {
@@ -165,11 +164,20 @@ final class ReportBuilder {
 
   private List<String> listInconclusiveReasons() {
     List<String> reasons = new ArrayList<>();
-    if (context.getManifest().transport().equals(RunManifest.REPLAY) && !traffic.getNodesWithGaps().isEmpty()) {
-      reasons.add("the recordings of nodes " + NodeRanges.format(traffic.getNodesWithGaps()) + " do not cover the period; collect them, or narrow the period with --from and --to");
+    if (context.getManifest().transport().equals(RunManifest.REPLAY)
+        && !traffic.getNodesWithGaps().isEmpty()) {
+      // The share of time with a quorum is unknown too, so no further reason is given.
+      return List.of(
+          "the recordings of nodes "
+              + NodeRanges.format(traffic.getNodesWithGaps())
+              + " do not cover the period; collect them, or narrow the period with --from and --to");
     }
-    violations.stream().flatMap(part -> part.getUndecidedChecks().stream()).limit(Violation.MAX_LISTED_COUNT).forEach(reasons::add);
-    reasons.addAll(CoverageJudge.listInconclusiveReasons(context, cluster.getTruth(), calls, runEndNanos));
+    violations.stream()
+        .flatMap(part -> part.getUndecidedChecks().stream())
+        .limit(Violation.MAX_LISTED_COUNT)
+        .forEach(reasons::add);
+    reasons.addAll(
+        CoverageJudge.listInconclusiveReasons(context, cluster.getTruth(), calls, runEndNanos));
     return reasons;
   }
 

@@ -10,9 +10,9 @@ public final class DiskHistory {
   private final BitSet lost = new BitSet();
 
   /** The nodes of {@link #lost} whose disk may also be intact. */
- private final BitSet unknown = new BitSet();
+  private final BitSet unknown = new BitSet();
 
- private final BitSet everEmptied = new BitSet();
+  private final BitSet everEmptied = new BitSet();
   private final BitSet stale = new BitSet();
   private final BitSet fallen = new BitSet();
   private final Int2IntOpenHashMap lastGenerations = new Int2IntOpenHashMap();
@@ -33,7 +33,8 @@ public final class DiskHistory {
     }
     // The old copy of a replaced disk may be that of its predecessor, which is another member.
     if (everEmptied.get(node) || isQuorumStale) {
-      unknown.clear(node); lost.set(node);
+      unknown.clear(node);
+      lost.set(node);
       hasOperatorActed = false;
     }
   }
@@ -41,13 +42,15 @@ public final class DiskHistory {
   /**
    * Notes that a replay does not show what happened to the disk before the node's first process.
    */
-  public void onUnknownDisk(int node) { unknown.set(node, !lost.get(node));
+  public void onUnknownDisk(int node) {
+    unknown.set(node, !lost.get(node));
     lost.set(node);
   }
 
   /** Notes that the node has a generation, and so has caught up. */
   public void onAdmission(int node) {
-    lost.clear(node); unknown.clear(node);
+    lost.clear(node);
+    unknown.clear(node);
     stale.clear(node);
   }
 

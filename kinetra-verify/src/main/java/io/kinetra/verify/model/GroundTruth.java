@@ -114,9 +114,11 @@ public final class GroundTruth {
     return disks.hasLostDisks();
   }
 
-  public boolean hasOnlyUnknownDisks() { return disks.hasOnlyUnknownDisks(); }
+  public boolean hasOnlyUnknownDisks() {
+    return disks.hasOnlyUnknownDisks();
+  }
 
- public boolean needsOperator() {
+  public boolean needsOperator() {
     return disks.needsOperator();
   }
 

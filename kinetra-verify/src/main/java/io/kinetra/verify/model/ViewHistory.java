@@ -35,7 +35,8 @@ public final class ViewHistory {
   private record Entry(int number, int[] generations) {}
 
   private final Violations violations;
-  private final boolean isExclusive; private final boolean isReplay;
+  private final boolean isExclusive;
+  private final boolean isReplay;
   private final Long2ObjectOpenHashMap<Entry> viewsById = new Long2ObjectOpenHashMap<>();
   private final Int2LongOpenHashMap idsByNumber = new Int2LongOpenHashMap();
   private final Long2LongOpenHashMap removalTimes = new Long2LongOpenHashMap();
@@ -47,7 +48,8 @@ public final class ViewHistory {
 
   public ViewHistory(RunManifest manifest, Violations violations) {
     this.violations = violations;
-    isExclusive = manifest.isExclusive(); isReplay = manifest.transport().equals(RunManifest.REPLAY);
+    isExclusive = manifest.isExclusive();
+    isReplay = manifest.transport().equals(RunManifest.REPLAY);
     empty = new Entry(0, new int[manifest.nodeCount()]);
     latest = empty;
     installed = new Entry[manifest.nodeCount()];
@@ -70,6 +72,12 @@ public final class ViewHistory {
       return false;
     }
     Entry view = new Entry(change.number(), applyChange(previous, change));
+    if (isReplay
+        && isExclusive
+        && idsByNumber.containsKey(view.number())
+        && Arrays.stream(installed).allMatch(entry -> entry == empty)) {
+      beginNewCluster(nowNanos);
+    }
     viewsById.put(change.id(), view);
     installed[node] = view;
     hasForked |= view.number() <= latest.number() || (previous != null && previous != latest);
@@ -145,6 +153,21 @@ public final class ViewHistory {
 
   public int getViewCount() {
     return viewsById.size();
+  }
+
+  /** A cluster that is founded after every process has ended counts its views anew. */
+  private void beginNewCluster(long nowNanos) {
+    violations.addUndecidedCheck(
+        "a cluster was founded anew at time_ns="
+            + nowNanos
+            + "; replay the periods before and after it separately");
+    for (int node = 0; node < installed.length; node++) {
+      if (latest.generations()[node] != 0) {
+        removalTimes.putIfAbsent(toKey(node, latest.generations()[node]), nowNanos);
+      }
+    }
+    idsByNumber.clear();
+    latest = empty;
   }
 
   /**

@@ -1,13 +1,13 @@
 package io.kinetra.verify.report;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.TraceEvent;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the violations of one task, and formats only those that the report can list. */
@@ -16,7 +16,7 @@ public final class Violations {
   private final List<Violation> listed = new ArrayList<>();
   private final Object2IntOpenHashMap<String> listedCounts = new Object2IntOpenHashMap<>();
   private final SortedSet<String> undecidedChecks = new TreeSet<>();
- private long count;
+  private long count;
 
   @SuppressWarnings("AnnotateFormatMethod")
   public void add(String invariant, long timeNanos, int node, String format, Object... values) {

@@ -70,7 +70,8 @@ public final class ActorExplainer {
             event -> event.getType() == EventType.MOVE && story.findActivation(event) == position)
         .forEach(event -> steps.add(Step.of(event, Step.Kind.ACTOR, EventText.describe(event))));
     Interval lifetime = activation.lifetime();
-    long endNanos = lifetime.endNanos();
+    // The gap that hides an ending belongs to its explanation.
+    long endNanos = lifetime.endNanos() + (activation.ending().equals("unknown") ? 1 : 0);
     if (activation.ending().equals("crashed")) {
       steps.add(
           new Step(
@@ -159,6 +160,7 @@ public final class ActorExplainer {
     String ending =
         switch (activation.ending()) {
           case "crashed" -> "its host crashed";
+          case "unknown" -> "later events of its node are missing";
           case "lost" -> "it lost the name";
           case "stopped" -> describeStop(activation);
           default -> "it lasted to the end of its node's run";

@@ -32,7 +32,8 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
    * One activation.
    *
    * @param lifetime from its first event to its last, its process's end or the end of the run
-   * @param ending {@code stopped}, {@code lost}, {@code crashed} (inferred) or {@code open}
+   * @param ending {@code stopped}, {@code lost}, {@code crashed} (inferred), {@code unknown} after
+   *     a gap in its host's events, or {@code open}
    * @param leases its host's leases during its lifetime
    * @param gaps when its host's events may be missing
    * @param replay null unless the trace is a replay of this actor's steps
@@ -139,9 +140,13 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
         processEnd == null || Records.readProcessEvent(processEnd) == ProcessEvent.STOP
             ? "open"
             : "crashed";
+    long observedEndNanos = host.findObservedEnd(new Interval(last.getTimeNanos(), endNanos));
     if (lastEvent == ActorEvent.STOPPED || lastEvent == ActorEvent.LOST) {
       endNanos = last.getTimeNanos();
       ending = Records.formatConstant(lastEvent);
+    } else if (observedEndNanos < endNanos) {
+      endNanos = observedEndNanos;
+      ending = "unknown";
     }
     List<Interval> running = new ArrayList<>();
     List<Interval> suspended = new ArrayList<>();

@@ -46,6 +46,20 @@ public record HostHistory(List<TraceEvent> events, List<Interval> leases, List<I
         .orElse(null);
   }
 
+  /** Returns the start of the first gap within {@code interval}, or else that interval's end. */
+  long findObservedEnd(Interval interval) {
+    return interval.intersect(gaps).stream()
+        .mapToLong(Interval::startNanos)
+        .min()
+        .orElse(interval.endNanos());
+  }
+
+  /** Returns whether the events just before {@code timeNanos} may be missing. */
+  boolean isAfterMissingEvents(long timeNanos) {
+    return gaps.stream()
+        .anyMatch(gap -> gap.startNanos() < timeNanos && timeNanos <= gap.endNanos());
+  }
+
   private void extendLease(long nowNanos, long expiryNanos) {
     Interval last = leases.isEmpty() ? null : leases.get(leases.size() - 1);
     if (last != null && nowNanos <= last.endNanos()) {

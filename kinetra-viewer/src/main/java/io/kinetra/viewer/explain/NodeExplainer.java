@@ -51,7 +51,7 @@ public final class NodeExplainer {
       TraceIndex index, List<TraceEvent> overview, int node, Interval window) {
     NodeExplainer explainer = new NodeExplainer(index, overview, node, window);
     HostHistory history = HostHistory.read(index, node);
-    history.events().forEach(explainer::addOwnEvent);
+    history.events().forEach(event -> explainer.addOwnEvent(event, history));
     explainer.addLeaseLapses(history);
     explainer.addAccusations();
     overview.stream()
@@ -60,7 +60,7 @@ public final class NodeExplainer {
     return explainer.splitIntoChains();
   }
 
-  private void addOwnEvent(TraceEvent event) {
+  private void addOwnEvent(TraceEvent event, HostHistory history) {
     if (event.getType() == EventType.PROCESS) {
       ProcessEvent change = Records.readProcessEvent(event);
       boolean isFault = change != ProcessEvent.START && change != ProcessEvent.STOP;
@@ -92,6 +92,7 @@ public final class NodeExplainer {
                 "node "
                     + node
                     + (event.getTimeNanos() == baselineNanos
+                            || history.isAfterMissingEvents(event.getTimeNanos())
                         ? " is a member, as generation "
                         : " joins as generation ")
                     + change.generation()));
@@ -124,7 +125,9 @@ public final class NodeExplainer {
       TraceEvent processEnd = history.findProcessEnd(lease.startNanos());
       hasLapsed =
           lease.endNanos() < (processEnd == null ? index.getEndNanos() : processEnd.getTimeNanos());
-      if (hasLapsed) {
+      if (hasLapsed && history.isAfterMissingEvents(lease.endNanos())) {
+        hasLapsed = false; // Its renewal may be among the missing events.
+      } else if (hasLapsed) {
         add(
             new Step(
                 lease.endNanos(),
