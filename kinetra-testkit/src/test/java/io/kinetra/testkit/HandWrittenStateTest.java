@@ -27,7 +27,11 @@ class HandWrittenStateTest {
     /** The first message decodes the state. */
     DEFERRED,
     /** A version byte precedes the record. */
-    PREFIXED
+    PREFIXED,
+    /** Like {@link #DEFERRED}, but a save encodes the initial state until then. */
+    INITIALIZED,
+    /** A header of 16 bytes precedes the record. */
+    LONG_HEADER
   }
 
   interface Balance {
@@ -50,12 +54,18 @@ class HandWrittenStateTest {
     WalletActor(Class<S> type, Encoding encoding) {
       this.type = type;
       this.encoding = encoding;
-      prefixLength = encoding == Encoding.PREFIXED ? 1 : 0;
+      prefixLength = encoding == Encoding.LONG_HEADER ? 16 : encoding == Encoding.PREFIXED ? 1 : 0;
+      if (encoding == Encoding.INITIALIZED) {
+        state = Codecs.fromBytes(Codecs.forType(type), new byte[Integer.BYTES]);
+      }
     }
 
     @Override
     public void onMessage(
         ActorContext<String, String> context, String command, Reply<String> reply) {
+      if (encodedState != null) {
+        state = Codecs.fromBytes(Codecs.forType(type), encodedState);
+      }
       if (command.equals("fill")) {
         state = type.cast(WALLET);
       }
@@ -75,7 +85,7 @@ class HandWrittenStateTest {
     public void restoreState(byte[] bytes) {
       encodedState =
           prefixLength == 0 ? bytes : Arrays.copyOfRange(bytes, prefixLength, bytes.length);
-      if (encoding != Encoding.DEFERRED) {
+      if (encoding != Encoding.DEFERRED && encoding != Encoding.INITIALIZED) {
         getState();
       }
     }
@@ -107,35 +117,36 @@ class HandWrittenStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F25: the schema check misses a deferred decoding",
-      withExceptions = AssertionError.class)
   void doesNotMisreadAStateThatIsDecodedLater() {
     assertStateSurvives(ReorderedWallet.class, Encoding.DEFERRED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F25: the schema check misses a state behind a prefix",
-      withExceptions = AssertionError.class)
   void doesNotMisreadAStateBehindAPrefix() {
     assertStateSurvives(ReorderedWallet.class, Encoding.PREFIXED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F25: a rollback drops components if decoding is deferred",
-      withExceptions = AssertionError.class)
   void keepsAnAppendedComponentThatIsDecodedLater() {
     assertStateSurvives(OldWallet.class, Encoding.DEFERRED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F25: a rollback drops components behind a prefix",
-      withExceptions = AssertionError.class)
   void keepsAnAppendedComponentBehindAPrefix() {
     assertStateSurvives(OldWallet.class, Encoding.PREFIXED);
+  }
+
+  @Test
+  void doesNotMisreadAStateThatReplacesAnInitialOneLater() {
+    assertStateSurvives(ReorderedWallet.class, Encoding.INITIALIZED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F25: no probe finds the codec in every hand-written format",
+      withExceptions = AssertionError.class)
+  void doesNotMisreadAStateBehindALongHeader() {
+    assertStateSurvives(ReorderedWallet.class, Encoding.LONG_HEADER);
   }
 
   private void assertStateSurvives(Class<? extends Balance> otherType, Encoding encoding) {

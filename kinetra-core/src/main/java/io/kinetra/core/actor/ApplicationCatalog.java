@@ -16,7 +16,6 @@ import io.kinetra.api.FencedStore;
 import io.kinetra.api.PartialBatchException;
 import io.kinetra.api.Service;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.MissingValueException;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.MemberProfile;
@@ -25,6 +24,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -167,9 +167,14 @@ public final class ApplicationCatalog {
       if (existing == null) {
         addSharedType("the messages of kind '" + kind.name() + "'", kind.messageCodec());
         addSharedType("the replies of kind '" + kind.name() + "'", kind.replyCodec());
-        Schema stateSchema = probeStateSchema(kind);
-        if (stateSchema != null) {
-          schemas.put(describeMovedState(kind), stateSchema);
+        StateLayout layout = StateLayout.probeKind(kind);
+        if (layout != null) {
+          // Another prefix, such as a higher version, may stand for another type.
+          String prefix = HexFormat.of().formatHex(layout.prefix());
+          schemas.put(
+              describeMovedState(kind) + (prefix.isEmpty() ? "" : " after the bytes " + prefix),
+              layout.schema());
+          stateLayouts.put(kind.name(), layout);
         }
       }
       if (existing == null && kind.factory() instanceof Application parts) {
@@ -248,6 +253,7 @@ public final class ApplicationCatalog {
 
   private final List<BiConsumer<ActorSystem, DeadLetter>> deadLetterHandlers = new ArrayList<>();
   private final Map<String, Schema> schemas = new TreeMap<>();
+  private final TreeMap<String, StateLayout> stateLayouts = new TreeMap<>();
   private final List<String> versions = new ArrayList<>();
   private final List<Service> services = new ArrayList<>();
   private final FencedStores fencedStores = new FencedStores();
@@ -324,9 +330,10 @@ public final class ApplicationCatalog {
     return contracts;
   }
 
-  /** Returns the schema with which {@code kind} restores a moved state, or null if it has none. */
-  public @Nullable Schema findStateSchema(ActorKind<?, ?> kind) {
-    return schemas.get(describeMovedState(kind));
+  /** Returns how {@code kind} restores a moved state, if components can be appended to that. */
+  public @Nullable StateLayout findStateLayout(ActorKind<?, ?> kind) {
+    StateLayout layout = stateLayouts.get(kind.name());
+    return layout != null && layout.isExtensible() ? layout : null;
   }
 
   /** Returns the kinds in the order of their names. */
@@ -373,15 +380,5 @@ public final class ApplicationCatalog {
 
   private static String describeMovedState(ActorKind<?, ?> kind) {
     return "the moved state of kind '" + kind.name() + "'";
-  }
-
-  /** Lets a throwaway actor restore an empty state, which makes a derived codec name its schema. */
-  private static @Nullable Schema probeStateSchema(ActorKind<?, ?> kind) {
-    try {
-      kind.factory().get().restoreState(new byte[0]);
-      return null;
-    } catch (Throwable failure) {
-      return failure instanceof MissingValueException missing ? missing.getSchema() : null;
-    }
   }
 }

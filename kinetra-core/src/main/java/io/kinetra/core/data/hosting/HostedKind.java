@@ -2,7 +2,7 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.core.actor.Input;
-import io.kinetra.core.codec.Schema;
+import io.kinetra.core.actor.StateLayout;
 import io.kinetra.core.data.DurationHistogram;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +32,8 @@ final class HostedKind {
   private final DurationHistogram mailboxDelays = new DurationHistogram();
   private final DurationHistogram tickLateness = new DurationHistogram();
 
-  HostedKind(ActorKind<?, ?> kind, @Nullable Schema stateSchema, ActorRuntime runtime) {
-    movedStates = new MovedStates(stateSchema);
+  HostedKind(ActorKind<?, ?> kind, @Nullable StateLayout stateLayout, ActorRuntime runtime) {
+    movedStates = new MovedStates(stateLayout);
     this.kind = kind;
     this.runtime = runtime;
     isParallel = kind.isParallel();

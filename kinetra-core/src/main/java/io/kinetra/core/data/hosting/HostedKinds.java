@@ -35,7 +35,7 @@ final class HostedKinds implements ActorHost {
     admission = runtime.admission;
     effects = runtime.effects;
     for (ActorKind<?, ?> kind : catalog.getKinds()) {
-      HostedKind hosted = new HostedKind(kind, catalog.findStateSchema(kind), runtime);
+      HostedKind hosted = new HostedKind(kind, catalog.findStateLayout(kind), runtime);
       kindsById.put(ActorKey.computeKindId(kind.name()), hosted);
     }
   }

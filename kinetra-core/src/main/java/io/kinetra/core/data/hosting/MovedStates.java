@@ -3,6 +3,7 @@ package io.kinetra.core.data.hosting;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.StateLayout;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.Schema;
@@ -32,12 +33,14 @@ final class MovedStates {
       @Nullable UnknownComponents components) {}
 
   private final @Nullable Schema schema;
+  private final byte[] prefix;
   final byte[] encodedSchema;
   private final Object2ObjectOpenHashMap<Object, Arrival> keptByActor =
       new Object2ObjectOpenHashMap<>(0);
 
-  MovedStates(@Nullable Schema schema) {
-    this.schema = schema;
+  MovedStates(@Nullable StateLayout layout) {
+    schema = layout == null ? null : layout.schema();
+    prefix = layout == null ? NO_BYTES : layout.prefix();
     encodedSchema = schema == null ? NO_BYTES : schema.toBytes();
   }
 
@@ -53,6 +56,9 @@ final class MovedStates {
     if (state == null) {
       return null;
     }
+    if (!hasPrefix(state)) {
+      return addHeader(claim, NO_BYTES, NO_BYTES, state);
+    }
     if (arrival != null && arrival.stateHash() == computeHash(state)) {
       return addHeader(claim, arrival.stateSchema(), arrival.senderSchema(), state);
     }
@@ -66,7 +72,7 @@ final class MovedStates {
                   claim,
                   kept.createMergedSchema().toBytes(),
                   encodedSchema,
-                  kept.insertInto(state));
+                  addPrefix(kept.insertInto(removePrefix(state), /* allowsAmbiguity= */ true)));
       return wrapped.length <= MAX_LENGTH ? wrapped : addHeader(claim, NO_BYTES, NO_BYTES, state);
     } catch (MalformedMessageException e) {
       return wrapState(actor, state, claim, null); // The actor has saved with another codec.
@@ -87,12 +93,15 @@ final class MovedStates {
     byte[] stateSchema = reader.readBytes();
     byte[] senderSchema = reader.readBytes();
     byte[] state = reader.readRawBytes(reader.getRemaining());
-    if (schema == null || stateSchema.length == 0 || Arrays.equals(stateSchema, encodedSchema)) {
+    if (schema == null
+        || !hasPrefix(state)
+        || stateSchema.length == 0
+        || Arrays.equals(stateSchema, encodedSchema)) {
       return state;
     }
     try {
       UnknownComponents kept =
-          UnknownComponents.extract(state, Schema.fromBytes(stateSchema), schema);
+          UnknownComponents.extract(removePrefix(state), Schema.fromBytes(stateSchema), schema);
       if (!kept.isEmpty()) {
         keptByActor.put(actor, new Arrival(computeHash(state), stateSchema, encodedSchema, kept));
       }
@@ -103,7 +112,9 @@ final class MovedStates {
       byte[] known =
           senderSchema.length == 0
               ? state
-              : UnknownComponents.removeFrom(state, Schema.fromBytes(senderSchema));
+              : addPrefix(
+                  UnknownComponents.removeFrom(
+                      removePrefix(state), Schema.fromBytes(senderSchema)));
       keptByActor.put(
           actor,
           new Arrival(
@@ -113,6 +124,20 @@ final class MovedStates {
               null));
       return known;
     }
+  }
+
+  private boolean hasPrefix(byte[] state) {
+    return Arrays.equals(prefix, 0, prefix.length, state, 0, Math.min(state.length, prefix.length));
+  }
+
+  private byte[] removePrefix(byte[] state) {
+    return prefix.length == 0 ? state : Arrays.copyOfRange(state, prefix.length, state.length);
+  }
+
+  private byte[] addPrefix(byte[] value) {
+    byte[] state = Arrays.copyOf(prefix, prefix.length + value.length);
+    System.arraycopy(value, 0, state, prefix.length, value.length);
+    return state;
   }
 
   private static long computeHash(byte[] state) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.StartReason;
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.StateLayout;
 import io.kinetra.core.codec.Schema;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,8 @@ class MovedStatesTest {
 
   @Test
   void writesAndReadsTheGoldenBytes() {
-    MovedStates states = new MovedStates(Schema.fromBytes(HEX.parseHex(SCHEMA)));
+    MovedStates states =
+        new MovedStates(new StateLayout(Schema.fromBytes(HEX.parseHex(SCHEMA)), new byte[0], true));
     byte[] claim = {0x77};
     String expected = "0177" + "1b" + SCHEMA + "00" + STATE;
 
