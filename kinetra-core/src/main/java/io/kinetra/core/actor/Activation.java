@@ -488,6 +488,9 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     }
     phase = ENDED;
     canSend &= reason != StopReason.LOST;
+    if (extras != null && extras.handOver != null) {
+      extras.handOver.withdrawRefusals();
+    }
     Actor<M, R> stopping = actor;
     if (stopping != null) {
       runStopCallback(() -> stopping.onStop(this, reason, winner));

@@ -19,6 +19,9 @@ public final class HandOver extends Input {
    */
   private static final int MAX_DRAINED_STATE_LENGTH = 16 << 20;
 
+  /** How many further refusals, such as those of retries, each first refusal may lead to. */
+  private static final int MAX_RETRY_COUNT = 32;
+
   private static final int MAX_DEFERRED_BYTES = 4 << 20;
   private static final String OUTCOME_LOSS =
       "it was stopped while it awaited the outcomes of calls";
@@ -28,9 +31,13 @@ public final class HandOver extends Input {
   /** The calls that this request has refused, and whose callbacks have yet to run. */
   private final List<Input> refusedCalls = new ArrayList<>(0);
 
-  /** The refused calls that such a callback has made. Waiting for them too might never end. */
+  /** The refused calls beyond {@link #retryBudget}, which belong to an endless loop. */
   private final List<Input> retriedCalls = new ArrayList<>(0);
 
+  /** The calls that were refused during the running input, which the data loop has not seen. */
+  private final List<Call<?>> unreleasedCalls = new ArrayList<>(0);
+
+  private long retryBudget;
   private long deferredBytes;
   private volatile boolean isFinished;
 
@@ -61,6 +68,7 @@ public final class HandOver extends Input {
       refusedCalls.addAll(previous.refusedCalls);
       retriedCalls.addAll(previous.retriedCalls);
       deferredBytes = previous.deferredBytes;
+      retryBudget = previous.retryBudget;
     }
     return this;
   }
@@ -95,12 +103,28 @@ public final class HandOver extends Input {
   }
 
   boolean tryRefuseCall(Activation<?, ?> activation, Call<?> call) {
-    if (!isRefusingRequest() || !isQuiescing(activation) || call.isStoreCall()) {
+    if (!isRefusingRequest()
+        || !isQuiescing(activation)
+        || call.isStoreCall()
+        || activation.isEnded()) {
       return false;
     }
     Input cause = activation.isInTurn ? activation.getRunningInput() : null;
-    return !(cause instanceof Input.Message)
-        && (refusedCalls.contains(cause) ? retriedCalls : refusedCalls).add(call);
+    if (cause instanceof Input.Message) {
+      return false;
+    }
+    boolean isRetry = refusedCalls.contains(cause);
+    (isRetry && retryBudget == 0 ? retriedCalls : refusedCalls).add(call);
+    retryBudget = isRetry ? Math.max(0, retryBudget - 1) : retryBudget + MAX_RETRY_COUNT;
+    if (cause != null) {
+      unreleasedCalls.add(call);
+    }
+    return true;
+  }
+
+  /** Lets the calls of the running input start after all, because the actor ends in it. */
+  void withdrawRefusals() {
+    unreleasedCalls.forEach(call -> call.outcome = null);
   }
 
   /**
@@ -108,6 +132,7 @@ public final class HandOver extends Input {
    * request has no further effect.
    */
   boolean poll(Activation<?, ?> activation, Input input) {
+    unreleasedCalls.clear();
     refusedCalls.remove(input);
     retriedCalls.remove(input);
     boolean mustStay =

@@ -255,4 +255,28 @@ class DrainCallTest {
 
     assertThat(cluster.create(0, client, Placement.PRIMARY)).isInstanceOf(Outcome.Ok.class);
   }
+
+  private void askWithRetries(ActorSystem system, int attemptCount) {
+    system.ask(
+        server,
+        0L,
+        outcome -> {
+          outcomes.add(outcome);
+          if (attemptCount > 1) {
+            askWithRetries(system, attemptCount - 1);
+          }
+        });
+  }
+
+  @Test
+  void deliversTheRefusalOfEachRetry() {
+    createClient(
+        context ->
+            context.ask(
+                server, 10_500L, Duration.ofSeconds(20), outcome -> askWithRetries(context, 10)));
+
+    drainWithin(12);
+
+    assertThat(outcomes).hasSize(10).allMatch(Outcome.Refused.class::isInstance);
+  }
 }

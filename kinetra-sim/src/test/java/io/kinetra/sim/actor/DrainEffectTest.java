@@ -9,6 +9,7 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Owner;
+import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.data.hosting.ExecutorConfig;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** The effects that actors and start tasks run during a drain. */
 class DrainEffectTest {
+  private static final long STOP_AFTER_TIMEOUT = 1;
   private static final Effect<Long, Long> WRITE =
       new Effect<>("write", Codecs.LONG, Codecs.LONG).withMaxConcurrency(2);
   private static final ActorKind<Long, Long> ROOM =
@@ -26,7 +28,18 @@ class DrainEffectTest {
 
   private static final class Room implements Actor<Long, Long> {
     @Override
-    public void onMessage(ActorContext<Long, Long> context, Long message, Reply<Long> reply) {}
+    public void onMessage(ActorContext<Long, Long> context, Long message, Reply<Long> reply) {
+      if (message == STOP_AFTER_TIMEOUT) {
+        context.ask(
+            ROOM.getRef("silent"),
+            0L,
+            Duration.ofMillis(10_500),
+            timeout -> {
+              context.runEffect(WRITE, 0L, outcome -> {});
+              context.stop();
+            });
+      }
+    }
 
     @Override
     public void onStop(ActorContext<Long, Long> context, StopReason reason, Owner winner) {
@@ -37,8 +50,8 @@ class DrainEffectTest {
   private final MoveLog moves = new MoveLog();
   private long writeCount;
 
-  private SimulatedCluster startCluster(int queueCapacity) {
-    return SimulatedCluster.builder(1, 1)
+  private SimulatedCluster startCluster(int nodeCount, int queueCapacity) {
+    return SimulatedCluster.builder(1, nodeCount)
         .addApplication(builder -> builder.addKind(ROOM).addEffect(WRITE, input -> ++writeCount))
         .addEventSink(node -> moves)
         .setConfig(ExecutorConfig.EFFECT_QUEUE_CAPACITY.name(), Integer.toString(queueCapacity))
@@ -53,7 +66,7 @@ class DrainEffectTest {
   }
 
   private void drainRooms(int queueCapacity) {
-    try (SimulatedCluster cluster = startCluster(queueCapacity)) {
+    try (SimulatedCluster cluster = startCluster(1, queueCapacity)) {
       cluster.execute(
           0,
           system ->
@@ -83,10 +96,23 @@ class DrainEffectTest {
 
   @Test
   void leavesAlthoughATaskRunsOneEffectAfterAnother() {
-    try (SimulatedCluster cluster = startCluster(500)) {
+    try (SimulatedCluster cluster = startCluster(1, 500)) {
       drainNode(cluster.execute(0, DrainEffectTest::writeInLoop));
 
       assertThat(writeCount).isPositive();
+    }
+  }
+
+  @Test
+  void runsTheLastEffectsOfAnActorThatStopsWhileItsCallsAreRefused() {
+    try (SimulatedCluster cluster = startCluster(2, 500)) {
+      cluster.runUntilConverged(Duration.ofSeconds(10));
+      cluster.create(0, ROOM.getRef("job"), Placement.LOCAL);
+      cluster.create(1, ROOM.getRef("silent"), Placement.LOCAL);
+
+      drainNode(cluster.execute(0, system -> system.tell(ROOM.getRef("job"), STOP_AFTER_TIMEOUT)));
+
+      assertThat(writeCount).isEqualTo(2);
     }
   }
 }

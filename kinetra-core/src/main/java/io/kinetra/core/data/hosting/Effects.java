@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The effects that have no result yet. Each effect has its own queue, concurrency and memory, so a
@@ -171,6 +172,14 @@ public final class Effects extends DataComponent {
   /** Refuses all further calls, other than those to the checkpoint store. */
   void close() {
     isClosed = true;
+  }
+
+  boolean hasUnfinishedActorCall() {
+    return Stream.concat(
+            queues.values().stream()
+                .flatMap(queue -> Stream.concat(queue.waiting.stream(), queue.suspended.stream())),
+            running.values().stream().flatMap(List::stream))
+        .anyMatch(invocation -> invocation.call.caller != null && invocation.call.outcome == null);
   }
 
   /** Returns whether the latest waiting call of some effect is that of an actor that has ended. */
@@ -331,6 +340,9 @@ public final class Effects extends DataComponent {
     }
     if (caller.hasLostName || invocation.generation != cluster.getState().generation()) {
       queue.byteCount -= invocation.size;
+      if (!caller.hasLostName) {
+        reportIfFinal(invocation.call);
+      }
       invocation.complete(
           new Outcome.Refused<>(
               Refusal.UNAVAILABLE, "the actor lost its lease before the effect started"));

@@ -4,12 +4,14 @@ import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.Objects;
 
 /**
  * The writes to the checkpoint store that activations start as they end. No callback can repeat
  * them, so the node does: they wait for room in their effect's queue, and a drain waits for them.
- * The store's fencing orders them against a successor's writes.
+ * So does the release of a name, because a successor's restore would fence them.
  */
 final class FinalWrites extends DataComponent {
   private static final long RETRY_NANOS = 250_000_000;
@@ -20,9 +22,17 @@ final class FinalWrites extends DataComponent {
   /** {@code call} keeps the payload, and each attempt is a copy of it. */
   private record Write(HostedActor actor, Call<?> call, long deadlineNanos) {}
 
+  /** The unfinished writes of one activation. */
+  private static final class Barrier {
+    int writeCount;
+    Runnable listener = () -> {};
+  }
+
   private final Effects effects;
   private final long maxBytes;
   private final ArrayDeque<Write> waiting = new ArrayDeque<>(0);
+  private final Object2ObjectOpenHashMap<HostedActor, Barrier> barriersByActor =
+      new Object2ObjectOpenHashMap<>(0);
   private int count;
   private long byteCount;
   private boolean isRetryScheduled;
@@ -48,9 +58,20 @@ final class FinalWrites extends DataComponent {
       reportLoss(write, "the waiting writes of stopped actors exceed actor.max_effect_size");
     } else {
       count++;
+      barriersByActor.computeIfAbsent(actor, unused -> new Barrier()).writeCount++;
       byteCount += call.payload.length;
       waiting.add(write);
       startWaiting();
+    }
+  }
+
+  /** Runs {@code listener} when the ended {@code actor} has no write left. */
+  void awaitWrites(HostedActor actor, Runnable listener) {
+    Barrier barrier = count == 0 ? null : barriersByActor.get(actor);
+    if (barrier == null) {
+      listener.run();
+    } else {
+      barrier.listener = listener;
     }
   }
 
@@ -77,6 +98,11 @@ final class FinalWrites extends DataComponent {
     byteCount -= write.call().payload.length;
     if (hasFailed) {
       reportLoss(write, String.valueOf(attempt.outcome));
+    }
+    Barrier barrier = Objects.requireNonNull(barriersByActor.get(write.actor()));
+    if (--barrier.writeCount == 0) {
+      barriersByActor.remove(write.actor());
+      barrier.listener.run();
     }
   }
 

@@ -6,6 +6,7 @@ import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.migration.ActorHost;
+import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.placement.WorkCounters;
 import io.kinetra.core.data.registry.Registrar;
@@ -106,6 +107,16 @@ final class HostedKinds implements ActorHost {
   @Override
   public void claim(ActorKey key, @Nullable Predecessor predecessor, PendingStart start) {
     registrar.claim(createActor(key, start), predecessor);
+  }
+
+  @Override
+  public void awaitFinalWrites(MovableActor actor, Runnable listener) {
+    effects.finalWrites.awaitWrites((HostedActor) actor, listener);
+  }
+
+  @Override
+  public boolean hasUnfinishedActorEffect() {
+    return effects.hasUnfinishedActorCall() || effects.finalWrites.getCount() > 0;
   }
 
   @Override

@@ -32,6 +32,12 @@ public interface ActorHost {
   /** Returns whether this node awaits no effect. */
   boolean areEffectsComplete();
 
+  /** Returns whether an effect that an actor has started lacks its outcome. */
+  boolean hasUnfinishedActorEffect();
+
+  /** Runs {@code listener} after the writes that {@code actor} started as it ended. */
+  void awaitFinalWrites(MovableActor actor, Runnable listener);
+
   /** Returns whether effects that actors started as they ended are waiting for their turn. */
   boolean hasWaitingFinalEffect();
 

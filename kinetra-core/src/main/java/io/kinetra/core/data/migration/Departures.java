@@ -207,12 +207,17 @@ public final class Departures extends DataComponent {
       discard(departure, DeadLetters.LEASE_LOST);
       return;
     }
+    Runnable markFlushed =
+        () -> {
+          if (departure.phase == Phase.STOPPED) {
+            departure.phase = Phase.FLUSHED;
+            active.add(departure);
+          }
+        };
+    // Without a moved state, the successor knows only what has reached the store.
     outputs.awaitAllOutput(
         actor.getKey(),
-        () -> {
-          departure.phase = Phase.FLUSHED;
-          active.add(departure);
-        });
+        state == null ? () -> host.awaitFinalWrites(actor, markFlushed) : markFlushed);
   }
 
   /**

@@ -189,14 +189,22 @@ public final class Drain extends DataComponent {
     handleView(previous);
     if (registrar.getCount() == 0) {
       View view = previous.getView();
-      output.sendCommand(
-          new ControlCommand.ReportNoActors(view.getGeneration(view.findSlot(selfAddress))));
+      reportNoActors(view.getGeneration(view.findSlot(selfAddress)));
     }
     candidates.clear();
     attemptsByName.clear();
     havePeersStopped = false;
     lastBarrier = null;
     hasAskedToLeave = false;
+  }
+
+  /** The report lets a stopping process exit, so it waits for the actors' last effects. */
+  private void reportNoActors(int generation) {
+    if (!host.hasUnfinishedActorEffect()) {
+      output.sendCommand(new ControlCommand.ReportNoActors(generation));
+    } else if (!cluster.isLeased()) {
+      time.scheduleAfter(LISTING_INTERVAL_NANOS, () -> reportNoActors(generation));
+    }
   }
 
   private IntList listStayingPeers(View view) {
