@@ -8,7 +8,11 @@ public interface ActorContext<M, R> extends ActorSystem {
   /** Returns an unpinned reference to this actor's name. */
   ActorRef<M, R> getSelf();
 
-  /** Returns a number greater than the token of every earlier activation of this name. */
+  /**
+   * Returns a number greater than the token of every earlier activation of this name. Under the
+   * policy {@code available}, that holds on each side of a split. After the loss of all data
+   * directories, it needs a store or a token floor.
+   */
   long getFencingToken();
 
   /**

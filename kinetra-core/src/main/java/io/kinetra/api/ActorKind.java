@@ -44,7 +44,8 @@ public record ActorKind<M, R>(
   /**
    * Returns this kind with the promise that its actors, factory and codecs share no mutable state
    * with any other code. Each actor still runs on one thread at a time, but a slow or busy one then
-   * runs on a thread of its own, and a stuck one does not end its node.
+   * runs on a thread of its own, and a stuck one does not end its node, unless 8 others are stuck
+   * there.
    */
   public ActorKind<M, R> withParallelExecution() {
     return new ActorKind<>(name, messageCodec, replyCodec, factory, isActivatedOnDemand, true);

@@ -43,7 +43,8 @@ public interface ActorSystem {
 
   /**
    * Sends a one-way message, which is handled at most once and in order with the other messages
-   * from this node to the same activation.
+   * from this sender to the same activation. Each actor of a parallel kind is a sender, and so is
+   * all other code of a node together.
    *
    * @return false if this node refused the message, which is then certainly not handled. An actor
    *     of a parallel kind sends when its callback ends, so it does not learn of a full queue or a
@@ -54,7 +55,10 @@ public interface ActorSystem {
   /** Sends a request with the configured {@code actor.request_timeout}. */
   <M, R> void ask(ActorRef<M, R> target, M message, Consumer<Outcome<R>> callback);
 
-  /** Sends a request; {@code callback} runs exactly once, at the latest after {@code timeout}. */
+  /**
+   * Sends a request, whose one outcome is decided within {@code timeout}. An actor gets it only
+   * while it runs.
+   */
   <M, R> void ask(
       ActorRef<M, R> target, M message, Duration timeout, Consumer<Outcome<R>> callback);
 

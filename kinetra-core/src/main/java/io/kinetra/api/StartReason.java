@@ -6,6 +6,9 @@ public enum StartReason {
   CREATED,
   /** A message arrived for a name without an owner, and the kind is activated on demand. */
   ON_DEMAND,
-  /** The previous host drained, and {@link Actor#restoreState} has received its state. */
+  /**
+   * The actor has moved, in a drain or by placement, and {@link Actor#restoreState} has received
+   * its state.
+   */
   MIGRATED
 }

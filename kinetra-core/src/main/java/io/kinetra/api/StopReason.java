@@ -4,7 +4,7 @@ package io.kinetra.api;
 public enum StopReason {
   /** The actor called {@link ActorContext#stop}. */
   FINISHED,
-  /** The node drains, and the actor's state moves to another node. */
+  /** The actor's state moves to another node, in a drain or by placement. */
   MIGRATED,
   /** The name has, or may have had, another owner. */
   LOST,
