@@ -17,7 +17,8 @@ A gateway whose executor lags behind its acknowledgements can still miss such a 
 
 ## Test
 
-The original reproduction; it is a race, so no test in CI shows it.
+The original reproduction; it is a race, so no test in CI fails without the gateway's change. `WatchAcrossMoveTest` shows in the
+simulator that an immediate renewal gets the result, and has the lagging one as an expected failure.
 
 ## Cost
 
