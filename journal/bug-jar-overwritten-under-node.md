@@ -11,4 +11,7 @@ directory is not locked yet at that time, so each copy is named after its conten
 **Test.** `ApplicationLoaderTest.loadsClassesAfterADeployHasOverwrittenTheJars`.
 
 **Cost.** The jars' size on disk, and one copy at each start. Code that looks for files beside its own jar no longer finds them. A
-directory of classes is read in place, and so is a jar that cannot be copied, with a warning.
+jar that cannot be copied is read in place, with a warning.
+
+**Follow-up.** A directory of classes was still read in place. It is now archived in the same way
+(`ApplicationLoaderTest.loadsClassesAfterTheirDirectoryWasRebuilt`).

@@ -22,3 +22,8 @@ that 0.2.0 left in the middle of a rotation has no comment, so its next step is 
 ## Cost
 
 None. Every release ignores comments in key files.
+
+## Follow-up
+
+An independent model-run test showed that a rotation which 0.2.0 had begun could still be undone, because its file marks no key. `key promote` now refuses
+such a file, and prints the line to append (`KeyPromotionTest`).

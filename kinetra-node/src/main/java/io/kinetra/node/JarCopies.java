@@ -2,12 +2,15 @@ package io.kinetra.node;
 
 import io.kinetra.config.PrivateFiles;
 import io.kinetra.node.storage.FileTrees;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.security.DigestInputStream;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -19,6 +22,9 @@ import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +46,7 @@ public final class JarCopies {
     jars.forEach(this::addJar);
   }
 
-  /** Returns the class path. A directory, or a jar that could not be copied, stands for itself. */
+  /** Returns the class path. An entry that could not be copied stands for itself. */
   public List<Path> getPaths() {
     return copiesByOriginal.values().stream().distinct().toList();
   }
@@ -60,11 +66,11 @@ public final class JarCopies {
 
   private void addJar(Path jar) {
     Path original = jar.toAbsolutePath().normalize();
-    if (copiesByOriginal.putIfAbsent(original, jar) != null || !Files.isRegularFile(jar)) {
+    if (copiesByOriginal.putIfAbsent(original, jar) != null || !Files.exists(jar)) {
       return;
     }
     try {
-      List<Path> libraries = readClassPath(jar);
+      List<Path> libraries = Files.isDirectory(jar) ? List.of() : readClassPath(jar);
       copiesByOriginal.put(original, copyJar(jar));
       libraries.stream().filter(Files::exists).forEach(this::addJar);
     } catch (IOException | IllegalArgumentException | NoSuchAlgorithmException e) {
@@ -80,12 +86,38 @@ public final class JarCopies {
     PrivateFiles.createDirectories(directory);
     Path temporaryFile = Files.createTempFile(directory, null, null);
     MessageDigest digest = MessageDigest.getInstance("SHA-256");
-    try (InputStream content = new DigestInputStream(Files.newInputStream(jar), digest)) {
-      Files.copy(content, temporaryFile, StandardCopyOption.REPLACE_EXISTING);
+    try {
+      try (OutputStream output =
+          new BufferedOutputStream(
+              new DigestOutputStream(Files.newOutputStream(temporaryFile), digest))) {
+        if (Files.isDirectory(jar)) {
+          archiveClasses(jar.toRealPath(), output);
+        } else {
+          Files.copy(jar, output);
+        }
+      }
       String name = HexFormat.of().formatHex(digest.digest(), 0, 8) + "-" + jar.getFileName();
       return Files.move(temporaryFile, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  private void archiveClasses(Path root, OutputStream output) throws IOException {
+    if (directory.toRealPath().startsWith(root)) {
+      throw new IOException("it contains the data directory");
+    }
+    try (ZipOutputStream archive = new ZipOutputStream(output);
+        Stream<Path> paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path path : paths.skip(1).sorted().toList()) {
+        ZipEntry entry = new ZipEntry(root.relativize(path) + (Files.isDirectory(path) ? "/" : ""));
+        archive.putNextEntry(entry.setLastModifiedTime(Files.getLastModifiedTime(path)));
+        if (Files.isRegularFile(path)) {
+          Files.copy(path, archive);
+        }
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 

@@ -131,4 +131,19 @@ class ApplicationLoaderTest {
     assertThatThrownBy(() -> ApplicationLoader.loadApplications(jars))
         .hasMessageContaining("game.Missing not found");
   }
+
+  @Test
+  void loadsClassesAfterTheirDirectoryWasRebuilt(@TempDir Path copyDirectory) throws Exception {
+    compileApplication();
+    ClassLoader loader =
+        ApplicationLoader.loadApplications(
+                new JarCopies(List.of(directory), copyDirectory).getPaths())
+            .get(0)
+            .getClass()
+            .getClassLoader();
+
+    Files.delete(directory.resolve("Receipt.class"));
+
+    assertThat(loader.loadClass("Receipt").getClassLoader()).isSameAs(loader);
+  }
 }

@@ -58,6 +58,14 @@ public final class KeyCommand {
   void promoteKey(@Parameters(paramLabel = "FILE") Path file) throws IOException {
     List<ClusterKey> keys = readKeys(file, 2, "use `kinetra key add` first");
     checkNotNew(file, keys.get(0), "is already promoted; continue with `kinetra key retire`");
+    String comment = formatNewKeyComment(keys.get(1));
+    if (!PrivateFiles.readText(file).contains(comment)) {
+      throw new BadInputException(
+          file
+              + " does not say which key is new; if it is the second, append the line '"
+              + comment
+              + "'");
+    }
     Collections.reverse(keys);
     writeKeys(file, keys, formatNewKeyComment(keys.get(0)) + "\n");
   }
