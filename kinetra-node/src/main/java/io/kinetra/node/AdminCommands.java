@@ -1,5 +1,6 @@
 package io.kinetra.node;
 
+import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminHandler;
@@ -27,6 +28,9 @@ public final class AdminCommands {
 
   /** Starts {@link KinetraNode#recover}; the argument is empty or the token floor. */
   public static final String RECOVER = "recover";
+
+  /** Responds with some of the members that a recovery waits for, in the form of a status. */
+  public static final String MISSING_MEMBERS = "missing-members";
 
   /** Asks for a view whose active wire version is the argument. */
   public static final String UPGRADE = "upgrade";
@@ -93,10 +97,9 @@ public final class AdminCommands {
           }
         });
     handlers.put(INITIALIZE, (argument, response) -> runtime.initialize(parseTokenFloor(argument)));
+    handlers.put(RECOVER, (argument, response) -> runtime.recover(parseTokenFloor(argument)));
     handlers.put(
-        RECOVER,
-        (argument, response) ->
-            runtime.control.submitCommand(new ControlCommand.Recover(parseTokenFloor(argument))));
+        MISSING_MEMBERS, (argument, response) -> response.write(encodeMissingMembers(runtime)));
     handlers.put(
         UPGRADE,
         (argument, response) ->
@@ -104,6 +107,18 @@ public final class AdminCommands {
                 new ControlCommand.RaiseWireVersion(Integer.parseInt(argument))));
     addDrainCommands(runtime, handlers);
     return handlers;
+  }
+
+  private static byte[] encodeMissingMembers(NodeRuntime runtime)
+      throws IOException, InterruptedException {
+    Blocker blocker =
+        awaitResult(runtime.control.requestStatus().orTimeout(5, TimeUnit.SECONDS)).blocker();
+    return StatusJson.write(
+        Map.of(
+            "members",
+            blocker.addresses().stream()
+                .map(address -> Map.of("address", address.toString()))
+                .toList()));
   }
 
   private static void addDrainCommands(NodeRuntime runtime, Map<String, AdminHandler> handlers) {

@@ -18,11 +18,13 @@ final class BlockerLog {
   private static final int MAX_PROBE_COUNT = 3;
 
   private final NodeSettings settings;
+  private final StoreFloorReader storeFloors;
   private Blocker previous = Blocker.NONE;
   private int unchangedCount;
   private volatile String otherRelease = "";
 
-  BlockerLog(NodeSettings settings) {
+  BlockerLog(NodeSettings settings, StoreFloorReader storeFloors) {
+    this.storeFloors = storeFloors;
     this.settings = settings;
   }
 
@@ -30,6 +32,10 @@ final class BlockerLog {
    * Nodes of another release seem silent, and the advice to recover without them would be wrong.
    */
   String describeBlocker(Blocker blocker) {
+    String foundingBlocker = storeFloors.getBlocker();
+    if (blocker.reason() == Blocker.Reason.NO_CLUSTER && !foundingBlocker.isEmpty()) {
+      return foundingBlocker;
+    }
     String release = otherRelease;
     return blocker.reason() == Blocker.Reason.NONE || release.isEmpty()
         ? blocker.describe()

@@ -8,7 +8,6 @@ import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Service;
 import io.kinetra.core.model.ClusterState;
-import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminHandler;
 import io.kinetra.node.support.DaemonThreads;
@@ -287,7 +286,7 @@ public final class KinetraNode implements AutoCloseable {
 
   /** Like {@link #recover()}, with fencing tokens above {@code tokenFloor}. */
   public void recover(long tokenFloor) {
-    runtime.control.submitCommand(new ControlCommand.Recover(tokenFloor));
+    runtime.recover(tokenFloor);
   }
 
   /** Moves this node's actors to other nodes, leaves and stops; returns {@link #getTermination}. */

@@ -92,6 +92,7 @@ final class NodeRuntime {
   private volatile long serviceClusterId;
 
   private final StoreIdCheck storeIds;
+  private final StoreFloorReader storeFloors;
   final NodeResources resources;
   private final LogQueue logQueue;
   private final DrainMonitor drainMonitor;
@@ -118,7 +119,6 @@ final class NodeRuntime {
     this.settings = settings;
     this.resources = resources;
     config = builder.config;
-    blockerLog = new BlockerLog(settings);
     drainMonitor = new DrainMonitor(stopRequest, config.get(NodeConfig.DRAIN_TIMEOUT));
     clock = builder.clock;
     restartReservation = new RestartReservation(clock);
@@ -132,6 +132,10 @@ final class NodeRuntime {
     services = catalog.getServices();
     storeIds = new StoreIdCheck(catalog.findStore(), dataDirectory, this::drainAndFail);
     catalog.setStoreGuard(storeIds);
+    storeFloors =
+        new StoreFloorReader(
+            catalog.findStore(), () -> serviceClusterId == 0 && !stopRequest.isDone());
+    blockerLog = new BlockerLog(settings, storeFloors);
     startServices(builder, hint);
     ExecutorService recorderThread =
         Executors.newSingleThreadExecutor(DaemonThreads.createFactory("recorder"));
@@ -343,11 +347,28 @@ final class NodeRuntime {
               + settings.seeds().getUnresolvedSeeds()
               + " have no address");
     }
-    submitCommand(
-        new ControlCommand.Initialize(
-            tokenFloor,
-            /* isFirstStart= */ false,
-            settings.seeds().getPropagationNanos(config.get(NodeConfig.SEED_REFRESH_INTERVAL))));
+    submitCommand(new ControlCommand.RaiseTokenFloor(tokenFloor));
+    long seedDelayNanos =
+        settings.seeds().getPropagationNanos(config.get(NodeConfig.SEED_REFRESH_INTERVAL));
+    var unused =
+        storeFloors
+            .readForFounding()
+            .thenApply(
+                storeFloor ->
+                    new ControlCommand.Initialize(
+                        Math.max(tokenFloor, storeFloor),
+                        /* isFirstStart= */ false,
+                        seedDelayNanos))
+            .thenAccept(this::submitCommand);
+  }
+
+  void recover(long tokenFloor) {
+    submitCommand(new ControlCommand.RaiseTokenFloor(tokenFloor));
+    var unused =
+        storeFloors
+            .readForRecovery()
+            .thenApply(storeFloor -> new ControlCommand.Recover(Math.max(tokenFloor, storeFloor)))
+            .thenAccept(this::submitCommand);
   }
 
   /** Starts a drain, which ends in a stop request at the latest after the drain timeout. */

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import javax.sql.DataSource;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,19 @@ final class DefaultStore implements Service {
     if (nodeFile != null) {
       nodeFile.deleteAnnouncement();
     }
+  }
+
+  /** Returns whether a node has joined a cluster, which determines the file. */
+  synchronized boolean hasJoined() {
+    return nodeFiles.values().stream().anyMatch(nodeFile -> nodeFile.getClusterId() != 0);
+  }
+
+  synchronized Set<Path> listEarlierFiles() throws IOException {
+    Set<Path> files = new TreeSet<>();
+    for (DefaultStoreFile nodeFile : nodeFiles.values()) {
+      nodeFile.findEarlierFile().ifPresent(files::add);
+    }
+    return files;
   }
 
   synchronized DataSource open(boolean mayCreate) throws IOException {

@@ -94,6 +94,14 @@ final class DefaultStoreFile {
     return environment.clusterId().getAsLong();
   }
 
+  /** Returns the file of an earlier cluster, which a founding on this node would take over. */
+  Optional<Path> findEarlierFile() throws IOException {
+    if (environment.storeId().getAsLong() != 0) {
+      return Optional.empty();
+    }
+    return Files.exists(ownPath) ? Optional.of(ownPath.toRealPath()) : findSeedFile();
+  }
+
   /** Returns the cluster's file; the node must have joined. */
   Path resolveFile() throws IOException {
     Path link =

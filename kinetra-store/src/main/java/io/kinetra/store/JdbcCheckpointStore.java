@@ -3,6 +3,7 @@ package io.kinetra.store;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.PartialBatchException;
 import io.kinetra.api.Service;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -12,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -25,19 +25,23 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
   public static final String URL_VARIABLE = "KINETRA_STORE_URL";
 
   private final Database database;
+  private final @Nullable DefaultStore defaultStore;
   private final BatchRunner batches;
   private final List<Service> services;
   private final Map<String, Long> pollMillisByKind = new ConcurrentHashMap<>();
 
   /** Uses the caller's pool, which stays open when this store is closed. */
   public JdbcCheckpointStore(DataSource dataSource) {
-    this(new Database(mayCreate -> dataSource, /* ownsPool= */ false, /* opensBeforeJoin= */ true));
+    this(
+        new Database(mayCreate -> dataSource, /* ownsPool= */ false, /* opensBeforeJoin= */ true),
+        null);
   }
 
-  private JdbcCheckpointStore(Database database, Service... otherServices) {
+  private JdbcCheckpointStore(Database database, @Nullable DefaultStore defaultStore) {
+    this.defaultStore = defaultStore;
     this.database = database;
     batches = new BatchRunner(database);
-    services = Stream.concat(Stream.of(database), Stream.of(otherServices)).toList();
+    services = defaultStore == null ? List.of(database) : List.of(database, defaultStore);
   }
 
   /**
@@ -69,7 +73,8 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
   public static JdbcCheckpointStore open(String url) {
     return new JdbcCheckpointStore(
         new Database(
-            ConnectionPools.createOpener(url), /* ownsPool= */ true, /* opensBeforeJoin= */ true));
+            ConnectionPools.createOpener(url), /* ownsPool= */ true, /* opensBeforeJoin= */ true),
+        null);
   }
 
   /**
@@ -156,10 +161,27 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
 
   @Override
   public long getHighestToken() throws SQLException {
+    if (defaultStore != null && !defaultStore.hasJoined()) {
+      return readHighestTokenBeforeJoin(defaultStore);
+    }
     return database.executeForCluster(
         (dialect, connection) ->
             dialect.queryNumber(
                 connection, "SELECT max(fencing_token) FROM kinetra_checkpoint_v1"));
+  }
+
+  private static long readHighestTokenBeforeJoin(DefaultStore defaultStore) throws SQLException {
+    long highestToken = 0;
+    try {
+      for (Path file : defaultStore.listEarlierFiles()) {
+        try (JdbcCheckpointStore store = openEmbedded(file)) {
+          highestToken = Math.max(highestToken, store.getHighestToken());
+        }
+      }
+    } catch (IOException cause) {
+      throw StoreFailure.classify(cause);
+    }
+    return highestToken;
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.gateway.Gateway;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
@@ -162,6 +163,61 @@ class StoreOnNodesTest {
       exchange(node, 0, 1);
 
       assertThat(node.findServiceProblems()).isEmpty();
+    }
+  }
+
+  @Test
+  @DisabledIfEnvironmentVariable(named = JdbcCheckpointStore.URL_VARIABLE, matches = ".+")
+  void foundsAClusterAboveTheGenerationsOfAnOldDefaultStore() throws Exception {
+    writeClaim(directory.resolve("kinetra-checkpoints.db"), 50_000);
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, JdbcCheckpointStore.openDefault())) {
+      KinetraNode node =
+          cluster.startNode(0, builder -> builder.dataDirectory(directory.resolve("data")));
+
+      node.initialize();
+
+      waitUntil(node::isLeased);
+      assertThat(node.getStatus().generation()).isGreaterThan(50_000);
+    }
+  }
+
+  @Test
+  void foundsAClusterOnlyOnceItsStoreHasReportedTheHighestToken() throws Exception {
+    Path volume = Files.createDirectory(directory.resolve("volume"));
+    writeClaim(volume.resolve("a.db"), 50_000);
+    try (JdbcCheckpointStore store =
+            JdbcCheckpointStore.openEmbedded(directory.resolve("mount/a.db"));
+        EmbeddedCluster cluster = new EmbeddedCluster(1, store)) {
+      KinetraNode node = cluster.startNode(0, builder -> builder);
+      node.initialize();
+      waitUntil(() -> node.getStatus().blocker().contains("cannot be opened"));
+
+      Files.move(volume, directory.resolve("mount"));
+
+      waitUntil(node::isLeased);
+      assertThat(node.getStatus().generation()).isGreaterThan(50_000);
+    }
+  }
+
+  @Test
+  void recoversAboveTheGenerationsOfTheStore() throws Exception {
+    try (JdbcCheckpointStore store = JdbcCheckpointStore.openEmbedded(directory.resolve("a.db"));
+        EmbeddedCluster cluster = new EmbeddedCluster(2, builder -> builder.addKind(REGISTER))) {
+      List<KinetraNode> nodes = cluster.startAll(builder -> builder.addApplication(store));
+      exchange(nodes.get(1), 0, 1);
+      nodes.get(0).close();
+      writeClaim(directory.resolve("a.db"), 50_000);
+
+      nodes.get(1).recover();
+
+      waitUntil(() -> nodes.get(1).getStatus().members().size() == 1);
+      assertThat(nodes.get(1).getStatus().generation()).isGreaterThan(50_000);
+    }
+  }
+
+  private static void writeClaim(Path file, int viewNumber) throws Exception {
+    try (JdbcCheckpointStore store = JdbcCheckpointStore.openEmbedded(file)) {
+      store.load(new Writer("register", "earlier", ViewNumbers.toLowestToken(viewNumber)));
     }
   }
 

@@ -10,8 +10,11 @@ import io.kinetra.node.socket.HostPort;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -43,6 +46,9 @@ public final class ClusterCommand {
   private static final Duration LEASE_EXPIRY_TIMEOUT = Duration.ofSeconds(61);
 
   private static final long POLL_INTERVAL_MILLIS = 200;
+
+  /** A random sample of this size misses a quorum with a probability of 2^-56 or less. */
+  private static final int MEMBER_SAMPLE_SIZE = 64;
 
   @Spec CommandSpec spec;
 
@@ -116,8 +122,10 @@ public final class ClusterCommand {
       })
   void recoverCluster(@Mixin ClusterTarget target, @Mixin TokenFloorOption floor)
       throws IOException, InterruptedException {
-    ClusterClient client = target.createClient();
-    ClusterClient.Contact contact = waitForLeaseOutcome(client);
+    ClusterClient seedClient = target.createClient();
+    ClusterClient.Contact contact = waitForLeaseOutcome(seedClient);
+    ClusterClient client = addLeasedMembers(seedClient, contact);
+    contact = client.equals(seedClient) ? contact : waitForLeaseOutcome(client);
     ClusterReport.requireOneCluster(client, contact);
     if (ClusterClient.isLeased(contact.status())
         && ClusterClient.getViewNumber(contact.status()) > floor.getViewNumber()) {
@@ -148,6 +156,30 @@ public final class ClusterCommand {
       contact = client.findContact();
     }
     return contact;
+  }
+
+  /**
+   * Adds the members that hold a lease to the seeds, unless {@code contact} holds one. A partition
+   * between them and the seeds need not affect this command.
+   */
+  private static ClusterClient addLeasedMembers(
+      ClusterClient client, ClusterClient.Contact contact) {
+    if (ClusterClient.isLeased(contact.status())) {
+      return client;
+    }
+    JsonNode missing =
+        client.queryNodes(List.of(contact.address()), AdminCommands.MISSING_MEMBERS, "").get(0);
+    List<NodeAddress> members = new ArrayList<>(ClusterClient.listMembers(contact.status()));
+    Collections.shuffle(members);
+    members.addAll(0, ClusterClient.listMembers(missing));
+    String clusterId = ClusterClient.getClusterId(contact.status());
+    Stream<NodeAddress> leasedMembers =
+        client.queryNodes(members.stream().distinct().limit(MEMBER_SAMPLE_SIZE).toList()).stream()
+            .filter(ClusterClient::isLeased)
+            .filter(status -> ClusterClient.getClusterId(status).equals(clusterId))
+            .map(ClusterClient::getAddress);
+    return new ClusterClient(
+        client.admin(), Stream.concat(client.seeds().stream(), leasedMembers).toList());
   }
 
   private static boolean isMajorityRunning(ClusterClient client, JsonNode status) {

@@ -7,17 +7,24 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kinetra.cli.KinetraCommand;
 import io.kinetra.cli.support.ExitStatus;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
+import io.kinetra.node.NodeBuilder;
 import io.kinetra.node.NodeStatus;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class ClusterCommandTest {
@@ -108,6 +115,52 @@ class ClusterCommandTest {
       assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "recover", target))
           .contains("1 members, serving");
     }
+  }
+
+  @ParameterizedTest(name = "isRestarted={0}")
+  @ValueSource(booleans = {false, true})
+  void recoversNothingBesideAQuorumThatOnlyTheCommandReaches(boolean isRestarted) throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> {})) {
+      AtomicBoolean isSplit = new AtomicBoolean();
+      NodeAddress seedAddress = NodeAddress.parse(cluster.getAddress(0));
+      UnaryOperator<NodeBuilder> seedSetup =
+          builder -> dropDatagrams(builder.dataDirectory(directory), destination -> isSplit.get());
+      List<KinetraNode> nodes = new ArrayList<>(List.of(cluster.startNode(0, seedSetup)));
+      for (int index = 1; index < 3; index++) {
+        nodes.add(
+            cluster.startNode(
+                index,
+                builder ->
+                    dropDatagrams(
+                        builder, destination -> isSplit.get() && destination.equals(seedAddress))));
+      }
+      nodes.get(0).initialize();
+      waitUntil(
+          () ->
+              nodes.stream()
+                  .allMatch(node -> node.isReady() && node.getStatus().members().size() == 3));
+      isSplit.set(true);
+      if (isRestarted) {
+        nodes.get(0).close();
+      }
+      KinetraNode seed = isRestarted ? cluster.startNode(0, seedSetup) : nodes.get(0);
+      waitUntil(() -> seed.getStatus().blocker().contains("kinetra cluster recover"));
+      waitUntil(() -> nodes.get(1).isLeased() && nodes.get(1).getStatus().members().size() == 2);
+
+      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "recover", "--seeds=" + seedAddress))
+          .contains("The cluster has a quorum");
+      assertThat(seed.isLeased()).isFalse();
+    }
+  }
+
+  private static NodeBuilder dropDatagrams(NodeBuilder builder, Predicate<NodeAddress> isDropped) {
+    return builder.outboundDecorator(
+        (channel, next) ->
+            (destination, buffer, offset, length) -> {
+              if (!isDropped.test(destination)) {
+                next.send(destination, buffer, offset, length);
+              }
+            });
   }
 
   @Test

@@ -159,7 +159,7 @@ class ReplacedSeedTest {
 
   @Test
   @ExpectedToFail(
-      value = "F5: founders get their generation before the store's floor is read",
+      value = "F5: a founder without the store learns the store's floor only from a member",
       withExceptions = AssertionError.class)
   void givesTheFoundersOfANewClusterAGenerationAboveTheFloorOfTheStore() {
     ControlCluster cluster = startCluster(3, 3, "exclusive");

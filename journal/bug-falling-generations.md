@@ -1,0 +1,24 @@
+# Generations fell after `cluster init`, and repeated on two sides (F5)
+
+**Found by** an independent model-run test of the operator's commands (the first), and by reading the code (the second).
+
+## Founders on an old store
+
+**Symptom.** After every data directory was lost, `cluster init` on the same store gave the founders generation 1; it had been 48,611.
+
+**Cause.** A generation is the number of the admitting view, and only a member read the store's highest token.
+
+**Fix.** `StoreFloorReader` reads it before the command reaches the control loop. A founding repeats the read until it succeeds, and the node's
+blocker says so. A forced recovery reads once, for at most 2 s. The default store is chosen by the cluster's id, so before a join it reads the
+file that a founding would take over.
+
+**Rejected on paper.** Ending the founders' generation when the floor arrives: the low number has been used by then, and
+`raiseFencingTokenFloor` would stop actors.
+
+**Tests.** `StoreOnNodesTest.foundsAClusterAboveTheGenerationsOfAnOldDefaultStore` and the two after it.
+
+**Cost.** `cluster init` founds nothing while the store is down. Such a cluster served no name before either.
+
+**Open.** A founder without a store, such as a seed that is only a gateway, still learns the floor from a later member
+(`ReplacedSeedTest.givesTheFoundersOfANewClusterAGenerationAboveTheFloorOfTheStore`). Its cluster has another id, and tokens rise.
+
