@@ -103,7 +103,10 @@ public final class SocketRun {
   private static void rejectSimulatorFeatures(Scenario scenario) {
     for (Fault fault : scenario.faults()) {
       FaultEffect effect = fault.effect();
-      if (effect instanceof FaultEffect.Wire || effect instanceof FaultEffect.StoreStall) {
+      if (effect instanceof FaultEffect.Wire
+          || effect instanceof FaultEffect.StoreStall
+          || effect instanceof FaultEffect.ReadOnlyDisk
+          || effect instanceof FaultEffect.SlowHandler) {
         throw new BadInputException(
             "faults of type " + effect.getType() + " run only in the simulator");
       }
@@ -111,6 +114,9 @@ public final class SocketRun {
     RelaySpec relay = scenario.workload().relay();
     if (relay != null && relay.isParallel()) {
       throw new BadInputException("workload.relay.parallel=true runs only in the simulator");
+    }
+    if (scenario.workload().alarm() != null) {
+      throw new BadInputException("workload.alarm runs only in the simulator");
     }
   }
 

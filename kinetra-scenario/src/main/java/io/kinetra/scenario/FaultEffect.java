@@ -1,5 +1,6 @@
 package io.kinetra.scenario;
 
+import io.kinetra.core.transport.Channel;
 import java.util.List;
 
 /** What a fault does: a condition holds for a period, and an action happens at an instant. */
@@ -84,6 +85,19 @@ public sealed interface FaultEffect {
     }
   }
 
+  /** Drops every datagram to one of a node's two ports. */
+  record BlockedPort(Channel port, Selection from, Selection to) implements Directed {
+    @Override
+    public BlockedPort withDirection(Selection newFrom, Selection newTo) {
+      return new BlockedPort(port, newFrom, newTo);
+    }
+
+    @Override
+    public String getType() {
+      return "blocked_port";
+    }
+  }
+
   /** Limits each machine. */
   record Bandwidth(long bitsPerSecond) implements FaultEffect {
     @Override
@@ -99,6 +113,19 @@ public sealed interface FaultEffect {
     @Override
     public String getType() {
       return TYPE;
+    }
+  }
+
+  /**
+   * Makes the nodes call one actor whose handler takes {@code handlerNanos} of CPU time.
+   *
+   * @param busyShare the share of its time that those requests take
+   */
+  record SlowHandler(long handlerNanos, double busyShare, boolean isParallel)
+      implements FaultEffect {
+    @Override
+    public String getType() {
+      return "slow_handler";
     }
   }
 
@@ -137,6 +164,19 @@ public sealed interface FaultEffect {
     @Override
     public String getType() {
       return "slow";
+    }
+  }
+
+  /** Lets no write to the data directory complete until the condition ends. */
+  record ReadOnlyDisk(Selection nodes) implements OnNodes {
+    @Override
+    public ReadOnlyDisk withNodes(Selection newNodes) {
+      return new ReadOnlyDisk(newNodes);
+    }
+
+    @Override
+    public String getType() {
+      return "read_only_disk";
     }
   }
 

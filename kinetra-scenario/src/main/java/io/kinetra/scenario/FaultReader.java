@@ -9,6 +9,7 @@ import static io.kinetra.scenario.ValueParsers.createNumberParser;
 import io.kinetra.config.YamlValue;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.model.ViewNumbers;
+import io.kinetra.core.transport.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,11 +31,14 @@ final class FaultReader {
     DELAY("latency jitter from to"),
     DUPLICATE("rate from to"),
     CORRUPT("rate from to"),
+    BLOCKED_PORT("port from to"),
     BANDWIDTH("rate"),
     PARTITION("groups"),
     STORE_STALL(""),
+    SLOW_HANDLER("length busy_share parallel"),
     PAUSE("nodes length"),
     SLOW("nodes factor"),
+    READ_ONLY_DISK("nodes"),
     CRASH("nodes restart_after disk"),
     LEAVE("nodes restart_after"),
     RECOVER("nodes token_floor"),
@@ -129,6 +133,11 @@ final class FaultReader {
       case DELAY -> readDelay(value, from, to);
       case DUPLICATE -> new FaultEffect.Duplicate(readRate(value), from, to);
       case CORRUPT -> new FaultEffect.Corrupt(readRate(value), from, to);
+      case BLOCKED_PORT ->
+          new FaultEffect.BlockedPort(
+              value.getRequired("port").parse(ValueParsers.createEnumParser(Channel.DATA)),
+              from,
+              to);
       case BANDWIDTH ->
           new FaultEffect.Bandwidth(value.getRequired("rate").parse(ValueParsers::parseBandwidth));
       case PARTITION ->
@@ -139,6 +148,7 @@ final class FaultReader {
           new FaultEffect.Slow(
               readNodes(value),
               value.getRequired("factor").parse(createNumberParser(1, MAX_CPU_FACTOR)));
+      case READ_ONLY_DISK -> new FaultEffect.ReadOnlyDisk(readNodes(value));
       case CRASH -> readCrash(value);
       case LEAVE -> new FaultEffect.Leave(readNodes(value), readRestartDelay(value));
       case RECOVER ->
@@ -146,6 +156,7 @@ final class FaultReader {
               selections.readOptional(value, "nodes"),
               value.parseOrDefault("token_floor", FaultReader::parseTokenFloor, 0L));
       case STORE_STALL -> new FaultEffect.StoreStall();
+      case SLOW_HANDLER -> readSlowHandler(value);
       case CLOCK -> readClock(value);
       case WIRE -> readWire(value);
     };
@@ -160,6 +171,13 @@ final class FaultReader {
         value.parseOrDefault("jitter", NETWORK_DELAY, 0L),
         from,
         to);
+  }
+
+  private static FaultEffect readSlowHandler(YamlValue value) {
+    return new FaultEffect.SlowHandler(
+        value.getRequired("length").parse(ValueParsers.createDurationParser("1ms", "1s")),
+        value.getRequired("busy_share").parse(FRACTION),
+        value.parseOrDefault("parallel", ValueParsers::parseBoolean, false));
   }
 
   private FaultEffect readCrash(YamlValue value) {

@@ -91,7 +91,8 @@ public final class NetworkConditions {
       return sizeBytes >= loss.minSizeBytes() && streams.drawLoss(peer, loss)
           ? DatagramFate.LOST
           : DatagramFate.DELIVERED;
-    } else if (effect instanceof FaultEffect.Partition) {
+    } else if (effect instanceof FaultEffect.Partition
+        || (effect instanceof FaultEffect.BlockedPort blocked && blocked.port() == channel)) {
       return DatagramFate.PARTITIONED;
     } else if (effect instanceof FaultEffect.Delay delay) {
       delayNanos +=

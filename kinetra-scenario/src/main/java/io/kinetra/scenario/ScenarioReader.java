@@ -61,7 +61,8 @@ public final class ScenarioReader {
           "durable_share",
           "traced_share",
           "match",
-          "relay");
+          "relay",
+          "alarm");
 
   private ScenarioReader() {}
 
@@ -184,7 +185,8 @@ public final class ScenarioReader {
             workload.parseOrDefault("durable_share", FRACTION, 0.0),
             workload.parseOrDefault("traced_share", FRACTION, WorkloadSpec.AUTOMATIC),
             readMatch(workload.find("match")),
-            readRelay(workload.find("relay")));
+            readRelay(workload.find("relay")),
+            readAlarm(workload.find("alarm")));
     MatchSpec match = spec.match();
     if (match != null && spec.actorCount() < match.getActorCount()) {
       throw workload
@@ -237,6 +239,19 @@ public final class ScenarioReader {
         relay.parseOrDefault(
             "idle_timeout", createDurationParser("1ms", ValueParsers.MAX_TIME), 0L),
         relay.parseOrDefault("parallel", ValueParsers::parseBoolean, false));
+  }
+
+  private static @Nullable AlarmSpec readAlarm(@Nullable YamlValue alarm) {
+    if (alarm == null) {
+      return null;
+    }
+    alarm.checkKeys(List.of("names", "rate", "failure_share", "idle_timeout", "parallel"));
+    return new AlarmSpec(
+        alarm.getRequired("names").parse(createIntegerParser(1, MAX_ACTOR_COUNT)),
+        alarm.getRequired("rate").parse(RATE),
+        alarm.parseOrDefault("failure_share", FRACTION, 0.0),
+        alarm.getRequired("idle_timeout").parse(createDurationParser("1ms", ValueParsers.MAX_TIME)),
+        alarm.parseOrDefault("parallel", ValueParsers::parseBoolean, false));
   }
 
   private static double parseRequestRate(String text) {

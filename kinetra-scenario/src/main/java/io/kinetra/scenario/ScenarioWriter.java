@@ -103,6 +103,11 @@ public final class ScenarioWriter {
       addDirectedEffect(mapping, directed);
     } else if (effect instanceof FaultEffect.Bandwidth bandwidth) {
       mapping.add("rate", formatQuantity(bandwidth.bitsPerSecond(), RATE_UNITS));
+    } else if (effect instanceof FaultEffect.SlowHandler slow) {
+      mapping
+          .add("length", formatTime(slow.handlerNanos()))
+          .add("busy_share", formatNumber(slow.busyShare()))
+          .addIf(slow.isParallel(), "parallel", true);
     } else if (effect instanceof FaultEffect.Partition partition) {
       mapping.add(
           "groups", partition.groups().stream().map(ScenarioWriter::formatSelection).toList());
@@ -128,6 +133,8 @@ public final class ScenarioWriter {
       mapping.add("rate", formatNumber(duplicate.rate()));
     } else if (effect instanceof FaultEffect.Corrupt corrupt) {
       mapping.add("rate", formatNumber(corrupt.rate()));
+    } else if (effect instanceof FaultEffect.BlockedPort blocked) {
+      mapping.add("port", blocked.port().name().toLowerCase(Locale.ROOT));
     }
   }
 
@@ -186,6 +193,7 @@ public final class ScenarioWriter {
     double rate = workload.requestRate();
     MatchSpec match = workload.match();
     RelaySpec relay = workload.relay();
+    AlarmSpec alarm = workload.alarm();
     return new Mapping()
         .addIf(workload.actorCount() > 0, "actors", workload.actorCount())
         .addIf(workload.lifetimeNanos() > 0, "lifetime", formatTime(workload.lifetimeNanos()))
@@ -205,7 +213,17 @@ public final class ScenarioWriter {
             "traced_share",
             formatNumber(workload.tracedShare()))
         .addIf(match != null, "match", match == null ? "" : formatMatch(match))
-        .addIf(relay != null, "relay", relay == null ? "" : formatRelay(relay));
+        .addIf(relay != null, "relay", relay == null ? "" : formatRelay(relay))
+        .addIf(alarm != null, "alarm", alarm == null ? "" : formatAlarm(alarm));
+  }
+
+  private static Mapping formatAlarm(AlarmSpec alarm) {
+    return new Mapping()
+        .add("names", alarm.nameCount())
+        .add("rate", formatNumber(alarm.rate()))
+        .addIf(alarm.failureShare() > 0, "failure_share", formatNumber(alarm.failureShare()))
+        .add("idle_timeout", formatTime(alarm.idleTimeoutNanos()))
+        .addIf(alarm.isParallel(), "parallel", true);
   }
 
   private static Mapping formatRelay(RelaySpec relay) {

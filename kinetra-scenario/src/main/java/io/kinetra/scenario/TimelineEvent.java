@@ -38,6 +38,9 @@ public sealed interface TimelineEvent {
   /** Sets the sum of the active drifts, which outlasts a restart. */
   record SetClockDrift(long timeNanos, int node, int driftPpm) implements OnNode {}
 
+  /** Sets whether any {@code read_only_disk} is active, which outlasts a restart. */
+  record SetDiskReadOnly(long timeNanos, int node, boolean isReadOnly) implements OnNode {}
+
   /** A step of {@link FaultEffect.Wire}. */
   record SetWireVersion(long timeNanos, int node, int version, boolean isActivation)
       implements OnNode {}

@@ -67,7 +67,8 @@ final class TimelineResolver {
             nodeConditions.remove(index);
             emitNodeCondition(fault.getEndNanos(), condition);
           });
-    } else if (!(fault.effect() instanceof FaultEffect.StoreStall)) {
+    } else if (!(fault.effect() instanceof FaultEffect.StoreStall
+        || fault.effect() instanceof FaultEffect.SlowHandler)) {
       networkFaults.add(resolveNetworkFault(fault, streamSeed, random));
     }
     steps.addEndMarker(fault.getEndNanos(), index);
@@ -135,23 +136,26 @@ final class TimelineResolver {
   /** Emits the combined value of all active conditions of the same type as {@code changed}. */
   private void emitNodeCondition(long nowNanos, NodeCondition changed) {
     changed.nodes().stream()
-        .forEach(
-            node -> {
-              double factor = 1;
-              int driftPpm = 0;
-              for (NodeCondition active : nodeConditions.values()) {
-                if (active.nodes().get(node) && active.effect() instanceof FaultEffect.Slow slow) {
-                  factor *= slow.factor();
-                } else if (active.nodes().get(node)
-                    && active.effect() instanceof FaultEffect.ClockDrift drift) {
-                  driftPpm += drift.driftPpm();
-                }
-              }
-              steps.emit(
-                  changed.effect() instanceof FaultEffect.Slow
-                      ? new TimelineEvent.SetCpuFactor(nowNanos, node, factor)
-                      : new TimelineEvent.SetClockDrift(nowNanos, node, driftPpm));
-            });
+        .forEach(node -> steps.emit(combineConditions(nowNanos, node, changed.effect())));
+  }
+
+  private TimelineEvent combineConditions(long nowNanos, int node, FaultEffect changed) {
+    double factor = 1;
+    int driftPpm = 0;
+    boolean isReadOnly = false;
+    for (NodeCondition active : nodeConditions.values()) {
+      if (active.nodes().get(node)) {
+        factor *= active.effect() instanceof FaultEffect.Slow slow ? slow.factor() : 1;
+        driftPpm += active.effect() instanceof FaultEffect.ClockDrift drift ? drift.driftPpm() : 0;
+        isReadOnly |= active.effect() instanceof FaultEffect.ReadOnlyDisk;
+      }
+    }
+    if (changed instanceof FaultEffect.ReadOnlyDisk) {
+      return new TimelineEvent.SetDiskReadOnly(nowNanos, node, isReadOnly);
+    }
+    return changed instanceof FaultEffect.Slow
+        ? new TimelineEvent.SetCpuFactor(nowNanos, node, factor)
+        : new TimelineEvent.SetClockDrift(nowNanos, node, driftPpm);
   }
 
   private NetworkFault resolveNetworkFault(Fault fault, long streamSeed, SeededRandom random) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param tracedShare the share of names that have an event for each message, or {@link #AUTOMATIC}
  * @param match the matches that the names form, or null
  * @param relay the actors that get only one-way messages, or null
+ * @param alarm the durable actors that set reminders and throw, or null
  */
 public record WorkloadSpec(
     int actorCount,
@@ -31,7 +32,8 @@ public record WorkloadSpec(
     double durableShare,
     double tracedShare,
     @Nullable MatchSpec match,
-    @Nullable RelaySpec relay) {
+    @Nullable RelaySpec relay,
+    @Nullable AlarmSpec alarm) {
   /** The request rate that saturates the cluster. */
   public static final double MAX_RATE = Double.POSITIVE_INFINITY;
 
@@ -40,10 +42,10 @@ public record WorkloadSpec(
 
   /** No actors and no traffic. */
   public static final WorkloadSpec NONE =
-      new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null, null);
+      new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null, null, null);
 
   public boolean needsStore() {
-    return durableShare > 0 || (relay != null && relay.isDurable());
+    return durableShare > 0 || alarm != null || (relay != null && relay.isDurable());
   }
 
   public Ramp getRamp() {
@@ -69,6 +71,7 @@ public record WorkloadSpec(
     private double tracedShare;
     private @Nullable MatchSpec match;
     private @Nullable RelaySpec relay;
+    private @Nullable AlarmSpec alarm;
 
     private Builder(WorkloadSpec spec) {
       actorCount = spec.actorCount;
@@ -84,6 +87,7 @@ public record WorkloadSpec(
       tracedShare = spec.tracedShare;
       match = spec.match;
       relay = spec.relay;
+      alarm = spec.alarm;
     }
 
     public Builder setActorCount(int value) {
@@ -151,6 +155,11 @@ public record WorkloadSpec(
       return this;
     }
 
+    public Builder setAlarm(@Nullable AlarmSpec value) {
+      alarm = value;
+      return this;
+    }
+
     public WorkloadSpec build() {
       return new WorkloadSpec(
           actorCount,
@@ -165,7 +174,8 @@ public record WorkloadSpec(
           durableShare,
           tracedShare,
           match,
-          relay);
+          relay,
+          alarm);
     }
   }
 }

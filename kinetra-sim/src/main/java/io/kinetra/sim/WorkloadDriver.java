@@ -19,6 +19,7 @@ import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.InMemoryCheckpointStore;
 import io.kinetra.store.SimulatedStoreScope;
 import io.kinetra.trace.NameSample;
+import io.kinetra.workload.AlarmChecker;
 import io.kinetra.workload.Instruments;
 import io.kinetra.workload.SlotSampler;
 import io.kinetra.workload.Workload;
@@ -41,6 +42,7 @@ final class WorkloadDriver implements NodeSoftware {
   private final ViewObserver observer;
   private final Function<SimulatedProcess, ProcessObserver> processObservers;
   private final SlotSampler sampler;
+  private final AlarmChecker alarmChecker = new AlarmChecker();
   private final List<Fault> storeStalls;
   private final CheckpointStore store = new InMemoryCheckpointStore();
 
@@ -97,6 +99,7 @@ final class WorkloadDriver implements NodeSoftware {
             process.getNode().getStartCount() - 1,
             Instruments.create(process.getDataTrace(), NameSample.forSimulator(scenario), true),
             sampler,
+            alarmChecker,
             process::spendCpu);
     workloads[node] = workload;
     process.getDataTrace().addListener(createMoveListener(process.getNode()));

@@ -1,5 +1,6 @@
 package io.kinetra.trace;
 
+import io.kinetra.core.transport.Channel;
 import io.kinetra.scenario.DiskState;
 import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.FaultEffect;
@@ -95,6 +96,13 @@ public final class FaultRecorder {
               loss.minSizeBytes()));
     } else if (effect instanceof FaultEffect.Corrupt corrupt) {
       return List.of(Impairment.of(Impairment.Kind.LOSS, sources, targets, corrupt.rate()));
+    } else if (effect instanceof FaultEffect.BlockedPort blocked) {
+      return List.of(
+          Impairment.of(
+              Impairment.Kind.BLOCKED_PORT,
+              sources,
+              targets,
+              blocked.port() == Channel.DATA ? 1 : 0));
     } else if (effect instanceof FaultEffect.Delay delay) {
       double delayNanos = (double) (delay.latencyNanos() + delay.jitterNanos());
       return List.of(Impairment.of(Impairment.Kind.DELAY, sources, targets, delayNanos));
@@ -126,6 +134,18 @@ public final class FaultRecorder {
           new Step(
               timeNanos,
               () -> writer.recordFault(startNanos + timeNanos, index, marker.isStart(), type)));
+      if (scenario.faults().get(index).effect() instanceof FaultEffect.SlowHandler slow) {
+        Impairment impairment =
+            Impairment.of(
+                Impairment.Kind.SLOW_HANDLER,
+                select(nodeCount, node -> true),
+                new BitSet(),
+                (double) slow.handlerNanos());
+        addCondition(
+            timeNanos,
+            firstNodeConditionId + 3 * nodeCount + index,
+            marker.isStart() ? List.of(impairment) : List.of());
+      }
     } else if (event instanceof TimelineEvent.SetCpuFactor slow) {
       addCondition(
           timeNanos,
@@ -140,6 +160,13 @@ public final class FaultRecorder {
           drift.driftPpm() == 0
               ? List.of()
               : describeNode(Impairment.Kind.DRIFT, drift.node(), drift.driftPpm()));
+    } else if (event instanceof TimelineEvent.SetDiskReadOnly disk) {
+      addCondition(
+          timeNanos,
+          firstNodeConditionId + 2 * nodeCount + disk.node(),
+          disk.isReadOnly()
+              ? describeNode(Impairment.Kind.READ_ONLY_DISK, disk.node(), 1)
+              : List.of());
     } else if (event instanceof TimelineEvent.OnNode step) {
       steps.add(new Step(timeNanos, () -> recordStep(writer, startNanos + timeNanos, step)));
     }

@@ -43,7 +43,13 @@ public record Impairment(
     /** The node restarts with an old copy of its disk. The condition ends at the same instant. */
     STALE_DISK,
     /** The node begins a graceful stop. The condition ends at the same instant. */
-    LEAVE
+    LEAVE,
+    /** Nothing reaches one port; {@code magnitude} is 0 for control and 1 for data. */
+    BLOCKED_PORT,
+    /** No write to the data directory completes; {@code magnitude} is unused. */
+    READ_ONLY_DISK,
+    /** The nanoseconds that the handler of one actor takes, which may run on any of the nodes. */
+    SLOW_HANDLER
   }
 
   /** Creates a condition without bursts that applies to datagrams of every size. */

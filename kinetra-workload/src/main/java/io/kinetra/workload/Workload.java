@@ -6,18 +6,21 @@ import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.scenario.AlarmSpec;
 import io.kinetra.scenario.RelaySpec;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.WorkloadSpec;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.WorkloadNames;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The load that one process generates, and the session actors that it hosts. Instances share no
- * mutable state. Apart from {@link #configure}, every method must be called on the data loop.
+ * mutable state but a simulation's {@link AlarmChecker}. Apart from {@link #configure}, every
+ * method must be called on the data loop.
  */
 public final class Workload implements Application {
   private static final long STREAM_LABEL = 0x6C6F6164L;
@@ -29,7 +32,9 @@ public final class Workload implements Application {
     LOOKUPS,
     FAN_OUT,
     SUPERVISION,
-    RELAYS
+    RELAYS,
+    ALARMS,
+    SLOW_ACTOR
   }
 
   private final Scenario scenario;
@@ -40,6 +45,8 @@ public final class Workload implements Application {
   private final Sessions sessions;
   private final NameRegistrar registrar;
   private final @Nullable Relays relays;
+  private final @Nullable Alarms alarms;
+  private final SlowActorLoad slowActor;
   private @Nullable ArrivalProcess requests;
   private @Nullable ArrivalProcess lookups;
 
@@ -55,11 +62,13 @@ public final class Workload implements Application {
         processIndex,
         instruments,
         SlotSampler.of(scenario.workload()),
+        new AlarmChecker(),
         nanos -> {});
   }
 
   /**
-   * Creates a simulated workload, which shares the scenario's {@code sampler} with the others.
+   * Creates a simulated workload, which shares {@code sampler} and {@code alarmChecker} with the
+   * others.
    *
    * @param cpuSpender adds nanoseconds to the running handler's time
    */
@@ -69,6 +78,7 @@ public final class Workload implements Application {
       int processIndex,
       Instruments instruments,
       SlotSampler sampler,
+      AlarmChecker alarmChecker,
       LongConsumer cpuSpender) {
     this.tally = instruments.tally();
     this.scenario = scenario;
@@ -83,6 +93,12 @@ public final class Workload implements Application {
             scenario, node, processIndex, instruments, sampler, createRandom(Stream.FAN_OUT));
     RelaySpec relay = scenario.workload().relay();
     relays = relay == null ? null : new Relays(scenario, relay, sessions, cpuSpender);
+    AlarmSpec alarm = scenario.workload().alarm();
+    alarms =
+        alarm == null
+            ? null
+            : new Alarms(alarm, scenario.durationNanos(), alarmChecker, instruments.checks());
+    slowActor = new SlowActorLoad(scenario, cpuSpender);
     instruments
         .trace()
         .addListener(
@@ -102,6 +118,10 @@ public final class Workload implements Application {
     if (relays != null) {
       builder.addKind(relays.getKind());
     }
+    if (alarms != null) {
+      builder.addKind(alarms.getKind());
+    }
+    slowActor.addKinds(builder);
   }
 
   /** Registers this node's share of the initial names, then runs {@code onDone}. */
@@ -122,7 +142,7 @@ public final class Workload implements Application {
     sessions.start(originNanos);
     sessions.getMeter().start(system, originNanos);
     startMatches(system, originNanos);
-    startRelays(system, originNanos);
+    startOtherKinds(system, originNanos);
     registrar.startChurn(system, originNanos, scenario.durationNanos());
     SeededRandom requestRandom = createRandom(Stream.REQUESTS);
     if (spec.requestRate() == WorkloadSpec.MAX_RATE) {
@@ -186,17 +206,39 @@ public final class Workload implements Application {
     }
   }
 
-  private void startRelays(ActorSystem system, long originNanos) {
-    Relays targets = relays;
-    if (targets != null && targets.getSpec().rate() > 0) {
-      SeededRandom random = createRandom(Stream.RELAYS);
+  private void startOtherKinds(ActorSystem system, long originNanos) {
+    Relays pairs = relays;
+    if (pairs != null) {
+      startArrivals(
+          system,
+          originNanos,
+          Stream.RELAYS,
+          pairs.getSpec().rate(),
+          random -> pairs.sendToRandomPair(system, random));
+    }
+    Alarms targets = alarms;
+    if (targets != null) {
+      targets.setOriginNanos(originNanos);
+      startArrivals(
+          system,
+          originNanos,
+          Stream.ALARMS,
+          targets.getSpec().rate(),
+          random -> targets.sendRequest(system, random));
+    }
+    slowActor.start(system, originNanos, createRandom(Stream.SLOW_ACTOR));
+  }
+
+  private void startArrivals(
+      ActorSystem system,
+      long originNanos,
+      Stream stream,
+      double rate,
+      Consumer<SeededRandom> action) {
+    if (rate > 0) {
+      SeededRandom random = createRandom(stream);
       new ArrivalProcess(
-              system,
-              random,
-              targets.getSpec().rate(),
-              scenario,
-              originNanos,
-              scheduledNanos -> targets.sendToRandomPair(system, random))
+              system, random, rate, scenario, originNanos, scheduledNanos -> action.accept(random))
           .start();
     }
   }

@@ -8,6 +8,9 @@ final class Disk {
   /** A write, a rename and two syncs on a network volume. */
   static final long SYNC_NANOS = 5_000_000;
 
+  /** The interval at which a node repeats a failed write. */
+  static final long RETRY_NANOS = 1_000_000_000;
+
   private static final byte[] NO_HINT = new byte[0];
 
   private final SeededRandom random;
@@ -15,9 +18,18 @@ final class Disk {
   private byte[] staleHint = NO_HINT;
   private int replacedCount;
   private long lockId = 1;
+  private boolean isReadOnly;
 
   Disk(SeededRandom random) {
     this.random = random;
+  }
+
+  boolean isReadOnly() {
+    return isReadOnly;
+  }
+
+  void setReadOnly(boolean isReadOnly) {
+    this.isReadOnly = isReadOnly;
   }
 
   void storeHint(byte[] newHint) {

@@ -108,6 +108,14 @@ public final class SimulatedNode {
       maxWireVersion = wire.version();
     } else if (step instanceof TimelineEvent.SetWireVersion wire && process != null) {
       process.sendCommand(new ControlCommand.RaiseWireVersion(wire.version()));
+    } else {
+      setCondition(step);
+    }
+  }
+
+  private void setCondition(TimelineEvent.OnNode step) {
+    if (step instanceof TimelineEvent.SetDiskReadOnly condition) {
+      disk.setReadOnly(condition.isReadOnly());
     } else if (step instanceof TimelineEvent.SetCpuFactor slow) {
       setCpuFactor(Math.min(MAX_CPU_FACTOR, slow.factor()));
     } else if (step instanceof TimelineEvent.SetClockDrift drift) {

@@ -275,10 +275,21 @@ public final class SimulatedProcess {
 
     /** A crash loses the writes that have not been synced. */
     private void completeSync(byte[] hint, long count) {
-      if (SimulatedProcess.this.equals(node.getProcess()) && unsyncedHint != null) {
+      if (!SimulatedProcess.this.equals(node.getProcess()) || unsyncedHint == null) {
+        return;
+      }
+      if (!node.getDisk().isReadOnly()) {
         node.getDisk().storeHint(hint);
         unsyncedHint = count == hintCount ? null : unsyncedHint;
         submitCommand(node.getNowNanos(), new ControlCommand.ConfirmHints(count));
+      } else if (count == hintCount) {
+        node.schedule(node.getNowNanos() + Disk.RETRY_NANOS, () -> retrySync(hint, count));
+      }
+    }
+
+    private void retrySync(byte[] hint, long count) {
+      if (count == hintCount) {
+        completeSync(hint, count);
       }
     }
 

@@ -43,6 +43,10 @@ final class Draws {
     return drawInteger(min, max) * MILLISECOND;
   }
 
+  long drawTimeBefore(long endNanos) {
+    return drawMillis(0, (int) Math.min(Integer.MAX_VALUE - 1, endNanos / MILLISECOND - 1));
+  }
+
   /** Favours 2 to 10 s, where suspicion, eviction, lease expiry and the fence race each other. */
   long drawLengthNanos() {
     return switch (random.nextInt(6)) {

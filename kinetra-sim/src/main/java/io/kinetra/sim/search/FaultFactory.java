@@ -5,6 +5,7 @@ import static io.kinetra.core.transport.DatagramHeader.WIRE_VERSION;
 import static io.kinetra.sim.search.Draws.MILLISECOND;
 import static io.kinetra.sim.search.Draws.SECOND;
 
+import io.kinetra.core.transport.Channel;
 import io.kinetra.scenario.ClusterSpec;
 import io.kinetra.scenario.DiskState;
 import io.kinetra.scenario.Fault;
@@ -188,11 +189,15 @@ final class FaultFactory {
       case ISOLATION, PARTIAL_PARTITION -> createPartition(targets, kind == FaultKind.ISOLATION);
       case BANDWIDTH -> new FaultEffect.Bandwidth(draws.drawLogUniform(200, 50_000) * 1_000L);
       case SLOW -> new FaultEffect.Slow(nodes, draws.drawLogUniform(2, 5_000));
+      case READ_ONLY_DISK -> new FaultEffect.ReadOnlyDisk(nodes);
+      case SLOW_HANDLER ->
+          new FaultEffect.SlowHandler(
+              draws.drawMillis(20, 1_000), draws.drawInteger(1, 10) / 10.0, draws.drawChance(30));
       case CLOCK ->
           draws.drawChance(50)
               ? new FaultEffect.ClockStep(nodes, draws.drawInteger(-7_200, 7_200) * SECOND)
               : new FaultEffect.ClockDrift(nodes, draws.drawInteger(-MAX_DRIFT_PPM, MAX_DRIFT_PPM));
-      case ONE_WAY_CUT, DELAY, LOSS, MTU_BLACK_HOLE, DUPLICATE, CORRUPT ->
+      case ONE_WAY_CUT, DELAY, LOSS, MTU_BLACK_HOLE, DUPLICATE, CORRUPT, BLOCKED_PORT ->
           createDirected(kind, nodes);
     };
   }
@@ -210,7 +215,10 @@ final class FaultFactory {
   }
 
   private FaultEffect createDirected(FaultKind kind, Selection nodes) {
-    boolean isCut = kind == FaultKind.ONE_WAY_CUT || kind == FaultKind.MTU_BLACK_HOLE;
+    boolean isCut =
+        kind == FaultKind.ONE_WAY_CUT
+            || kind == FaultKind.MTU_BLACK_HOLE
+            || kind == FaultKind.BLOCKED_PORT;
     Selection near = isCut || draws.drawChance(60) ? nodes : Selection.ALL;
     Selection far = draws.drawChance(65) ? Selection.ALL : select(drawNodes());
     boolean isOutbound = draws.drawChance(50);
@@ -229,6 +237,9 @@ final class FaultFactory {
               draws.drawLogUniform(1, 5_000) * MILLISECOND,
               from,
               to);
+      case BLOCKED_PORT ->
+          new FaultEffect.BlockedPort(
+              draws.drawElement(List.of(Channel.DATA, Channel.DATA, Channel.CONTROL)), from, to);
       case DUPLICATE -> new FaultEffect.Duplicate(rate, from, to);
       case CORRUPT -> new FaultEffect.Corrupt(rate, from, to);
       default ->

@@ -1,5 +1,7 @@
 package io.kinetra.sim.search;
 
+import java.util.List;
+
 /** The shapes of generated faults; several share one scenario {@code type}. */
 enum FaultKind {
   CRASH,
@@ -19,5 +21,14 @@ enum FaultKind {
   CORRUPT,
   BANDWIDTH,
   SLOW,
-  CLOCK
+  CLOCK,
+  /** Drops everything to the control port or to the data port. */
+  BLOCKED_PORT,
+  READ_ONLY_DISK,
+  SLOW_HANDLER;
+
+  /** Returns the kinds that {@link LocalFaultGenerator} adds to a schedule of the others. */
+  static List<FaultKind> listLocalKinds() {
+    return List.of(BLOCKED_PORT, READ_ONLY_DISK, SLOW_HANDLER);
+  }
 }

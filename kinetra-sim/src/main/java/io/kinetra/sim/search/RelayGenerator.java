@@ -22,9 +22,7 @@ final class RelayGenerator {
     }
     List<Fault> stalls = new ArrayList<>();
     while (result.workload().needsStore() && stalls.size() < 3 && draws.drawChance(60)) {
-      long atNanos =
-          draws.drawMillis(
-              0, (int) Math.min(Integer.MAX_VALUE - 1, faultPeriodNanos / Draws.MILLISECOND - 1));
+      long atNanos = draws.drawTimeBefore(faultPeriodNanos);
       stalls.add(new Fault(atNanos, draws.drawLengthNanos(), 0, new FaultEffect.StoreStall()));
     }
     return ScheduleGenerator.addFaults(result, stalls);

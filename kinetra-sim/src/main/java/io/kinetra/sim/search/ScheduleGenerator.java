@@ -1,6 +1,5 @@
 package io.kinetra.sim.search;
 
-import static io.kinetra.sim.search.Draws.MILLISECOND;
 import static io.kinetra.sim.search.Draws.SECOND;
 
 import io.kinetra.scenario.Fault;
@@ -137,7 +136,8 @@ public final class ScheduleGenerator {
     }
     List<FaultKind> kinds = new ArrayList<>(List.of(draws.drawElement(DISRUPTIVE_KINDS)));
     for (FaultKind kind : FaultKind.values()) {
-      if (draws.drawChance(DISRUPTIVE_KINDS.contains(kind) ? 45 : 20)) {
+      if (!FaultKind.listLocalKinds().contains(kind)
+          && draws.drawChance(DISRUPTIVE_KINDS.contains(kind) ? 45 : 20)) {
         kinds.add(kind);
       }
     }
@@ -213,7 +213,6 @@ public final class ScheduleGenerator {
         return atNanos;
       }
     }
-    return draws.drawMillis(
-        0, (int) Math.min(Integer.MAX_VALUE - 1, setup.durationNanos() / MILLISECOND - 1));
+    return draws.drawTimeBefore(setup.durationNanos());
   }
 }

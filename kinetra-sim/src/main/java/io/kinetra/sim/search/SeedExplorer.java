@@ -58,10 +58,13 @@ public final class SeedExplorer {
     Scenario scenario =
         new ScheduleGenerator(SetupGenerator.generateSetup(space, seed, draws), draws)
             .generateSchedule();
-    // These draws have their own stream, so that they leave the seed's other choices alone.
+    // These draws have their own streams, so that they leave the seed's other choices alone.
+    long faultPeriodNanos = space.base().durationNanos();
+    Draws localDraws = new Draws(seed ^ Long.MIN_VALUE);
+    scenario = LocalFaultGenerator.addFaults(scenario, faultPeriodNanos, localDraws);
     return SetupGenerator.isWorkloadOpen(space.base())
         ? RelayGenerator.addRelaysAndStalls(
-            scenario, space.base().durationNanos(), new Draws(~seed))
+            LocalFaultGenerator.addAlarms(scenario, localDraws), faultPeriodNanos, new Draws(~seed))
         : scenario;
   }
 }

@@ -63,7 +63,9 @@ final class SetupGenerator {
   }
 
   static boolean isWorkloadOpen(Scenario base) {
-    return base.workload().actorCount() == 0 && base.workload().relay() == null;
+    return base.workload().actorCount() == 0
+        && base.workload().relay() == null
+        && base.workload().alarm() == null;
   }
 
   private static Config lowerLimits(Config base, Draws draws) {

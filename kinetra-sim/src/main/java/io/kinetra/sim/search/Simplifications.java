@@ -111,7 +111,9 @@ final class Simplifications {
             load.toBuilder().setLocalShare(0),
             load.toBuilder().setDurableShare(0),
             load.toBuilder().setRelay(null),
-            WorkloadSpec.NONE.toBuilder().setRelay(load.relay()));
+            load.toBuilder().setAlarm(null),
+            WorkloadSpec.NONE.toBuilder().setRelay(load.relay()),
+            WorkloadSpec.NONE.toBuilder().setAlarm(load.alarm()));
     return Stream.concat(
             Stream.of(scenario.withNetwork(NetworkSpec.DEFAULT)),
             workloads.map(workload -> scenario.withWorkload(workload.build())))

@@ -17,10 +17,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Shows that the search finds each protocol bug in {@code planted-bugs}. That takes minutes, so it
- * runs only with {@code -DplantedBugs=all}, or with a part of a patch's name in place of "all".
+ * Shows that the search finds each protocol bug in {@code planted-bugs}. That takes minutes, so
+ * most searches run only with {@code -DplantedBugs=all}, or with a part of a patch's name in place
+ * of "all".
  */
 class PlantedBugTest {
   private static final String PROPERTY = "plantedBugs";
@@ -80,6 +82,45 @@ class PlantedBugTest {
     }
   }
 
+  /** These fail so many seeds that a change of timing cannot make their search long. */
+  @ParameterizedTest
+  @ValueSource(strings = {"taken-name-granted.patch", "stop-skips-reminders.patch"})
+  void searchFindsAFrequentBug(String patchName) throws Exception {
+    searchFindsTheBug(patchName);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "failure-before-write, 'names: 3, failure_share: 0.2'",
+    "failed-reminder-persists, 'names: 3, failure_share: 0.2'",
+    "stop-skips-reminders, 'names: 100'"
+  })
+  void alarmsExposeTheBug(String patchName, String alarmKeys) throws Exception {
+    String scenario =
+        """
+        duration: 45s
+        cluster: {nodes: 3}
+        workload: {alarm: {KEYS, rate: 50, idle_timeout: 100ms}}
+        faults: [{at: 5s, for: 1s, type: store_stall}]
+        """;
+    assertThat(listViolationsOfPatch(patchName, scenario.replace("KEYS", alarmKeys)))
+        .containsOnly("S5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "slow-handler-blames-node, S2, '{for: 30s, type: slow_handler, length: 700ms, busy_share: 1}'",
+    "data-port-untested, S7, '{at: 1s, for: 30s, type: blocked_port, to: [2], port: data}'",
+    "recovery-needs-every-disk, P5, '{type: read_only_disk, nodes: [4]}, {at: 1s, type: crash, nodes: [0, 1, 2], restart_after: 1s}'"
+  })
+  void localFaultExposesTheBug(String patchName, String invariant, String faults) throws Exception {
+    String scenario =
+        "{duration: 45s, cluster: {nodes: 5}, workload: {actors: 50, rate: 20}, faults: ["
+            + faults
+            + "]}";
+    assertThat(listViolationsOfPatch(patchName, scenario)).contains(invariant);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "mailbox-lost-at-stop, S10, 'relay: {pairs: 3, rate: 300, stop_share: 0.2, parallel: true}'",
@@ -89,13 +130,7 @@ class PlantedBugTest {
   void findsASilentLossWithoutAnyFault(String patchName, String invariant, String workload)
       throws Exception {
     String scenario = "{duration: 14s, cluster: {nodes: 3}, workload: {" + workload + "}}";
-    try (PatchedBuild build = new PatchedBuild(PATCHES.resolve(patchName + ".patch"), directory)) {
-      assertThat(build.call("listViolatedInvariants", scenario, 1))
-          .asInstanceOf(InstanceOfAssertFactories.LIST)
-          .containsOnly(invariant);
-    }
-    assertThat(Trial.run(ScenarioReader.readText(scenario), List.of()).getVerdict())
-        .isEqualTo(Verdict.PASS);
+    assertThat(listViolationsOfPatch(patchName, scenario)).containsOnly(invariant);
   }
 
   @Test
@@ -107,14 +142,7 @@ class PlantedBugTest {
         workload: {actors: 500, rate: 20, lookup_rate: 2, local_share: 1}
         faults: [{at: 1s, type: crash, nodes: [2]}, {at: 0s, type: loss, rate: 0.001}]
         """;
-    try (PatchedBuild build =
-        new PatchedBuild(PATCHES.resolve("entry-never-expires.patch"), directory)) {
-      assertThat(build.call("listViolatedInvariants", scenario, 1))
-          .asInstanceOf(InstanceOfAssertFactories.LIST)
-          .contains("P5", "S7");
-    }
-    assertThat(Trial.run(ScenarioReader.readText(scenario), List.of()).getVerdict())
-        .isEqualTo(Verdict.PASS);
+    assertThat(listViolationsOfPatch("entry-never-expires", scenario)).contains("P5", "S7");
   }
 
   @Test
@@ -126,6 +154,16 @@ class PlantedBugTest {
       assertThat(build.call("listViolatedInvariants", scenario, THREAD_COUNT))
           .asInstanceOf(InstanceOfAssertFactories.LIST)
           .contains("P3");
+    }
+  }
+
+  /** Returns the invariants that {@code scenario} violates with the patch; it must pass without. */
+  private List<String> listViolationsOfPatch(String patchName, String scenario) throws Exception {
+    Trial unpatched = Trial.run(ScenarioReader.readText(scenario), List.of());
+    assertThat(unpatched.getVerdict()).as("%s", unpatched.violation()).isEqualTo(Verdict.PASS);
+    try (PatchedBuild build = new PatchedBuild(PATCHES.resolve(patchName + ".patch"), directory)) {
+      List<?> invariants = (List<?>) build.call("listViolatedInvariants", scenario, 1);
+      return invariants.stream().map(String.class::cast).toList();
     }
   }
 }

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The search can find a bug only if its schedules reach the trigger. */
 class SearchCoverageTest {
@@ -29,43 +28,28 @@ class SearchCoverageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F99: no handler of the workload throws",
-      withExceptions = AssertionError.class)
   void reachesAnActorThatFails() {
     assertReached("FAILED");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F99: the workload sets no reminder",
-      withExceptions = AssertionError.class)
   void reachesAReminder() {
     assertReached("reminder");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F99: the workload has no slow handler",
-      withExceptions = AssertionError.class)
   void reachesAHandlerOfAQuarterSecond() {
     assertReached("slowHandler");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F99: no fault blocks one of a node's two ports",
-      withExceptions = AssertionError.class)
-  void hasAFaultKindForAPort() {
-    assertThat(FaultKind.values()).anyMatch(kind -> kind.name().contains("PORT"));
+  void reachesABlockedPort() {
+    assertReached("blockedPort");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F99: no fault makes a disk read-only",
-      withExceptions = AssertionError.class)
-  void hasAFaultKindForADisk() {
-    assertThat(FaultKind.values()).anyMatch(kind -> kind.name().contains("DISK"));
+  void reachesAWriteToAReadOnlyDisk() {
+    assertReached("readOnlyDisk");
   }
 
   private static void assertReached(String probeName) {

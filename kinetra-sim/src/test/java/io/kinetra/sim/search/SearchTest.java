@@ -82,6 +82,9 @@ class SearchTest {
             "slow",
             "crash",
             "wire",
+            "blocked_port",
+            "read_only_disk",
+            "slow_handler",
             "leave",
             "clock");
     assertThat(faults)

@@ -253,7 +253,8 @@ final class ClusterStage {
         && change.isLive()
         && change.generation() != processes.getGeneration(observer)) {
       processes.setGeneration(observer, change.generation());
-      disks.onGeneration(observer, change.generation());
+      boolean isReadOnly = truth.getSituation(nowNanos).network().hasReadOnlyDisk(observer);
+      disks.onGeneration(observer, change.generation(), isReadOnly);
       disks.onAdmission(observer);
 
       truth.invalidate();

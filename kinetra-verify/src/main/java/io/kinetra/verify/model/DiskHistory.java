@@ -72,8 +72,12 @@ public final class DiskHistory {
     return !lost.isEmpty() && !hasOperatorActed;
   }
 
-  public void onGeneration(int node, int generation) {
-    fallen.set(node, generation <= lastGenerations.put(node, generation));
+  /** Notes the node's new generation, which a read-only disk does not store. */
+  public void onGeneration(int node, int generation, boolean isReadOnly) {
+    fallen.set(node, generation <= lastGenerations.get(node));
+    if (!isReadOnly) {
+      lastGenerations.put(node, generation);
+    }
   }
 
   /** Returns whether the node's generation is not above the previous one on the same disk. */

@@ -38,6 +38,7 @@ public final class Network {
   private final List<Impairment> linkImpairments = new ArrayList<>();
   private final BitSet slowNodes = new BitSet();
   private final BitSet starvedNodes = new BitSet();
+  private final BitSet readOnlyNodes = new BitSet();
   private final int[] groupByNode;
   private final Quality[][] qualities;
   private final float[][] timeoutProbabilities;
@@ -127,6 +128,10 @@ public final class Network {
     return !slowNodes.isEmpty();
   }
 
+  public boolean hasReadOnlyDisk(int node) {
+    return readOnlyNodes.get(node);
+  }
+
   public boolean hasBandwidthLimit() {
     return hasBandwidthLimit;
   }
@@ -142,7 +147,7 @@ public final class Network {
         linkImpairments.add(impairment);
         isPerfect &= impairment.kind() == Impairment.Kind.LOSS && impairment.magnitude() >= 1;
       }
-      case CUT -> linkImpairments.add(impairment);
+      case CUT, BLOCKED_PORT -> linkImpairments.add(impairment);
       case BANDWIDTH -> {
         double nodesPerMachine =
             (double) manifest.nodeCount() / Math.max(1, manifest.machineCount());
@@ -160,6 +165,11 @@ public final class Network {
           starvedNodes.or(impairment.sources());
         }
       }
+      case SLOW_HANDLER -> {
+        slowNodes.or(impairment.sources());
+        isPerfect = false;
+      }
+      case READ_ONLY_DISK -> readOnlyNodes.or(impairment.sources());
       case DUPLICATE, DRIFT, EMPTY_DISK, STALE_DISK, LEAVE -> {}
     }
   }
@@ -196,6 +206,8 @@ public final class Network {
         }
       } else if (isForward && impairment.kind() == Impairment.Kind.DELAY) {
         delayNanos += impairment.magnitude();
+      } else if (isForward && impairment.kind() == Impairment.Kind.BLOCKED_PORT) {
+        deliveryRate = 0;
       } else if (isForward) {
         if (impairment.magnitude() >= 1 && impairment.minSize() == 0) {
           return Direction.CUT;

@@ -24,6 +24,7 @@ final class SituationBuilder {
   private final int[] responsiveCounts;
   private final int[] voterCounts;
   private int electorateSize;
+  private int readOnlyElectorCount;
 
   SituationBuilder(
       Network network,
@@ -60,7 +61,9 @@ final class SituationBuilder {
         node ->
             reachableVoterCounts[network.getGroup(node)]
                 + (voters.get(node) && !isGroupConnected(node) ? 1 : 0);
-    BitSet core = findCore();
+    // An admission needs a quorum of writable disks, so without one the nodes cannot agree.
+    BitSet core =
+        2 * readOnlyElectorCount < Math.max(1, electorateSize) ? findCore() : new BitSet();
     BitSet quorum = findQuorum();
     return new Situation(
         network,
@@ -85,6 +88,7 @@ final class SituationBuilder {
             && !network.isStarved(node);
     boolean isElector = isExclusive ? viewGenerations[node] != 0 : processes.isRunning(node);
     electorateSize += isElector ? 1 : 0;
+    readOnlyElectorCount += isElector && network.hasReadOnlyDisk(node) ? 1 : 0;
     if (isResponsive) {
       responsive.set(node);
       responsiveCounts[network.getGroup(node)]++;

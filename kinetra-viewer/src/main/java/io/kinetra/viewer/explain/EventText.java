@@ -92,6 +92,10 @@ public final class EventText {
           "a partition between " + sources + " and " + describeNodes(impairment.destinations());
       case SLOW -> String.format(Locale.ROOT, "%.1f times the CPU cost on %s", magnitude, sources);
       case DRIFT -> "a clock drift of " + (long) magnitude + " ppm on " + sources;
+      case BLOCKED_PORT ->
+          "a blocked " + (magnitude == 0 ? "control" : "data") + " port" + direction;
+      case READ_ONLY_DISK -> "a read-only disk on " + sources;
+      case SLOW_HANDLER -> "a handler that takes " + formatSeconds((long) magnitude);
       case EMPTY_DISK -> "an empty disk on " + sources;
       case STALE_DISK -> "a stale disk on " + sources;
       case LEAVE -> "the start of a graceful stop on " + sources;
