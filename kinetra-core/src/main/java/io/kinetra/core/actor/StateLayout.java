@@ -62,7 +62,11 @@ public record StateLayout(Schema schema, byte[] prefix, boolean isExtensible) {
 
   /** Finds the field that was encoded by an actor that decodes only in a later callback. */
   private static @Nullable StateLayout probeFields(Actor<?, ?> actor, byte[] saved) {
-    for (Field field : saved.length == 0 ? new Field[0] : actor.getClass().getDeclaredFields()) {
+    Field[] fields = actor.getClass().getDeclaredFields();
+    if (Arrays.stream(fields).noneMatch(field -> field.getType() == byte[].class)) {
+      return null; // It cannot have kept the bytes, so its decoder is hand-written.
+    }
+    for (Field field : fields) {
       Schema schema = findSchema(actor, field, saved);
       if (schema != null) {
         return new StateLayout(schema, new byte[0], true);
