@@ -24,4 +24,4 @@ In [51319404961](seed-51319404961.yaml), the primary redirected a free name's me
 was evicted. The actor started elsewhere meanwhile, but the senders' later messages followed their first ones to that node. So a node
 on their way had failed, which S10 allows. The trace has no event for a route, and `OneWayChecker` cannot tell that node from a
 bystander. The checker is unchanged, because any rule without the route would excuse real losses too. The schedule now passes 40 of 40
-seeds, but only because its timing has changed.
+seeds, but only because its timing has changed. The checker [has since learned the routes](bug-false-checker-reports.md).

@@ -56,6 +56,8 @@ Over seeds 1 to 150, `LeaseTest.keepsSettlingUnderLossPausesAndRestarts` fails s
 
 ## The checkers' excuses (F92 to F99)
 
+F92 to F97 [have since been fixed](bug-checker-excuses.md).
+
 `kinetra-verify` has 21 histories that break a promise and pass, and the independent check has two. Where the excuse is an unrelated event, the history without it must be rejected, or the build fails.
 Some older tests assert the excuses, and must change with the checkers: `excusesOneFailureForEachOverloadedRefusal`, `countsAnOutageFromTheLatestFault`, `treatsBackToBackPausesAsOneLongPause`,
 `countsEachFate` and `balancesTheLedger`.

@@ -107,7 +107,7 @@ class OpenFailureTest {
     abort(expected + " fails as expected with " + violation.orElseThrow());
   }
 
-  /** The checkers excuse these outcomes (F92), so the schedule has no row. */
+  /** The checkers count its slowest nodes as impaired, so the schedule has no row. */
   @Test
   @ExpectedToFail(
       value = "F83: a deploy on busy machines ends requests as unknown (S6)",

@@ -41,8 +41,17 @@ final class FailoverMeter {
   /** The times of the losses of which a name had been failing since an earlier impairment. */
   private final LongOpenHashSet earlyLossTimes = new LongOpenHashSet();
 
+  /**
+   * By the time of a loss, the first time at which one of its names did not answer after S9's
+   * limit.
+   */
+  private final Long2LongOpenHashMap overdueNanos = new Long2LongOpenHashMap();
+
+  private final long limitNanos;
+
   FailoverMeter(CheckContext context, GroundTruth truth, HostChanges changes, NameHosts hosts) {
     measurement = context.getMeasurement();
+    limitNanos = OverloadJudge.getFailoverLimitNanos(context.getLimits());
     this.truth = truth;
     this.changes = changes;
     this.hosts = hosts;
@@ -96,6 +105,10 @@ final class FailoverMeter {
     }
   }
 
+  long getOverdueNanos(Loss loss) {
+    return overdueNanos.getOrDefault(loss.timeNanos, Limits.NEVER);
+  }
+
   boolean hasFailedBefore(Loss loss) {
     return earlyLossTimes.contains(loss.timeNanos);
   }
@@ -112,6 +125,9 @@ final class FailoverMeter {
 
   private void noteUnanswered(Loss loss, long timeNanos) {
     unansweredNanos.mergeLong(loss.timeNanos, timeNanos, Math::max);
+    if (timeNanos - loss.timeNanos > limitNanos) {
+      overdueNanos.mergeLong(loss.timeNanos, timeNanos, Math::min);
+    }
   }
 
   /**

@@ -37,7 +37,14 @@ final class FaultSummary {
   }
 
   void submitTo(OverloadJudge judge, CallCounts allCalls, NodeCounts signs, long runEndNanos) {
-    changes.getLosses().forEach(loss -> judge.judgeFailover(loss, getFailoverNanos(loss)));
+    for (HostChanges.Loss loss : changes.getLosses()) {
+      long overdueNanos =
+          nameStages.stream()
+              .mapToLong(stage -> stage.getFailover().getOverdueNanos(loss))
+              .min()
+              .orElseThrow();
+      judge.judgeFailover(loss, getFailoverNanos(loss), overdueNanos);
+    }
     int secondCount = measurement.findSecond(measurement.getLoadEndNanos(runEndNanos) - 1) + 1;
     for (OverloadJudge.Period period : judge.listPeriods(secondCount)) {
       judge.judgeBystanders(period, allCalls, toBystanders, bystanderFailures, signs);

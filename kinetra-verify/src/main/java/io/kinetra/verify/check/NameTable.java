@@ -66,7 +66,7 @@ final class NameTable {
     Activation older = findNewest(activation.nameId);
     while (older != null
         && older.fencingToken > activation.fencingToken
-        && older.startNanos + getOrderErrorNanos(older, activation) > activation.startNanos) {
+        && older.startNanos + getOrderErrorNanos(activation, older) > activation.startNanos) {
       successor = older;
       older = older.previous;
       successor.previousUnended = older;

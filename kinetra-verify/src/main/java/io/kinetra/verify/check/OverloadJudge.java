@@ -94,13 +94,18 @@ final class OverloadJudge {
     }
   }
 
-  void judgeFailover(HostChanges.Loss loss, long failoverNanos) {
-    long limitNanos = MAX_FAILOVER_NANOS + limits.handoffNanos() + limits.clockErrorNanos();
+  static long getFailoverLimitNanos(Limits limits) {
+    return MAX_FAILOVER_NANOS + limits.handoffNanos() + limits.clockErrorNanos();
+  }
+
+  /** {@code overdueNanos} is when a name of the loss was first seen unanswered after the limit. */
+  void judgeFailover(HostChanges.Loss loss, long failoverNanos, long overdueNanos) {
+    long limitNanos = getFailoverLimitNanos(limits);
     long endNanos = loss.timeNanos + limitNanos;
     if (failoverNanos > limitNanos
         && !truth.getSituation(loss.timeNanos).network().getSlowNodes().isEmpty()
         && isOnlyOverloaded(loss.timeNanos - QUIET_NANOS, loss.timeNanos - 1)
-        && isOnlyOverloaded(loss.timeNanos + limits.handoffNanos() + 1, endNanos)) {
+        && isOnlyOverloaded(loss.timeNanos + limits.handoffNanos() + 1, overdueNanos)) {
       violations.add(
           "S9",
           endNanos,

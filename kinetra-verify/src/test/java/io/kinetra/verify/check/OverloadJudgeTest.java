@@ -120,6 +120,21 @@ class OverloadJudgeTest {
   }
 
   @Test
+  void rejectsASlowFailoverOnlyByAFailureBeforeTheNextFault() {
+    slowNode(3, 40, 100).actor(1, 4, 1, ActorEvent.STARTED);
+    history.process(10, 4, ProcessEvent.CRASH).evictLastNode(16);
+    history.impair(
+        19,
+        21,
+        Impairment.of(
+            Impairment.Kind.LOSS, ScriptedHistory.range(0, 1), ScriptedHistory.range(3, 4), 1));
+    callHost(4, 10, 14, 0, Refusal.UNAVAILABLE);
+    assertThat(callHost(4, 19, 20, 0, Refusal.UNAVAILABLE).assertAccepted(30).failoverMaxSeconds())
+        .isEqualTo(9.95);
+    callHost(4, 17, 18, 0, Refusal.UNAVAILABLE).assertRejected(30, "S9", "beside slow nodes");
+  }
+
+  @Test
   void datesTheLossOfASlowHostFromTheFaultThatCutItOff() {
     slowNode(4, 12, 100).actor(1, 4, 1, ActorEvent.STARTED).partition(10, 30, 4).evictLastNode(13);
 
