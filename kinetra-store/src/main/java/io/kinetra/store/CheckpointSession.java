@@ -32,6 +32,8 @@ final class CheckpointSession implements ActorLocal {
     void complete(@Nullable String failure);
   }
 
+  static final String CLAIM_LOST = "another activation has claimed its checkpoint";
+
   private static final Codec<long[]> TOKENS_CODEC = Codecs.forType(long[].class);
   private static final String TOO_LARGE = "the checkpoint exceeds actor.max_message_size";
 

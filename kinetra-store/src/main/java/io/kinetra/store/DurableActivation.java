@@ -131,8 +131,7 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
     } else if (reason == StopReason.SHUTDOWN && migratedState.length > 0) {
       writeMigratedState(context, failure -> {});
     } else if (reason == StopReason.FINISHED && migratedState.length > 0) {
-      context.getLocal(StoreClaim.class, StoreClaim::new).loss =
-          "another activation has claimed its checkpoint";
+      context.getLocal(StoreClaim.class, StoreClaim::new).loss = CheckpointSession.CLAIM_LOST;
     }
   }
 

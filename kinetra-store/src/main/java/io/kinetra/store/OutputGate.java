@@ -97,6 +97,10 @@ final class OutputGate {
     discardFrom(0, cause);
   }
 
+  boolean isEmpty() {
+    return outputs.isEmpty();
+  }
+
   boolean isBacklogged() {
     return heldBytes > BACKLOG_BYTES;
   }

@@ -33,6 +33,9 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   private static final long IDLE_RECHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** How long a move or a shutdown waits for the write that the stop callback's outputs need. */
+  private static final long STOP_WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final DurableKind.Definition<S, M, R> definition;
   private final DurableState<S> state;
   private final CheckpointSession session;
@@ -57,6 +60,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   private boolean isDeleteRequested;
   private boolean isStopping;
   private boolean hasRunStopCallback;
+  private boolean isStopPostponed;
 
   /** Throws the exception that fails this actor, once what was persisted before it is durable. */
   private @Nullable Runnable deferredFailure;
@@ -112,8 +116,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
    */
   byte @Nullable [] saveSnapshot() {
     if (!writer.isIdle()
-        || isStopping
-        || isFailing
+        || isEnding()
         || startReminders != null
         || claimCheckCount > 0) {
       return null;
@@ -170,14 +173,16 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       isFailing = true;
       writer.freeze(); // The state may be half changed.
     }
+    boolean isWaiting = false;
     try {
-      if (reason != StopReason.MIGRATED) {
+      if (reason != StopReason.MIGRATED || isStopPostponed) {
         saveFinalState(reason); // Before the callback too, which may throw.
       }
       long savedVersion = state.getVersion();
       runStopCallback(reason);
       if (state.getVersion() != savedVersion && !isFailing) {
         saveFinalState(reason);
+        isWaiting = tryPostponeStop(reason);
       }
       if (!isFailing && !isPersistRequested) {
         gate.sealOutputs(writer.getRequiredVersion());
@@ -185,8 +190,30 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       gate.releaseOutputs(writer.getDurableVersion());
       throwDeferredFailure();
     } finally {
-      gate.discardOutputs(cause);
+      if (!isWaiting) {
+        gate.discardOutputs(cause);
+      }
     }
+  }
+
+  /** Lets the outputs of a stop callback that has persisted wait for its write. */
+  private boolean tryPostponeStop(StopReason reason) {
+    if ((reason != StopReason.MIGRATED && reason != StopReason.SHUTDOWN)
+        || !isPersistRequested
+        || gate.isEmpty()
+        || claim.loss != null
+        || findOverdueCause() != null) {
+      return false;
+    }
+    isStopPostponed = true;
+    claim.finalState = null;
+    claim.postponeStop(
+        stop -> {
+          context.schedule(STOP_WRITE_TIMEOUT_NANOS, (StoreClaim.Task) stop::run);
+          flushBefore(stop);
+          updateGates();
+        });
+    return true;
   }
 
   private void runStopCallback(StopReason reason) {
@@ -204,6 +231,8 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
         claim.finalState = encodeUnsavedState();
       } else if ((reason == StopReason.SHUTDOWN || reason == StopReason.FAILED) && !isSaved()) {
         writer.startWrite();
+      } else if (reason == StopReason.FINISHED && isStopPostponed && !isSaved()) {
+        claim.loss = CheckpointSession.CLAIM_LOST;
       }
     } catch (RuntimeException e) {
       claim.loss = "its last state cannot be written: " + e;
@@ -220,13 +249,17 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   @Override
   void runCallback(Runnable callback) {
-    if (!isStopping && !isFailing) {
+    if (!isEnding()) {
       runGuarded(
           () -> {
             callback.run();
             completeCallback();
           });
     }
+  }
+
+  private boolean isEnding() {
+    return isStopping || isFailing || isStopPostponed;
   }
 
   private void completeCallback() {
@@ -376,9 +409,14 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
    */
   private void finishStop() {
     runStopCallback(StopReason.FINISHED);
+    flushBefore(context::stop);
+  }
+
+  /** Runs {@code stop} once the state is durable and all outputs have left. */
+  private void flushBefore(Runnable stop) {
     isPersistRequested = true;
     requirePersistedVersion();
-    gate.addOutput(context::stop, null, 0);
+    gate.addOutput(stop, null, 0);
     gate.sealOutputs(writer.getRequiredVersion());
     writer.flush();
   }
@@ -431,7 +469,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       gate.failReplies(Outcome.Unknown.STORE_FAILURE_PREFIX + overdueCause);
       inputGate.setStoreOverdue(overdueCause);
     } else {
-      inputGate.setClosed(isStopping || isFailing || gate.isBacklogged() || claimCheckCount > 0);
+      inputGate.setClosed(isEnding() || gate.isBacklogged() || claimCheckCount > 0);
     }
   }
 
@@ -447,7 +485,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       reminderTimer = null;
     }
     long dueMillis = state.reminders.getEarliestMillis();
-    if (dueMillis != Long.MAX_VALUE && !isStopping && !isFailing) {
+    if (dueMillis != Long.MAX_VALUE && !isEnding()) {
       long delayMillis = Math.max(0, dueMillis - getWallTime().toEpochMilli());
       long delayNanos =
           TimeUnit.MILLISECONDS.toNanos(Math.min(delayMillis, MAX_REMINDER_DELAY_MILLIS));

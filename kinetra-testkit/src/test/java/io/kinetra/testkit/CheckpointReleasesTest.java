@@ -1,5 +1,9 @@
 package io.kinetra.testkit;
 
+import io.kinetra.store.DurableActor;
+import io.kinetra.store.DurableContext;
+import io.kinetra.api.StartReason;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Actor;
@@ -104,6 +108,28 @@ class CheckpointReleasesTest {
                   reply.send(context.getState().toString());
                 })
         .toKind();
+  }
+
+  /** Sets a reminder that deletes the state and throws, and cancels it in its next activation. */
+  private static final class FailingDeleter implements DurableActor<Coins, Boolean, String> {
+    @Override
+    public void onStart(DurableContext<Coins, Boolean, String> context, StartReason reason) {
+      context.cancelReminder("delete");
+    }
+
+    @Override
+    public void onMessage(
+        DurableContext<Coins, Boolean, String> context, Boolean message, Reply<String> reply) {
+      context.setReminder("delete", context.getWallTime().plusSeconds(1));
+      reply.send("done");
+    }
+
+    @Override
+    public void onReminder(
+        DurableContext<Coins, Boolean, String> context, String name, Instant dueTime) {
+      context.deleteState();
+      throw new IllegalStateException("planted");
+    }
   }
 
   private void startAndSave(ActorKind<Boolean, String> kind, Object state) {
@@ -235,5 +261,22 @@ class CheckpointReleasesTest {
 
     assertThat(exchangeState(new Gems(3, 0))).contains("Unknown");
     assertThat(exchangeState(null)).isEqualTo("Gems[coins=2, gems=700]");
+  }
+
+  @Test
+  void keepsAppendedComponentsIfADeletionIsTakenBack() {
+    ActorKind<Boolean, String> newKind = createDurableKind(GEMS, new Gems(0, 0));
+    startAndSave(newKind, new Gems(5, 700));
+    restartAll(
+        DurableKind.of(
+                "account", COINS, () -> new Coins(0), Codecs.BOOLEAN, Codecs.STRING, FailingDeleter::new)
+            .toKind());
+
+    exchangeState(null);
+    cluster.runFor(Duration.ofSeconds(5));
+    restartAll(newKind);
+
+    assertThat(cluster.getEvents().getApplicationFailures()).isNotEmpty();
+    assertThat(exchangeState(null)).isEqualTo("Gems[coins=5, gems=700]");
   }
 }

@@ -98,4 +98,24 @@ class DurableExceptionTest {
 
     assertBalanceAfterOneFailure(2);
   }
+
+  @SimulationTest(seedCount = 2)
+  void postponesAReminderWhoseStateCannotBeSaved(SimulationRun run) {
+    startCluster(run);
+    actors.reminderScript =
+        context -> {
+          boolean isPayout = context.getReminders().containsKey("oversized");
+          context.persist(isPayout ? new long[] {1} : new long[70_000]);
+        };
+
+    actors.ask(
+        "a",
+        context -> {
+          context.setReminder("oversized", context.getWallTime().plusSeconds(1));
+          context.setReminder("payout", context.getWallTime().plusSeconds(3));
+        });
+    actors.runSeconds(4);
+
+    assertThat(actors.readBalance("a")).isOne();
+  }
 }

@@ -1,5 +1,8 @@
 package io.kinetra.testkit;
 
+import io.kinetra.api.Effect;
+import io.kinetra.api.Codecs;
+import java.util.ArrayList;
 import static io.kinetra.testkit.ScriptedCluster.CREDIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -108,6 +111,70 @@ class DurableStopTest {
     actors.waitForExit(host);
 
     assertThat(actors.readBalance("a")).isEqualTo(2);
+  }
+
+  /** Starts "a" on node 2, and makes its stop credit both itself and "b". */
+  private void startReportingActor(SimulationRun run) {
+    actors.start(run.buildCluster(3).setConfig("placement.enabled", "false"));
+    actors.cluster.create(0, actors.kind.getRef("b"), Placement.LOCAL);
+    actors.cluster.create(2, actors.kind.getRef("a"), Placement.LOCAL);
+    actors.runSeconds(1);
+    long credit = actors.createMessage(CREDIT);
+    actors.stopScript =
+        context -> {
+          CREDIT.accept(context);
+          context.tell(actors.kind.getRef("b"), credit);
+        };
+  }
+
+  @SimulationTest(seedCount = 2)
+  void sendsTheMessagesOfAPersistingOnStopOnceItsWriteIsDurable(SimulationRun run) {
+    startReportingActor(run);
+
+    actors.store.isDown = true;
+    actors.cluster.leave(2).runFor(Duration.ofSeconds(2));
+    actors.tell("a", CREDIT);
+    assertThat(actors.readBalance("b")).isZero();
+    actors.store.isDown = false;
+    actors.waitForExit(2);
+
+    assertThat(actors.deadLetters).isEmpty();
+    assertThat(actors.drainLosses).isEmpty();
+    assertThat(List.of("a", "b")).map(actors::readBalance).containsExactly(2L, 1L);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void movesWhatOnStopPersistsInALongOutageAndCountsItsMessages(SimulationRun run) {
+    startReportingActor(run);
+
+    actors.store.isDown = true;
+    actors.cluster.leave(2);
+    actors.waitForExit(2);
+    actors.store.isDown = false;
+    actors.runSeconds(3);
+
+    assertThat(actors.deadLetters).hasSize(1);
+    assertThat(List.of("a", "b")).map(actors::readBalance).containsExactly(1L, 0L);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void runsTheEffectOfAPersistingOnStopAtTheClustersStop(SimulationRun run) {
+    Effect<Long, Boolean> report = new Effect<>("report", Codecs.LONG, Codecs.BOOLEAN);
+    List<Long> reports = new ArrayList<>();
+    actors.start(
+        run.buildCluster(3).addApplication(builder -> builder.addEffect(report, reports::add)));
+    actors.ask("a", SET_SEVEN);
+    actors.stopScript =
+        context -> {
+          CREDIT.accept(context);
+          context.runEffect(report, context.getState()[0], outcome -> {});
+        };
+
+    actors.cluster.leave(0, 1, 2);
+    restartAfterExit();
+
+    assertThat(reports).containsExactly(8L);
+    assertThat(actors.readBalance("a")).isEqualTo(8);
   }
 
   @SimulationTest(seedCount = 2)

@@ -1,5 +1,6 @@
 package io.kinetra.core.actor;
 
+import java.util.function.Consumer;
 import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
@@ -47,6 +48,9 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     int unmovableSubscriptionCount;
 
     @Nullable OpenReplies openReplies;
+
+    /** A postponed stop whose wait is over. */
+    @Nullable Runnable dueStop;
 
     /** The inputs that {@link #handOver} has deferred. */
     @Nullable ArrayDeque<Input> deferredInputs;
@@ -403,6 +407,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
       }
       if (isStopRequested) {
         end(StopReason.FINISHED, null, null, null);
+      } else if (extras != null && extras.dueStop != null) {
+        extras.dueStop.run();
       } else if (extras != null
           && extras.handOver != null
           && phase == RUNNING
@@ -495,6 +501,9 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     if (stopping != null) {
       runStopCallback(() -> stopping.onStop(this, reason, winner));
     }
+    if (tryPostponeStop(reason, state, cause)) {
+      return;
+    }
     for (int index = 0; extras != null && index < extras.locals.size(); index++) {
       runStopCallback(extras.locals.get(index)::onStop);
     }
@@ -508,6 +517,21 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
       extras.observer = null;
       extras.deferredInputs = null;
     }
+  }
+
+  /** A postponed move takes its state from {@link StoreClaim#finalState}. */
+  private boolean tryPostponeStop(
+      StopReason reason, byte @Nullable [] state, @Nullable String cause) {
+    StoreClaim claim = extras == null ? null : extras.claim;
+    if (claim == null || claim.stopWaiter == null) {
+      return false;
+    }
+    Consumer<Runnable> waiter = claim.stopWaiter;
+    claim.stopWaiter = null;
+    phase = RUNNING;
+    waiter.accept(() -> getExtras().dueStop = () -> end(reason, null, null, cause));
+    emit(new Output.Stopping(reason, state));
+    return true;
   }
 
   private void runStopCallback(Runnable callback) {

@@ -1,5 +1,6 @@
 package io.kinetra.core.actor;
 
+import java.util.function.Consumer;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
 import io.kinetra.core.codec.UnknownComponents;
@@ -32,6 +33,17 @@ public final class StoreClaim implements ActorLocal {
   boolean isStartDeferred;
 
   private long creationDeadlineNanos;
+
+  /** Set by {@link #postponeStop} until the stop callback has returned. */
+  @Nullable Consumer<Runnable> stopWaiter;
+
+  /**
+   * In a stop callback, keeps the activation running. {@code waiter} runs after that callback, and
+   * receives the task that makes it stop, with a second stop callback, after the running input.
+   */
+  public void postponeStop(Consumer<Runnable> waiter) {
+    stopWaiter = waiter;
+  }
 
   /** Makes the creator wait for {@link #confirmStart}. A move waits for it as for any caller. */
   public void deferStart(ActorContext<?, ?> context) {

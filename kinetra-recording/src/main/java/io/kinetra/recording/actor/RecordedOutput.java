@@ -1,5 +1,6 @@
 package io.kinetra.recording.actor;
 
+import io.kinetra.api.StopReason;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.Call;
@@ -48,7 +49,8 @@ public record RecordedOutput(
     CANCEL,
     STOP,
     EXCEPTION,
-    TOKEN_FLOOR
+    TOKEN_FLOOR,
+    STOPPING
   }
 
   private static final List<Type> TYPES = List.of(Type.values());
@@ -98,12 +100,9 @@ public record RecordedOutput(
               : "UNKNOWN";
       return ofPayload(Type.REJECTION, handles.remove(rejection.request()), NO_BYTES, reason, "");
     } else if (output instanceof Output.Stopped stopped) {
-      return ofPayload(
-          Type.STOP,
-          Handles.NONE,
-          Objects.requireNonNullElse(stopped.state(), NO_BYTES),
-          stopped.reason().name(),
-          "");
+      return ofStop(Type.STOP, stopped.reason(), stopped.state());
+    } else if (output instanceof Output.Stopping stopping) {
+      return ofStop(Type.STOPPING, stopping.reason(), stopping.state());
     } else if (output instanceof Output.Failure failure) {
       return ofPayload(
           Type.EXCEPTION,
@@ -116,6 +115,11 @@ public record RecordedOutput(
         ? new RecordedOutput(
             Type.TOKEN_FLOOR, true, Handles.NONE, NO_BYTES, null, floor.token(), "", "")
         : null;
+  }
+
+  private static RecordedOutput ofStop(Type type, StopReason reason, byte @Nullable [] state) {
+    return ofPayload(
+        type, Handles.NONE, Objects.requireNonNullElse(state, NO_BYTES), reason.name(), "");
   }
 
   private static RecordedOutput ofPayload(

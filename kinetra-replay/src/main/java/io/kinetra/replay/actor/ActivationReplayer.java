@@ -247,7 +247,7 @@ final class ActivationReplayer {
     RecordedOutput last =
         recordedOutputs.isEmpty() ? null : recordedOutputs.get(recordedOutputs.size() - 1);
     StopReason reason =
-        last != null && last.type() == RecordedOutput.Type.STOP
+        last != null && (last.type() == RecordedOutput.Type.STOP || last.type() == RecordedOutput.Type.STOPPING)
             ? StopReason.valueOf(last.label())
             : null;
     if (last == null

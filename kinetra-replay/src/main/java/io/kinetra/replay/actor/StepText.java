@@ -105,7 +105,7 @@ final class StepText {
               (output.number() - nowNanos) / 1e6);
       case CANCEL -> "cancel " + output.handle();
       case REJECTION -> "no reply" + request + " (" + output.label().toLowerCase(Locale.ROOT) + ")";
-      case STOP -> "stop (" + output.label().toLowerCase(Locale.ROOT) + ")";
+      case STOP, STOPPING -> type + " (" + output.label().toLowerCase(Locale.ROOT) + ")";
       case EXCEPTION -> "throw " + output.detail().lines().findFirst().orElse(output.label());
       case TOKEN_FLOOR -> "raise the token floor to " + output.number();
     };
