@@ -15,10 +15,21 @@ The first version checked a durable actor with a write. An independent model-run
 at once: a join ended a node whose states took 150 of its 400 MiB. It also skipped a plain actor that had moved and not saved since.
 
 Comparing tokens in the registry would miss a duplicate that has stopped. Checking only for members that this node saw evicted would
-miss those that joined the other side, or nodes that joined this one. Only the return of an address that has drained is exempt.
+miss those that joined the other side, or nodes that joined this one.
 
-**Tests.** `DurableMergeTest` and `MovedClaimTest.stopsAFencedMovedActorWhenAMemberJoins`.
+Three cases remained after that:
+
+| Case | Fix |
+|---|---|
+| A plain actor that had moved, and not created its `Checkpoints` since, had nothing that could check | The check opens the store's session itself |
+| The other side is lost for good, and no node joins | A round of checks every 20 s, which holds no message and delays no move |
+| The return of a drained address was exempt, to keep deploys cheap. An independent model-run test restarted such a node behind a partition, and 22 of 30 actors were stale 32 s after the heal | That return starts a round at once |
+
+Rounds only after an eviction would miss the nodes that join later.
+
+**Tests.** `DurableMergeTest` and `MovedClaimTest.stopsAFencedMovedActor*`. The first test of a smaller side passed without the
+fix, because the larger side's registry ends an activation whose name it has run. It now has three sides.
 
 **Cost.** Under `available`, such a join costs one store operation for each activation, and durable actors refuse requests if the
-store is down then. Recordings have a new input type. If the other side is lost for good and no node ever joins, a fenced activation
-still learns of it only at its next write.
+store is down then. The rounds cost up to 2,000 row updates a second in the whole cluster, so above 40,000 activations they take longer than 20 s.
+During a split, a side that only reads a name now takes its claim back once per round. Recordings have two new input types.

@@ -8,7 +8,11 @@ the restore of a successor that waiting messages had started, and 11 of 20 credi
 **Fix.** If `onStop(MIGRATED)` changes the state, `StoreClaim.finalState` moves in place of the saved one. A recording keeps the saved
 one, which is what a replay compares. After `stop()`, `onStop` runs before the runtime's stop, which then waits for its write.
 
-**Tests.** `DurableStopTest.keepsWhatOnStopPersistsInAMove` and `keepsWhatOnStopPersistsWhileMessagesWaitForTheSuccessor`.
+That left the outputs of such an `onStop` in a move or a shutdown. They must not leave before its write is durable, so they became dead letters. The
+activation now keeps running after the callback (`StoreClaim.postponeStop`), handles nothing else, and stops once they have left. The wait
+ends after 5 s, so that a drain still completes in an outage of the store.
 
-**Cost.** A stop whose `onStop` changes the state takes one more write. In a move or a shutdown, messages that follow a `persist` in
-`onStop` still become dead letters, because they must not leave before it is durable.
+**Tests.** The tests of `onStop` in `DurableStopTest`, and `DurableReplayTest`.
+
+**Cost.** A stop whose `onStop` changes the state takes one more write. So does a move whose `onStop` persists and sends.
+Recordings have a new output type.

@@ -58,6 +58,7 @@ final class CheckpointSession implements ActorLocal {
     this.context = context;
     claim = context.getLocal(StoreClaim.class, StoreClaim::new);
     claim.checker = () -> checkClaim(failure -> {});
+    claim.periodicChecker = this::checkClaimOnce;
     restorerHash = decodeRestorerHash();
     writer =
         new Writer(
@@ -102,41 +103,56 @@ final class CheckpointSession implements ActorLocal {
    * callback} receives each failure of the store, and at last null.
    */
   void checkClaim(WriteCallback callback) {
-    attemptCheck(0, Checkpoints.MIN_RETRY_NANOS, callback);
+    attemptCheck(Checkpoints.MIN_RETRY_NANOS, callback);
   }
 
-  private void attemptCheck(int sourceIndex, long retryNanos, WriteCallback callback) {
+  private void checkClaimOnce() {
+    claim.periodicCallCount++;
+    if (!tryCheckClaim(failure -> claim.periodicCallCount--)) {
+      claim.periodicCallCount--;
+    }
+  }
+
+  private void attemptCheck(long retryNanos, WriteCallback callback) {
+    Runnable retry =
+        () -> attemptCheck(Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS), callback);
+    boolean isStarted =
+        tryCheckClaim(
+            failure -> {
+              if (failure != null) {
+                context.schedule(retryNanos, retry);
+              }
+              callback.complete(failure);
+            });
+    if (!isStarted) {
+      context.schedule(retryNanos, retry);
+    }
+  }
+
+  /** Makes one attempt, unless the store may not have this activation's first claim yet. */
+  private boolean tryCheckClaim(WriteCallback callback) {
     long[] sourceTokens = listSourceTokens();
     boolean hasSource = sourceTokens.length > 0;
-    Runnable retry =
-        () ->
-            attemptCheck(
-                sourceIndex, Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS), callback);
     if (decodeTokens().length == 0 || (hasSource && sourceTokens[0] < 0)) {
       callback.complete(null); // The state in memory continues no checkpoint.
-      return;
+      return true;
     } else if (!isClaimConfirmed && !hasSource) {
-      context.schedule(retryNanos, retry); // The store may not have its first claim yet.
-      return;
+      return false;
     }
-    long[] unusedSourceTokens = beginClaim();
-    long token =
-        sourceIndex < sourceTokens.length ? sourceTokens[sourceIndex] : writer.fencingToken();
     context.runEffect(
         StoreEffects.CHECK_CLAIM,
-        new CheckpointStore.Transfer(token, writer),
+        new StoreEffects.MovedWrite(
+            hasSource ? beginClaim() : decodeTokens(), new Write(writer, 0, null), true),
         outcome -> {
           if (!(outcome instanceof Outcome.Ok<Boolean> ok)) {
-            context.schedule(retryNanos, retry);
             callback.complete(describeFailure(outcome));
           } else if (ok.value()) {
             callback.complete(null);
-          } else if (sourceIndex + 1 < sourceTokens.length) {
-            attemptCheck(sourceIndex + 1, retryNanos, callback);
           } else {
             context.stop();
           }
         });
+    return true;
   }
 
   StoredState addUnknownComponents(StoredState state) {

@@ -1,5 +1,6 @@
 package io.kinetra.store;
 
+import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.api.BatchEffectHandler;
 import io.kinetra.api.PartialBatchException;
 import io.kinetra.core.codec.IncompatibleSchemaException;
@@ -25,23 +26,34 @@ final class FirstSaves {
     int sourceIndex;
     boolean isFinished;
 
+    /** Whether the writer has taken its source's claim, or has no source. */
+    boolean hasClaim;
+
     /** Null if the store has failed this row alone. */
     @Nullable Loaded result = new Loaded(true, null);
 
     Save(MovedWrite request) {
       this.request = request;
       write = request.write();
+      hasClaim = request.sourceTokens().length == 0;
     }
 
     boolean needsTransfer() {
-      return !isFinished && sourceIndex < request.sourceTokens().length;
+      return !hasClaim && !isFinished && sourceIndex < request.sourceTokens().length;
     }
 
     void handleTransfer(boolean isOwner) {
-      sourceIndex = isOwner ? request.sourceTokens().length : sourceIndex + 1;
-      if (!needsTransfer()) {
-        handleClaim(isOwner);
-      }
+      hasClaim = isOwner;
+      sourceIndex++;
+    }
+
+    Transfer createTransfer(int index) {
+      return new Transfer(request.sourceTokens()[index], write.writer());
+    }
+
+    Writer createFirstSource() {
+      Writer writer = write.writer();
+      return new Writer(writer.kind(), writer.name(), request.sourceTokens()[0], writer.claimId());
     }
 
     void handleClaim(boolean isOwner) {
@@ -77,25 +89,50 @@ final class FirstSaves {
 
   static List<Loaded> saveAll(CheckpointStore store, List<MovedWrite> writes) throws Exception {
     FirstSaves batch = new FirstSaves(writes);
-    // A claim passes only to later sources, so trying the oldest first misses none that is under
-    // way.
-    while (batch.saves.stream().anyMatch(Save::needsTransfer)) {
-      batch.runStep(
-          Save::needsTransfer,
-          save -> new Transfer(save.request.sourceTokens()[save.sourceIndex], save.write.writer()),
-          store::transferAll,
-          Save::handleTransfer);
-    }
+    batch.transferClaims(store);
     batch.runStep(
         save -> !save.request.isMerged(),
         save -> save.write.writer(),
         store::loadAll,
         Save::handleLoaded);
     batch.runStep(save -> true, save -> save.write, store::saveAll, Save::handleClaim);
-    List<@Nullable Loaded> results = batch.saves.stream().map(save -> save.result).toList();
-    if (batch.failure != null) {
+    return batch.listResults(loaded -> loaded);
+  }
+
+  /** Takes only the first step, and returns whether each writer then holds its claim. */
+  static List<Boolean> checkClaims(CheckpointStore store, List<MovedWrite> writes) throws Exception {
+    FirstSaves batch = new FirstSaves(writes);
+    batch.transferClaims(store);
+    return batch.listResults(Loaded::isOwner);
+  }
+
+  private void transferClaims(CheckpointStore store) throws Exception {
+    // A claim passes only to later sources, so trying the oldest first misses none that is under
+    // way.
+    while (saves.stream().anyMatch(Save::needsTransfer)) {
+      runStep(
+          Save::needsTransfer,
+          save -> save.createTransfer(save.sourceIndex),
+          store::transferAll,
+          Save::handleTransfer);
+    }
+    // A rollback of the database may have taken back the first source's claim. Only then is the
+    // stored token lower, so only then can that claim be made again.
+    runStep(
+        save -> !save.hasClaim && save.request.sourceTokens()[0] > 0,
+        Save::createFirstSource,
+        store::loadAll,
+        (save, loaded) -> save.handleClaim(loaded.isOwner()));
+    runStep(
+        save -> !save.hasClaim, save -> save.createTransfer(0), store::transferAll, Save::handleClaim);
+  }
+
+  private <T> List<T> listResults(Function<Loaded, T> mapper) throws PartialBatchException {
+    List<@Nullable T> results =
+        saves.stream().map(save -> save.result == null ? null : mapper.apply(save.result)).toList();
+    if (failure != null) {
       throw new PartialBatchException(
-          results, (Exception) Objects.requireNonNull(batch.failure.getCause()));
+          results, (Exception) Objects.requireNonNull(failure.getCause()));
     }
     return results;
   }

@@ -41,10 +41,10 @@ final class StoreEffects {
           LOAD_AND_SAVE.timeout());
 
   /** Asks whether a writer holds its claim, or takes it from a source. It carries no state. */
-  static final Effect<CheckpointStore.Transfer, Boolean> CHECK_CLAIM =
+  static final Effect<MovedWrite, Boolean> CHECK_CLAIM =
       new Effect<>(
           "kinetra.checkpoint.check_claim",
-          Codecs.forType(CheckpointStore.Transfer.class),
+          TRANSFER_AND_SAVE.inputCodec(),
           Codecs.BOOLEAN,
           LOAD_AND_SAVE.maxConcurrency(),
           LOAD_AND_SAVE.timeout());
@@ -65,7 +65,7 @@ final class StoreEffects {
     builder
         .addBatchEffect(CheckpointStore.LOAD, store::loadAll)
         .addBatchEffect(CheckpointStore.SAVE, store::saveAll)
-        .addBatchEffect(CHECK_CLAIM, store::transferAll)
+        .addBatchEffect(CHECK_CLAIM, claims -> FirstSaves.checkClaims(store, claims))
         .addBatchEffect(
             LOAD_AND_SAVE,
             writes ->
@@ -76,7 +76,7 @@ final class StoreEffects {
                         .toList()))
         .addBatchEffect(TRANSFER_AND_SAVE, writes -> FirstSaves.saveAll(store, writes))
         .addEffect(TAKE_WAKE_UPS, poll -> takeWakeUps(store, poll))
-        .setFencedStore(new FencedStores.CheckpointHandler(store));
+        .setFencedStore(new FencedStores.CheckpointHandler(store, CheckpointSession::of));
   }
 
   /** The default alone is not atomic. */

@@ -16,34 +16,39 @@ class DurableMergeTest {
   private final ScriptedCluster actors = new ScriptedCluster();
   private int reminderCount;
 
-  /**
-   * Starts "a" and "b" on {@code host}, and runs {@code script} in their duplicates during a split.
-   */
-  private void runSplit(SimulationRun run, int host, int otherSideNode, Script script) {
+  /** Starts "a" and "b" on {@code host}, each with a balance of 1. */
+  private SimulatedCluster startActors(SimulationRun run, int nodeCount, int host) {
     SimulatedCluster cluster =
         actors.start(
-            run.buildCluster(3)
+            run.buildCluster(nodeCount)
                 .setConfig("ownership.policy", "available")
                 .setConfig("placement.enabled", "false"));
-    List<String> names = List.of("a", "b");
-    for (String name : names) {
+    for (String name : List.of("a", "b")) {
       cluster.create(host, actors.kind.getRef(name), Placement.LOCAL);
       actors.ask(name, CREDIT);
     }
-    cluster.partition(new int[] {0, 1}, new int[] {2});
-    actors.runSeconds(20);
-    for (String name : names) {
-      assertThat(cluster.ask(otherSideNode, actors.kind.getRef(name), actors.createMessage(script)))
-          .isInstanceOf(Outcome.Ok.class);
-    }
-    cluster.heal().runUntilConverged(Duration.ofSeconds(30));
+    return cluster;
   }
 
-  private void assertSurvivorServesTheStoredState(SimulationRun run, int host, int otherSideNode) {
-    runSplit(
-        run,
-        host,
-        otherSideNode,
+  private void runInDuplicates(int node, Script script) {
+    actors.runSeconds(20);
+    for (String name : List.of("a", "b")) {
+      assertThat(actors.cluster.ask(node, actors.kind.getRef(name), actors.createMessage(script)))
+          .isInstanceOf(Outcome.Ok.class);
+    }
+  }
+
+  private void startSplit(SimulationRun run) {
+    startActors(run, 3, 0).partition(new int[] {0, 1}, new int[] {2});
+  }
+
+  private void runInDuplicatesAndHeal(Script script) {
+    runInDuplicates(2, script);
+    actors.cluster.heal().runUntilConverged(Duration.ofSeconds(30));
+  }
+
+  private void assertSurvivorServesTheStoredState() {
+    runInDuplicatesAndHeal(
         context -> {
           CREDIT.accept(context);
           context.stop();
@@ -58,12 +63,50 @@ class DurableMergeTest {
 
   @SimulationTest(seedCount = 2)
   void replacesAFencedActivationOfTheLargerSide(SimulationRun run) {
-    assertSurvivorServesTheStoredState(run, 0, 2);
+    startSplit(run);
+    assertSurvivorServesTheStoredState();
   }
 
   @SimulationTest(seedCount = 2)
   void replacesAFencedActivationOfTheSmallerSide(SimulationRun run) {
-    assertSurvivorServesTheStoredState(run, 2, 0);
+    // Had the largest side run the names, its registry would end their activations on node 3.
+    startActors(run, 4, 3).partition(new int[] {0, 1}, new int[] {2}, new int[] {3});
+    assertSurvivorServesTheStoredState();
+    assertThat(actors.cluster.getEvents().getActorChanges().toString()).doesNotContain("LOST");
+  }
+
+  @SimulationTest(seedCount = 2)
+  void replacesAFencedActivationIfTheOtherSideNeverReturns(SimulationRun run) {
+    startSplit(run);
+    runInDuplicates(2, CREDIT);
+
+    actors.cluster.crash(2).runFor(Duration.ofSeconds(22));
+
+    assertThat(List.of("a", "b")).map(actors::readBalance).containsOnly(2L);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void replacesAnActivationThatARestartedNodeFencedBehindAPartition(SimulationRun run) {
+    SimulatedCluster cluster = startActors(run, 3, 1);
+    cluster.leave(0);
+    actors.waitForExit(0);
+    cluster.partition(new int[] {0}, new int[] {1, 2});
+    cluster.restart(0).runFor(Duration.ofSeconds(30));
+    runInDuplicates(0, CREDIT);
+
+    cluster.heal().runUntilConverged(Duration.ofSeconds(30)).runFor(Duration.ofMillis(100));
+
+    assertThat(List.of("a", "b")).map(actors::readBalance).containsOnly(2L);
+  }
+
+  @SimulationTest(seedCount = 1)
+  void answersReadsDuringTheBackgroundChecksOfAnOutage(SimulationRun run) {
+    startActors(run, 3, 0);
+
+    actors.store.isDown = true;
+    actors.runSeconds(45);
+
+    assertThat(actors.readBalance("a")).isOne();
   }
 
   @SimulationTest(seedCount = 1)
@@ -94,7 +137,8 @@ class DurableMergeTest {
     actors.definition = actors.definition.withRestartAfterHostLoss();
     actors.reminderScript = context -> reminderCount++;
 
-    runSplit(run, 0, 2, context -> context.setReminder("r", context.getWallTime().plusSeconds(30)));
+    startSplit(run);
+    runInDuplicatesAndHeal(context -> context.setReminder("r", context.getWallTime().plusSeconds(30)));
     actors.runSeconds(35);
 
     assertThat(reminderCount).isEqualTo(2);

@@ -1,5 +1,7 @@
 package io.kinetra.testkit;
 
+import io.kinetra.store.CheckpointStore;
+import io.kinetra.store.InMemoryCheckpointStore;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Codecs;
 import java.util.ArrayList;
@@ -239,6 +241,20 @@ class DurableStopTest {
     }
     actors.store.isDown = false;
     actors.runSeconds(3);
+
+    assertThat(actors.readBalance("a")).isEqualTo(7);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void movesAStateWhoseClaimARestoreOfTheDatabaseTookBack(SimulationRun run) {
+    actors.start(run.buildCluster(3));
+    actors.readBalance("a");
+    actors.store.rows = new InMemoryCheckpointStore();
+    actors.store.rows.load(new CheckpointStore.Writer("scripted", "a", 1));
+    int host = actors.cluster.findNode(actors.ask("a", SET_SEVEN).host());
+
+    actors.cluster.leave(host);
+    actors.waitForExit(host);
 
     assertThat(actors.readBalance("a")).isEqualTo(7);
   }

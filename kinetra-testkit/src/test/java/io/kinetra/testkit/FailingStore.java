@@ -7,7 +7,7 @@ import java.util.List;
 
 /** An application's own store, which fails every call while it is down. */
 final class FailingStore implements CheckpointStore {
-  final InMemoryCheckpointStore rows;
+  InMemoryCheckpointStore rows;
   boolean isDown;
   long clockErrorMillis;
   long storeId;

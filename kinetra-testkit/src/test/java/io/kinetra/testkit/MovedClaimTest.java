@@ -198,9 +198,6 @@ class MovedClaimTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F14: only an activation with a Checkpoints object checks its claim",
-      withExceptions = AssertionError.class)
   void stopsAFencedMovedActorThatCreatesItsCheckpointsLater() {
     assertJoinStopsFencedMovedActor(SimulatedCluster.builder(1, 3), false);
   }
@@ -217,15 +214,16 @@ class MovedClaimTest {
     add(PLAIN, 10);
     Writer rival = new Writer(PLAIN.name(), "a", read(PLAIN).fencingToken() + 1);
     cluster.leave(2).runUntil("the drain", Duration.ofSeconds(20), () -> !cluster.isRunning(2));
-    cluster.restart(2).runUntilConverged(Duration.ofSeconds(20));
+    var changes = cluster.getEvents().getActorChanges();
+    int bystander = 1 - changes.get(changes.size() - 1).node();
     if (isCalledAfterMove) {
       read(PLAIN);
     }
 
-    store.rows.save(new Write(rival, 1, Codecs.toBytes(Codecs.LONG, 5_000L)));
+    assertThat(store.rows.save(new Write(rival, 1, Codecs.toBytes(Codecs.LONG, 5_000L)))).isTrue();
     cluster
-        .crash(2)
-        .restart(2)
+        .crash(bystander)
+        .restart(bystander)
         .runUntilConverged(Duration.ofSeconds(30))
         .runFor(Duration.ofSeconds(5));
 

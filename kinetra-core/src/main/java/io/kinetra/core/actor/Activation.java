@@ -306,7 +306,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   }
 
   int getPendingCallCount() {
-    return pendingCallCount;
+    return pendingCallCount - (extras == null || extras.claim == null ? 0 : extras.claim.periodicCallCount);
   }
 
   @Override
@@ -458,8 +458,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     } else if (input instanceof Input.HandOverTimeout timeout && !timeout.handOver.isFinished()) {
       timeout.handOver.isOverdue = true;
       getExtras().handOver = timeout.handOver.replace(getExtras().handOver);
-    } else if (input instanceof Input.ClaimCheck && extras != null && extras.claim != null) {
-      extras.claim.checker.run();
+    } else if (input instanceof Input.ClaimCheck check && phase != ENDED) {
+      check.checkClaim(this);
     } else if (input instanceof Input.Suspend && phase == RUNNING) {
       setPhase(SUSPENDED);
       Objects.requireNonNull(actor).onSuspend(this);

@@ -256,7 +256,7 @@ public final class ApplicationCatalog {
   private final TreeMap<String, StateLayout> stateLayouts = new TreeMap<>();
   private final List<String> versions = new ArrayList<>();
   private final List<Service> services = new ArrayList<>();
-  private final FencedStores fencedStores = new FencedStores();
+  public final FencedStores fencedStores = new FencedStores();
   private StoreGuard storeGuard = (store, isInspection) -> {};
 
   private ApplicationCatalog() {}

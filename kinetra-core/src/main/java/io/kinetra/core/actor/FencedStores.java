@@ -1,5 +1,7 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.api.ActorContext;
+import java.util.function.Consumer;
 import io.kinetra.api.FencedStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,7 +9,7 @@ import java.util.List;
 /** All fenced stores of a node as one. Tokens must exceed the highest of each. */
 public final class FencedStores implements FencedStore {
   /** Marks the store that handles the checkpoints' effects. A later one replaces it. */
-  public record CheckpointHandler(FencedStore store) implements FencedStore {
+  public record CheckpointHandler(FencedStore store, Consumer<ActorContext<?, ?>> sessionOpener) implements FencedStore {
     @Override
     public long getHighestToken() throws Exception {
       return store.getHighestToken();
@@ -24,11 +26,22 @@ public final class FencedStores implements FencedStore {
 
   FencedStores() {}
 
+  /** Lets an activation check the claim that it moved with, although it has not used the store. */
+  public void openSession(ActorContext<?, ?> context) {
+    if (hasCheckpoints()) {
+      ((CheckpointHandler) stores.get(0)).sessionOpener().accept(context);
+    }
+  }
+
+  public boolean hasCheckpoints() {
+    return !stores.isEmpty() && stores.get(0) instanceof CheckpointHandler;
+  }
+
   void addStore(FencedStore store) {
     if (store instanceof CheckpointHandler) {
       stores.removeIf(CheckpointHandler.class::isInstance);
     }
-    stores.add(stores.stream().anyMatch(CheckpointHandler.class::isInstance) ? 1 : 0, store);
+    stores.add(hasCheckpoints() ? 1 : 0, store);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.api.ActorContext;
+import java.util.function.Consumer;
 import io.kinetra.api.Owner;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
@@ -92,7 +94,24 @@ public abstract class Input {
   public static final class Resume extends Input {}
 
   /** An activation on another side of a split may have taken this one's {@link StoreClaim}. */
-  public static final class ClaimCheck extends Input {}
+  public static final class ClaimCheck extends Input {
+    /** Whether it makes one attempt and holds no message. */
+    public final boolean isPeriodic;
+
+    private final Consumer<ActorContext<?, ?>> sessionOpener;
+
+    /** See {@link FencedStores#openSession} for {@code sessionOpener}. */
+    public ClaimCheck(boolean isPeriodic, Consumer<ActorContext<?, ?>> sessionOpener) {
+      this.isPeriodic = isPeriodic;
+      this.sessionOpener = sessionOpener;
+    }
+
+    void checkClaim(ActorContext<?, ?> context) {
+      sessionOpener.accept(context);
+      StoreClaim claim = context.getLocal(StoreClaim.class, StoreClaim::new);
+      (isPeriodic ? claim.periodicChecker : claim.checker).run();
+    }
+  }
 
   /** Ends the activation without saving its state. */
   public static final class Stop extends Input {

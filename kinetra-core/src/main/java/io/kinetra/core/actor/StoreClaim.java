@@ -17,8 +17,13 @@ public final class StoreClaim implements ActorLocal {
   /** In the store's own encoding; null until the store has confirmed a claim. */
   public byte @Nullable [] encoded;
 
-  /** Handles an {@link Input.ClaimCheck}. */
+  /** Handles the {@link Input.ClaimCheck} of a merge. */
   public Runnable checker = () -> {};
+
+  public Runnable periodicChecker = () -> {};
+
+  /** The calls of periodic checks that have no outcome yet. No move waits for them. */
+  public int periodicCallCount;
 
   /** The state that moves, if the stop callback has changed it since it was saved. */
   public byte @Nullable [] finalState;

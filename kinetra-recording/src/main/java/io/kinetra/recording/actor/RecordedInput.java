@@ -1,5 +1,6 @@
 package io.kinetra.recording.actor;
 
+import io.kinetra.core.actor.FencedStores;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
@@ -41,7 +42,8 @@ public record RecordedInput(
     EXPIRY,
     WATCH_CHANGE,
     UPDATE,
-    CLAIM_CHECK;
+    CLAIM_CHECK,
+    PERIODIC_CLAIM_CHECK;
 
     boolean isCallback() {
       return this == RESULT || this == EXPIRY || this == WATCH_CHANGE || this == UPDATE;
@@ -76,7 +78,7 @@ public record RecordedInput(
    * that {@code handles} lacks; {@link #peekHandle} then says which. A start restores {@code
    * random}.
    */
-  public @Nullable Input toInput(Handles handles, SeededRandom random) {
+  public @Nullable Input toInput(Handles handles, SeededRandom random, FencedStores stores) {
     return switch (type) {
       case TELL, ASK -> new Input.Message(body.readRawBytes(body.getRemaining()), type == Type.ASK);
       case START -> {
@@ -89,7 +91,7 @@ public record RecordedInput(
       case SUSPEND -> new Input.Suspend();
       case RESUME -> new Input.Resume();
       case STOP -> new Input.Stop(StopReason.valueOf(body.readString()), readOwner(body));
-      case CLAIM_CHECK -> new Input.ClaimCheck();
+      case CLAIM_CHECK, PERIODIC_CLAIM_CHECK -> new Input.ClaimCheck(type == Type.PERIODIC_CLAIM_CHECK, stores::openSession);
       case HAND_OVER -> null;
       case RESULT, EXPIRY, WATCH_CHANGE, UPDATE ->
           toCallback(handles.findObject(body.readVarLong()), handles);
@@ -154,8 +156,8 @@ public record RecordedInput(
       return Type.STOP;
     } else if (input instanceof Input.Suspend) {
       return Type.SUSPEND;
-    } else if (input instanceof Input.ClaimCheck) {
-      return Type.CLAIM_CHECK;
+    } else if (input instanceof Input.ClaimCheck check) {
+      return check.isPeriodic ? Type.PERIODIC_CLAIM_CHECK : Type.CLAIM_CHECK;
     }
     return input instanceof Input.Resume ? Type.RESUME : Type.HAND_OVER;
   }

@@ -1,5 +1,6 @@
 package io.kinetra.replay.actor;
 
+import io.kinetra.core.actor.FencedStores;
 import io.kinetra.api.Actor;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.StopReason;
@@ -42,6 +43,7 @@ final class ActivationReplayer {
       SegmentHeader segment,
       Interval period,
       StepText text,
+      FencedStores stores,
       boolean isDetailed,
       BooleanSupplier isSameBuild,
       String replayedVersion) {
@@ -203,7 +205,7 @@ final class ActivationReplayer {
       String stateDifference,
       boolean mayBeCutOff) {
     long handle = recorded.peekHandle();
-    Input input = recorded.toInput(current.handles, current.getActivation().getRandom());
+    Input input = recorded.toInput(current.handles, current.getActivation().getRandom(), context.stores());
     if (input == null && handle != Handles.NONE) {
       interrupt(
           "they begin with the callback of a timer or watch that onStart does not create again, which no snapshot can hold");

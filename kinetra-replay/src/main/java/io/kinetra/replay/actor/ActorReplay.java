@@ -1,5 +1,6 @@
 package io.kinetra.replay.actor;
 
+import io.kinetra.core.actor.FencedStores;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Application;
 import io.kinetra.config.BadInputException;
@@ -62,6 +63,7 @@ public final class ActorReplay {
   private final @Nullable ActorSelector selector;
   private final Map<String, ActorKind<?, ?>> kindsByName = new HashMap<>();
   private final StepText text;
+  private final FencedStores stores;
   private final String version;
   private final IntSet nameHashes = new IntOpenHashSet();
   private final Warnings warnings = new Warnings();
@@ -74,6 +76,7 @@ public final class ActorReplay {
     ApplicationCatalog catalog = ApplicationCatalog.of(applications);
     catalog.getKinds().forEach(kind -> kindsByName.put(kind.name(), kind));
     text = new StepText(catalog);
+    stores = catalog.fencedStores;
     version = catalog.createProfile(List.of()).applicationVersion();
     if (selector != null) {
       selector.listNames().forEach(name -> nameHashes.add(Stripe.hashName(name)));
@@ -264,6 +267,7 @@ public final class ActorReplay {
                 segment.header(),
                 period,
                 text,
+                stores,
                 selector != null,
                 () -> isOfSameBuild(segment),
                 version),

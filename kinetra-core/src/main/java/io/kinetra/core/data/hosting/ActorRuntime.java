@@ -92,7 +92,7 @@ public final class ActorRuntime extends DataComponent {
     this.directory = directory;
 
     mailboxes = new Mailboxes(context);
-    claimChecks = new ClaimChecks(context, registrar, mailboxes);
+    claimChecks = new ClaimChecks(context, registrar, mailboxes, catalog.fencedStores);
     quarantine = new Quarantine(context);
     admission = new Admission(context, mailboxes, quarantine);
     prefetcher = new ActorPrefetcher(cluster, router, registrar);

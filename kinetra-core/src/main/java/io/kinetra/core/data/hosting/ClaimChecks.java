@@ -1,5 +1,10 @@
 package io.kinetra.core.data.hosting;
 
+import java.util.ArrayDeque;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.api.Cancellable;
+import org.jspecify.annotations.Nullable;
+import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
@@ -15,33 +20,84 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
  * Makes this node's actors confirm their claims in the store after a merge. Under the available
  * policy, a new member may come from a side whose activations have fenced them. Those may have
  * stopped since, so only the store knows.
+ *
+ * <p>Such a side may also never return, so rounds of checks run in the background.
  */
 final class ClaimChecks extends DataComponent {
   /** A forgotten address costs one needless check. */
   private static final int MAX_DRAINED_COUNT = 1_024;
 
+  /** Within the 30 s in which the cluster must have recovered from a fault. */
+  private static final long ROUND_INTERVAL_NANOS = 20_000_000_000L;
+
+  private static final long STEP_INTERVAL_NANOS = 1_000_000_000;
+  private static final int MAX_CLUSTER_CHECKS_PER_STEP = 2_000;
+
   private final Registrar<HostedActor> registrar;
   private final Mailboxes mailboxes;
+  private final FencedStores stores;
   private final boolean isEnabled;
 
-  /** The members that have drained and left. Their return is a restart, as in a deploy. */
+  /** The members that have drained and left. Their return is almost always a restart, as in a deploy, so it only starts a round. */
   private final ObjectLinkedOpenHashSet<NodeAddress> drainedAddresses =
       new ObjectLinkedOpenHashSet<>(0);
 
-  ClaimChecks(DataContext context, Registrar<HostedActor> registrar, Mailboxes mailboxes) {
+  /** The names that the running round has yet to check. */
+  private final ArrayDeque<ActorKey> uncheckedKeys = new ArrayDeque<>(0);
+
+  private long nextRoundNanos;
+  private @Nullable Cancellable stepTimer;
+
+  ClaimChecks(DataContext context, Registrar<HostedActor> registrar, Mailboxes mailboxes, FencedStores stores) {
     super(context);
     this.registrar = registrar;
     this.mailboxes = mailboxes;
-    isEnabled = config.get(ControlConfig.POLICY) == OwnershipPolicy.AVAILABLE;
+    this.stores = stores;
+    isEnabled = config.get(ControlConfig.POLICY) == OwnershipPolicy.AVAILABLE && stores.hasCheckpoints();
+    nextRoundNanos = time.getNowNanos() + ROUND_INTERVAL_NANOS;
   }
 
   void handleView(ShardTable previous) {
-    if (isEnabled && observeMembers(previous)) {
-      for (HostedActor actor : registrar.listAll()) {
-        if (!actor.isEnded() && actor.activation.hasStoreClaim()) {
-          mailboxes.addFirst(actor, new Input.ClaimCheck());
-        }
-      }
+    if (!isEnabled) {
+      return;
+    }
+    if (observeMembers(previous)) {
+      registrar.listAll().forEach(actor -> addCheck(actor, /* isPeriodic= */ false));
+      uncheckedKeys.clear();
+      nextRoundNanos = time.getNowNanos() + ROUND_INTERVAL_NANOS;
+    }
+    if (stepTimer == null || isRoundDue()) {
+      runStep();
+    }
+  }
+
+  private boolean isRoundDue() {
+    return uncheckedKeys.isEmpty() && time.getNowNanos() >= nextRoundNanos;
+  }
+
+  private void runStep() {
+    if (stepTimer != null) {
+      stepTimer.cancel();
+    }
+    stepTimer = time.scheduleAfter(STEP_INTERVAL_NANOS, this::runStep);
+    if (!cluster.isLeased() || cluster.isDraining()) {
+      return;
+    }
+    if (isRoundDue()) {
+      nextRoundNanos = time.getNowNanos() + ROUND_INTERVAL_NANOS;
+      registrar.listAll().stream()
+          .filter(actor -> actor.activation.hasStoreClaim())
+          .forEach(actor -> uncheckedKeys.add(actor.getKey()));
+    }
+    int maxCount = Math.max(1, MAX_CLUSTER_CHECKS_PER_STEP / cluster.getView().getMemberCount());
+    for (int count = 0; count < maxCount && !uncheckedKeys.isEmpty(); count++) {
+      addCheck(registrar.find(uncheckedKeys.remove()), /* isPeriodic= */ true);
+    }
+  }
+
+  private void addCheck(@Nullable HostedActor actor, boolean isPeriodic) {
+    if (actor != null && !actor.isEnded() && actor.activation.hasStoreClaim()) {
+      mailboxes.addFirst(actor, new Input.ClaimCheck(isPeriodic, stores::openSession));
     }
   }
 
@@ -58,6 +114,7 @@ final class ClaimChecks extends DataComponent {
     }
     boolean mayHaveMerged = previousView.getMemberCount() == 0;
     for (int slot : cluster.getView().listSlots(slot -> !current.hasSameMember(slot, previous))) {
+      nextRoundNanos = time.getNowNanos();
       mayHaveMerged |= !drainedAddresses.remove(cluster.getView().getAddress(slot));
     }
     return mayHaveMerged;

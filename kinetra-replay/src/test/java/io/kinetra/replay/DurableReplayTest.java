@@ -1,0 +1,68 @@
+package io.kinetra.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Application;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Reply;
+import io.kinetra.api.StopReason;
+import io.kinetra.store.DurableActor;
+import io.kinetra.store.DurableContext;
+import io.kinetra.store.DurableKind;
+import io.kinetra.replay.actor.ActorReplay;
+import io.kinetra.replay.actor.ActorReport;
+import io.kinetra.store.InMemoryCheckpointStore;
+import io.kinetra.trace.ActorSelector;
+import io.kinetra.trace.Period;
+import io.kinetra.verify.report.Verdict;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replays the steps that a durable actor takes without a message. */
+class DurableReplayTest {
+  private static final String SCENARIO =
+      """
+      duration: 35s
+      cluster: {nodes: 2, machines: 2}
+      config: {recording.actor_kinds: session, ownership.policy: available}
+      faults:
+        - {at: 3s, type: leave, nodes: [0], restart_after: 2s}
+        - {at: 9s, type: leave, nodes: [1], restart_after: 2s}
+      """;
+
+  private static final ActorKind<Long, Long> KIND =
+      DurableKind.of("session", Codecs.LONG, () -> 0L, Codecs.LONG, Codecs.LONG, Session::new)
+          .toKind();
+
+  private static final class Session implements DurableActor<Long, Long, Long> {
+    @Override
+    public void onMessage(DurableContext<Long, Long, Long> context, Long value, Reply<Long> reply) {
+      context.setState(value);
+    }
+
+    @Override
+    public void onStop(DurableContext<Long, Long, Long> context, StopReason reason) {
+      context.persist(context.getState() + 1);
+      context.publish(context.getState());
+    }
+  }
+
+  @Test
+  void replaysAPostponedStopAndTheChecksOfTheClaim(@TempDir Path directory) throws IOException {
+    Application application =
+        builder -> builder.addKind(KIND).addStartTask(system -> system.tell(KIND.getRef("a"), 7L));
+    Recordings.record(directory, SCENARIO, application, new InMemoryCheckpointStore());
+
+    ActorReport report =
+        new ActorReplay(List.of(application), new ActorSelector("session/a"))
+            .run(List.of(directory), Period.WHOLE);
+
+    assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
+    assertThat(report.toText())
+        .containsSubsequence("stopping (migrated)", "publish 8", "stop (migrated)", "periodic");
+  }
+}
