@@ -1,5 +1,9 @@
 package io.kinetra.store;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import com.zaxxer.hikari.HikariDataSource;
 import io.kinetra.api.NodeEnvironment;
 import io.kinetra.api.Service;
@@ -19,11 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connections of a {@link JdbcCheckpointStore}. It opens them on first use, reports each result
- * to the monitor, and probes a failing database, so that readiness returns without any traffic.
+ * to the monitor, and probes a failing database, so that readiness returns without any traffic. An idle process probes too, which renews its {@link WriterRegistration}.
  */
 final class Database implements Service, AutoCloseable {
   private static final String SHARED_ID_NAME = "the id of the checkpoint store";
   private static final long PROBE_INTERVAL_MILLIS = 1_000;
+  private static final long DEREGISTRATION_TIMEOUT_MILLIS = 2_000;
 
   /** Work on one connection. */
   interface Operation<T> {
@@ -37,6 +42,11 @@ final class Database implements Service, AutoCloseable {
   private final boolean ownsPool;
   private final boolean opensBeforeJoin;
   private final AtomicBoolean isProbeScheduled = new AtomicBoolean();
+
+  /** Whether an operation has failed since the latest probe began. */
+  private final AtomicBoolean hasFailed = new AtomicBoolean();
+
+  private final AtomicInteger runningCount = new AtomicInteger();
   private final List<NodeEnvironment> nodes = new CopyOnWriteArrayList<>();
   private @Nullable DataSource dataSource;
   private volatile boolean isClosed;
@@ -59,15 +69,22 @@ final class Database implements Service, AutoCloseable {
           "a simulated node cannot use a JdbcCheckpointStore; use an InMemoryCheckpointStore");
     }
     long startNanos = System.nanoTime();
+    runningCount.incrementAndGet();
     try {
       T result = executeOnPool(operation);
       monitor.recordSuccess(System.nanoTime() - startNanos);
+      if (verifier.registration.isActive()) {
+        scheduleProbe();
+      }
       return result;
     } catch (Exception cause) {
       StoreFailure failure = StoreFailure.classify(cause);
       monitor.recordFailure(failure);
+      hasFailed.set(true);
       scheduleProbe();
       throw failure;
+    } finally {
+      runningCount.decrementAndGet();
     }
   }
 
@@ -154,7 +171,34 @@ final class Database implements Service, AutoCloseable {
     closePool();
   }
 
+  /** A row that stays behind expires, so a database that is down delays the stop only briefly. */
+  private void removeRegistration(DataSource source) {
+    FutureTask<Boolean> removal =
+        new FutureTask<>(
+            () -> {
+              try (Connection connection = source.getConnection()) {
+                return executeOn(
+                    connection,
+                    (dialect, verified) -> {
+                      verifier.registration.removeRow(dialect, verified);
+                      return true;
+                    });
+              }
+            });
+    startDaemon(removal);
+    try {
+      removal.get(DEREGISTRATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      removal.cancel(true);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   private void closePool() {
+    if (dataSource != null && verifier.registration.isActive()) {
+      removeRegistration(dataSource);
+    }
     if (dataSource instanceof SqlitePool pool) {
       pool.checkpointLog();
     }
@@ -242,16 +286,16 @@ final class Database implements Service, AutoCloseable {
   }
 
   private void runProbe() {
-    boolean hasFailed = false;
+    boolean isIdle = runningCount.get() == 0 && verifier.registration.isRenewalDue();
     try {
-      if (!isClosed && !isStopped) {
+      if (!isClosed && !isStopped && (hasFailed.getAndSet(false) || isIdle)) {
         execute((prepared, connection) -> prepared.saveAll(connection, List.of()));
       }
     } catch (SQLException alreadyRecorded) {
-      hasFailed = true;
+      hasFailed.set(true);
     }
     isProbeScheduled.set(false);
-    if (hasFailed) {
+    if (hasFailed.get() || verifier.registration.isActive()) {
       scheduleProbe();
     }
   }

@@ -147,6 +147,12 @@ final class PostgresDialect implements SqlDialect {
   /** The guard's division by zero, and a name that exists, is missing or has other parameters. */
   private static final Set<String> POOLER_STATES = Set.of("22012", "42P05", "26000", "08P01");
 
+  /** A function is unsupported, disabled, denied or missing, as a hosted service may have it. */
+  private static final Set<String> UNSUPPORTED_FUNCTION_STATES =
+      Set.of("0A000", "55000", "42501", "42883", "XX000");
+
+  static final String NOW_SQL = "(extract(epoch FROM now()) * 1000)::bigint";
+
   private final PostgresDriver driver;
 
   /**
@@ -185,6 +191,7 @@ final class PostgresDialect implements SqlDialect {
     if (isTrue(connection, "to_regclass('kinetra_checkpoint_v1') IS NULL")) {
       return Identity.NONE;
     }
+    String timeline = readTimeline(connection);
     List<Identity> identities =
         query(
             connection,
@@ -195,8 +202,24 @@ final class PostgresDialect implements SqlDialect {
                 + ", state IS NOT NULL"
                 + FROM_ID_ROW_SQL,
             row ->
-                new Identity(row.getLong(1), row.getLong(2), row.getString(3), row.getBoolean(4)));
+                new Identity(row.getLong(1), row.getLong(2), row.getString(3) + " " + timeline, timeline, row.getBoolean(4)));
     return identities.isEmpty() ? Identity.NONE : identities.get(0);
+  }
+
+  private String readTimeline(Connection connection) throws SQLException {
+    if (isTrue(connection, "pg_is_in_recovery()")) {
+      // Its promotion would change the timeline, but not the instance id.
+      throw new SQLException("the server is a standby", StoreFailure.READ_ONLY_STATE);
+    }
+    try {
+      String sql = "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)";
+      return query(connection, sql, row -> row.getString(1)).get(0);
+    } catch (SQLException failure) {
+      if (!UNSUPPORTED_FUNCTION_STATES.contains(String.valueOf(failure.getSQLState()))) {
+        throw failure;
+      }
+      return "";
+    }
   }
 
   @Override
@@ -257,7 +280,7 @@ final class PostgresDialect implements SqlDialect {
 
   @Override
   public long getWallMillis(Connection connection) throws SQLException {
-    return queryNumber(connection, "SELECT (extract(epoch FROM now()) * 1000)::bigint");
+    return queryNumber(connection, "SELECT " + NOW_SQL);
   }
 
   @Override

@@ -18,9 +18,13 @@ final class StoreFailure extends SQLException {
   /** In a class that the standard leaves to implementations. */
   static final String ROLLED_BACK_STATE = "KR001";
 
+  /** Of the same class, for a failover that not all writers have checked. */
+  static final String UNVERIFIED_STATE = "KR002";
+
+  static final String READ_ONLY_STATE = "25006";
+
   private static final String MISSING_TABLE_STATE = "42P01";
   private static final long serialVersionUID = 1;
-  private static final String READ_ONLY_STATE = "25006";
   private static final int SQLITE_READONLY = 8;
   private static final int SQLITE_FULL = 13;
   private static final int SQLITE_CANTOPEN = 14;
@@ -66,6 +70,8 @@ final class StoreFailure extends SQLException {
       return "has another client that locks this actor's row";
     } else if (state.equals(UNREPLICATED_STATE)) {
       return "has no synchronous standby that confirms its writes";
+    } else if (state.equals(UNVERIFIED_STATE)) {
+      return "may lack saves after a failover, and waits for the nodes that made them";
     } else if (state.equals("53100") || code == SQLITE_FULL) {
       return "has a full disk";
     } else if (state.isEmpty() || state.startsWith("08") || state.startsWith("57")) {

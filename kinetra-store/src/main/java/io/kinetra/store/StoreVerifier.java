@@ -24,6 +24,7 @@ final class StoreVerifier {
   private record Verified(Identity identity, SqlDialect dialect) {}
 
   final ConfirmedSaves confirmedSaves = new ConfirmedSaves();
+  final WriterRegistration registration = new WriterRegistration();
   private volatile @Nullable Verified verified;
   private volatile long clusterStoreId;
 
@@ -49,6 +50,9 @@ final class StoreVerifier {
     if (current != null && current.identity().storeId() == getExpectedId()) {
       try {
         current.dialect().checkIdentity(connection);
+        if (registration.isRenewalDue()) {
+          registration.renewRow(current.dialect(), connection);
+        }
         return operation.run(current.dialect(), connection);
       } catch (SQLException failure) {
         if (!StoreFailure.mayBeOtherIdentity(failure)) {
@@ -79,6 +83,7 @@ final class StoreVerifier {
       identity = dialect.readIdentity(connection);
     }
     SqlDialect guarded = dialect.withIdentity(identity);
+    registration.confirmTimeline(guarded, connection, identity.timeline());
     verified = new Verified(identity, guarded);
     return guarded;
   }
@@ -92,7 +97,9 @@ final class StoreVerifier {
       if (confirmedSaves.areAllStored(dialect, connection, isSameOrigin)) {
         return;
       }
-      dialect.withIdentity(identity).executeDurably(connection, MARK_ROLLBACK_SQL);
+      SqlDialect guarded = dialect.withIdentity(identity);
+      guarded.executeDurably(connection, MARK_ROLLBACK_SQL);
+      WriterRegistration.removeEarlierRows(guarded, connection, identity.timeline());
     }
     // The mark now stands for these saves, and the operator who removes it accepts their loss.
     confirmedSaves.clearSaves();

@@ -24,22 +24,33 @@ class StoreRollbackTest {
   @AutoClose private final PostgresServer standby;
   @AutoClose private final JdbcCheckpointStore writer;
   @AutoClose private final JdbcCheckpointStore reader;
+  private final String url;
 
   StoreRollbackTest() throws Exception {
     try (JdbcCheckpointStore creator = JdbcCheckpointStore.open(primary.getUrl())) {
       save(creator, "a", 1);
     }
     standby = new PostgresServer(primary);
-    standby.crash();
-    String url = primary.getUrl().replace("//", "//" + standby.getAddress() + ",");
+    url = primary.getUrl().replace("//", "//" + standby.getAddress() + ",");
     writer = JdbcCheckpointStore.open(url);
     reader = JdbcCheckpointStore.open(url);
   }
 
-  @BeforeEach
-  void loseTheSecondSave() throws Exception {
+  private void loseTheSecondSave(JdbcCheckpointStore store) throws Exception {
+    stopStandby();
     reader.getHighestToken();
-    assertThat(save(writer, "a", 2)).isTrue();
+    assertThat(save(store, "a", 2)).isTrue();
+    failOver();
+  }
+
+  /** Stops the standby once it has all commits. */
+  private void stopStandby() throws Exception {
+    primary.execute("CREATE TABLE marker ()");
+    waitUntil(() -> standby.queryNumber("SELECT count(to_regclass('marker'))") == 1);
+    standby.crash();
+  }
+
+  private void failOver() throws Exception {
     primary.crash();
     standby.start();
     standby.promote();
@@ -62,6 +73,8 @@ class StoreRollbackTest {
 
   @Test
   void servesNothingOnAnyNodeUntilTheOperatorAcceptsTheLoss() throws Exception {
+    loseTheSecondSave(writer);
+
     assertThat(describeLoad(writer)).contains("has lost confirmed saves");
     assertThat(describeLoad(reader)).contains("has lost confirmed saves");
     assertThat(getService(reader).findProblem()).isNotNull();
@@ -75,6 +88,7 @@ class StoreRollbackTest {
 
   @Test
   void servesTheSaveWhenTheFormerPrimaryIsBack() throws Exception {
+    loseTheSecondSave(writer);
     assertThat(describeLoad(writer)).contains("has lost confirmed saves");
 
     standby.crash();
@@ -84,11 +98,39 @@ class StoreRollbackTest {
   }
 
   @Test
+  void servesNoOlderStateWhileTheWriterHasNotReachedTheNewServer() throws Exception {
+    try (JdbcCheckpointStore cutOff = JdbcCheckpointStore.open(primary.getUrl());
+        JdbcCheckpointStore restarted = JdbcCheckpointStore.open(url)) {
+      cutOff.getHighestToken();
+      loseTheSecondSave(cutOff);
+
+      assertThat(describeLoad(reader)).contains("may lack saves");
+      assertThat(describeLoad(restarted)).contains("may lack saves");
+
+      standby.execute("DELETE FROM kinetra_host_v1 WHERE kind LIKE 'kinetra.writer.%'");
+
+      assertThat(describeLoad(reader)).isEqualTo("[1]");
+    }
+  }
+
+  @Test
+  void continuesAfterALosslessFailoverBesideAnIdleAndAStoppedWriter() throws Exception {
+    assertThat(save(writer, "a", 2)).isTrue();
+    stopStandby();
+
+    failOver();
+
+    waitUntil(() -> describeLoad(reader).equals("[2]"));
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "F19: only the process that made a save can tell that the database has lost it",
+      value = "F19: nothing that survives has heard of such a writer",
       withExceptions = AssertionError.class)
-  void servesNoOlderStateIfTheWriterEndedWithThePrimary() throws Exception {
-    writer.close();
+  void servesNoOlderStateIfTheWriterBeganAfterTheStandbyStoppedAndEndedWithThePrimary() throws Exception {
+    try (JdbcCheckpointStore lost = JdbcCheckpointStore.open(primary.getUrl())) {
+      loseTheSecondSave(lost);
+    }
 
     assertThat(describeLoad(reader)).isNotEqualTo("[1]");
   }
