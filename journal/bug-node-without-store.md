@@ -11,10 +11,17 @@ inspection of the store has failed delegates starts and rejects moves. It accept
 Keeping such a node out of the cluster was rejected: in an outage of the database, no restarted node could then serve as a gateway or vote.
 Withholding its shards was built and removed: a rolling restart during an outage then never settled, which `DurableStopTest` showed.
 
-**Still open.** A member that alone loses the store after it has used it keeps its actors. No fix was tried. It cannot tell that from an outage
-of the database, in which moves would only add risk, so a fix needs members to exchange their stores' health. A drain, a `LOCAL` creation, a
-start that another member delegates, or one before the first inspection has failed can also put an actor on a node that never reached the store.
+A member that alone lost the store after it had used it still kept its actors, because it could not tell that from an outage of the database. After 2 s
+without a success it now asks eight members at a time to probe their stores (`StoreIsolation`). Once they have done so for 5 s, it moves its actors to them.
+That also corrects a drain or a `LOCAL` creation that puts an actor on a node without the store.
 
-**Tests.** `UnusableStoreTest`, with the first open case as an expected failure, and `StoreOnNodesTest`.
+| Option | Result |
+|---|---|
+| Move without asking, and let targets without a store reject | Each rejection restarts the actor, which then cannot even answer reads in a common outage |
+| Drain and exit | It ends a working gateway and voter, and the actors that need no store |
+| Ask, and move only the store's actors | Chosen |
 
-**Cost.** Nodes that start during an outage of the database delegate each start until it ends, and `cluster restart` stops then.
+**Tests.** `UnusableStoreTest` and `StoreOnNodesTest`.
+
+**Cost.** Nodes that start during an outage of the database delegate each start until it ends, and `cluster restart` stops then. If one node's outage lasts
+over 12 s, the messages that its actors hold become dead letters. There are two new message types, which a node of 0.2.0 counts as malformed and ignores.

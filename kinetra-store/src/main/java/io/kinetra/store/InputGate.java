@@ -1,5 +1,6 @@
 package io.kinetra.store;
 
+import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Cancellable;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,7 @@ final class InputGate {
     if (storeTimer != null) {
       storeTimer.cancel();
       storeTimer = null;
+      context.getLocal(StoreClaim.class, StoreClaim::new).isRefusingRequests = false;
       overdueCause = null;
       hasTimedOut = false;
       cancelHold();
@@ -50,6 +52,7 @@ final class InputGate {
   void setStoreOverdue(String cause) {
     if (storeTimer == null) {
       storeTimer = context.schedule(STORE_TIMEOUT_NANOS, this::handleTimeout);
+      context.getLocal(StoreClaim.class, StoreClaim::new).isRefusingRequests = true;
     }
     if (!hasTimedOut && !cause.equals(overdueCause)) {
       overdueCause = cause;

@@ -86,15 +86,50 @@ class UnusableStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F55: a member that alone loses its store after it has used it keeps its actors",
-      withExceptions = AssertionError.class)
   void routesAroundAMemberThatAloneLosesItsStore() {
     try (SimulatedCluster cluster = startCluster(1)) {
       countFailedCalls(cluster, 40);
       storeOfNode3.isDown = true;
 
       assertThat(countFailedCalls(cluster.runFor(Duration.ofSeconds(15)), 40)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void movesTheUnsavedChangesOfAMemberThatAloneLosesItsStore(long seed) {
+    try (SimulatedCluster cluster = startCluster(seed)) {
+      countFailedCalls(cluster, 40);
+      storeOfNode3.isDown = true;
+
+      // The names from 40 on have yet to restore.
+      cluster.execute(
+          0,
+          system ->
+              IntStream.range(0, 80).forEach(index -> system.tell(COUNTER.getRef("c" + index), index < 40 ? 1L : 2L)));
+      cluster.runFor(Duration.ofSeconds(14));
+
+      assertThat(IntStream.range(0, 80).mapToObj(index -> cluster.ask(0, COUNTER.getRef("c" + index), 0L)))
+          .allMatch(outcome -> outcome instanceof Outcome.Ok<Long> ok && ok.value() == 2);
+      assertThat(countFailedCalls(cluster.runFor(Duration.ofSeconds(60)), 200)).isZero();
+    }
+  }
+
+  @Test
+  void movesNothingInACommonOutageThatEndsLaterForOneMember() {
+    try (SimulatedCluster cluster = startCluster(1)) {
+      countFailedCalls(cluster.runFor(TIMEOUT), 12);
+      int changeCount = cluster.getEvents().getActorChanges().size();
+      store.isDown = true;
+      storeOfNode3.isDown = true;
+
+      assertThat(countFailedCalls(cluster, 12)).isEqualTo(12);
+      store.isDown = false;
+      cluster.runFor(Duration.ofSeconds(4));
+      storeOfNode3.isDown = false;
+
+      assertThat(countFailedCalls(cluster.runFor(Duration.ofSeconds(10)), 12)).isZero();
+      assertThat(cluster.getEvents().getActorChanges()).hasSize(changeCount);
     }
   }
 

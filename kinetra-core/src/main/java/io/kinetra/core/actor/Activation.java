@@ -49,9 +49,6 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
     @Nullable OpenReplies openReplies;
 
-    /** A postponed stop whose wait is over. */
-    @Nullable Runnable dueStop;
-
     /** The inputs that {@link #handOver} has deferred. */
     @Nullable ArrayDeque<Input> deferredInputs;
   }
@@ -123,8 +120,12 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
    * During a turn, the data loop may miss a claim, but only one whose first call is yet to start.
    */
   public boolean hasStoreClaim() {
+    return findStoreClaim() != null;
+  }
+
+  public @Nullable StoreClaim findStoreClaim() {
     Extras state = extras;
-    return state != null && state.claim != null;
+    return state == null ? null : state.claim;
   }
 
   public boolean isHoldingMessages() {
@@ -407,8 +408,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
       }
       if (isStopRequested) {
         end(StopReason.FINISHED, null, null, null);
-      } else if (extras != null && extras.dueStop != null) {
-        extras.dueStop.run();
+      } else if (extras != null && extras.claim != null && extras.claim.dueStop != null) {
+        extras.claim.dueStop.run();
       } else if (extras != null
           && extras.handOver != null
           && phase == RUNNING
@@ -501,7 +502,9 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     if (stopping != null) {
       runStopCallback(() -> stopping.onStop(this, reason, winner));
     }
-    if (tryPostponeStop(reason, state, cause)) {
+    if (extras != null && extras.claim != null && extras.claim.stopWaiter != null) {
+      phase = RUNNING;
+      extras.claim.startStopWaiter(this, reason, state, cause);
       return;
     }
     for (int index = 0; extras != null && index < extras.locals.size(); index++) {
@@ -517,21 +520,6 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
       extras.observer = null;
       extras.deferredInputs = null;
     }
-  }
-
-  /** A postponed move takes its state from {@link StoreClaim#finalState}. */
-  private boolean tryPostponeStop(
-      StopReason reason, byte @Nullable [] state, @Nullable String cause) {
-    StoreClaim claim = extras == null ? null : extras.claim;
-    if (claim == null || claim.stopWaiter == null) {
-      return false;
-    }
-    Consumer<Runnable> waiter = claim.stopWaiter;
-    claim.stopWaiter = null;
-    phase = RUNNING;
-    waiter.accept(() -> getExtras().dueStop = () -> end(reason, null, null, cause));
-    emit(new Output.Stopping(reason, state));
-    return true;
   }
 
   private void runStopCallback(Runnable callback) {

@@ -1,5 +1,8 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.api.Effect;
+import io.kinetra.api.Codecs;
+import java.time.Duration;
 import io.kinetra.api.ActorContext;
 import java.util.function.Consumer;
 import io.kinetra.api.FencedStore;
@@ -20,6 +23,12 @@ public final class FencedStores implements FencedStore {
       return store.getStoreId();
     }
   }
+
+  /** Fails if this node could not save a checkpoint now. */
+  public static final Effect<Boolean, Boolean> PROBE_CHECKPOINTS =
+      new Effect<>(Call.STORE_EFFECT_PREFIX + "probe", Codecs.BOOLEAN, Codecs.BOOLEAN)
+          .withMaxConcurrency(1)
+          .withTimeout(Duration.ofSeconds(2));
 
   /** The store whose id takes precedence is the first. */
   private final List<FencedStore> stores = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.kinetra.core.actor;
 
+import java.util.Objects;
+import io.kinetra.api.StopReason;
 import java.util.function.Consumer;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
@@ -13,6 +15,9 @@ public final class StoreClaim implements ActorLocal {
 
   /** Whether one of the activation's migration holds waits for a write. */
   public boolean isHoldingMigration;
+
+  /** Whether the actor refuses requests because the store is overdue. */
+  public boolean isRefusingRequests;
 
   /** In the store's own encoding; null until the store has confirmed a claim. */
   public byte @Nullable [] encoded;
@@ -42,12 +47,24 @@ public final class StoreClaim implements ActorLocal {
   /** Set by {@link #postponeStop} until the stop callback has returned. */
   @Nullable Consumer<Runnable> stopWaiter;
 
+  /** A postponed stop whose wait is over. */
+  @Nullable Runnable dueStop;
+
   /**
    * In a stop callback, keeps the activation running. {@code waiter} runs after that callback, and
    * receives the task that makes it stop, with a second stop callback, after the running input.
    */
   public void postponeStop(Consumer<Runnable> waiter) {
     stopWaiter = waiter;
+  }
+
+  /** A postponed move takes its state from {@link #finalState}; {@code state} is only recorded. */
+  void startStopWaiter(
+      Activation<?, ?> activation, StopReason reason, byte @Nullable [] state, @Nullable String cause) {
+    Consumer<Runnable> waiter = Objects.requireNonNull(stopWaiter);
+    stopWaiter = null;
+    waiter.accept(() -> dueStop = () -> activation.end(reason, null, null, cause));
+    activation.emit(new Output.Stopping(reason, state));
   }
 
   /** Makes the creator wait for {@link #confirmStart}. A move waits for it as for any caller. */

@@ -18,6 +18,7 @@ public final class ClusterContext {
   private ShardTable shards = ShardTable.EMPTY;
   private boolean isDraining;
   private boolean lacksStore;
+  private boolean isIsolatedFromStore;
 
   public ClusterContext(LoopTime time, LinkLayer links) {
     this.time = time;
@@ -74,9 +75,13 @@ public final class ClusterContext {
     return isDraining;
   }
 
-  /** Returns whether this process has tried its store, and has never had an answer. */
+  /** Returns whether this process has never had an answer from its store, or alone has lost it. */
   public boolean lacksStore() {
-    return lacksStore;
+    return lacksStore || isIsolatedFromStore;
+  }
+
+  public void setIsolatedFromStore(boolean isIsolated) {
+    isIsolatedFromStore = isIsolated;
   }
 
   public void setLacksStore(boolean newLacksStore) {
