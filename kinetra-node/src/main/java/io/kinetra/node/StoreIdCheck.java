@@ -2,6 +2,7 @@ package io.kinetra.node;
 
 import io.kinetra.api.FencedStore;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
 import io.kinetra.node.storage.DataDirectory;
@@ -28,8 +29,11 @@ final class StoreIdCheck implements ApplicationCatalog.StoreGuard {
 
   private volatile boolean hasMismatch;
 
-  /** Such a store stays in use while a deploy adds {@link FencedStore#getStoreId} to it. */
-  private volatile boolean hasServedWithoutId;
+  /**
+   * Whether the store has no ids or has served without one. It stays in use beside members whose
+   * stores have one.
+   */
+  private volatile boolean mayLackId;
 
   StoreIdCheck(
       @Nullable FencedStore store,
@@ -39,6 +43,7 @@ final class StoreIdCheck implements ApplicationCatalog.StoreGuard {
     this.store = store;
     this.dataDirectory = dataDirectory;
     this.mismatchHandler = mismatchHandler;
+    mayLackId = store instanceof FencedStores stores && !stores.hasIdSupport();
     expectedId = dataDirectory == null ? 0 : dataDirectory.readStoreId();
   }
 
@@ -49,7 +54,7 @@ final class StoreIdCheck implements ApplicationCatalog.StoreGuard {
 
   /** Throws if the store answers with another id than the data directory's. */
   void checkBeforeJoin() throws IOException {
-    if (store == null) {
+    if (store == null || mayLackId) {
       return;
     }
     long ownId;
@@ -84,8 +89,8 @@ final class StoreIdCheck implements ApplicationCatalog.StoreGuard {
   public void checkStore(FencedStore usedStore, boolean isInspection) throws Exception {
     requireNoMismatch();
     long ownId = usedStore.getStoreId();
-    if (ownId == 0 && (expectedId == 0 || hasServedWithoutId)) {
-      hasServedWithoutId = true;
+    if (ownId == 0 && (expectedId == 0 || mayLackId)) {
+      mayLackId = true;
       return;
     }
     if (expectedId == 0

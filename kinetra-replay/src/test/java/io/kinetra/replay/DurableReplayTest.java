@@ -7,17 +7,18 @@ import io.kinetra.api.Application;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StopReason;
+import io.kinetra.replay.actor.ActorReplay;
+import io.kinetra.replay.actor.ActorReport;
 import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
-import io.kinetra.replay.actor.ActorReplay;
-import io.kinetra.replay.actor.ActorReport;
 import io.kinetra.store.InMemoryCheckpointStore;
 import io.kinetra.trace.ActorSelector;
 import io.kinetra.trace.Period;
 import io.kinetra.verify.report.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,17 +29,16 @@ class DurableReplayTest {
       """
       duration: 35s
       cluster: {nodes: 2, machines: 2}
-      config: {recording.actor_kinds: session, ownership.policy: available}
+      config: {recording.actor_kinds: visit, ownership.policy: available}
       faults:
         - {at: 3s, type: leave, nodes: [0], restart_after: 2s}
         - {at: 9s, type: leave, nodes: [1], restart_after: 2s}
       """;
 
   private static final ActorKind<Long, Long> KIND =
-      DurableKind.of("session", Codecs.LONG, () -> 0L, Codecs.LONG, Codecs.LONG, Session::new)
-          .toKind();
+      DurableKind.of("visit", Codecs.LONG, () -> 0L, Codecs.LONG, Codecs.LONG, Visit::new).toKind();
 
-  private static final class Session implements DurableActor<Long, Long, Long> {
+  private static final class Visit implements DurableActor<Long, Long, Long> {
     @Override
     public void onMessage(DurableContext<Long, Long, Long> context, Long value, Reply<Long> reply) {
       context.setState(value);
@@ -54,11 +54,17 @@ class DurableReplayTest {
   @Test
   void replaysAPostponedStopAndTheChecksOfTheClaim(@TempDir Path directory) throws IOException {
     Application application =
-        builder -> builder.addKind(KIND).addStartTask(system -> system.tell(KIND.getRef("a"), 7L));
+        builder ->
+            builder
+                .addKind(KIND)
+                .addStartTask(
+                    system ->
+                        system.schedule(
+                            Duration.ofSeconds(1), () -> system.tell(KIND.getRef("a"), 7L)));
     Recordings.record(directory, SCENARIO, application, new InMemoryCheckpointStore());
 
     ActorReport report =
-        new ActorReplay(List.of(application), new ActorSelector("session/a"))
+        new ActorReplay(List.of(application), new ActorSelector("visit/a"))
             .run(List.of(directory), Period.WHOLE);
 
     assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);

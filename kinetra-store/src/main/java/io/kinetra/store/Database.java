@@ -1,9 +1,5 @@
 package io.kinetra.store;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import com.zaxxer.hikari.HikariDataSource;
 import io.kinetra.api.NodeEnvironment;
 import io.kinetra.api.Service;
@@ -16,14 +12,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The connections of a {@link JdbcCheckpointStore}. It opens them on first use, reports each result
- * to the monitor, and probes a failing database, so that readiness returns without any traffic. An idle process probes too, which renews its {@link WriterRegistration}.
+ * to the monitor, and probes a failing database, so that readiness returns without any traffic. An
+ * idle process probes too, which renews its {@link WriterRegistration}.
  */
 final class Database implements Service, AutoCloseable {
   private static final String SHARED_ID_NAME = "the id of the checkpoint store";

@@ -29,7 +29,8 @@ public interface DurableActor<S, M, R> {
 
   /**
    * Runs last, if {@link #onStart} has run. Its changes are saved, unless {@code reason} is {@code
-   * FAILED} or {@code LOST}. A move or a shutdown waits for up to 5 s for the write that its outputs need.
+   * FAILED} or {@code LOST}. A move or a shutdown waits for up to 5 s for the write that its
+   * outputs need.
    */
   default void onStop(DurableContext<S, M, R> context, StopReason reason) {}
 }

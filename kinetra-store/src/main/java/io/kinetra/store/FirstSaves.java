@@ -1,12 +1,12 @@
 package io.kinetra.store;
 
-import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.api.BatchEffectHandler;
 import io.kinetra.api.PartialBatchException;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.Transfer;
 import io.kinetra.store.CheckpointStore.Write;
+import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.store.StoreEffects.MovedWrite;
 import java.util.List;
 import java.util.Objects;
@@ -100,7 +100,8 @@ final class FirstSaves {
   }
 
   /** Takes only the first step, and returns whether each writer then holds its claim. */
-  static List<Boolean> checkClaims(CheckpointStore store, List<MovedWrite> writes) throws Exception {
+  static List<Boolean> checkClaims(CheckpointStore store, List<MovedWrite> writes)
+      throws Exception {
     FirstSaves batch = new FirstSaves(writes);
     batch.transferClaims(store);
     return batch.listResults(Loaded::isOwner);
@@ -124,7 +125,10 @@ final class FirstSaves {
         store::loadAll,
         (save, loaded) -> save.handleClaim(loaded.isOwner()));
     runStep(
-        save -> !save.hasClaim, save -> save.createTransfer(0), store::transferAll, Save::handleClaim);
+        save -> !save.hasClaim,
+        save -> save.createTransfer(0),
+        store::transferAll,
+        Save::handleClaim);
   }
 
   private <T> List<T> listResults(Function<Loaded, T> mapper) throws PartialBatchException {

@@ -1,8 +1,8 @@
 package io.kinetra.store;
 
-import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Cancellable;
+import io.kinetra.core.actor.StoreClaim;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -202,7 +202,12 @@ final class PostgresDialect implements SqlDialect {
                 + ", state IS NOT NULL"
                 + FROM_ID_ROW_SQL,
             row ->
-                new Identity(row.getLong(1), row.getLong(2), row.getString(3) + " " + timeline, timeline, row.getBoolean(4)));
+                new Identity(
+                    row.getLong(1),
+                    row.getLong(2),
+                    row.getString(3) + " " + timeline,
+                    timeline,
+                    row.getBoolean(4)));
     return identities.isEmpty() ? Identity.NONE : identities.get(0);
   }
 

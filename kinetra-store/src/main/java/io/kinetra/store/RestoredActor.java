@@ -115,10 +115,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
    * Returns null while a write is under way, the actor is stopping, or a first reminder is near.
    */
   byte @Nullable [] saveSnapshot() {
-    if (!writer.isIdle()
-        || isEnding()
-        || startReminders != null
-        || claimCheckCount > 0) {
+    if (!writer.isIdle() || isEnding() || startReminders != null || claimCheckCount > 0) {
       return null;
     }
     WireWriter snapshot = new WireWriter();

@@ -62,11 +62,13 @@ interface SqlDialect {
    *
    * @param storeId the store's id, or 0 if the database has none
    * @param instanceId changes when the server restarts or fails over, or its table is restored
-   * @param origin the server's address, the table's object id and the timeline, which a restart keeps
+   * @param origin the server's address, the table's object id and the timeline, which a restart
+   *     keeps
    * @param timeline eight hexadecimal digits that rise with each failover, or empty if unknown
    * @param isRolledBack whether a node has marked the store as lacking confirmed saves
    */
-  record Identity(long storeId, long instanceId, String origin, String timeline, boolean isRolledBack) {
+  record Identity(
+      long storeId, long instanceId, String origin, String timeline, boolean isRolledBack) {
     static final Identity NONE = new Identity(0);
 
     Identity(long storeId) {

@@ -1,10 +1,11 @@
 package io.kinetra.store;
 
 import static io.kinetra.store.PostgresDialect.NOW_SQL;
-import java.util.Locale;
+
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
@@ -48,7 +49,8 @@ final class WriterRegistration {
    */
   void confirmTimeline(SqlDialect dialect, Connection connection, String timeline)
       throws SQLException {
-    kind = timeline.isEmpty() || !isTableWritable(dialect, connection) ? "" : KIND_PREFIX + timeline;
+    kind =
+        timeline.isEmpty() || !isTableWritable(dialect, connection) ? "" : KIND_PREFIX + timeline;
     if (!isActive()) {
       return;
     }
@@ -91,8 +93,18 @@ final class WriterRegistration {
       dialect.queryNumber(
           connection,
           String.format(
-              Locale.ROOT, sql, TABLE, EXPIRY_SQL, dialect.selectUnlockedRows(TABLE, ownRowSql), ownRowSql),
-          kind, name, kind, name, kind, name);
+              Locale.ROOT,
+              sql,
+              TABLE,
+              EXPIRY_SQL,
+              dialect.selectUnlockedRows(TABLE, ownRowSql),
+              ownRowSql),
+          kind,
+          name,
+          kind,
+          name,
+          kind,
+          name);
     }
   }
 

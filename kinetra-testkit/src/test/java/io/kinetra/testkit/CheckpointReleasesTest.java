@@ -1,9 +1,5 @@
 package io.kinetra.testkit;
 
-import io.kinetra.store.DurableActor;
-import io.kinetra.store.DurableContext;
-import io.kinetra.api.StartReason;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Actor;
@@ -13,11 +9,15 @@ import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Reply;
+import io.kinetra.api.StartReason;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.Checkpoints;
+import io.kinetra.store.DurableActor;
+import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
 import io.kinetra.store.InMemoryCheckpointStore;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -269,7 +269,12 @@ class CheckpointReleasesTest {
     startAndSave(newKind, new Gems(5, 700));
     restartAll(
         DurableKind.of(
-                "account", COINS, () -> new Coins(0), Codecs.BOOLEAN, Codecs.STRING, FailingDeleter::new)
+                "account",
+                COINS,
+                () -> new Coins(0),
+                Codecs.BOOLEAN,
+                Codecs.STRING,
+                FailingDeleter::new)
             .toKind());
 
     exchangeState(null);

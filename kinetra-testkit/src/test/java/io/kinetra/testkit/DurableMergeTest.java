@@ -3,9 +3,11 @@ package io.kinetra.testkit;
 import static io.kinetra.testkit.ScriptedCluster.CREDIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.testkit.ScriptedCluster.Script;
 import java.time.Duration;
@@ -86,17 +88,17 @@ class DurableMergeTest {
   }
 
   @SimulationTest(seedCount = 2)
-  void replacesAnActivationThatARestartedNodeFencedBehindAPartition(SimulationRun run) {
-    SimulatedCluster cluster = startActors(run, 3, 1);
-    cluster.leave(0);
-    actors.waitForExit(0);
-    cluster.partition(new int[] {0}, new int[] {1, 2});
-    cluster.restart(0).runFor(Duration.ofSeconds(30));
-    runInDuplicates(0, CREDIT);
+  void replacesAnActivationThatADrainedNodeFencedBeforeItsReturn(SimulationRun run) {
+    SimulatedCluster cluster = startActors(run, 3, 0);
+    cluster.leave(2);
+    actors.waitForExit(2);
+    Writer rival = new Writer("scripted", "a", actors.ask("a", context -> {}).fencingToken() + 1);
+    byte[] state = Codecs.toBytes(Codecs.forType(long[].class), new long[] {2});
+    actors.store.rows.save(new Write(rival, 1, state));
 
-    cluster.heal().runUntilConverged(Duration.ofSeconds(30)).runFor(Duration.ofMillis(100));
+    cluster.restart(2).runUntilConverged(Duration.ofSeconds(10)).runFor(Duration.ofMillis(100));
 
-    assertThat(List.of("a", "b")).map(actors::readBalance).containsOnly(2L);
+    assertThat(actors.readBalance("a")).isEqualTo(2);
   }
 
   @SimulationTest(seedCount = 1)
@@ -138,7 +140,8 @@ class DurableMergeTest {
     actors.reminderScript = context -> reminderCount++;
 
     startSplit(run);
-    runInDuplicatesAndHeal(context -> context.setReminder("r", context.getWallTime().plusSeconds(30)));
+    runInDuplicatesAndHeal(
+        context -> context.setReminder("r", context.getWallTime().plusSeconds(30)));
     actors.runSeconds(35);
 
     assertThat(reminderCount).isEqualTo(2);

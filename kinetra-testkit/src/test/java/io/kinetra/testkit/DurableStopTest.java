@@ -1,19 +1,19 @@
 package io.kinetra.testkit;
 
-import io.kinetra.store.CheckpointStore;
-import io.kinetra.store.InMemoryCheckpointStore;
-import io.kinetra.api.Effect;
-import io.kinetra.api.Codecs;
-import java.util.ArrayList;
 import static io.kinetra.testkit.ScriptedCluster.CREDIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.DurableContext;
+import io.kinetra.store.InMemoryCheckpointStore;
 import io.kinetra.testkit.ScriptedCluster.Script;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;

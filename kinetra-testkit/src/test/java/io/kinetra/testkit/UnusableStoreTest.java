@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node has another store than the cluster's, or cannot reach it. */
 class UnusableStoreTest {
@@ -106,10 +105,14 @@ class UnusableStoreTest {
       cluster.execute(
           0,
           system ->
-              IntStream.range(0, 80).forEach(index -> system.tell(COUNTER.getRef("c" + index), index < 40 ? 1L : 2L)));
+              IntStream.range(0, 80)
+                  .forEach(
+                      index -> system.tell(COUNTER.getRef("c" + index), index < 40 ? 1L : 2L)));
       cluster.runFor(Duration.ofSeconds(14));
 
-      assertThat(IntStream.range(0, 80).mapToObj(index -> cluster.ask(0, COUNTER.getRef("c" + index), 0L)))
+      assertThat(
+              IntStream.range(0, 80)
+                  .mapToObj(index -> cluster.ask(0, COUNTER.getRef("c" + index), 0L)))
           .allMatch(outcome -> outcome instanceof Outcome.Ok<Long> ok && ok.value() == 2);
       assertThat(countFailedCalls(cluster.runFor(Duration.ofSeconds(60)), 200)).isZero();
     }

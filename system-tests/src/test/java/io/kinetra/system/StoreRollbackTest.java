@@ -11,7 +11,6 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -127,7 +126,8 @@ class StoreRollbackTest {
   @ExpectedToFail(
       value = "F19: nothing that survives has heard of such a writer",
       withExceptions = AssertionError.class)
-  void servesNoOlderStateIfTheWriterBeganAfterTheStandbyStoppedAndEndedWithThePrimary() throws Exception {
+  void servesNoOlderStateIfTheWriterBeganAfterTheStandbyStoppedAndEndedWithThePrimary()
+      throws Exception {
     try (JdbcCheckpointStore lost = JdbcCheckpointStore.open(primary.getUrl())) {
       loseTheSecondSave(lost);
     }

@@ -1,6 +1,5 @@
 package io.kinetra.core.actor;
 
-import java.util.function.Consumer;
 import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
@@ -307,7 +306,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   }
 
   int getPendingCallCount() {
-    return pendingCallCount - (extras == null || extras.claim == null ? 0 : extras.claim.periodicCallCount);
+    return pendingCallCount
+        - (extras == null || extras.claim == null ? 0 : extras.claim.periodicCallCount);
   }
 
   @Override

@@ -1,18 +1,19 @@
 package io.kinetra.core.actor;
 
-import io.kinetra.api.Effect;
-import io.kinetra.api.Codecs;
-import java.time.Duration;
 import io.kinetra.api.ActorContext;
-import java.util.function.Consumer;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Effect;
 import io.kinetra.api.FencedStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** All fenced stores of a node as one. Tokens must exceed the highest of each. */
 public final class FencedStores implements FencedStore {
   /** Marks the store that handles the checkpoints' effects. A later one replaces it. */
-  public record CheckpointHandler(FencedStore store, Consumer<ActorContext<?, ?>> sessionOpener) implements FencedStore {
+  public record CheckpointHandler(FencedStore store, Consumer<ActorContext<?, ?>> sessionOpener)
+      implements FencedStore {
     @Override
     public long getHighestToken() throws Exception {
       return store.getHighestToken();
@@ -44,6 +45,21 @@ public final class FencedStores implements FencedStore {
 
   public boolean hasCheckpoints() {
     return !stores.isEmpty() && stores.get(0) instanceof CheckpointHandler;
+  }
+
+  /** Returns false if an id of 0 is only the default, and so does not mean an empty database. */
+  public boolean hasIdSupport() {
+    return stores.stream()
+        .map(store -> store instanceof CheckpointHandler handler ? handler.store() : store)
+        .anyMatch(FencedStores::overridesStoreId);
+  }
+
+  private static boolean overridesStoreId(FencedStore store) {
+    try {
+      return store.getClass().getMethod("getStoreId").getDeclaringClass() != FencedStore.class;
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError(store.getClass().getName() + " has no method getStoreId", e);
+    }
   }
 
   void addStore(FencedStore store) {

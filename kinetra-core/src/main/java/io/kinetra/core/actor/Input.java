@@ -1,10 +1,10 @@
 package io.kinetra.core.actor;
 
 import io.kinetra.api.ActorContext;
-import java.util.function.Consumer;
 import io.kinetra.api.Owner;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One reason to run the code of an activation, or a callback of the node. */

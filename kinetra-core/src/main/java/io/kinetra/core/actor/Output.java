@@ -57,7 +57,9 @@ public interface Output {
       @Nullable StoreClaim claim)
       implements Output {}
 
-  /** The stop callback has run, and {@link Stopped} follows after a write. Only observers use it. */
+  /**
+   * The stop callback has run, and {@link Stopped} follows after a write. Only observers use it.
+   */
   record Stopping(StopReason reason, byte @Nullable [] state) implements Output {}
 
   /** The actor keeps running after a {@link HandOver}: it is busy, or its state cannot move. */

@@ -1,11 +1,11 @@
 package io.kinetra.core.actor;
 
-import java.util.Objects;
-import io.kinetra.api.StopReason;
-import java.util.function.Consumer;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
+import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.UnknownComponents;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The claims in a store that an actor's state in memory continues. They move with that state. */
@@ -60,7 +60,10 @@ public final class StoreClaim implements ActorLocal {
 
   /** A postponed move takes its state from {@link #finalState}; {@code state} is only recorded. */
   void startStopWaiter(
-      Activation<?, ?> activation, StopReason reason, byte @Nullable [] state, @Nullable String cause) {
+      Activation<?, ?> activation,
+      StopReason reason,
+      byte @Nullable [] state,
+      @Nullable String cause) {
     Consumer<Runnable> waiter = Objects.requireNonNull(stopWaiter);
     stopWaiter = null;
     waiter.accept(() -> dueStop = () -> activation.end(reason, null, null, cause));

@@ -1,6 +1,5 @@
 package io.kinetra.recording.actor;
 
-import io.kinetra.core.actor.FencedStores;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
@@ -8,6 +7,7 @@ import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.Call;
+import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Watch;
@@ -91,7 +91,8 @@ public record RecordedInput(
       case SUSPEND -> new Input.Suspend();
       case RESUME -> new Input.Resume();
       case STOP -> new Input.Stop(StopReason.valueOf(body.readString()), readOwner(body));
-      case CLAIM_CHECK, PERIODIC_CLAIM_CHECK -> new Input.ClaimCheck(type == Type.PERIODIC_CLAIM_CHECK, stores::openSession);
+      case CLAIM_CHECK, PERIODIC_CLAIM_CHECK ->
+          new Input.ClaimCheck(type == Type.PERIODIC_CLAIM_CHECK, stores::openSession);
       case HAND_OVER -> null;
       case RESULT, EXPIRY, WATCH_CHANGE, UPDATE ->
           toCallback(handles.findObject(body.readVarLong()), handles);

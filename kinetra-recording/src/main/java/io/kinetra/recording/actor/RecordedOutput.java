@@ -1,8 +1,8 @@
 package io.kinetra.recording.actor;
 
-import io.kinetra.api.StopReason;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.Watch;

@@ -1,9 +1,9 @@
 package io.kinetra.replay.actor;
 
-import io.kinetra.core.actor.FencedStores;
 import io.kinetra.api.Actor;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.recording.SegmentHeader;
@@ -205,7 +205,8 @@ final class ActivationReplayer {
       String stateDifference,
       boolean mayBeCutOff) {
     long handle = recorded.peekHandle();
-    Input input = recorded.toInput(current.handles, current.getActivation().getRandom(), context.stores());
+    Input input =
+        recorded.toInput(current.handles, current.getActivation().getRandom(), context.stores());
     if (input == null && handle != Handles.NONE) {
       interrupt(
           "they begin with the callback of a timer or watch that onStart does not create again, which no snapshot can hold");
@@ -249,7 +250,9 @@ final class ActivationReplayer {
     RecordedOutput last =
         recordedOutputs.isEmpty() ? null : recordedOutputs.get(recordedOutputs.size() - 1);
     StopReason reason =
-        last != null && (last.type() == RecordedOutput.Type.STOP || last.type() == RecordedOutput.Type.STOPPING)
+        last != null
+                && (last.type() == RecordedOutput.Type.STOP
+                    || last.type() == RecordedOutput.Type.STOPPING)
             ? StopReason.valueOf(last.label())
             : null;
     if (last == null

@@ -1,10 +1,10 @@
 package io.kinetra.replay.actor;
 
-import io.kinetra.core.actor.FencedStores;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Application;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.recording.ActorSegment;
 import io.kinetra.recording.BuildId;

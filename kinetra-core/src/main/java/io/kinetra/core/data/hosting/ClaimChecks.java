@@ -1,11 +1,9 @@
 package io.kinetra.core.data.hosting;
 
-import java.util.ArrayDeque;
-import io.kinetra.core.codec.ActorKey;
 import io.kinetra.api.Cancellable;
-import org.jspecify.annotations.Nullable;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
 import io.kinetra.core.data.DataComponent;
@@ -15,6 +13,8 @@ import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes this node's actors confirm their claims in the store after a merge. Under the available
@@ -38,7 +38,10 @@ final class ClaimChecks extends DataComponent {
   private final FencedStores stores;
   private final boolean isEnabled;
 
-  /** The members that have drained and left. Their return is almost always a restart, as in a deploy, so it only starts a round. */
+  /**
+   * The members that have drained and left. Their return is almost always a restart, as in a
+   * deploy, so it only starts a round.
+   */
   private final ObjectLinkedOpenHashSet<NodeAddress> drainedAddresses =
       new ObjectLinkedOpenHashSet<>(0);
 
@@ -48,12 +51,17 @@ final class ClaimChecks extends DataComponent {
   private long nextRoundNanos;
   private @Nullable Cancellable stepTimer;
 
-  ClaimChecks(DataContext context, Registrar<HostedActor> registrar, Mailboxes mailboxes, FencedStores stores) {
+  ClaimChecks(
+      DataContext context,
+      Registrar<HostedActor> registrar,
+      Mailboxes mailboxes,
+      FencedStores stores) {
     super(context);
     this.registrar = registrar;
     this.mailboxes = mailboxes;
     this.stores = stores;
-    isEnabled = config.get(ControlConfig.POLICY) == OwnershipPolicy.AVAILABLE && stores.hasCheckpoints();
+    isEnabled =
+        config.get(ControlConfig.POLICY) == OwnershipPolicy.AVAILABLE && stores.hasCheckpoints();
     nextRoundNanos = time.getNowNanos() + ROUND_INTERVAL_NANOS;
   }
 

@@ -1,11 +1,11 @@
 package io.kinetra.core.data.hosting;
 
-import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.HandOverRequest.Mode;
 import io.kinetra.core.actor.HandOverRequest.Urgency;
+import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.MoveResult;
