@@ -11,7 +11,15 @@ began over 8 s ago, has written, and waits for its client. It looks once a secon
 because they skip locked rows and so meet no timeout.
 
 **Still open.** A process that is frozen in a write to SQLite blocks all other writers. The file has one write lock, which only the end
-of its holder's transaction or process releases. No fix was tried: it would have to kill a node that may only be paused.
+of its holder's transaction or process releases. A holder that resumes writes at the log positions that it chose before, and checks
+nothing first, so nobody can safely write to that file while it may resume.
+
+| Option | Result |
+|---|---|
+| Break the lock by replacing the `-shm` file | Tried with two processes. The second one's commit succeeded, and was gone after the first had resumed |
+| End the holder | Not built. It may only be paused, as at a breakpoint, and would lose its actors' memory |
+| Write through a helper process | Not built. A frozen container or process group freezes that too |
+| Continue on a copy of the file | Not built. The nodes must agree on one copy while the copier can freeze too, and backups and nodes of 0.2.0 would use the stale file |
 
 **Test.** `AbandonedLockTest`, with SQLite as an expected failure.
 

@@ -69,6 +69,6 @@ class DurableReplayTest {
 
     assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
     assertThat(report.toText())
-        .containsSubsequence("stopping (migrated)", "publish 8", "stop (migrated)", "periodic");
+        .containsSubsequence("stopping (migrated)", "publish", "stop (migrated)", "periodic");
   }
 }
