@@ -89,22 +89,17 @@ final class WriterRegistration {
       // The row may be locked by a transaction whose connection was lost.
       String ownRowSql = "kind = ? AND host = ?";
       String sql =
-          "WITH renewed AS (UPDATE %1$s SET expiry_millis = %2$s WHERE %3$s) INSERT INTO %1$s SELECT ?, ?, %2$s WHERE NOT EXISTS (SELECT FROM %1$s WHERE %4$s) ON CONFLICT DO NOTHING RETURNING 1";
-      dialect.queryNumber(
-          connection,
           String.format(
               Locale.ROOT,
-              sql,
+              """
+              WITH renewed AS (UPDATE %1$s SET expiry_millis = %2$s WHERE %3$s)
+              INSERT INTO %1$s SELECT ?, ?, %2$s WHERE NOT EXISTS (SELECT FROM %1$s WHERE %4$s)
+              ON CONFLICT DO NOTHING RETURNING 1""",
               TABLE,
               EXPIRY_SQL,
               dialect.selectUnlockedRows(TABLE, ownRowSql),
-              ownRowSql),
-          kind,
-          name,
-          kind,
-          name,
-          kind,
-          name);
+              ownRowSql);
+      dialect.queryNumber(connection, sql, kind, name, kind, name, kind, name);
     }
   }
 

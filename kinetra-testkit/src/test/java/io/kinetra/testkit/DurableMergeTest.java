@@ -12,6 +12,7 @@ import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.testkit.ScriptedCluster.Script;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** After a split under the available policy, no activation hides the other side's saves. */
 class DurableMergeTest {
@@ -92,13 +93,34 @@ class DurableMergeTest {
     SimulatedCluster cluster = startActors(run, 3, 0);
     cluster.leave(2);
     actors.waitForExit(2);
-    Writer rival = new Writer("scripted", "a", actors.ask("a", context -> {}).fencingToken() + 1);
-    byte[] state = Codecs.toBytes(Codecs.forType(long[].class), new long[] {2});
-    actors.store.rows.save(new Write(rival, 1, state));
+    saveAsRival("a");
 
     cluster.restart(2).runUntilConverged(Duration.ofSeconds(10)).runFor(Duration.ofMillis(100));
 
     assertThat(actors.readBalance("a")).isEqualTo(2);
+  }
+
+  @SimulationTest(seedCount = 1)
+  void pacesTheChecksOfAJoinButChecksEachActorBeforeItsNextMessage(SimulationRun run) {
+    SimulatedCluster cluster = startActors(run, 3, 0).crash(2).runFor(Duration.ofSeconds(5));
+    List<String> names = IntStream.range(0, 3_000).mapToObj(index -> "n" + index).toList();
+    names.forEach(name -> actors.tell(name, CREDIT));
+    actors.runSeconds(2);
+    names.forEach(this::saveAsRival);
+
+    cluster
+        .restart(2)
+        .runUntil("a check", Duration.ofSeconds(5), () -> actors.store.transferCount > 0);
+    cluster.runFor(Duration.ofMillis(200));
+
+    assertThat(actors.store.transferCount).isLessThan(2_000);
+    assertThat(names.subList(0, 10)).map(actors::readBalance).containsOnly(2L);
+  }
+
+  private void saveAsRival(String name) {
+    long token = actors.store.rows.load(new Writer("scripted", name, 0)).fencingToken();
+    byte[] state = Codecs.toBytes(Codecs.forType(long[].class), new long[] {2});
+    actors.store.rows.save(new Write(new Writer("scripted", name, token + 1), 1, state));
   }
 
   @SimulationTest(seedCount = 1)

@@ -11,6 +11,7 @@ final class FailingStore implements CheckpointStore {
   boolean isDown;
   long clockErrorMillis;
   long storeId;
+  int transferCount;
 
   FailingStore() {
     this(new InMemoryCheckpointStore());
@@ -42,6 +43,7 @@ final class FailingStore implements CheckpointStore {
 
   @Override
   public List<Boolean> transferAll(List<Transfer> transfers) throws IOException {
+    transferCount += transfers.size();
     return getRows().transferAll(transfers);
   }
 

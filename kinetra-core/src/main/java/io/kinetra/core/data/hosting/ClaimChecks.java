@@ -13,7 +13,6 @@ import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +45,10 @@ final class ClaimChecks extends DataComponent {
       new ObjectLinkedOpenHashSet<>(0);
 
   /** The names that the running round has yet to check. */
-  private final ArrayDeque<ActorKey> uncheckedKeys = new ArrayDeque<>(0);
+  private final ObjectLinkedOpenHashSet<ActorKey> uncheckedKeys = new ObjectLinkedOpenHashSet<>(0);
+
+  /** Whether that round follows a merge, so that each name's check precedes its next message. */
+  private boolean isMergeRound;
 
   private long nextRoundNanos;
   private @Nullable Cancellable stepTimer;
@@ -63,19 +65,37 @@ final class ClaimChecks extends DataComponent {
     isEnabled =
         config.get(ControlConfig.POLICY) == OwnershipPolicy.AVAILABLE && stores.hasCheckpoints();
     nextRoundNanos = time.getNowNanos() + ROUND_INTERVAL_NANOS;
+    mailboxes.messageListener = isEnabled ? this::checkBeforeMessage : null;
   }
 
   void handleView(ShardTable previous) {
     if (!isEnabled) {
       return;
     }
-    if (observeMembers(previous)) {
-      registrar.listAll().forEach(actor -> addCheck(actor, /* isPeriodic= */ false));
-      uncheckedKeys.clear();
-      nextRoundNanos = time.getNowNanos() + ROUND_INTERVAL_NANOS;
+    boolean mayHaveMerged = observeMembers(previous);
+    if (mayHaveMerged) {
+      startRound(/* isMerge= */ true);
+      mailboxes.spillBatch();
+      registrar.listAll().stream()
+          .filter(actor -> actor.mailbox != null)
+          .forEach(this::checkBeforeMessage);
     }
-    if (stepTimer == null || isRoundDue()) {
+    if (mayHaveMerged || stepTimer == null || isRoundDue()) {
       runStep();
+    }
+  }
+
+  private void startRound(boolean isMerge) {
+    isMergeRound = isMerge;
+    nextRoundNanos = time.getNowNanos() + ROUND_INTERVAL_NANOS;
+    registrar.listAll().stream()
+        .filter(actor -> actor.activation.hasStoreClaim())
+        .forEach(actor -> uncheckedKeys.add(actor.getKey()));
+  }
+
+  private void checkBeforeMessage(HostedActor actor) {
+    if (isMergeRound && uncheckedKeys.remove(actor.getKey())) {
+      addCheck(actor);
     }
   }
 
@@ -92,20 +112,17 @@ final class ClaimChecks extends DataComponent {
       return;
     }
     if (isRoundDue()) {
-      nextRoundNanos = time.getNowNanos() + ROUND_INTERVAL_NANOS;
-      registrar.listAll().stream()
-          .filter(actor -> actor.activation.hasStoreClaim())
-          .forEach(actor -> uncheckedKeys.add(actor.getKey()));
+      startRound(/* isMerge= */ false);
     }
     int maxCount = Math.max(1, MAX_CLUSTER_CHECKS_PER_STEP / cluster.getView().getMemberCount());
     for (int count = 0; count < maxCount && !uncheckedKeys.isEmpty(); count++) {
-      addCheck(registrar.find(uncheckedKeys.remove()), /* isPeriodic= */ true);
+      addCheck(registrar.find(uncheckedKeys.removeFirst()));
     }
   }
 
-  private void addCheck(@Nullable HostedActor actor, boolean isPeriodic) {
+  private void addCheck(@Nullable HostedActor actor) {
     if (actor != null && !actor.isEnded() && actor.activation.hasStoreClaim()) {
-      mailboxes.addFirst(actor, new Input.ClaimCheck(isPeriodic, stores::openSession));
+      mailboxes.addFirst(actor, new Input.ClaimCheck(!isMergeRound, stores::openSession));
     }
   }
 

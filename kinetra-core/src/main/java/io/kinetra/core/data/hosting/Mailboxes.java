@@ -4,6 +4,7 @@ import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Mailbox;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ final class Mailboxes extends DataComponent {
   final RunQueues runQueues;
   private final InputBatch batch;
   private final long maxBatchBytes;
+
+  /** Runs before a message is queued for an actor. */
+  @Nullable Consumer<HostedActor> messageListener;
 
   /** The size of all the actors' inputs that were ever released. */
   long releasedBytes;
@@ -50,6 +54,9 @@ final class Mailboxes extends DataComponent {
 
   /** Queues a message for {@code actor} that has waited on this node since {@code queuedNanos}. */
   void addBuffered(HostedActor actor, Input input, long queuedNanos) {
+    if (messageListener != null && input instanceof Delivery) {
+      messageListener.accept(actor);
+    }
     accept(actor, input, queuedNanos);
     if (canJoinBatch(actor, input)) {
       batch.add(actor, input);
