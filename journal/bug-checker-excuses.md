@@ -17,8 +17,9 @@
 `FalseDeathCheckerTest`. Four older tests asserted an excuse, and now have a history that deserves it: `countsAnOutageFromTheFaultOfItsOwnHost`,
 `treatsBackToBackPausesAsOneLongPause`, `countsEachFate` and `balancesTheLedger`. Seeds 71000000500 to 71000001499 of the small search had no violation.
 
-**Failed attempt.** A capacity for each node failed `slow-machine.yaml`: one of four slow nodes fell from about 70 to 20 answers a second, while the other three
+**Failed attempts.** A capacity for each node failed `slow-machine.yaml`: one of four slow nodes fell from about 70 to 20 answers a second, while the other three
 kept 90 to 100 each. It is presumably their router, which spends its CPU on their messages; that was not confirmed. The capacity is now that of a machine's slow nodes together.
+A count of 256 open messages was at first the only sign of an actor's backlog. That falsely failed seeds 73000003386 and 74000002032, whose relays handle a few messages a second; a long wait now counts too.
 
 ## What still excuses more than it should
 

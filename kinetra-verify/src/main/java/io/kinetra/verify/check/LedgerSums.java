@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** Adds up the {@link LedgerCounters} of some nodes, by the second in which a message was sent. */
 final class LedgerSums {
-  /** Every queue on a message's path holds more of the workload's one-way messages than this. */
+  /** Every limit in bytes allows more of the workload's one-way messages than this. */
   static final int MIN_BACKLOG_COUNT = 256;
 
   private final Map<Integer, SortedMap<String, Long>> countersBySecond = new TreeMap<>();
@@ -40,7 +40,7 @@ final class LedgerSums {
     }
     if (Stream.of(Refusal.values())
         .map(LedgerCounters::getDroppedName)
-        .anyMatch(counters::containsKey)) {
+        .anyMatch(name -> counters.getOrDefault(name, 0L) > 0)) {
       dropTimes.mergeLong(second, nowNanos, Math::max);
     }
     addCounters(second, counters);

@@ -206,7 +206,7 @@ final class OneWayChecker {
           new Drop(message.start, end, dropped, owner == null ? end.node() : owner.getHost());
       if (dropped.reason() != Refusal.OVERLOADED) {
         drops.add(drop);
-      } else if (openCount < LedgerSums.MIN_BACKLOG_COUNT) {
+      } else if (openCount < LedgerSums.MIN_BACKLOG_COUNT && !isBehindBacklog(message)) {
         overloadDrops.putIfAbsent(
             (long) end.node() << Integer.SIZE | (end.timeNanos() / Limits.SECOND), drop);
       }
@@ -217,6 +217,12 @@ final class OneWayChecker {
     } else if (overtaker.node() == end.node() && overtaker.step().detail().equals(detail)) {
       report("S3", end, "was handled after the later message_id=" + overtaker.step().formatId());
     }
+  }
+
+  /** Returns whether the actor has worked on a standing backlog since {@code message} was sent. */
+  private boolean isBehindBacklog(OpenMessage message) {
+    LateHandling latest = lateHandlingsByName.get(message.acceptance.step().target().id());
+    return latest != null && latest.handledNanos() >= message.acceptance.timeNanos();
   }
 
   private void removeFromStream(OpenMessage message, NameEvent.OneWay end) {

@@ -70,6 +70,16 @@ class OneWayCheckerTest {
     history.assertRejected(26, "S10", "message_id=2-0-1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"2.2, FAIL", "9, PASS"})
+  void acceptsADropAsOverloadedBehindAStandingBacklog(double handledSeconds, Verdict expected) {
+    accept(2, 1);
+    accept(2.1, 2);
+    handle(handledSeconds, 1);
+    drop(10, 2, Refusal.OVERLOADED);
+    assertThat(history.check(20).verdict()).isEqualTo(expected);
+  }
+
   @Test
   void rejectsALossInAShortPause() {
     accept(2, 1);
