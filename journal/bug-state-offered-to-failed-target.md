@@ -18,7 +18,7 @@ on the crashed node, and the source logs it.
 ## A state over 4 MiB
 
 A drain shut down an actor whose state exceeded `actor.max_message_size`, although a link carries 16 MiB. It now uses the link's limit.
-A larger state would have to be sent in parts, which a node of 0.2.0 cannot take; it is still lost, and the drain fails with its name.
+A larger state is [sent in parts](bug-large-state-lost-in-drain.md).
 
 **Tests.** `DrainStateTest.offersNoStateToATargetWhoseCrashIsNotYetKnown` and `movesAStateThatExceedsTheMessageSize`, which fail
 without the fixes.

@@ -34,7 +34,7 @@ class DrainFailureTest {
 
     @Override
     public byte[] saveState() {
-      return new byte[17 << 20];
+      return new byte[257 << 20];
     }
   }
 
@@ -76,7 +76,7 @@ class DrainFailureTest {
 
       assertThatThrownBy(nodes.get(1).drain()::join)
           .hasCauseInstanceOf(IncompleteDrainException.class)
-          .hasMessageContainingAll("1 actor", "archive/large", "exceeds 16777216");
+          .hasMessageContainingAll("1 actor", "archive/large", "exceeds 268435456");
     }
   }
 

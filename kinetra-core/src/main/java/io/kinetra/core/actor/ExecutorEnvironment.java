@@ -3,13 +3,14 @@ package io.kinetra.core.actor;
 /**
  * What the executors of one node share.
  *
+ * @param maxDrainedStateBytes the limit on a state that a drain moves
  * @param maxOutputBytes the limit on the outputs of one turn, above which sends are refused
  * @param randomSeed the seed from which each activation's stream is derived
  */
 public record ExecutorEnvironment(
     String nodeAddress,
     long requestTimeoutNanos,
-    long maxMessageBytes,
+    long maxMessageBytes, long maxDrainedStateBytes,
     long maxOutputBytes,
     long randomSeed,
     NodeClock clock,

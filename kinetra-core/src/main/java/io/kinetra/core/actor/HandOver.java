@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * is one {@link Output.Stopped} or {@link Output.Declined}.
  */
 public final class HandOver extends Input {
-  /**
-   * What a link can carry. A drain ignores {@code actor.max_message_size}, which would lose the
-   * state.
-   */
-  private static final int MAX_DRAINED_STATE_LENGTH = 16 << 20;
+  /** Both data loops copy a state in one step, which must stay far below a request's timeout. */
+private static final int MAX_DRAINED_STATE_LENGTH = 256 << 20;
+
+/** The actor, its saved state and the copy with a header must fit the heap together. */
+private static final int STATE_HEAP_DIVISOR = 4;
 
   /** How many further refusals, such as those of retries, each first refusal may lead to. */
   private static final int MAX_RETRY_COUNT = 32;
@@ -53,7 +53,10 @@ public final class HandOver extends Input {
     this.request = request;
   }
 
-  /** Withdraws the request, unless the actor is answering it; any thread may call it. */
+  /** Returns the limit in a drain, which ignores {@code actor.max_message_size}. */
+public static long computeMaxStateLength(long heapBytes) { return Math.min(MAX_DRAINED_STATE_LENGTH, heapBytes / STATE_HEAP_DIVISOR); }
+
+/** Withdraws the request, unless the actor is answering it; any thread may call it. */
   public void cancel() {
     isFinished = true;
   }
@@ -187,7 +190,7 @@ public final class HandOver extends Input {
           activation,
           isDurable
               ? loss
-              : "state length=" + state.length + " exceeds " + MAX_DRAINED_STATE_LENGTH);
+              : "state length=" + state.length + " exceeds " + getMaxStateLength(activation));
     } else {
       activation.end(StopReason.MIGRATED, null, state, loss);
     }
@@ -196,7 +199,7 @@ public final class HandOver extends Input {
   private long getMaxStateLength(Activation<?, ?> activation) {
     return request.mode() == HandOverRequest.Mode.MOVE
         ? activation.executor.environment.maxMessageBytes()
-        : MAX_DRAINED_STATE_LENGTH;
+        : activation.executor.environment.maxDrainedStateBytes();
   }
 
   /** Handles an actor whose state does not move; {@code loss} is what stopping it loses. */

@@ -24,7 +24,7 @@ final class HeapMonitor {
   private static final double TRACKING_SHARE = 0.5;
 
   /** From this share, a collection finds out how much of it is live. */
-  private static final double COLLECTION_SHARE = 0.85;
+  static final double COLLECTION_SHARE = 0.85;
 
   // Shares of live objects.
   private static final double LOW_SHARE = 0.75;

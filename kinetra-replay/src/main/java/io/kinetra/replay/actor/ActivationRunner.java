@@ -68,7 +68,7 @@ final class ActivationRunner
             new ExecutorEnvironment(
                 process.address().toString(),
                 config.get(DataConfig.REQUEST_TIMEOUT),
-                config.get(DataConfig.MAX_MESSAGE_SIZE),
+                config.get(DataConfig.MAX_MESSAGE_SIZE), Long.MAX_VALUE,
                 Long.MAX_VALUE,
                 process.id(),
                 this,

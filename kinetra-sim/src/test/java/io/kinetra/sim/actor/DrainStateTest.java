@@ -8,7 +8,10 @@ import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StopReason;
@@ -61,12 +64,15 @@ class DrainStateTest {
 
     @Override
     public byte[] saveState() {
-      return new byte[(int) length];
+      byte[] state = new byte[(int) length];
+new SplittableRandom(length).nextBytes(state);
+return state;
     }
 
     @Override
     public void restoreState(byte[] state) {
       length = state.length;
+assertThat(Arrays.mismatch(state, saveState())).isEqualTo(-1);
     }
   }
 
@@ -366,10 +372,8 @@ class DrainStateTest {
     return refs;
   }
 
+
   @Test
-  @ExpectedToFail(
-      value = "F31: a drain loses a state of over 16 MiB",
-      withExceptions = AssertionError.class)
   void movesAStateThatExceedsWhatALinkCarries() {
     try (SimulatedCluster cluster = createBuilder().start()) {
       createBuffers(cluster, 1, 17L << 20);
@@ -377,6 +381,40 @@ class DrainStateTest {
       waitForExit(cluster.leave(1));
 
       assertThat(moves.lostNames).isEmpty();
+    }
+  }
+
+  /** One of the two peers is the first target. */
+  @ParameterizedTest(name = "crashedNode={0}")
+  @ValueSource(ints = {0, 2})
+  void keepsLargeStatesWhoseTargetCrashesDuringTheTransfer(int crashedNode) {
+    try (SimulatedCluster cluster = createBuilder().start()) {
+      List<ActorRef<Long, Long>> refs = createBuffers(cluster, 3, 40_000_001);
+      cluster.inject(new FaultEffect.Bandwidth(400_000_000));
+
+      waitForExit(cluster.leave(1).runFor(Duration.ofMillis(500)).crash(crashedNode));
+
+      assertThat(moves.lostNames).isEmpty();
+      refs.forEach(ref -> assertThat(getValue(cluster.ask(2 - crashedNode, ref, 0L))).isEqualTo(40_000_001));
+    }
+  }
+
+  @Test
+  void movesOtherActorsAndEndsNoRequestAsUnknownWhileALargeStateIsInTransit() {
+    try (SimulatedCluster cluster = createBuilder().start()) {
+      ActorRef<Long, Long> large = createBuffers(cluster, 1, 100_000_000).get(0);
+      List<ActorRef<Command, Long>> refs = createActors(cluster);
+      List<Outcome<Long>> outcomes = new ArrayList<>();
+      cluster.execute(0, system -> system.scheduleAtFixedRate(Duration.ofMillis(20), (skippedCount, latenessNanos) -> system.ask(large, 0L, outcomes::add)));
+      cluster.inject(new FaultEffect.Bandwidth(80_000_000));
+
+      cluster.leave(1).runFor(Duration.ofSeconds(8));
+      assertThat(cluster.getProcess(1).getDataLoop().getActorCount()).isOne();
+      waitForExit(cluster);
+
+      assertStatesKept(cluster.runFor(Duration.ofSeconds(3)), refs);
+      assertThat(outcomes).noneMatch(Outcome.Unknown.class::isInstance);
+      assertThat(getValue(cluster.ask(0, large, 0L))).isEqualTo(100_000_000);
     }
   }
 }

@@ -65,7 +65,7 @@ class DrainTest {
     @Override
     public byte[] saveState() {
       if ("oversized".equals(name)) {
-        return new byte[17 << 20];
+        return new byte[257 << 20];
       }
       return "stateless".equals(name) ? null : Codecs.toBytes(Codecs.LONG, count);
     }

@@ -7,7 +7,9 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.ExecutorEnvironment;
+import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.data.migration.StateReceiver;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.Config;
@@ -67,7 +69,8 @@ public final class ActorRuntime extends DataComponent {
   public final Deliveries deliveries;
   final OutputDispatcher outputs;
   final HostSelector hosts;
-  final Arrivals arrivals;
+  private final StateReceiver stateReceiver;
+final Arrivals arrivals;
   final DepartureBuffers buffers;
   final Departures departures;
   public final PlacementPolicy placement;
@@ -103,7 +106,8 @@ public final class ActorRuntime extends DataComponent {
 
     kinds = new HostedKinds(cluster, catalog, this);
     hosts = new HostSelector(cluster);
-    arrivals = new Arrivals(context, kinds, directory, registrar, router.getResponder());
+    stateReceiver = new StateReceiver(context, kinds, driver::estimateFreeHeapBytes);
+arrivals = new Arrivals(context, kinds, directory, registrar, router.getResponder(), stateReceiver);
     buffers = new DepartureBuffers(context, arrivals);
     departures =
         new Departures(context, kinds, router, directory, registrar, hosts, arrivals, buffers);
@@ -133,7 +137,7 @@ public final class ActorRuntime extends DataComponent {
     return new ExecutorEnvironment(
         identity.address().toString(),
         config.get(DataConfig.REQUEST_TIMEOUT),
-        config.get(DataConfig.MAX_MESSAGE_SIZE),
+        config.get(DataConfig.MAX_MESSAGE_SIZE), HandOver.computeMaxStateLength(driver.getMaxHeapBytes()),
         config.get(ExecutorConfig.MAX_MAILBOX_SIZE) / 2,
         SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL),
         driver,
@@ -156,8 +160,7 @@ public final class ActorRuntime extends DataComponent {
       case UNWATCH -> subscriptions.remove(slot, ((WatchMessages.Unwatch) message).watchId());
       case GRANT -> registrar.handleGrant(slot, (RegistryMessages.Grant) message);
       case DENY -> registrar.handleDeny(slot, (RegistryMessages.Deny) message);
-      case MIGRATE -> departures.handleMigrate(slot, (HostingMessages.Migrate) message);
-      case MIGRATED -> departures.handleMigrated(slot, (HostingMessages.Migrated) message);
+      case MIGRATE, MIGRATED, RESERVE_STATE, STATE_RESERVED, STATE_PART -> departures.handleMessage(slot, message);
       case PROPOSAL, INVITATION, LOAD_REPORT, LOAD_REQUEST, LOAD_TRANSFER ->
           placement.handleMessage(slot, message);
 
@@ -215,6 +218,7 @@ public final class ActorRuntime extends DataComponent {
   public void handleView(ShardTable previous, boolean hasLostShards) {
     subscriptions.handleView(previous);
     watches.handleView(previous);
+stateReceiver.handleView(previous);
     if (cluster.getState().isMember()) {
       activations.setGeneration(cluster.getState().generation());
       registrar.handleView(previous, hasLostShards);

@@ -26,7 +26,10 @@ public interface ExecutorDriver extends NodeClock, ThreadSupport {
     return LARGE_HEAP_BYTES;
   }
 
-  default ActivationObserver.Factory getObservers() {
+  /** Returns how many more bytes of live objects the heap can probably take. */
+default long estimateFreeHeapBytes() { return getMaxHeapBytes(); }
+
+default ActivationObserver.Factory getObservers() {
     return ActivationObserver.Factory.NONE;
   }
 

@@ -3,6 +3,8 @@ package io.kinetra.core.data.migration;
 import io.kinetra.api.Cancellable;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.event.MoveCause;
+import io.kinetra.core.wire.HostingMessages;
+import io.kinetra.core.wire.link.Records;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
@@ -33,6 +35,10 @@ final class Departure {
 
   private static final int IMMEDIATE_START_ATTEMPT_COUNT = 8;
   private static final long BACKOFF_NANOS_PER_ATTEMPT = 1_000_000;
+
+// Bounds on the encoded parts of an offer.
+private static final long MAX_HEADER_LENGTH = 320;
+private static final long MAX_WATERMARK_LENGTH = 20;
 
   final MovableActor actor;
   final MoveCause cause;
@@ -77,7 +83,10 @@ final class Departure {
   /** Whether the state and the messages were too long for an offer. */
   boolean hasExcessBacklog;
 
-  /** The view in which the state was sent to {@link #targetSlot}. */
+  /** Whether {@link StateSender} is occupied with the state. */
+ boolean isSendingParts;
+
+ /** The view in which the state was sent to {@link #targetSlot}. */
   int offerViewNumber;
 
   /** For ORPHANED, the time after which the target runs no actor. */
@@ -97,9 +106,17 @@ final class Departure {
     return state == null ? 0 : state.length;
   }
 
-  /** Returns a bound on the encoded length of the state and the messages. */
-  long computeOfferLength() {
-    return getStateLength()
+  /** Returns whether the state is too long even for an offer without messages. */
+boolean needsParts() { return state != null && state.length + computeHeaderLength() > Records.MAX_MESSAGE_LENGTH; }
+
+private long computeHeaderLength() { return MAX_HEADER_LENGTH + MAX_WATERMARK_LENGTH * actor.listWatermarks().size(); }
+
+HostingMessages.Migrate createOffer() {
+ return new HostingMessages.Migrate(actor.getKey(), actor.getFencingToken(), needsParts() ? new byte[0] : state, actor.listWatermarks(), messages.stream().map(BufferedMessage::toMoved).toList());
+}
+
+/** Returns a bound on the encoded length of {@link #createOffer}. */
+long computeOfferLength() { return computeHeaderLength() + (needsParts() ? 0 : getStateLength())
         + messages.stream().mapToLong(BufferedMessage::getMaxEncodedLength).sum();
   }
 

@@ -15,6 +15,8 @@ import io.kinetra.core.data.routing.OutputLog;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.View;
+import io.kinetra.core.data.migration.StateSender.Progress;
+import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.HostingMessages;
 import io.kinetra.core.wire.HostingMessages.Answer;
 import io.kinetra.core.wire.Predecessor;
@@ -53,6 +55,8 @@ public final class Departures extends DataComponent {
   private final HostSelector hosts;
   private final Arrivals arrivals;
   private final DepartureBuffers buffers;
+private final StateSender stateSender;
+private final StateReceiver stateReceiver;
 
   private final ObjectLinkedOpenHashSet<Departure> pending = new ObjectLinkedOpenHashSet<>(0);
 
@@ -91,6 +95,8 @@ public final class Departures extends DataComponent {
     this.hosts = hosts;
     this.arrivals = arrivals;
     this.buffers = buffers;
+stateSender = new StateSender(context, outputs);
+stateReceiver = arrivals.stateReceiver;
   }
 
   public DurationHistogram copyPauses() {
@@ -259,8 +265,16 @@ public final class Departures extends DataComponent {
     }
   }
 
-  /** Handles the answer of the member in {@code slot} to an offered state. */
-  public void handleMigrated(int slot, HostingMessages.Migrated message) {
+  /** Handles a message of the member in {@code slot} about a state in transit. */
+public void handleMessage(int slot, DataMessage message) {
+ if (message instanceof HostingMessages.Migrate offer) { handleMigrate(slot, stateReceiver.completeOffer(slot, offer)); }
+ else if (message instanceof HostingMessages.ReserveState request) { stateReceiver.handleReserve(slot, request, findOffer(slot, request.key()) != null); }
+ else if (message instanceof HostingMessages.StateReserved grant) { stateSender.handleReserved(slot, grant.key()); }
+ else if (message instanceof HostingMessages.StatePart part) { stateReceiver.handlePart(slot, part); }
+ else { handleMigrated(slot, (HostingMessages.Migrated) message); }
+}
+
+private void handleMigrated(int slot, HostingMessages.Migrated message) {
     Departure departure = findOffer(slot, message.key());
     if (departure != null) {
       handleAnswer(departure, message.answer());
@@ -268,7 +282,7 @@ public final class Departures extends DataComponent {
   }
 
   /** Handles an offered state, which may be one that the member in {@code slot} returns. */
-  public void handleMigrate(int slot, HostingMessages.Migrate message) {
+  private void handleMigrate(int slot, HostingMessages.Migrate message) {
     Departure departure = findOffer(slot, message.key());
     if (departure == null || !departure.actor.isRegistered()) {
       arrivals.handleMigrate(slot, message, null);
@@ -415,15 +429,14 @@ public final class Departures extends DataComponent {
       } else {
         restartLocally(departure, 0);
       }
-    } else if (links.hasCapacity(target, (int) length)) {
-      sender.send(
-          target,
-          new HostingMessages.Migrate(
-              actor.getKey(),
-              actor.getFencingToken(),
-              departure.state,
-              actor.listWatermarks(),
-              departure.messages.stream().map(BufferedMessage::toMoved).toList()));
+    } else { offerState(departure, target, (int) length); }
+}
+
+private void offerState(Departure departure, int target, int offerLength) {
+ Progress progress = departure.needsParts() ? stateSender.sendState(departure, target) : Progress.COMPLETE;
+ if (progress == Progress.PENDING) { return; }
+ if (progress == Progress.REJECTED) { departure.rejectingSlots.add(target); }
+ else if (links.hasCapacity(target, offerLength)) { sender.send(target, departure.createOffer());
       departure.phase = Phase.OFFERED;
       departure.targetSlot = target;
       departure.targetGeneration = cluster.getView().getGeneration(target);
@@ -475,7 +488,8 @@ public final class Departures extends DataComponent {
   private void handleAnswer(Departure departure, Answer answer) {
     MovableActor actor = departure.actor;
     int target = departure.targetSlot;
-    if (answer == Answer.REJECTED) {
+    stateSender.cancelTransfer(departure);
+if (answer == Answer.REJECTED) {
       departure.rejectingSlots.add(target);
       departure.phase = Phase.FLUSHED;
       return;
@@ -547,7 +561,8 @@ public final class Departures extends DataComponent {
     departure.timer.cancel();
     departure.handOver.cancel();
     departure.actor.departure = null;
-    pending.remove(departure);
+    stateSender.cancelTransfer(departure);
+pending.remove(departure);
     busy.remove(departure);
     boolean hasActorLeft = result == MoveResult.MOVED || result == MoveResult.ENDED;
     if (hasActorLeft) {

@@ -69,7 +69,7 @@ final class MovePacer {
     for (Departure departure : active) {
       if (departure.phase == Phase.STOPPING) {
         stoppingCount++;
-      } else if (departure.phase != Phase.ORPHANED && departure.state != null) {
+      } else if (departure.phase != Phase.ORPHANED && departure.state != null && !departure.isSendingParts) {
         stateBytes += departure.getStateLength();
         stateCount++;
       }

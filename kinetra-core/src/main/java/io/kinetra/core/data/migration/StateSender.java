@@ -1,0 +1,125 @@
+package io.kinetra.core.data.migration;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.routing.OutputLog;
+import io.kinetra.core.wire.HostingMessages;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a state that exceeds one link message in parts, ahead of its offer and one state at a time.
+ * Only the offer lets the target start the actor, so until then its failure loses nothing.
+ */
+final class StateSender extends DataComponent {
+  enum Progress {
+    PENDING,
+    REJECTED,
+    COMPLETE
+  }
+
+  private static final int PART_LENGTH = 64 << 10;
+
+  /** No part joins a link whose messages already wait this long. */
+  private static final long MAX_WAIT_NANOS = 25_000_000;
+
+  private static final class Transfer {
+    final Departure departure;
+    final int slot;
+    final int generation;
+    boolean isAwaitingSync;
+    boolean isReserved;
+    int sentLength;
+
+    Transfer(Departure departure, int slot, int generation) {
+      this.departure = departure;
+      this.slot = slot;
+      this.generation = generation;
+    }
+  }
+
+  private final OutputLog outputs;
+  private @Nullable Transfer transfer;
+
+  StateSender(DataContext context, OutputLog outputs) {
+    super(context);
+    this.outputs = outputs;
+  }
+
+  /** Starts or continues to send the state of {@code departure} to the member in {@code slot}. */
+  Progress sendState(Departure departure, int slot) {
+    if (transfer != null && (transfer.slot != slot || !hasSameTarget(transfer))) {
+      cancelTransfer(departure);
+    }
+    Transfer current = transfer == null ? startTransfer(departure, slot) : transfer;
+    if (!current.departure.equals(departure) || current.isAwaitingSync) {
+      return Progress.PENDING;
+    }
+    if (current.isReserved && current.sentLength < departure.getStateLength()) {
+      sendParts(current);
+      return Progress.PENDING;
+    }
+    return current.isReserved ? Progress.COMPLETE : Progress.REJECTED;
+  }
+
+  void handleReserved(int slot, ActorKey key) {
+    if (transfer != null
+        && transfer.slot == slot
+        && transfer.departure.actor.getKey().equals(key)) {
+      transfer.isReserved = true;
+    }
+  }
+
+  /** Makes the target free whatever it still holds of the state of {@code departure}. */
+  void cancelTransfer(Departure departure) {
+    if (transfer != null && transfer.departure.equals(departure)) {
+      if (hasSameTarget(transfer)) {
+        sender.send(transfer.slot, new HostingMessages.ReserveState(departure.actor.getKey(), 0));
+      }
+      departure.isSendingParts = false;
+      transfer = null;
+    }
+  }
+
+  private Transfer startTransfer(Departure departure, int slot) {
+    Transfer started = new Transfer(departure, slot, cluster.getView().getGeneration(slot));
+    transfer = started;
+    departure.isSendingParts = true;
+    departure.targetSlot = slot;
+    departure.targetGeneration = started.generation;
+    sender.send(
+        slot,
+        new HostingMessages.ReserveState(departure.actor.getKey(), departure.getStateLength()));
+    // A member that has no room, or that runs release 0.2.0, answers only the SYNC.
+    awaitSync(started);
+    return started;
+  }
+
+  private void sendParts(Transfer current) {
+    byte[] state = Objects.requireNonNull(current.departure.state);
+    while (current.sentLength < state.length) {
+      if (!links.hasCapacity(current.slot, PART_LENGTH)
+          || links.estimateWaitNanos(current.slot) > MAX_WAIT_NANOS) {
+        return;
+      }
+      int start = current.sentLength;
+      current.sentLength = Math.min(state.length, start + PART_LENGTH);
+      sender.send(
+          current.slot,
+          new HostingMessages.StatePart(Arrays.copyOfRange(state, start, current.sentLength)));
+    }
+    // The requests in an offer can no longer be refused, so it must not wait behind the parts.
+    awaitSync(current);
+  }
+
+  private void awaitSync(Transfer current) {
+    current.isAwaitingSync = true;
+    outputs.probeMember(current.slot, () -> current.isAwaitingSync = false);
+  }
+
+  private boolean hasSameTarget(Transfer current) {
+    return cluster.getView().getGeneration(current.slot) == current.generation;
+  }
+}
