@@ -13,8 +13,8 @@ counted as a queue, and a drain of 80 MB took 31 s instead of 7 and could lose s
 60 cases, because a 16th itself queues for 26 ms at 40 Mbit/s; with a 32nd, all cases of seeds 1 to 20 pass. Below about 20 Mbit/s the same is likely to happen again, which was not run.
 
 **Undone.** On real processes, a drain behind 25 ms of added delay still timed out in three of three runs with the shrinking window, and in neither of two without it. Lost
-states are worse than refusals, so the window no longer shrinks, and only the refusal remains. The cases that need the shrinking are two expected failures in
-`LargeReplyOverloadTest`. The figures below are those of the first fix.
+states are worse than refusals, so the window no longer shrinks, and only the refusal remains. The cases that needed the shrinking were fixed by
+[a window for each link](bug-standing-network-queue.md). The figures below are those of the first fix.
 
 **Test.** `LargeReplyOverloadTest`. With replies of 20, 80 and 400 KB, the host answers 92%, 93% and 96% of its nominal capacity, and 8%, 2% and 1%
 without the fix. In the original reproduction, all five overloads got 57 of 58 replies a second, and no request ended as `unknown`.

@@ -4,19 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
+import io.kinetra.api.Watcher;
 import io.kinetra.scenario.NetworkSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small requests ask one host for three times the replies that its network carries. */
 class LargeReplyOverloadTest {
@@ -38,9 +38,6 @@ class LargeReplyOverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F58: the interface's queue lowers the admit share",
-      withExceptions = AssertionError.class)
   void answersSmallRequestsBesideAPublisherThatExceedsTheNetwork() {
     ActorKind<Long, byte[]> publisherKind =
         ActorKind.of(
@@ -77,9 +74,6 @@ class LargeReplyOverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F58: the interface's queue starves single links",
-      withExceptions = AssertionError.class)
   void answersAtCapacityAndRefusesTheRestWithEverySeed() {
     for (long seed = 1; seed <= 20; seed++) {
       for (long replyBytes : List.of(20_000, 80_000, 400_000)) {
@@ -88,10 +82,51 @@ class LargeReplyOverloadTest {
     }
   }
 
-  /** These cases pass, and show that an overloaded host does not stop answering altogether. */
-  @ParameterizedTest(name = "replyBytes={0}, seed={1}")
-  @CsvSource({"20000,1", "400000,1", "400000,4"})
-  void answersAtCapacityAndRefusesTheRest(long replyBytes, long seed) {
+  @Test
+  void deliversAllWatchesBehindALargeUpdateOnABusyLink() {
+    ActorKind<Long, byte[]> publisherKind =
+        ActorKind.of(
+            "publisher",
+            Codecs.LONG,
+            Codecs.BYTES,
+            () -> (context, length, reply) -> context.publish(new byte[length.intValue()]));
+    SimulatedCluster cluster =
+        createBuilder(1).addApplication(builder -> builder.addKind(publisherKind)).start();
+    ActorRef<Long, byte[]> match = publisherKind.getRef("match");
+    ActorRef<Long, byte[]> world = publisherKind.getRef("world");
+    Stream.of(match, world, KIND.getRef("file"))
+        .forEach(ref -> cluster.create(0, ref, Placement.LOCAL));
+    List<Integer> updateLengths = new ArrayList<>();
+    Watcher<byte[]> watcher =
+        new Watcher<>() {
+          @Override
+          public void onUpdate(long fencingToken, long sequence, byte[] update) {
+            updateLengths.add(update.length);
+          }
+
+          @Override
+          public void onTerminated() {}
+        };
+    cluster.execute(
+        1,
+        system -> {
+          Stream.of(match, world).forEach(ref -> system.watch(ref, watcher));
+          IntStream.range(0, 3).forEach(index -> downloadRepeatedly(system));
+          system.scheduleAtFixedRate(
+              Duration.ofMillis(50), (skippedCount, latenessNanos) -> system.tell(match, 100L));
+          system.schedule(Duration.ofSeconds(1), () -> system.tell(world, 3_500_000L));
+        });
+
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(updateLengths).contains(3_500_000).hasSizeGreaterThan(170);
+  }
+
+  private static void downloadRepeatedly(ActorSystem system) {
+    system.ask(KIND.getRef("file"), 30_000L, outcome -> downloadRepeatedly(system));
+  }
+
+  private static void answersAtCapacityAndRefusesTheRest(long replyBytes, long seed) {
     SimulatedCluster cluster = createBuilder(seed).start();
     ActorRef<Long, byte[]> target = KIND.getRef("file");
     assertThat(cluster.create(0, target, Placement.LOCAL)).isInstanceOf(Outcome.Ok.class);

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Overload stays on the host that has it, and ends with the excess. */
 class SlowMachineTest {
@@ -194,9 +193,6 @@ class SlowMachineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F89: a node that 1 MiB requests overload answers under 70% of its capacity (S9)",
-      withExceptions = AssertionError.class)
   void answersMostOfItsCapacityInLargeRequests() {
     startCluster(false);
     SlowMachineLoad load = new SlowMachineLoad(cluster, 1 << 20, 12);

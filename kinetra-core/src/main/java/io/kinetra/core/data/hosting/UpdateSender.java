@@ -5,6 +5,7 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.link.AckBarrier;
 import io.kinetra.core.data.link.LinkConfig;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.wire.WatchMessages;
@@ -23,7 +24,10 @@ final class UpdateSender extends DataComponent {
   /** How long the last updates of an activation may keep its name from a successor. */
   private static final long MAX_END_DELAY_NANOS = 5_000_000_000L;
 
-  /** What a link takes after each wait, so that other messages cannot keep all updates out. */
+  /**
+   * What a busy link takes each time that it has delivered its earlier content, so that other
+   * messages cannot keep all updates out.
+   */
   private static final int QUOTA_BYTES = 128 << 10;
 
   private static final class Unsent {
@@ -67,7 +71,7 @@ final class UpdateSender extends DataComponent {
       }
       queue = new Long2ObjectLinkedOpenHashMap<>();
       queues.put(slot, queue);
-      time.scheduleAfter(RETRY_NANOS, () -> sendQueue(slot, 0));
+      scheduleRetry(slot, links.createBarrier(slot, /* isUrgent= */ false));
     }
     Unsent unsent = queue.get(update.watchId());
     if (unsent == null) {
@@ -116,22 +120,24 @@ final class UpdateSender extends DataComponent {
     discardWatch(slot, watchId);
   }
 
+  private void scheduleRetry(int slot, AckBarrier barrier) {
+    time.scheduleAfter(RETRY_NANOS, () -> sendQueue(slot, barrier));
+  }
+
   /** Only this method removes a queue, so each queue has exactly one timer. */
-  private void sendQueue(int slot, int quotaBytes) {
+  private void sendQueue(int slot, AckBarrier barrier) {
+    int quotaBytes = barrier.isComplete() && !links.isBacklogged(slot) ? QUOTA_BYTES : 0;
     long sentBytes = 0;
     Long2ObjectLinkedOpenHashMap<Unsent> queue = queues.get(slot);
     while (!queue.isEmpty()) {
       long watchId = queue.firstLongKey();
       Unsent unsent = queue.get(watchId);
-      if (!cluster.isLeased()
-          || !links.hasCapacity(slot, unsent.update.payload().length + reservedBytes)) {
-        time.scheduleAfter(RETRY_NANOS, () -> sendQueue(slot, quotaBytes));
-        return;
-      }
-      long waitNanos = links.estimateWaitNanos(slot);
-      if (waitNanos > maxWaitNanos && sentBytes >= quotaBytes) {
-        time.scheduleAfter(
-            Math.min(waitNanos, MAX_END_DELAY_NANOS / 2), () -> sendQueue(slot, QUOTA_BYTES));
+      boolean isBusy =
+          links.estimateWaitNanos(slot) > maxWaitNanos
+              || !links.hasCapacity(slot, unsent.update.payload().length + reservedBytes);
+      if (!cluster.isLeased() || (isBusy && sentBytes >= quotaBytes)) {
+        scheduleRetry(
+            slot, sentBytes == 0 ? barrier : links.createBarrier(slot, /* isUrgent= */ false));
         return;
       }
       sentBytes += unsent.update.payload().length;

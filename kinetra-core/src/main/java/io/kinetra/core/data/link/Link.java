@@ -75,6 +75,9 @@ final class Link {
   /** Whether unsent records wait for the window while the peer is answering. */
   boolean isWindowLimited;
 
+  /** Present once the link has carried a large message. */
+  @Nullable DelayWindow delayWindow;
+
   /** Null while the direct path carries everything. */
   @Nullable PathCondition condition;
 
@@ -139,12 +142,21 @@ final class Link {
   /** A hop within a machine must not overflow its ring, because the socket costs far more. */
   int getWindowBytes() {
     return Math.min(
-        path.getWindowBytes(), isHop && !isRemote ? LOCAL_HOP_WINDOW_BYTES : Integer.MAX_VALUE);
+        delayWindow == null
+            ? path.getWindowBytes()
+            : Math.min(path.getWindowBytes(), delayWindow.getLimitBytes()),
+        isHop && !isRemote ? LOCAL_HOP_WINDOW_BYTES : Integer.MAX_VALUE);
   }
 
   /** Returns how long a new record would wait for the window; a silent peer's pause is left out. */
   long estimateWaitNanos(long nowNanos) {
-    return isWindowLimited && queue != null ? queue.estimateWaitNanos(nowNanos) : 0;
+    if (!isWindowLimited || queue == null) {
+      return 0;
+    }
+    long waitNanos = queue.estimateWaitNanos(nowNanos);
+    return delayWindow == null
+        ? waitNanos
+        : Math.max(waitNanos, delayWindow.estimateTransferNanos(queue.getUnsentBytes()));
   }
 
   /** Returns whether this hop's router sheds, or its ends wait long for a core of their machine. */

@@ -2,6 +2,7 @@ package io.kinetra.core.data.link;
 
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.wire.link.AckMode;
+import io.kinetra.core.wire.link.Frames;
 import io.kinetra.core.wire.link.Records;
 import io.kinetra.core.wire.link.StreamHeader;
 import java.util.ArrayDeque;
@@ -47,6 +48,15 @@ final class OutgoingStreams {
     table.counters.queuedBytes +=
         queue.append(buffer, offset, length, Records.getMaxPayloadLength(link.getMaxBodyLength()));
     queue.canWait = false;
+    if (length > Frames.MAX_MESSAGE_LENGTH
+        && link.delayWindow == null
+        && queue.getQueuedBytes() > AdmissionGate.EMPTY_QUEUE_BYTES) {
+      link.delayWindow =
+          new DelayWindow(
+              table.nowNanos,
+              StreamHeader.toNanos(
+                  Math.min(link.path.getMinRttTicks(), link.path.getSmoothedRttTicks())));
+    }
     link.messageEndPosition = link.getEndPosition();
     table.scheduleFlush(link);
   }
@@ -136,6 +146,10 @@ final class OutgoingStreams {
     }
     if (ackedCount > 0) {
       int nowTicks = StreamHeader.toTicks(nowNanos);
+      if (link.delayWindow != null) {
+        link.delayWindow.addSample(
+            nowNanos, StreamHeader.toNanos(nowTicks - header.echo), queue.getFlightBytes());
+      }
       removeAckedSegments(nowNanos, link, queue, ackedCount);
       table.addRttSample(link, nowTicks, nowTicks - header.echo);
     }
