@@ -114,12 +114,12 @@ class LargeReplyOverloadTest {
           IntStream.range(0, 3).forEach(index -> downloadRepeatedly(system));
           system.scheduleAtFixedRate(
               Duration.ofMillis(50), (skippedCount, latenessNanos) -> system.tell(match, 100L));
-          system.schedule(Duration.ofSeconds(1), () -> system.tell(world, 3_500_000L));
+          system.schedule(Duration.ofSeconds(1), () -> system.tell(world, 3_800_000L));
         });
 
     cluster.runFor(Duration.ofSeconds(10));
 
-    assertThat(updateLengths).contains(3_500_000).hasSizeGreaterThan(170);
+    assertThat(updateLengths).contains(3_800_000).hasSizeGreaterThan(170);
   }
 
   private static void downloadRepeatedly(ActorSystem system) {

@@ -10,7 +10,8 @@ package io.kinetra.core.actor;
 public record ExecutorEnvironment(
     String nodeAddress,
     long requestTimeoutNanos,
-    long maxMessageBytes, long maxDrainedStateBytes,
+    long maxMessageBytes,
+    long maxDrainedStateBytes,
     long maxOutputBytes,
     long randomSeed,
     NodeClock clock,

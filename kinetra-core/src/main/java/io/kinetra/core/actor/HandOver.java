@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HandOver extends Input {
   /** Both data loops copy a state in one step, which must stay far below a request's timeout. */
-private static final int MAX_DRAINED_STATE_LENGTH = 256 << 20;
+  private static final int MAX_DRAINED_STATE_LENGTH = 256 << 20;
 
-/** The actor, its saved state and the copy with a header must fit the heap together. */
-private static final int STATE_HEAP_DIVISOR = 4;
+  /** The actor, its saved state and the copy with a header must fit the heap together. */
+  private static final int STATE_HEAP_DIVISOR = 4;
 
   /** How many further refusals, such as those of retries, each first refusal may lead to. */
   private static final int MAX_RETRY_COUNT = 32;
@@ -54,9 +54,11 @@ private static final int STATE_HEAP_DIVISOR = 4;
   }
 
   /** Returns the limit in a drain, which ignores {@code actor.max_message_size}. */
-public static long computeMaxStateLength(long heapBytes) { return Math.min(MAX_DRAINED_STATE_LENGTH, heapBytes / STATE_HEAP_DIVISOR); }
+  public static long computeMaxStateLength(long heapBytes) {
+    return Math.min(MAX_DRAINED_STATE_LENGTH, heapBytes / STATE_HEAP_DIVISOR);
+  }
 
-/** Withdraws the request, unless the actor is answering it; any thread may call it. */
+  /** Withdraws the request, unless the actor is answering it; any thread may call it. */
   public void cancel() {
     isFinished = true;
   }

@@ -46,9 +46,9 @@ public enum DataMessageType {
   LOAD_REPORT(30, false, PlacementMessages.LoadReport.class),
   LOAD_REQUEST(31, false, PlacementMessages.LoadRequest.class),
   LOAD_TRANSFER(32, false, PlacementMessages.LoadTransfer.class),
-RESERVE_STATE(33, false, HostingMessages.ReserveState.class),
-STATE_RESERVED(34, false, HostingMessages.StateReserved.class),
-STATE_PART(35, false, HostingMessages.StatePart.class);
+  RESERVE_STATE(33, false, HostingMessages.ReserveState.class),
+  STATE_RESERVED(34, false, HostingMessages.StateReserved.class),
+  STATE_PART(35, false, HostingMessages.StatePart.class);
 
   private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[256];
   private static final Map<Class<?>, DataMessageType> BY_CLASS = new LinkedHashMap<>();

@@ -12,7 +12,8 @@ import io.kinetra.core.codec.WireWriter;
  * @param id unique and increasing for each transmission by one node
  * @param attempt the number of earlier transmissions
  * @param firstId the id that the message had when it was submitted
- * @param timeoutMillis a request's timeout if it is not {@code actor.request_timeout}, or else 0
+ * @param timeoutMillis what is left of a request's timeout, or 0 for all of {@code
+ *     actor.request_timeout}
  * @param flags a sum of this class's public flags
  */
 public record Envelope(
@@ -32,7 +33,10 @@ public record Envelope(
   /** An actor has sent the message, and not a gateway or other code of its node. */
   public static final int FROM_ACTOR = 4;
 
-  /** An earlier message of the caller to this name may still be on another way. */
+  /** {@link #timeoutMillis} is what is left of {@code actor.request_timeout}. */
+public static final int PARTIAL_TIMEOUT = 8;
+
+/** An earlier message of the caller to this name may still be on another way. */
   public static final int OVERTAKING = 16;
 
   private static final int HAS_TIMEOUT = 1;
@@ -101,6 +105,18 @@ public record Envelope(
         pinnedToken,
         key,
         payload);
+  }
+
+  /** Returns the share of a request's timeout that is over {@code waitNanos} after its arrival. */
+public double computeElapsedShare(long waitNanos, long defaultTimeoutNanos) {
+ long remainingNanos = timeoutMillis == 0 ? defaultTimeoutNanos : timeoutMillis * 1_000_000L;
+ return 1 - (double) (remainingNanos - waitNanos) / (double) (hasFlag(PARTIAL_TIMEOUT) ? defaultTimeoutNanos : remainingNanos);
+}
+
+/** Returns this request with what is left of its timeout, so that no receiver counts it anew. */
+  public Envelope withRemainingTimeout(long remainingNanos) {
+    int millis = (int) Math.max(1, Math.min(Integer.MAX_VALUE, remainingNanos / 1_000_000));
+    return new Envelope(type, id, attempt, firstId, millis, timeoutMillis == 0 ? flags | PARTIAL_TIMEOUT : flags, pinnedToken, key, payload);
   }
 
   public Envelope withFlags(int newFlags) {

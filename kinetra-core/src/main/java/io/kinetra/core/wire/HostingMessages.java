@@ -29,19 +29,22 @@ public final class HostingMessages {
       long token,
       @Encoded(OPTIONAL) byte @Nullable [] state,
       List<Watermark> watermarks,
-      @Encoded(REST) List<MovedMessage> messages) implements DataMessage {
- /** Every state has a header, so an empty one stands for the preceding {@link StatePart}s. */
- public boolean isStateSentAhead() { return state != null && state.length == 0; }
-}
+      @Encoded(REST) List<MovedMessage> messages)
+      implements DataMessage {
+    /** Every state has a header, so an empty one stands for the preceding {@link StatePart}s. */
+    public boolean isStateSentAhead() {
+      return state != null && state.length == 0;
+    }
+  }
 
-/** Asks for room for a state of {@code length} bytes, and frees the sender's earlier room. */
-public record ReserveState(ActorKey key, int length) implements DataMessage {}
+  /** Asks for room for a state of {@code length} bytes, and frees the sender's earlier room. */
+  public record ReserveState(ActorKey key, int length) implements DataMessage {}
 
-/** Grants a {@link ReserveState}. */
-public record StateReserved(ActorKey key) implements DataMessage {}
+  /** Grants a {@link ReserveState}. */
+  public record StateReserved(ActorKey key) implements DataMessage {}
 
-/** The next bytes of the state for which the sender has reserved room. */
-public record StatePart(@Encoded(REST) byte[] bytes) implements DataMessage {}
+  /** The next bytes of the state for which the sender has reserved room. */
+  public record StatePart(@Encoded(REST) byte[] bytes) implements DataMessage {}
 
   /** The actor refuses this caller's messages whose first id is lower. */
   public record Watermark(int slot, int generation, long firstId) {}

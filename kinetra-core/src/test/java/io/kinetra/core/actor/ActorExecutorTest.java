@@ -42,7 +42,9 @@ class ActorExecutorTest {
           new ExecutorEnvironment(
               "host:1",
               2_000_000_000,
-              1_024, 16 << 20, 8_192,
+              1_024,
+              16 << 20,
+              8_192,
               7,
               new NodeClock() {
                 @Override

@@ -121,9 +121,9 @@ class DataMessageTest {
         new Golden(new StoreMessages.StoreConfirmation(), false, "25"),
         new Golden(new PlacementMessages.LoadRequest(1, 2, 3), false, "1f 01 02 03"),
         new Golden(new PlacementMessages.LoadTransfer(new Load(1, 2)), false, "20 01 02"),
-new Golden(new HostingMessages.ReserveState(KEY, 2), false, "21 KEY 02"),
-new Golden(new HostingMessages.StateReserved(KEY), false, "22 KEY"),
-new Golden(new HostingMessages.StatePart(new byte[] {1, 2}), false, "23 01 02"));
+        new Golden(new HostingMessages.ReserveState(KEY, 2), false, "21 KEY 02"),
+        new Golden(new HostingMessages.StateReserved(KEY), false, "22 KEY"),
+        new Golden(new HostingMessages.StatePart(new byte[] {1, 2}), false, "23 01 02"));
   }
 
   private static byte[] encode(DataMessage message) {

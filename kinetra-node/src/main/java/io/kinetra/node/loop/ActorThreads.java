@@ -183,9 +183,13 @@ final class ActorThreads implements ExecutorDriver {
     return Runtime.getRuntime().maxMemory();
   }
 
-/** The usage includes garbage. A node that still starts actors has at least the second term. */
-@Override
-public long estimateFreeHeapBytes() { return Math.max(getMaxHeapBytes() - HeapMonitor.readHeapBytes(), (long) ((1 - HeapMonitor.COLLECTION_SHARE) * getMaxHeapBytes())); }
+  /** The usage includes garbage. A node that still starts actors has at least the second term. */
+  @Override
+  public long estimateFreeHeapBytes() {
+    return Math.max(
+        getMaxHeapBytes() - HeapMonitor.readHeapBytes(),
+        (long) ((1 - HeapMonitor.COLLECTION_SHARE) * getMaxHeapBytes()));
+  }
 
   @Override
   public ActivationObserver.Factory getObservers() {

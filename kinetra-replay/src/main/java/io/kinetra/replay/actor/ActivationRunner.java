@@ -68,7 +68,8 @@ final class ActivationRunner
             new ExecutorEnvironment(
                 process.address().toString(),
                 config.get(DataConfig.REQUEST_TIMEOUT),
-                config.get(DataConfig.MAX_MESSAGE_SIZE), Long.MAX_VALUE,
+                config.get(DataConfig.MAX_MESSAGE_SIZE),
+                Long.MAX_VALUE,
                 Long.MAX_VALUE,
                 process.id(),
                 this,

@@ -10,8 +10,6 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
-import java.util.Arrays;
-import java.util.SplittableRandom;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StopReason;
@@ -27,13 +25,14 @@ import io.kinetra.sim.actor.Ledger.Append;
 import io.kinetra.sim.actor.Ledger.Command;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drain keeps its actors' states through evictions and slow links, or reports their loss. */
 class DrainStateTest {
@@ -65,14 +64,14 @@ class DrainStateTest {
     @Override
     public byte[] saveState() {
       byte[] state = new byte[(int) length];
-new SplittableRandom(length).nextBytes(state);
-return state;
+      new SplittableRandom(length).nextBytes(state);
+      return state;
     }
 
     @Override
     public void restoreState(byte[] state) {
       length = state.length;
-assertThat(Arrays.mismatch(state, saveState())).isEqualTo(-1);
+      assertThat(Arrays.mismatch(state, saveState())).isEqualTo(-1);
     }
   }
 
@@ -372,7 +371,6 @@ assertThat(Arrays.mismatch(state, saveState())).isEqualTo(-1);
     return refs;
   }
 
-
   @Test
   void movesAStateThatExceedsWhatALinkCarries() {
     try (SimulatedCluster cluster = createBuilder().start()) {
@@ -395,7 +393,8 @@ assertThat(Arrays.mismatch(state, saveState())).isEqualTo(-1);
       waitForExit(cluster.leave(1).runFor(Duration.ofMillis(500)).crash(crashedNode));
 
       assertThat(moves.lostNames).isEmpty();
-      refs.forEach(ref -> assertThat(getValue(cluster.ask(2 - crashedNode, ref, 0L))).isEqualTo(40_000_001));
+      refs.forEach(
+          ref -> assertThat(getValue(cluster.ask(2 - crashedNode, ref, 0L))).isEqualTo(40_000_001));
     }
   }
 
@@ -405,7 +404,12 @@ assertThat(Arrays.mismatch(state, saveState())).isEqualTo(-1);
       ActorRef<Long, Long> large = createBuffers(cluster, 1, 100_000_000).get(0);
       List<ActorRef<Command, Long>> refs = createActors(cluster);
       List<Outcome<Long>> outcomes = new ArrayList<>();
-      cluster.execute(0, system -> system.scheduleAtFixedRate(Duration.ofMillis(20), (skippedCount, latenessNanos) -> system.ask(large, 0L, outcomes::add)));
+      cluster.execute(
+          0,
+          system ->
+              system.scheduleAtFixedRate(
+                  Duration.ofMillis(20),
+                  (skippedCount, latenessNanos) -> system.ask(large, 0L, outcomes::add)));
       cluster.inject(new FaultEffect.Bandwidth(80_000_000));
 
       cluster.leave(1).runFor(Duration.ofSeconds(8));

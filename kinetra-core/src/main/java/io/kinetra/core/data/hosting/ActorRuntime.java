@@ -9,7 +9,6 @@ import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.Input;
-import io.kinetra.core.data.migration.StateReceiver;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.Config;
@@ -22,6 +21,7 @@ import io.kinetra.core.data.migration.DepartureBuffers;
 import io.kinetra.core.data.migration.Departures;
 import io.kinetra.core.data.migration.Drain;
 import io.kinetra.core.data.migration.HostSelector;
+import io.kinetra.core.data.migration.StateReceiver;
 import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
@@ -70,7 +70,7 @@ public final class ActorRuntime extends DataComponent {
   final OutputDispatcher outputs;
   final HostSelector hosts;
   private final StateReceiver stateReceiver;
-final Arrivals arrivals;
+  final Arrivals arrivals;
   final DepartureBuffers buffers;
   final Departures departures;
   public final PlacementPolicy placement;
@@ -107,7 +107,8 @@ final Arrivals arrivals;
     kinds = new HostedKinds(cluster, catalog, this);
     hosts = new HostSelector(cluster);
     stateReceiver = new StateReceiver(context, kinds, driver::estimateFreeHeapBytes);
-arrivals = new Arrivals(context, kinds, directory, registrar, router.getResponder(), stateReceiver);
+    arrivals =
+        new Arrivals(context, kinds, directory, registrar, router.getResponder(), stateReceiver);
     buffers = new DepartureBuffers(context, arrivals);
     departures =
         new Departures(context, kinds, router, directory, registrar, hosts, arrivals, buffers);
@@ -137,7 +138,8 @@ arrivals = new Arrivals(context, kinds, directory, registrar, router.getResponde
     return new ExecutorEnvironment(
         identity.address().toString(),
         config.get(DataConfig.REQUEST_TIMEOUT),
-        config.get(DataConfig.MAX_MESSAGE_SIZE), HandOver.computeMaxStateLength(driver.getMaxHeapBytes()),
+        config.get(DataConfig.MAX_MESSAGE_SIZE),
+        HandOver.computeMaxStateLength(driver.getMaxHeapBytes()),
         config.get(ExecutorConfig.MAX_MAILBOX_SIZE) / 2,
         SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL),
         driver,
@@ -160,7 +162,8 @@ arrivals = new Arrivals(context, kinds, directory, registrar, router.getResponde
       case UNWATCH -> subscriptions.remove(slot, ((WatchMessages.Unwatch) message).watchId());
       case GRANT -> registrar.handleGrant(slot, (RegistryMessages.Grant) message);
       case DENY -> registrar.handleDeny(slot, (RegistryMessages.Deny) message);
-      case MIGRATE, MIGRATED, RESERVE_STATE, STATE_RESERVED, STATE_PART -> departures.handleMessage(slot, message);
+      case MIGRATE, MIGRATED, RESERVE_STATE, STATE_RESERVED, STATE_PART ->
+          departures.handleMessage(slot, message);
       case PROPOSAL, INVITATION, LOAD_REPORT, LOAD_REQUEST, LOAD_TRANSFER ->
           placement.handleMessage(slot, message);
 
@@ -218,7 +221,7 @@ arrivals = new Arrivals(context, kinds, directory, registrar, router.getResponde
   public void handleView(ShardTable previous, boolean hasLostShards) {
     subscriptions.handleView(previous);
     watches.handleView(previous);
-stateReceiver.handleView(previous);
+    stateReceiver.handleView(previous);
     if (cluster.getState().isMember()) {
       activations.setGeneration(cluster.getState().generation());
       registrar.handleView(previous, hasLostShards);

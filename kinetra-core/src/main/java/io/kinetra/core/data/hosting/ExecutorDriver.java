@@ -27,9 +27,11 @@ public interface ExecutorDriver extends NodeClock, ThreadSupport {
   }
 
   /** Returns how many more bytes of live objects the heap can probably take. */
-default long estimateFreeHeapBytes() { return getMaxHeapBytes(); }
+  default long estimateFreeHeapBytes() {
+    return getMaxHeapBytes();
+  }
 
-default ActivationObserver.Factory getObservers() {
+  default ActivationObserver.Factory getObservers() {
     return ActivationObserver.Factory.NONE;
   }
 

@@ -103,7 +103,7 @@ public final class Arrivals extends DataComponent {
   private final Directory directory;
   private final Registrar<? extends MovableActor> registrar;
   private final Responder responder;
-final StateReceiver stateReceiver;
+  final StateReceiver stateReceiver;
 
   /** The names whose last delegated start failed. Their next message stays, to learn the reason. */
   private final ObjectOpenHashSet<ActorKey> failedNames = new ObjectOpenHashSet<>(0);
@@ -116,13 +116,14 @@ final StateReceiver stateReceiver;
       ActorHost host,
       Directory directory,
       Registrar<? extends MovableActor> registrar,
-      Responder responder, StateReceiver stateReceiver) {
+      Responder responder,
+      StateReceiver stateReceiver) {
     super(context);
     this.host = host;
     this.directory = directory;
     this.registrar = registrar;
     this.responder = responder;
-this.stateReceiver = stateReceiver;
+    this.stateReceiver = stateReceiver;
   }
 
   /**
@@ -149,7 +150,9 @@ this.stateReceiver = stateReceiver;
         };
     // A draining node may have no other target, and the state is safer here than lost.
     boolean lacksStore = cluster.lacksStore() && !cluster.getView().isDraining(slot);
-    if (message.isStateSentAhead() || (returnFailureListener == null && (lacksStore || host.checkAdmission(key) != null || registrar.find(key) != null))) {
+    if (message.isStateSentAhead()
+        || (returnFailureListener == null
+            && (lacksStore || host.checkAdmission(key) != null || registrar.find(key) != null))) {
       listener.accept(Refusal.UNAVAILABLE);
     } else {
       Predecessor predecessor = new Predecessor(slot, generation, message.token(), 0);

@@ -23,8 +23,21 @@ public record BufferedMessage(int slot, int generation, Envelope envelope, long 
     this(moved.slot(), moved.generation(), moved.envelope(), receivedNanos);
   }
 
-  MovedMessage toMoved() {
-    return new MovedMessage(slot, generation, envelope);
+  MovedMessage toMoved(long nowNanos, long defaultTimeoutNanos) {
+    return new MovedMessage(
+        slot,
+        generation,
+        isRequest()
+            ? envelope.withRemainingTimeout(getDeadlineNanos(defaultTimeoutNanos) - nowNanos)
+            : envelope);
+  }
+
+  /** Returns the deadline of a request, which is late by its time in the network. */
+  long getDeadlineNanos(long defaultTimeoutNanos) {
+    return receivedNanos
+        + (envelope.timeoutMillis() == 0
+            ? defaultTimeoutNanos
+            : envelope.timeoutMillis() * 1_000_000L);
   }
 
   public boolean hasCaller(View view) {

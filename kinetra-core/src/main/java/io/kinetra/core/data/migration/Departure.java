@@ -36,9 +36,9 @@ final class Departure {
   private static final int IMMEDIATE_START_ATTEMPT_COUNT = 8;
   private static final long BACKOFF_NANOS_PER_ATTEMPT = 1_000_000;
 
-// Bounds on the encoded parts of an offer.
-private static final long MAX_HEADER_LENGTH = 320;
-private static final long MAX_WATERMARK_LENGTH = 20;
+  // Bounds on the encoded parts of an offer.
+  private static final long MAX_HEADER_LENGTH = 320;
+  private static final long MAX_WATERMARK_LENGTH = 20;
 
   final MovableActor actor;
   final MoveCause cause;
@@ -84,9 +84,9 @@ private static final long MAX_WATERMARK_LENGTH = 20;
   boolean hasExcessBacklog;
 
   /** Whether {@link StateSender} is occupied with the state. */
- boolean isSendingParts;
+  boolean isSendingParts;
 
- /** The view in which the state was sent to {@link #targetSlot}. */
+  /** The view in which the state was sent to {@link #targetSlot}. */
   int offerViewNumber;
 
   /** For ORPHANED, the time after which the target runs no actor. */
@@ -107,16 +107,27 @@ private static final long MAX_WATERMARK_LENGTH = 20;
   }
 
   /** Returns whether the state is too long even for an offer without messages. */
-boolean needsParts() { return state != null && state.length + computeHeaderLength() > Records.MAX_MESSAGE_LENGTH; }
+  boolean needsParts() {
+    return state != null && state.length + computeHeaderLength() > Records.MAX_MESSAGE_LENGTH;
+  }
 
-private long computeHeaderLength() { return MAX_HEADER_LENGTH + MAX_WATERMARK_LENGTH * actor.listWatermarks().size(); }
+  private long computeHeaderLength() {
+    return MAX_HEADER_LENGTH + MAX_WATERMARK_LENGTH * actor.listWatermarks().size();
+  }
 
-HostingMessages.Migrate createOffer() {
- return new HostingMessages.Migrate(actor.getKey(), actor.getFencingToken(), needsParts() ? new byte[0] : state, actor.listWatermarks(), messages.stream().map(BufferedMessage::toMoved).toList());
-}
+  HostingMessages.Migrate createOffer(long nowNanos, long defaultTimeoutNanos) {
+    return new HostingMessages.Migrate(
+        actor.getKey(),
+        actor.getFencingToken(),
+        needsParts() ? new byte[0] : state,
+        actor.listWatermarks(),
+        messages.stream().map(message -> message.toMoved(nowNanos, defaultTimeoutNanos)).toList());
+  }
 
-/** Returns a bound on the encoded length of {@link #createOffer}. */
-long computeOfferLength() { return computeHeaderLength() + (needsParts() ? 0 : getStateLength())
+  /** Returns a bound on the encoded length of {@link #createOffer}. */
+  long computeOfferLength() {
+    return computeHeaderLength()
+        + (needsParts() ? 0 : getStateLength())
         + messages.stream().mapToLong(BufferedMessage::getMaxEncodedLength).sum();
   }
 

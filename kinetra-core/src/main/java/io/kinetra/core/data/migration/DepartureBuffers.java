@@ -102,12 +102,10 @@ public final class DepartureBuffers extends DataComponent {
   }
 
   private double getElapsedShare(Envelope request, long receivedNanos) {
-    double timeoutNanos =
-        request.timeoutMillis() == 0 ? (double) defaultTimeoutNanos : request.timeoutMillis() * 1e6;
-    return (time.getNowNanos() - receivedNanos) / timeoutNanos;
+    return request.computeElapsedShare(time.getNowNanos() - receivedNanos, defaultTimeoutNanos);
   }
 
-  private void refuseExpiredRequests(Departure departure) {
+  void refuseExpiredRequests(Departure departure) {
     if (!departure.isBufferOpen()) {
       return;
     }

@@ -5,9 +5,11 @@ import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.DurationHistogram;
 import io.kinetra.core.data.migration.Departure.Phase;
+import io.kinetra.core.data.migration.StateSender.Progress;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.DeadLetters;
@@ -15,7 +17,6 @@ import io.kinetra.core.data.routing.OutputLog;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.View;
-import io.kinetra.core.data.migration.StateSender.Progress;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.HostingMessages;
 import io.kinetra.core.wire.HostingMessages.Answer;
@@ -55,8 +56,8 @@ public final class Departures extends DataComponent {
   private final HostSelector hosts;
   private final Arrivals arrivals;
   private final DepartureBuffers buffers;
-private final StateSender stateSender;
-private final StateReceiver stateReceiver;
+  private final StateSender stateSender;
+  private final StateReceiver stateReceiver;
 
   private final ObjectLinkedOpenHashSet<Departure> pending = new ObjectLinkedOpenHashSet<>(0);
 
@@ -95,8 +96,8 @@ private final StateReceiver stateReceiver;
     this.hosts = hosts;
     this.arrivals = arrivals;
     this.buffers = buffers;
-stateSender = new StateSender(context, outputs);
-stateReceiver = arrivals.stateReceiver;
+    stateSender = new StateSender(context, outputs);
+    stateReceiver = arrivals.stateReceiver;
   }
 
   public DurationHistogram copyPauses() {
@@ -266,15 +267,21 @@ stateReceiver = arrivals.stateReceiver;
   }
 
   /** Handles a message of the member in {@code slot} about a state in transit. */
-public void handleMessage(int slot, DataMessage message) {
- if (message instanceof HostingMessages.Migrate offer) { handleMigrate(slot, stateReceiver.completeOffer(slot, offer)); }
- else if (message instanceof HostingMessages.ReserveState request) { stateReceiver.handleReserve(slot, request, findOffer(slot, request.key()) != null); }
- else if (message instanceof HostingMessages.StateReserved grant) { stateSender.handleReserved(slot, grant.key()); }
- else if (message instanceof HostingMessages.StatePart part) { stateReceiver.handlePart(slot, part); }
- else { handleMigrated(slot, (HostingMessages.Migrated) message); }
-}
+  public void handleMessage(int slot, DataMessage message) {
+    if (message instanceof HostingMessages.Migrate offer) {
+      handleMigrate(slot, stateReceiver.completeOffer(slot, offer));
+    } else if (message instanceof HostingMessages.ReserveState request) {
+      stateReceiver.handleReserve(slot, request, findOffer(slot, request.key()) != null);
+    } else if (message instanceof HostingMessages.StateReserved grant) {
+      stateSender.handleReserved(slot, grant.key());
+    } else if (message instanceof HostingMessages.StatePart part) {
+      stateReceiver.handlePart(slot, part);
+    } else {
+      handleMigrated(slot, (HostingMessages.Migrated) message);
+    }
+  }
 
-private void handleMigrated(int slot, HostingMessages.Migrated message) {
+  private void handleMigrated(int slot, HostingMessages.Migrated message) {
     Departure departure = findOffer(slot, message.key());
     if (departure != null) {
       handleAnswer(departure, message.answer());
@@ -374,7 +381,8 @@ private void handleMigrated(int slot, HostingMessages.Migrated message) {
       restartLocally(departure, departure.offerViewNumber);
     } else if (departure.phase == Phase.FLUSHED
         && time.getNowNanos() >= departure.getRestartNanos()) {
-      Outcome.Refused<?> refusal = checkSuccessor(departure);
+      buffers.refuseExpiredRequests(departure);
+Outcome.Refused<?> refusal = checkSuccessor(departure);
       if (refusal == null) {
         startSuccessor(departure);
       } else {
@@ -429,14 +437,23 @@ private void handleMigrated(int slot, HostingMessages.Migrated message) {
       } else {
         restartLocally(departure, 0);
       }
-    } else { offerState(departure, target, (int) length); }
-}
+    } else {
+      offerState(departure, target, (int) length);
+    }
+  }
 
-private void offerState(Departure departure, int target, int offerLength) {
- Progress progress = departure.needsParts() ? stateSender.sendState(departure, target) : Progress.COMPLETE;
- if (progress == Progress.PENDING) { return; }
- if (progress == Progress.REJECTED) { departure.rejectingSlots.add(target); }
- else if (links.hasCapacity(target, offerLength)) { sender.send(target, departure.createOffer());
+  private void offerState(Departure departure, int target, int offerLength) {
+    Progress progress =
+        departure.needsParts() ? stateSender.sendState(departure, target) : Progress.COMPLETE;
+    if (progress == Progress.PENDING) {
+      return;
+    }
+    if (progress == Progress.REJECTED) {
+      departure.rejectingSlots.add(target);
+    } else if (links.hasCapacity(target, offerLength)) {
+      sender.send(
+          target,
+          departure.createOffer(time.getNowNanos(), config.get(DataConfig.REQUEST_TIMEOUT)));
       departure.phase = Phase.OFFERED;
       departure.targetSlot = target;
       departure.targetGeneration = cluster.getView().getGeneration(target);
@@ -489,7 +506,7 @@ private void offerState(Departure departure, int target, int offerLength) {
     MovableActor actor = departure.actor;
     int target = departure.targetSlot;
     stateSender.cancelTransfer(departure);
-if (answer == Answer.REJECTED) {
+    if (answer == Answer.REJECTED) {
       departure.rejectingSlots.add(target);
       departure.phase = Phase.FLUSHED;
       return;
@@ -562,7 +579,7 @@ if (answer == Answer.REJECTED) {
     departure.handOver.cancel();
     departure.actor.departure = null;
     stateSender.cancelTransfer(departure);
-pending.remove(departure);
+    pending.remove(departure);
     busy.remove(departure);
     boolean hasActorLeft = result == MoveResult.MOVED || result == MoveResult.ENDED;
     if (hasActorLeft) {

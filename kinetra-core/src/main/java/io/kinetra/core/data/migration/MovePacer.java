@@ -69,7 +69,9 @@ final class MovePacer {
     for (Departure departure : active) {
       if (departure.phase == Phase.STOPPING) {
         stoppingCount++;
-      } else if (departure.phase != Phase.ORPHANED && departure.state != null && !departure.isSendingParts) {
+      } else if (departure.phase != Phase.ORPHANED
+          && departure.state != null
+          && !departure.isSendingParts) {
         stateBytes += departure.getStateLength();
         stateCount++;
       }

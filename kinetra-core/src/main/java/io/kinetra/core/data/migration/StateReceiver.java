@@ -28,7 +28,7 @@ public final class StateReceiver extends DataComponent {
   }
 
   /** Reserves room; {@code isReturn} says that the actor comes back after a failed start. */
- void handleReserve(int slot, HostingMessages.ReserveState message, boolean isReturn) {
+  void handleReserve(int slot, HostingMessages.ReserveState message, boolean isReturn) {
     reservationsBySlot.remove(slot);
     long totalLength =
         message.length()
