@@ -86,7 +86,9 @@ final class RouterSelector {
     return current;
   }
 
-  IntArrayList getLocalSlots() {
+  int getFirstSlotOfMachine(int slot) { return getMachines().getSlots(getMachines().findMachine(slot)).getInt(0); }
+
+IntArrayList getLocalSlots() {
     return getMachines().getSlots(ownMachine);
   }
 
