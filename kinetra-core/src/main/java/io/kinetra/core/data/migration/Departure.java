@@ -151,7 +151,9 @@ final class Departure {
         : MoveResult.REJECTED;
   }
 
-  boolean needsTarget() {
+  boolean isForced() { return request.urgency() == HandOverRequest.Urgency.FORCED; }
+
+boolean needsTarget() {
     return request.mode() == HandOverRequest.Mode.MOVE
         || request.mode() == HandOverRequest.Mode.MOVE_OR_SHUT_DOWN;
   }

@@ -42,14 +42,14 @@ public final class Departures extends DataComponent {
       new HandOverRequest(
           HandOverRequest.Mode.MOVE_OR_SHUT_DOWN, HandOverRequest.Urgency.FORCED, 0, false);
 
-  private static final int MAX_TARGET_COUNT = 8;
+  
   private static final String NAME_LOST = "its node lost the name during the move";
 
   /** The limit on a message's bounces and on the successors that it starts, together. */
   private static final int MAX_START_ATTEMPT_COUNT = 200;
 
   private final ActorHost host;
-  private final Router router;
+  private final TargetSelector targets;
   private final OutputLog outputs;
   private final Directory directory;
   private final Registrar<? extends MovableActor> registrar;
@@ -89,7 +89,7 @@ public final class Departures extends DataComponent {
       DepartureBuffers buffers) {
     super(context);
     this.host = host;
-    this.router = router;
+    targets = new TargetSelector(cluster, hosts, router);
     outputs = router.getOutputs();
     this.directory = directory;
     this.registrar = registrar;
@@ -113,7 +113,9 @@ public final class Departures extends DataComponent {
     return busy.size();
   }
 
-  long getSlowestReplyNanos(ActorKey key) {
+  long getEffectWaitNanos() { return pacer.getEffectWaitNanos(); }
+
+long getSlowestReplyNanos(ActorKey key) {
     return buffers.getSlowestReplyNanos(key);
   }
 
@@ -161,7 +163,7 @@ public final class Departures extends DataComponent {
   private void completePreparation(Departure departure) {
     if (--departure.preparationCount == 0 && departure.phase == Phase.PREPARING) {
       departure.timer.cancel();
-      prepared.add(departure);
+      if (departure.isForced()) { prepared.addFirst(departure); } else { prepared.add(departure); }
     }
   }
 
@@ -240,7 +242,17 @@ public final class Departures extends DataComponent {
     }
   }
 
-  public long getNextDeadlineNanos() {
+  /** Withdraws the shutdowns that began while every member drained, so that their actors move. */
+void cancelClusterShutdowns() {
+ for (Departure departure : new ArrayList<>(pending)) {
+  if (departure.request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITH_CLUSTER && (departure.phase == Phase.PREPARING || departure.phase == Phase.STOPPING)) {
+   finish(departure, MoveResult.POSTPONED);
+   arrivals.deliverAll(departure.actor, departure.messages);
+  }
+ }
+}
+
+public long getNextDeadlineNanos() {
     return active.isEmpty() && prepared.isEmpty()
         ? Long.MAX_VALUE
         : time.getNowNanos() + MovePacer.POLL_INTERVAL_NANOS;
@@ -252,13 +264,11 @@ public final class Departures extends DataComponent {
     }
 
     active.removeIf(this::advance);
-    if (cluster.isDraining()
-        && pacer.mustAwaitEffects(time.getNowNanos(), host.hasWaitingFinalEffect())) {
-      return;
-    }
+    boolean mustAwaitEffects = cluster.isDraining() && pacer.mustAwaitEffects(time.getNowNanos(), host.hasWaitingFinalEffect());
     long stopLimit = pacer.computeStopLimit(time.getNowNanos(), active);
     for (; stopLimit > 0 && !prepared.isEmpty(); stopLimit--) {
-      pacer.addStop();
+      if (mustAwaitEffects && !prepared.element().isForced()) { return; }
+pacer.addStop();
       Departure departure = prepared.remove();
       if (departure.phase == Phase.PREPARING) {
         requestStop(departure);
@@ -319,7 +329,7 @@ public final class Departures extends DataComponent {
     pacer.setDrainingNeighborCount(
         cluster.isDraining() ? view.listSlots(isDrainingNeighbor).size() : 0);
     for (Departure departure : active) {
-      if (departure.phase == Phase.OFFERED && !hasSameTarget(departure)) {
+      if (departure.phase == Phase.OFFERED && !targets.hasSameTarget(departure)) {
         departure.phase = Phase.ORPHANED;
         departure.fenceNanos = cluster.getState().fenceNanos();
       }
@@ -361,7 +371,7 @@ public final class Departures extends DataComponent {
     } else if ((departure.cause != MoveCause.DRAIN && !host.isStoreResponsive())
         || (departure.needsTarget()
             && (cluster.isUnresponsive(cluster.getPrimary(actor.getKey()))
-                || selectTarget(departure) < 0))) {
+                || targets.selectTarget(departure) < 0))) {
       finish(departure, departure.getResultWithoutTarget());
     } else {
       departure.phase = Phase.STOPPING;
@@ -425,7 +435,7 @@ Outcome.Refused<?> refusal = checkSuccessor(departure);
   /** Offers the state and the buffered messages to a target, or else keeps the actor here. */
   private void startSuccessor(Departure departure) {
     MovableActor actor = departure.actor;
-    int target = selectTarget(departure);
+    int target = targets.selectTarget(departure);
     long length = departure.computeOfferLength();
     if (target >= 0 && length > Records.MAX_MESSAGE_LENGTH) {
       handleExcessBacklog(departure);
@@ -467,7 +477,7 @@ Outcome.Refused<?> refusal = checkSuccessor(departure);
   /** Lets the actor work off the messages that no offer can carry, as long as a drain can wait. */
   private void handleExcessBacklog(Departure departure) {
     if (departure.state != null
-        && departure.request.urgency() == HandOverRequest.Urgency.FORCED
+        && departure.isForced()
         && !departure.messages.isEmpty()) {
       reportLoss(departure, "its waiting messages were too large to move with it");
       buffers.truncateMessages(departure, Records.MAX_MESSAGE_LENGTH);
@@ -476,30 +486,6 @@ Outcome.Refused<?> refusal = checkSuccessor(departure);
       departure.hasExcessBacklog = true;
       restartLocally(departure, 0);
     }
-  }
-
-  /** Returns the member to offer the actor to, or -1. */
-  private int selectTarget(Departure departure) {
-    ActorKey key = departure.actor.getKey();
-    if (hasSameTarget(departure)
-        && (departure.isReturn || hosts.canHost(departure.targetSlot, key.getKindId()))
-        && isAvailable(departure, departure.targetSlot)) {
-      return departure.targetSlot;
-    }
-    return cluster.isDraining() && departure.rejectingSlots.size() < MAX_TARGET_COUNT
-        ? hosts.selectHost(key, slot -> isAvailable(departure, slot))
-        : -1;
-  }
-
-  private boolean isAvailable(Departure departure, int slot) {
-    return slot != cluster.getSelfSlot()
-        && !departure.rejectingSlots.contains(slot)
-        && !cluster.isUnresponsive(slot)
-        && !router.isLeaving(slot);
-  }
-
-  private boolean hasSameTarget(Departure departure) {
-    return cluster.getView().getGeneration(departure.targetSlot) == departure.targetGeneration;
   }
 
   private void handleAnswer(Departure departure, Answer answer) {

@@ -83,14 +83,14 @@ public final class Drain extends DataComponent {
     long retryNanos = Long.MIN_VALUE;
     boolean wasRejected;
 
-    void add(long nowNanos, MoveResult result) {
+    void add(long timeoutStartNanos, MoveResult result) {
       count += result == MoveResult.POSTPONED ? 0 : 1;
       postponedCount += result == MoveResult.POSTPONED ? 1 : 0;
       wasRejected = result == MoveResult.REJECTED;
       if (result == MoveResult.BUSY && firstBusyNanos == NOT_STARTED) {
-        firstBusyNanos = nowNanos;
+        firstBusyNanos = timeoutStartNanos;
       } else if (wasRejected && firstRejectionNanos == NOT_STARTED) {
-        firstRejectionNanos = nowNanos;
+        firstRejectionNanos = timeoutStartNanos;
       }
     }
   }
@@ -160,7 +160,7 @@ public final class Drain extends DataComponent {
         && departures.getPendingCount() - departures.getBusyCount() < MAX_PENDING_COUNT) {
       Candidate candidate = candidates.remove();
       if (candidate.actor().isRunning() && !candidate.actor().isInTransit()) {
-        startMoveIfDue(candidate.actor(), candidate.targetSlot());
+        startMoveIfDue(candidate);
       }
     }
   }
@@ -172,8 +172,7 @@ public final class Drain extends DataComponent {
   /** Notes whether the last members that stayed have begun to drain, or have been removed. */
   public void handleView(ShardTable previous) {
     if (!listStayingPeers(cluster.getView()).isEmpty()) {
-      peerLossNanos = NOT_STARTED;
-      return;
+      peerLossNanos = NOT_STARTED; departures.cancelClusterShutdowns(); return;
     }
     IntList earlierPeers = listStayingPeers(previous.getView());
     if (!earlierPeers.isEmpty()
@@ -251,24 +250,23 @@ public final class Drain extends DataComponent {
     }
   }
 
-  private void startMoveIfDue(MovableActor actor, int targetSlot) {
-    ActorKey key = actor.getKey();
+  private void startMoveIfDue(Candidate candidate) { ActorKey key = candidate.actor().getKey();
     Attempts attempts = Objects.requireNonNullElseGet(attemptsByName.get(key), Attempts::new);
     if (time.getNowNanos() < attempts.retryNanos) {
       return;
     }
     HandOverRequest request = createRequest(key, attempts);
     departures.startMove(
-        actor,
-        targetSlot,
-        MoveCause.DRAIN,
+        candidate.actor(), candidate.targetSlot(), MoveCause.DRAIN,
         request,
         FIRST_PREPARATION_NANOS << Math.min(attempts.postponedCount, MAX_PREPARATION_SHIFT),
         result -> {
           if (result == MoveResult.MOVED || result == MoveResult.ENDED) {
             attemptsByName.remove(key);
           } else {
-            attempts.add(time.getNowNanos(), result);
+            // The wait for effects is part of the timeout; their sum would exceed the drain's.
+long dueNanos = Math.max(0, time.getNowNanos() - startNanos - candidate.graceNanos());
+attempts.add(time.getNowNanos() - Math.min(dueNanos, departures.getEffectWaitNanos()), result);
             attempts.retryNanos =
                 time.getNowNanos() + Math.min(maxWaitNanos, request.maxWaitNanos());
             attemptsByName.put(key, attempts);

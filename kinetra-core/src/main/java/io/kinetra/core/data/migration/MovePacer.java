@@ -96,7 +96,9 @@ final class MovePacer {
     return wasAwaitingEffects;
   }
 
-  void addArrival(long nowNanos, int stateLength) {
+  long getEffectWaitNanos() { return effectWaitNanos; }
+
+void addArrival(long nowNanos, int stateLength) {
     recentBytes = getRecentBytes(nowNanos) + stateLength;
     arrivalNanos = nowNanos;
   }
