@@ -34,9 +34,9 @@ public record Envelope(
   public static final int FROM_ACTOR = 4;
 
   /** {@link #timeoutMillis} is what is left of {@code actor.request_timeout}. */
-public static final int PARTIAL_TIMEOUT = 8;
+  public static final int PARTIAL_TIMEOUT = 8;
 
-/** An earlier message of the caller to this name may still be on another way. */
+  /** An earlier message of the caller to this name may still be on another way. */
   public static final int OVERTAKING = 16;
 
   private static final int HAS_TIMEOUT = 1;
@@ -108,15 +108,26 @@ public static final int PARTIAL_TIMEOUT = 8;
   }
 
   /** Returns the share of a request's timeout that is over {@code waitNanos} after its arrival. */
-public double computeElapsedShare(long waitNanos, long defaultTimeoutNanos) {
- long remainingNanos = timeoutMillis == 0 ? defaultTimeoutNanos : timeoutMillis * 1_000_000L;
- return 1 - (double) (remainingNanos - waitNanos) / (double) (hasFlag(PARTIAL_TIMEOUT) ? defaultTimeoutNanos : remainingNanos);
-}
+  public double computeElapsedShare(long waitNanos, long defaultTimeoutNanos) {
+    long remainingNanos = timeoutMillis == 0 ? defaultTimeoutNanos : timeoutMillis * 1_000_000L;
+    return 1
+        - (double) (remainingNanos - waitNanos)
+            / (double) (hasFlag(PARTIAL_TIMEOUT) ? defaultTimeoutNanos : remainingNanos);
+  }
 
-/** Returns this request with what is left of its timeout, so that no receiver counts it anew. */
+  /** Returns this request with what is left of its timeout, so that no receiver counts it anew. */
   public Envelope withRemainingTimeout(long remainingNanos) {
     int millis = (int) Math.max(1, Math.min(Integer.MAX_VALUE, remainingNanos / 1_000_000));
-    return new Envelope(type, id, attempt, firstId, millis, timeoutMillis == 0 ? flags | PARTIAL_TIMEOUT : flags, pinnedToken, key, payload);
+    return new Envelope(
+        type,
+        id,
+        attempt,
+        firstId,
+        millis,
+        timeoutMillis == 0 ? flags | PARTIAL_TIMEOUT : flags,
+        pinnedToken,
+        key,
+        payload);
   }
 
   public Envelope withFlags(int newFlags) {

@@ -6,6 +6,7 @@ import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorSystem;
+import io.kinetra.api.AsyncEffectHandler;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Owner;
@@ -15,7 +16,6 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.sim.SimulatedCluster;
 import java.time.Duration;
-import io.kinetra.api.AsyncEffectHandler;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,8 +26,9 @@ class DrainEffectTest {
   private static final Effect<Long, Long> WRITE =
       new Effect<>("write", Codecs.LONG, Codecs.LONG).withMaxConcurrency(2);
   private static final Effect<Long, Long> POLL = new Effect<>("poll", Codecs.LONG, Codecs.LONG);
-private static final ActorKind<Long, Long> POLLER = ActorKind.of("poller", Codecs.LONG, Codecs.LONG, Poller::new).withActivationOnDemand();
-private static final ActorKind<Long, Long> ROOM =
+  private static final ActorKind<Long, Long> POLLER =
+      ActorKind.of("poller", Codecs.LONG, Codecs.LONG, Poller::new).withActivationOnDemand();
+  private static final ActorKind<Long, Long> ROOM =
       ActorKind.of("room", Codecs.LONG, Codecs.LONG, Room::new).withActivationOnDemand();
 
   private static final class Room implements Actor<Long, Long> {
@@ -52,12 +53,14 @@ private static final ActorKind<Long, Long> ROOM =
   }
 
   /** Awaits an outcome that never comes. */
-private static final class Poller implements Actor<Long, Long> {
- @Override
- public void onMessage(ActorContext<Long, Long> context, Long message, Reply<Long> reply) { context.runEffect(POLL, 0L, outcome -> {}); }
-}
+  private static final class Poller implements Actor<Long, Long> {
+    @Override
+    public void onMessage(ActorContext<Long, Long> context, Long message, Reply<Long> reply) {
+      context.runEffect(POLL, 0L, outcome -> {});
+    }
+  }
 
-private final MoveLog moves = new MoveLog();
+  private final MoveLog moves = new MoveLog();
   private long writeCount;
 
   private SimulatedCluster startCluster(int nodeCount, int queueCapacity) {
@@ -105,17 +108,31 @@ private final MoveLog moves = new MoveLog();
   }
 
   @Test
-void waitsForBusyActorsAndForLastEffectsAtTheSameTime() {
-AsyncEffectHandler<Long, Long> hangingHandler = input -> new CompletableFuture<>();
- SimulatedCluster cluster = SimulatedCluster.builder(1, 2).addApplication(builder -> builder.addKind(ROOM).addKind(POLLER).addEffect(WRITE, hangingHandler).addEffect(POLL, hangingHandler)).setConfig(ExecutorConfig.EFFECT_QUEUE_CAPACITY.name(), "500").start();
- cluster.execute(0, system -> IntStream.range(0, 800).forEach(i -> system.tell((i % 20 == 0 ? POLLER : ROOM).getRef("actor-" + i), 0L)));
+  void waitsForBusyActorsAndForLastEffectsAtTheSameTime() {
+    AsyncEffectHandler<Long, Long> hangingHandler = input -> new CompletableFuture<>();
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(1, 2)
+            .addApplication(
+                builder ->
+                    builder
+                        .addKind(ROOM)
+                        .addKind(POLLER)
+                        .addEffect(WRITE, hangingHandler)
+                        .addEffect(POLL, hangingHandler))
+            .setConfig(ExecutorConfig.EFFECT_QUEUE_CAPACITY.name(), "500")
+            .start();
+    cluster.execute(
+        0,
+        system ->
+            IntStream.range(0, 800)
+                .forEach(i -> system.tell((i % 20 == 0 ? POLLER : ROOM).getRef("actor-" + i), 0L)));
 
- cluster.runFor(Duration.ofSeconds(1)).leave(1).runFor(Duration.ofSeconds(22));
+    cluster.runFor(Duration.ofSeconds(1)).leave(1).runFor(Duration.ofSeconds(22));
 
- assertThat(cluster.getProcess(1).getDataLoop().getActorCount()).isZero();
-}
+    assertThat(cluster.getProcess(1).getDataLoop().getActorCount()).isZero();
+  }
 
-@Test
+  @Test
   void leavesAlthoughATaskRunsOneEffectAfterAnother() {
     try (SimulatedCluster cluster = startCluster(1, 500)) {
       drainNode(cluster.execute(0, DrainEffectTest::writeInLoop));

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class MovedStates {
   private static final byte[] NO_BYTES = {};
 
-  /** The largest value of {@code actor.max_message_size}, beyond which a link has no room. */
-  private static final int MAX_LENGTH = 16 << 20;
-
   /** How a state arrived. It leaves with the same schemas if its bytes are unchanged. */
   private record Arrival(
       long stateHash,
@@ -65,15 +62,14 @@ final class MovedStates {
     UnknownComponents kept =
         arrival == null || arrival.components() == null ? restored : arrival.components();
     try {
-      byte[] wrapped =
-          kept == null
-              ? addHeader(claim, encodedSchema, NO_BYTES, state)
-              : addHeader(
-                  claim,
-                  kept.createMergedSchema().toBytes(),
-                  encodedSchema,
-                  addPrefix(kept.insertInto(removePrefix(state), /* allowsAmbiguity= */ true)));
-      return wrapped.length <= MAX_LENGTH ? wrapped : addHeader(claim, NO_BYTES, NO_BYTES, state);
+      return kept == null
+          ? addHeader(claim, encodedSchema, NO_BYTES, state)
+          : addHeader(
+              claim,
+              kept.createMergedSchema().toBytes(),
+              encodedSchema,
+              addPrefix(kept.insertInto(removePrefix(state), /* allowsAmbiguity= */ true)));
+
     } catch (MalformedMessageException e) {
       return wrapState(actor, state, claim, null); // The actor has saved with another codec.
     }
@@ -150,11 +146,14 @@ final class MovedStates {
 
   private static byte[] addHeader(
       byte @Nullable [] claim, byte[] stateSchema, byte[] senderSchema, byte[] state) {
-    return new WireWriter(0)
-        .writeBytes(claim == null ? NO_BYTES : claim)
-        .writeBytes(stateSchema)
-        .writeBytes(senderSchema)
-        .writeRawBytes(state, 0, state.length)
-        .toByteArray();
+    WireWriter header =
+        new WireWriter(0)
+            .writeBytes(claim == null ? NO_BYTES : claim)
+            .writeBytes(stateSchema)
+            .writeBytes(senderSchema);
+    // A state can take a quarter of the heap, so it is copied only once.
+    byte[] wrapped = Arrays.copyOf(header.getBuffer(), header.getLength() + state.length);
+    System.arraycopy(state, 0, wrapped, header.getLength(), state.length);
+    return wrapped;
   }
 }

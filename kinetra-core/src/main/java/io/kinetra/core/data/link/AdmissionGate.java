@@ -61,15 +61,23 @@ final class AdmissionGate {
     boolean isAdmitted;
     if (routed.willRoute(slot, length)) {
       Link hop = selector.findFirstHop(slot);
-      int pathLevel = Math.max(hop == null ? 0 : table.getPathLevel(hop), selector.getTrunkShare(slot).getLevel(table.nowNanos));
-int level = Math.max(getLevel(slot, hop), pathLevel);
-// The members of a machine share the routers' queues, and so also one burst of one-way messages.
-int gateSlot =  isOneWay && pathLevel > ONE_WAY_LEVEL_OFFSET ? selector.getFirstSlotOfMachine(slot) : slot;
+      int pathLevel =
+          Math.max(
+              hop == null ? 0 : table.getPathLevel(hop),
+              selector.getTrunkShare(slot).getLevel(table.nowNanos));
+      int level = Math.max(getLevel(slot, hop), pathLevel);
+      // The members of a machine share the routers' queues, and so also one burst of one-way
+      // messages.
+      int gateSlot =
+          isOneWay && pathLevel > ONE_WAY_LEVEL_OFFSET
+              ? selector.getFirstSlotOfMachine(slot)
+              : slot;
       isAdmitted =
           !isNodeBacklogged()
               && (isOneWay
                   || (hop != null && hasCapacity(hop.slot, length) && !routed.isStalled(slot)))
-              && tryAdmitShare(gateSlot, level, length, flow, isOneWay, /* isLinkQueued= */ false); } else {
+              && tryAdmitShare(gateSlot, level, length, flow, isOneWay, /* isLinkQueued= */ false);
+    } else {
       Link link = table.findLink(slot);
       boolean isLinkQueued =
           link != null && link.estimateWaitNanos(table.nowNanos) > FAIR_DELAY_NANOS;

@@ -256,7 +256,8 @@ public final class LinkLayer implements Loop {
   }
 
   private void dropLinks(View previousView, View view) {
-    IntSet changedMachineIds = new IntOpenHashSet(0); boolean isPlanned = false;
+    IntSet changedMachineIds = new IntOpenHashSet(0);
+    boolean isPlanned = false;
     for (int slot = 0; slot < table.getSlotCount(); slot++) {
       if (view.getGeneration(slot) == previousView.getGeneration(slot)
           && (!view.isOccupied(slot)
@@ -264,7 +265,8 @@ public final class LinkLayer implements Loop {
         continue;
       }
       if (previousView.isOccupied(slot)) {
-        changedMachineIds.add(previousView.getMachineId(slot)); isPlanned |= previousView.isDraining(slot);
+        changedMachineIds.add(previousView.getMachineId(slot));
+        isPlanned |= previousView.isDraining(slot);
       }
       routed.dropStream(slot);
       Link link = table.findLink(slot);

@@ -59,10 +59,10 @@ final class RoutedStreams {
   private long tickCount;
   private long nextLinkTestTick;
 
-/** The machines that a member has just left, and the ticks for which their streams probe. */
-private final IntSet leftMachineIds = new IntOpenHashSet(0);
+  /** The machines that a member has just left, and the ticks for which their streams probe. */
+  private final IntSet leftMachineIds = new IntOpenHashSet(0);
 
-private int removalProbeTickCount;
+  private int removalProbeTickCount;
 
   RoutedStreams(LinkTable table, OutgoingStreams outgoing, RouterSelector selector) {
     this.table = table;
@@ -73,20 +73,27 @@ private int removalProbeTickCount;
     sender = new RoutedSender(table, outgoing, selector, router, this::startTicks);
   }
 
-  /** Asks which messages were lost with a member that has left {@code machineIds}. After a planned leave it asks again, because a hop that lacks the view loses the question or its answer too. */
-void probeAfterRemoval(IntSet machineIds, boolean isPlanned) {
- probeStreams(machineIds);
- if (isPlanned) { leftMachineIds.addAll(machineIds); removalProbeTickCount = TIMEOUT_TICK_COUNT; }
-}
+  /**
+   * Asks which messages were lost with a member that has left {@code machineIds}. After a planned
+   * leave it asks again, because a hop that lacks the view loses the question or its answer too.
+   */
+  void probeAfterRemoval(IntSet machineIds, boolean isPlanned) {
+    probeStreams(machineIds);
+    if (isPlanned) {
+      leftMachineIds.addAll(machineIds);
+      removalProbeTickCount = TIMEOUT_TICK_COUNT;
+    }
+  }
 
-private void probeStreams(IntSet machineIds) {
+  private void probeStreams(IntSet machineIds) {
     ClusterState state = table.getState();
     boolean isOwnMachine = machineIds.contains(state.view().getMachineId(state.selfSlot()));
     for (RoutedStream stream : streams) {
       if (stream != null
           && !stream.isDirect
           && stream.ackedSequence < stream.nextSendSequence
-          && (isOwnMachine || machineIds.contains(state.view().getMachineId(stream.getSlot())))) { stream.repeatedSequence = -1;
+          && (isOwnMachine || machineIds.contains(state.view().getMachineId(stream.getSlot())))) {
+        stream.repeatedSequence = -1;
         sender.sendControlFrame(stream, Frames.PROBE);
       }
     }
@@ -188,10 +195,14 @@ private void probeStreams(IntSet machineIds) {
         table.addRetryTokens();
       }
     }
-    if (removalProbeTickCount > 0 && --removalProbeTickCount % (TIMEOUT_TICK_COUNT / 2) == 0) { probeStreams(leftMachineIds); }
-advanceRecoveries();
+    if (removalProbeTickCount > 0 && --removalProbeTickCount % (TIMEOUT_TICK_COUNT / 2) == 0) {
+      probeStreams(leftMachineIds);
+    }
+    advanceRecoveries();
     boolean isIdle = sender.log.isEmpty() && !sender.isAckOwed() && recoveringSlots.isEmpty();
-if (isIdle || removalProbeTickCount == 0) { leftMachineIds.clear(); }
+    if (isIdle || removalProbeTickCount == 0) {
+      leftMachineIds.clear();
+    }
     nextTickNanos = isIdle ? Link.NEVER : table.nowNanos + TICK_NANOS;
   }
 

@@ -86,9 +86,11 @@ final class RouterSelector {
     return current;
   }
 
-  int getFirstSlotOfMachine(int slot) { return getMachines().getSlots(getMachines().findMachine(slot)).getInt(0); }
+  int getFirstSlotOfMachine(int slot) {
+    return getMachines().getSlots(getMachines().findMachine(slot)).getInt(0);
+  }
 
-IntArrayList getLocalSlots() {
+  IntArrayList getLocalSlots() {
     return getMachines().getSlots(ownMachine);
   }
 

@@ -151,9 +151,11 @@ final class Departure {
         : MoveResult.REJECTED;
   }
 
-  boolean isForced() { return request.urgency() == HandOverRequest.Urgency.FORCED; }
+  boolean isForced() {
+    return request.urgency() == HandOverRequest.Urgency.FORCED;
+  }
 
-boolean needsTarget() {
+  boolean needsTarget() {
     return request.mode() == HandOverRequest.Mode.MOVE
         || request.mode() == HandOverRequest.Mode.MOVE_OR_SHUT_DOWN;
   }

@@ -42,7 +42,6 @@ public final class Departures extends DataComponent {
       new HandOverRequest(
           HandOverRequest.Mode.MOVE_OR_SHUT_DOWN, HandOverRequest.Urgency.FORCED, 0, false);
 
-  
   private static final String NAME_LOST = "its node lost the name during the move";
 
   /** The limit on a message's bounces and on the successors that it starts, together. */
@@ -113,9 +112,11 @@ public final class Departures extends DataComponent {
     return busy.size();
   }
 
-  long getEffectWaitNanos() { return pacer.getEffectWaitNanos(); }
+  long getEffectWaitNanos() {
+    return pacer.getEffectWaitNanos();
+  }
 
-long getSlowestReplyNanos(ActorKey key) {
+  long getSlowestReplyNanos(ActorKey key) {
     return buffers.getSlowestReplyNanos(key);
   }
 
@@ -163,7 +164,11 @@ long getSlowestReplyNanos(ActorKey key) {
   private void completePreparation(Departure departure) {
     if (--departure.preparationCount == 0 && departure.phase == Phase.PREPARING) {
       departure.timer.cancel();
-      if (departure.isForced()) { prepared.addFirst(departure); } else { prepared.add(departure); }
+      if (departure.isForced()) {
+        prepared.addFirst(departure);
+      } else {
+        prepared.add(departure);
+      }
     }
   }
 
@@ -243,16 +248,17 @@ long getSlowestReplyNanos(ActorKey key) {
   }
 
   /** Withdraws the shutdowns that began while every member drained, so that their actors move. */
-void cancelClusterShutdowns() {
- for (Departure departure : new ArrayList<>(pending)) {
-  if (departure.request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITH_CLUSTER && (departure.phase == Phase.PREPARING || departure.phase == Phase.STOPPING)) {
-   finish(departure, MoveResult.POSTPONED);
-   arrivals.deliverAll(departure.actor, departure.messages);
+  void cancelClusterShutdowns() {
+    for (Departure departure : new ArrayList<>(pending)) {
+      if (departure.request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITH_CLUSTER
+          && (departure.phase == Phase.PREPARING || departure.phase == Phase.STOPPING)) {
+        finish(departure, MoveResult.POSTPONED);
+        arrivals.deliverAll(departure.actor, departure.messages);
+      }
+    }
   }
- }
-}
 
-public long getNextDeadlineNanos() {
+  public long getNextDeadlineNanos() {
     return active.isEmpty() && prepared.isEmpty()
         ? Long.MAX_VALUE
         : time.getNowNanos() + MovePacer.POLL_INTERVAL_NANOS;
@@ -264,11 +270,15 @@ public long getNextDeadlineNanos() {
     }
 
     active.removeIf(this::advance);
-    boolean mustAwaitEffects = cluster.isDraining() && pacer.mustAwaitEffects(time.getNowNanos(), host.hasWaitingFinalEffect());
+    boolean mustAwaitEffects =
+        cluster.isDraining()
+            && pacer.mustAwaitEffects(time.getNowNanos(), host.hasWaitingFinalEffect());
     long stopLimit = pacer.computeStopLimit(time.getNowNanos(), active);
     for (; stopLimit > 0 && !prepared.isEmpty(); stopLimit--) {
-      if (mustAwaitEffects && !prepared.element().isForced()) { return; }
-pacer.addStop();
+      if (mustAwaitEffects && !prepared.element().isForced()) {
+        return;
+      }
+      pacer.addStop();
       Departure departure = prepared.remove();
       if (departure.phase == Phase.PREPARING) {
         requestStop(departure);
@@ -392,7 +402,7 @@ pacer.addStop();
     } else if (departure.phase == Phase.FLUSHED
         && time.getNowNanos() >= departure.getRestartNanos()) {
       buffers.refuseExpiredRequests(departure);
-Outcome.Refused<?> refusal = checkSuccessor(departure);
+      Outcome.Refused<?> refusal = checkSuccessor(departure);
       if (refusal == null) {
         startSuccessor(departure);
       } else {
@@ -476,9 +486,7 @@ Outcome.Refused<?> refusal = checkSuccessor(departure);
 
   /** Lets the actor work off the messages that no offer can carry, as long as a drain can wait. */
   private void handleExcessBacklog(Departure departure) {
-    if (departure.state != null
-        && departure.isForced()
-        && !departure.messages.isEmpty()) {
+    if (departure.state != null && departure.isForced() && !departure.messages.isEmpty()) {
       reportLoss(departure, "its waiting messages were too large to move with it");
       buffers.truncateMessages(departure, Records.MAX_MESSAGE_LENGTH);
       startSuccessor(departure);

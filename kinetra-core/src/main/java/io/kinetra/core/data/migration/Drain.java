@@ -172,7 +172,9 @@ public final class Drain extends DataComponent {
   /** Notes whether the last members that stayed have begun to drain, or have been removed. */
   public void handleView(ShardTable previous) {
     if (!listStayingPeers(cluster.getView()).isEmpty()) {
-      peerLossNanos = NOT_STARTED; departures.cancelClusterShutdowns(); return;
+      peerLossNanos = NOT_STARTED;
+      departures.cancelClusterShutdowns();
+      return;
     }
     IntList earlierPeers = listStayingPeers(previous.getView());
     if (!earlierPeers.isEmpty()
@@ -250,14 +252,17 @@ public final class Drain extends DataComponent {
     }
   }
 
-  private void startMoveIfDue(Candidate candidate) { ActorKey key = candidate.actor().getKey();
+  private void startMoveIfDue(Candidate candidate) {
+    ActorKey key = candidate.actor().getKey();
     Attempts attempts = Objects.requireNonNullElseGet(attemptsByName.get(key), Attempts::new);
     if (time.getNowNanos() < attempts.retryNanos) {
       return;
     }
     HandOverRequest request = createRequest(key, attempts);
     departures.startMove(
-        candidate.actor(), candidate.targetSlot(), MoveCause.DRAIN,
+        candidate.actor(),
+        candidate.targetSlot(),
+        MoveCause.DRAIN,
         request,
         FIRST_PREPARATION_NANOS << Math.min(attempts.postponedCount, MAX_PREPARATION_SHIFT),
         result -> {
@@ -265,8 +270,9 @@ public final class Drain extends DataComponent {
             attemptsByName.remove(key);
           } else {
             // The wait for effects is part of the timeout; their sum would exceed the drain's.
-long dueNanos = Math.max(0, time.getNowNanos() - startNanos - candidate.graceNanos());
-attempts.add(time.getNowNanos() - Math.min(dueNanos, departures.getEffectWaitNanos()), result);
+            long dueNanos = Math.max(0, time.getNowNanos() - startNanos - candidate.graceNanos());
+            attempts.add(
+                time.getNowNanos() - Math.min(dueNanos, departures.getEffectWaitNanos()), result);
             attempts.retryNanos =
                 time.getNowNanos() + Math.min(maxWaitNanos, request.maxWaitNanos());
             attemptsByName.put(key, attempts);

@@ -96,9 +96,11 @@ final class MovePacer {
     return wasAwaitingEffects;
   }
 
-  long getEffectWaitNanos() { return effectWaitNanos; }
+  long getEffectWaitNanos() {
+    return effectWaitNanos;
+  }
 
-void addArrival(long nowNanos, int stateLength) {
+  void addArrival(long nowNanos, int stateLength) {
     recentBytes = getRecentBytes(nowNanos) + stateLength;
     arrivalNanos = nowNanos;
   }

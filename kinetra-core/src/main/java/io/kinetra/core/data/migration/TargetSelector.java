@@ -41,5 +41,4 @@ final class TargetSelector {
   boolean hasSameTarget(Departure departure) {
     return cluster.getView().getGeneration(departure.targetSlot) == departure.targetGeneration;
   }
-
 }
