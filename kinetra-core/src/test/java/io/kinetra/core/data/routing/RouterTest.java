@@ -91,6 +91,18 @@ class RouterTest {
         .containsExactly(1, 2, 3);
   }
 
+  @Test
+  void passesOnTheRestOfTheTimeoutWithARedirect() {
+    ask();
+    Envelope sent = take(PRIMARY, Envelope.class).get(0);
+    fixture.runForMillis(600);
+
+    bounce(PRIMARY, sent, HOST);
+
+    assertThat(take(HOST, Envelope.class).get(0).computeElapsedShare(400_000_000, 2_000_000_000))
+        .isBetween(0.5, 0.6);
+  }
+
   private int findBackup() {
     return fixture.cluster.getShards().findBackup(ShardTable.getShard(target.key()));
   }
