@@ -60,7 +60,7 @@ final class AdmissionGate {
     }
     boolean isAdmitted;
     if (routed.willRoute(slot, length)) {
-isAdmitted = tryAdmitRouted(slot, length, flow, isOneWay);
+      isAdmitted = tryAdmitRouted(slot, length, flow, isOneWay);
     } else {
       Link link = table.findLink(slot);
       boolean isLinkQueued =
@@ -77,25 +77,21 @@ isAdmitted = tryAdmitRouted(slot, length, flow, isOneWay);
     return isAdmitted;
   }
 
-private boolean tryAdmitRouted(int slot, int length, long flow, boolean isOneWay) {
-      Link hop = selector.findFirstHop(slot);
-      int pathLevel =
-          Math.max(
-              hop == null ? 0 : table.getPathLevel(hop),
-              selector.getTrunkShare(slot).getLevel(table.nowNanos));
-      int level = Math.max(getLevel(slot, hop), pathLevel);
-      // The members of a machine share the routers' queues, and so also one burst of one-way
-      // messages.
-      int gateSlot =
-          isOneWay && pathLevel > ONE_WAY_LEVEL_OFFSET
-              ? selector.getFirstSlotOfMachine(slot)
-              : slot;
-      return
-          !isNodeBacklogged()
-              && (isOneWay
-                  || (hop != null && hasCapacity(hop.slot, length) && !routed.isStalled(slot)))
-              && tryAdmitShare(gateSlot, level, length, flow, isOneWay, /* isLinkQueued= */ false);
-}
+  private boolean tryAdmitRouted(int slot, int length, long flow, boolean isOneWay) {
+    Link hop = selector.findFirstHop(slot);
+    int pathLevel =
+        Math.max(
+            hop == null ? 0 : table.getPathLevel(hop),
+            selector.getTrunkShare(slot).getLevel(table.nowNanos));
+    int level = Math.max(getLevel(slot, hop), pathLevel);
+    // The members of a machine share the routers' queues, and so also one burst of one-way
+    // messages.
+    int gateSlot =
+        isOneWay && pathLevel > ONE_WAY_LEVEL_OFFSET ? selector.getFirstSlotOfMachine(slot) : slot;
+    return !isNodeBacklogged()
+        && (isOneWay || (hop != null && hasCapacity(hop.slot, length) && !routed.isStalled(slot)))
+        && tryAdmitShare(gateSlot, level, length, flow, isOneWay, /* isLinkQueued= */ false);
+  }
 
   /**
    * An empty link takes any length, except a large message while the whole node is backlogged.
