@@ -28,9 +28,10 @@ final class Formation {
             .toList();
     long[] leaseTimes =
         firstProcesses.stream()
-            .filter(ProcessHistory::hasStart)
-            .mapToLong(ProcessHistory::firstLeaseNanos)
-            .filter(nanos -> nanos <= MAX_LENGTH_NANOS)
+            // Without the control ring's beginning, the data ring's start is all that is known.
+            .mapToLong(
+                process -> process.hasStart() ? process.firstLeaseNanos() : process.launchNanos())
+            .filter(nanos -> nanos >= 0 && nanos <= MAX_LENGTH_NANOS)
             .sorted()
             .toArray();
     if (leaseTimes.length == 0

@@ -58,7 +58,11 @@ public record InferredScenario(
             mergeFaults(processFaults, network.periods(), durationNanos));
     return new InferredScenario(
         scenario,
-        scenario.withFaults(mergeFaults(processFaults, network.schedule(), durationNanos)),
+        scenario.withFaults(
+            mergeFaults(
+                RecoveryRepetition.repeatRecoveries(processFaults, scenario.faults()),
+                network.schedule(),
+                durationNanos)),
         originNanos,
         caveats);
   }

@@ -105,6 +105,16 @@ final class ProcessFaultInference {
                         + (end.timeNanos() == 0
                             ? " happened before the period"
                             : " is inferred from its peers alone")));
+    if (history.processes().stream()
+        .flatMap(process -> process.recoveries().stream())
+        .anyMatch(
+            recovery ->
+                recovery.isFounding()
+                    && isFault(recovery, history, originNanos)
+                    && hasDownNode(history, recovery.timeNanos()))) {
+      caveats.add(
+          "a recorded cluster init has no effect in the scenario while a node is down, since a scenario makes every node a seed");
+    }
     if (history.processesByNode().stream().anyMatch(ProcessFaultInference::endsInSilence)) {
       caveats.add(
           "a crash without a restart may be a freeze or a cut that outlasted the node's recording");
@@ -137,14 +147,30 @@ final class ProcessFaultInference {
     }
   }
 
+  private static boolean hasDownNode(ClusterHistory history, long timeNanos) {
+    return history.processesByNode().stream()
+        .filter(processes -> !processes.isEmpty())
+        .anyMatch(
+            processes ->
+                processes.stream()
+                    .noneMatch(
+                        process ->
+                            Math.min(process.launchNanos(), process.startNanos()) <= timeNanos
+                                && timeNanos < process.endNanos()));
+  }
+
   /** The first founding is no fault, since the simulator founds its cluster by itself. */
-  private static void addRecoveries(List<Fault> faults, ClusterHistory history, long originNanos) {
+  private static boolean isFault(Recovery recovery, ClusterHistory history, long originNanos) {
     long firstLeaseNanos =
         history.processes().stream().mapToLong(ProcessHistory::firstLeaseNanos).min().orElseThrow();
+    return recovery.timeNanos()
+        > Math.max(originNanos, recovery.isFounding() ? firstLeaseNanos : 0);
+  }
+
+  private static void addRecoveries(List<Fault> faults, ClusterHistory history, long originNanos) {
     for (ProcessHistory process : history.processes()) {
       for (Recovery recovery : process.recoveries()) {
-        if (recovery.timeNanos()
-            > Math.max(originNanos, recovery.isFounding() ? firstLeaseNanos : 0)) {
+        if (isFault(recovery, history, originNanos)) {
           faults.add(
               Faults.createAction(
                   recovery.timeNanos() - originNanos,
