@@ -9,10 +9,12 @@ import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.socket.HostPort;
 import io.kinetra.node.socket.SeedList;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -55,6 +57,16 @@ public final class ClusterTarget {
     return new ClusterClient(
         new AdminClient(keyRing),
         resolveAddresses(hostPorts.isEmpty() ? List.of(HostPort.DEFAULT) : hostPorts));
+  }
+
+  /**
+   * Returns the members and the seeds of {@code client}, except those of another deployment, which
+   * it reports to {@code warnings}.
+   */
+  public List<NodeAddress> findDeploymentNodes(ClusterClient client, Consumer<String> warnings)
+      throws IOException {
+    return new DeploymentFilter(client, warnings)
+        .findNodes(readSettings(configFile).find(Setting.CLUSTER_NAME, name -> name).orElse(null));
   }
 
   private Settings readSettings(@Nullable Path file) {

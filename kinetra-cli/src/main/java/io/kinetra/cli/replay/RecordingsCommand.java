@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -77,9 +76,7 @@ public final class RecordingsCommand {
       ClusterClient cluster = target.createClient();
       // An evicted node is no member, and often has the most to tell.
       List<NodeAddress> addresses =
-          Stream.concat(cluster.findMembers().stream(), cluster.seeds().stream())
-              .distinct()
-              .toList();
+          target.findDeploymentNodes(cluster, spec.commandLine().getErr()::println);
       List<Boolean> results =
           ClusterClient.callInParallel(
               addresses, MAX_CONNECTION_COUNT, address -> tryCollect(cluster.admin(), address));
