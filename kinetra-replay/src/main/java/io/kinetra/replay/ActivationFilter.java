@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Gives a data loop's activations a consistent life cycle although its recording begins mid-life or
  * has gaps. The activations that run when its control loop's recording begins enter the trace then,
  * marked as already running. If it held no lease then, as in a freeze, they were suspended in
- * effect, and enter it only if they resume.
+ * effect, and enter it only if they resume. Those that outlast a gap are marked as running again
+ * after it.
  */
 final class ActivationFilter implements PeriodFilter {
   private record Start(String kindName, ActorKey key, long fencingToken, int generation) {}
@@ -68,7 +69,7 @@ final class ActivationFilter implements PeriodFilter {
       heldStarts.put(fencingToken, new Start(kindName, key, fencingToken, generation));
     } else if (!isOpen) {
       heldStarts.remove(fencingToken);
-    } else if (isRunning && startedTokens.add(fencingToken)) {
+    } else if (isRunning && (startedTokens.add(fencingToken) || isBaseline)) {
       if (event == ActorEvent.STARTED && !isBaseline) {
         next.onActor(nowNanos, kindName, key, fencingToken, generation, event, null);
       } else {

@@ -54,6 +54,7 @@ final class LoopCursor {
   private final EventDecoder decoder;
   private final LongSet callerHashes = new LongOpenHashSet(0);
   private long timeNanos;
+  private long baselineNanos;
   private int sendCount;
   private boolean isOpen;
 
@@ -139,9 +140,18 @@ final class LoopCursor {
       writeException(entry.openPayload());
     } else if (entry.getType() == EntryType.CALLER) {
       writeCaller(entry);
+    } else if (entry.getType() == EntryType.RUNNING_ACTORS) {
+      decoder.decode(entry, entries.isAfterGap() || hasGapSinceBaseline());
+      baselineNanos = timeNanos;
     } else {
       decoder.decode(entry, entries.isAfterGap());
     }
+  }
+
+  /** A trace does not say which loop has a gap, so that of the control loop counts too. */
+  private boolean hasGapSinceBaseline() {
+    return process.gaps().stream()
+        .anyMatch(gap -> baselineNanos < gap.endNanos() && gap.endNanos() <= timeNanos);
   }
 
   private void writeException(WireReader payload) {
