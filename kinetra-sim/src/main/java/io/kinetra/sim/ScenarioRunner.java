@@ -100,6 +100,7 @@ public final class ScenarioRunner {
         nowNanos ->
             progress.reportIfDue(simulation, () -> "forming: " + fabric.describeProcesses()));
     if (!simulation.formCluster(nodeCount, FORMATION_TIMEOUT_NANOS)) {
+      workload.requireDistinctKinds();
       recordFailure("the cluster did not form: " + fabric.describeProcesses());
       return false;
     }

@@ -1,6 +1,8 @@
 package io.kinetra.sim;
 
+import io.kinetra.api.ActorKind;
 import io.kinetra.api.Application;
+import io.kinetra.config.BadInputException;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.EventSink;
@@ -86,6 +88,31 @@ final class WorkloadDriver implements NodeSoftware {
       return storeScope.callTask(() -> ApplicationCatalog.of(options.applications()).hasStore());
     } catch (RuntimeException e) {
       return true; // One thread is always safe, and each node's start reports the exception.
+    }
+  }
+
+  /** Throws {@link BadInputException} if an application has a kind of the started workload. */
+  void requireDistinctKinds() {
+    List<String> workloadKindNames = listKindNames(List.of(workloads[0]));
+    for (String name : listKindNames(options.applications())) {
+      if (workloadKindNames.contains(name)) {
+        throw new BadInputException(
+            "the application's actor kind '"
+                + name
+                + "' has the name of a kind of the scenario's built-in workload; rename it, or use the test kit");
+      }
+    }
+  }
+
+  private List<String> listKindNames(List<Application> applications) {
+    try {
+      return storeScope.callTask(
+          () ->
+              ApplicationCatalog.of(applications).getKinds().stream()
+                  .map(ActorKind::name)
+                  .toList());
+    } catch (RuntimeException e) {
+      return List.of(); // Each node's start has reported the exception.
     }
   }
 

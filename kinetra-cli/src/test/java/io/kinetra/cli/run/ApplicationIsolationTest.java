@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A result depends on the scenario and the jars alone, not on earlier runs or on threads. */
 class ApplicationIsolationTest {
@@ -51,15 +53,19 @@ class ApplicationIsolationTest {
         Files.createDirectories(directory.resolve("META-INF/services"))
             .resolve(Application.class.getName()),
         "Stateful");
-    Path file = Files.writeString(directory.resolve("Stateful.java"), SOURCE);
-    assertThat(
-            ToolProvider.getSystemJavaCompiler()
-                .run(null, null, null, "-proc:none", file.toString()))
-        .isZero();
+    compileSource(SOURCE);
     scenario =
         Files.writeString(
             directory.resolve("pause.yaml"),
             "{duration: 20s, cluster: {nodes: 4, machines: 4}, faults: [{at: 15s, type: pause, nodes: [2], length: 2s}, {at: 1s, for: 2s, type: duplicate, rate: 0.1}]}");
+  }
+
+  private void compileSource(String source) throws IOException {
+    Path file = Files.writeString(directory.resolve("Stateful.java"), source);
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-proc:none", file.toString()))
+        .isZero();
   }
 
   @AfterEach
@@ -103,5 +109,17 @@ class ApplicationIsolationTest {
   void nodesThatShareAStoreRunOnOneThread() {
     assertThat(execute("run", scenario, "--app", directory, "--threads", 4).status()).isZero();
     assertThat(System.clearProperty("stateful.thread_count")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"run, --seed=1", "search, --seeds=1..2", "shrink, --seed=1"})
+  void kindOfTheWorkloadIsBadInput(String command, String seedOption) throws IOException {
+    compileSource(
+        SOURCE.replace(
+            "store.configure(builder);",
+            "configureCount = 0; builder.addKind(ActorKind.<Long, Long>of(\"session\", Codecs.LONG, Codecs.LONG, () -> (context, message, reply) -> {}));"));
+    Result result = execute(command, scenario, "--app", directory, seedOption);
+    assertThat(result.status()).as("%s", result).isEqualTo(2);
+    assertThat(result.err()).contains("kind 'session' has the name of a kind of the scenario's");
   }
 }

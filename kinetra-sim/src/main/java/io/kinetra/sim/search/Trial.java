@@ -1,6 +1,7 @@
 package io.kinetra.sim.search;
 
 import io.kinetra.api.Application;
+import io.kinetra.config.BadInputException;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.ScenarioWriter;
 import io.kinetra.sim.ScenarioRunner;
@@ -40,6 +41,8 @@ public record Trial(Scenario scenario, @Nullable Report report, @Nullable Violat
           report.violations().stream()
               .min(Comparator.comparingLong(Violation::timeNanos))
               .orElse(null));
+    } catch (BadInputException e) {
+      throw e;
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       StackTraceElement[] frames = e.getStackTrace();
       String message = e + (frames.length == 0 ? "" : " at " + frames[0]);
