@@ -62,7 +62,8 @@ public final class RecordingConfig {
 
   private RecordingConfig() {}
 
-  static Set<String> listActorKinds(Config config) {
+  /** Returns the names of the recorded kinds, which may include {@link #ALL_KINDS}. */
+  public static Set<String> listActorKinds(Config config) {
     return Set.copyOf(config.get(DATA_INPUTS) ? List.of(ALL_KINDS) : config.get(ACTOR_KINDS));
   }
 }

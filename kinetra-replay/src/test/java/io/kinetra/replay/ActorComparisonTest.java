@@ -141,27 +141,54 @@ class ActorComparisonTest {
 
   @Test
   void otherStoreCallIsInconclusiveUnlessThisBuildRecordedIt() throws IOException {
-    Recordings.record(directory, SCENARIO, createStoreCaller(1));
-    Application changed = createStoreCaller(2);
+    Recordings.record(directory, SCENARIO, createStoreCaller(1, 1, 1));
+    Application changed = createStoreCaller(2, 1, 1);
     assertThat(replay(directory, changed, Period.WHOLE).getVerdict()).isEqualTo(Verdict.FAIL);
-    for (Path file : FileTrees.listFiles(directory)) {
-      if (file.toString().endsWith(".krec")) {
-        Files.delete(file);
-      }
-    }
+    deleteBuildIds();
     ActorReport report = replay(directory, changed, Period.WHOLE);
     assertThat(report.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
-    assertThat(report.toText()).contains("other build of Kinetra");
+    assertThat(report.toText()).contains("other build of Kinetra", "Step #1, value: 1 -> 2");
   }
 
-  private static Application createStoreCaller(long input) {
+  @ParameterizedTest
+  @CsvSource({
+    "2, 1, 1, INCONCLUSIVE",
+    "1, 2, 1, INCONCLUSIVE",
+    "1, 1, 2, FAIL",
+    "2, 1, 2, FAIL",
+    "1, 1, 1, PASS"
+  })
+  void otherBuildExplainsStoreCallsAndTimersButNoReply(
+      long input, long delaySeconds, long gold, Verdict expected) throws IOException {
+    Recordings.record(directory, SCENARIO, createStoreCaller(1, 1, 1));
+    deleteBuildIds();
+    assertThat(
+            replay(directory, createStoreCaller(input, delaySeconds, gold), Period.WHOLE)
+                .getVerdict())
+        .isEqualTo(expected);
+  }
+
+  private void deleteBuildIds() throws IOException {
+    for (Path path : FileTrees.listFiles(directory)) {
+      if (path.toString().endsWith(".krec")) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  private static Application createStoreCaller(long input, long delaySeconds, long gold) {
     Effect<Long, Long> effect = new Effect<>("kinetra.example", Codecs.LONG, Codecs.LONG);
     ActorKind<Long, Tiles> kind =
         ActorKind.<Long, Tiles>of(
                 "world",
                 Codecs.LONG,
                 CODEC,
-                () -> (context, amount, reply) -> context.runEffect(effect, input, outcome -> {}))
+                () ->
+                    (context, amount, reply) -> {
+                      context.runEffect(effect, input, outcome -> {});
+                      context.schedule(Duration.ofSeconds(delaySeconds), () -> {});
+                      reply.send(new Tiles(Map.of(0, gold)));
+                    })
             .withActivationOnDemand();
     return builder ->
         builder
@@ -170,7 +197,8 @@ class ActorComparisonTest {
             .addStartTask(
                 system ->
                     system.schedule(
-                        Duration.ofMillis(500), () -> system.tell(kind.getRef("w"), 1L)));
+                        Duration.ofMillis(500),
+                        () -> system.ask(kind.getRef("w"), 1L, outcome -> {})));
   }
 
   /** A recording of a handler that never replied equals that of one that hung. */

@@ -108,7 +108,13 @@ class ActorReplayTest {
         new Replay(List.of(directory.resolve("input")), message -> {})
             .run(directory.resolve("output"), List.of(new BankApplication(Release.FAULTY)));
 
-    assertThat(report.actors().getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
+    // The data rings show earlier activations, which the replay cannot run.
+    assertThat(report.actors().getVerdict()).as(report.toText()).isEqualTo(Verdict.INCONCLUSIVE);
+    ActorReport retained =
+        new ActorReplay(List.of(new BankApplication(Release.FAULTY)), null)
+            .run(List.of(directory.resolve("input")), new Period("33s", null));
+    assertThat(retained.getVerdict()).as(retained.toText()).isEqualTo(Verdict.PASS);
+    assertThat(report.actors().countSkippedInputs()).isZero();
     assertThat(report.toText())
         .contains(
             "restored from a snapshot",

@@ -18,7 +18,6 @@ import io.kinetra.trace.ActorStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class ActivationReplayer {
   /** A reader finds the whole state within this many steps before any other. */
   private static final int WHOLE_STATE_INTERVAL = 100;
+
+  private static final String LIBRARY_PACKAGE = "io.kinetra.store";
 
   /**
    * What all activations of one process share.
@@ -45,7 +46,7 @@ final class ActivationReplayer {
       StepText text,
       FencedStores stores,
       boolean isDetailed,
-      BooleanSupplier isSameBuild,
+      boolean isSameBuild,
       String replayedVersion) {
     boolean isOtherVersion() {
       return !segment.applicationVersion().equals(replayedVersion);
@@ -68,6 +69,8 @@ final class ActivationReplayer {
   private long nowNanos;
   private long wallOffsetNanos;
   private long shownCount;
+  private boolean hasBuildDifference;
+  private boolean hasLibraryCall;
 
   ActivationReplayer(Context context, @Nullable ActorKind<?, ?> kind, ActivationHeader header) {
     this.context = context;
@@ -111,7 +114,10 @@ final class ActivationReplayer {
   void handleRecord(RecordType type, WireReader body) {
     if (type == RecordType.OUTPUT) {
       recordCount++;
-      recordedOutputs.add(RecordedOutput.read(body));
+      RecordedOutput output = RecordedOutput.read(body);
+      recordedOutputs.add(output);
+      hasLibraryCall |= isLibraryCall(output);
+      result.hasRecordedEnd |= output.type() == RecordedOutput.Type.STOP;
       return;
     }
     runPendingInput(false);
@@ -171,7 +177,11 @@ final class ActivationReplayer {
       return available == null
           ? ""
           : StateComparator.SNAPSHOT.findDifference(
-              knownKind, runner.getActivation().getActor(), available.state(), result);
+              knownKind,
+              runner.getActivation().getActor(),
+              available.state(),
+              hasOtherLibrary(),
+              result);
     } else if (input.type() == RecordedInput.Type.START) {
       runner = new ActivationRunner(knownKind, header, result.getProcess(), context.text());
     } else if (available != null) {
@@ -263,7 +273,11 @@ final class ActivationReplayer {
     String difference =
         reason == StopReason.MIGRATED
             ? StateComparator.MOVE.findDifference(
-                knownKind, current.getActivation().getActor(), last.payload(), result)
+                knownKind,
+                current.getActivation().getActor(),
+                last.payload(),
+                hasOtherLibrary(),
+                result)
             : "";
     int doneCount = Math.min(outputs.size(), recordedOutputs.size());
     outputs.addAll(
@@ -276,6 +290,10 @@ final class ActivationReplayer {
 
   private String compareOutputs(
       ActorKind<?, ?> knownKind, List<RecordedOutput> outputs, boolean mayBeCutOff) {
+    if (hasOtherLibrary()) {
+      recordedOutputs.removeIf(ActivationReplayer::isRedundantCancellation);
+      outputs.removeIf(ActivationReplayer::isRedundantCancellation);
+    }
     if (mayBeCutOff && outputs.size() > recordedOutputs.size() && isInPeriod()) {
       result.addUncompared(
           "A recording ends inside a step, as when its handler hung or its node was killed, so the step's last outputs could not be compared.");
@@ -288,7 +306,8 @@ final class ActivationReplayer {
       if (recorded == null || replayed == null || !recorded.matches(replayed)) {
         OutputDifference difference =
             OutputDifference.describe(context.text(), knownKind, recorded, replayed, nowNanos);
-        if (!tryExplain(difference.extent()) && !tryExplainByBuild(recorded, replayed)) {
+        if (!tryExplain(difference.extent())
+            && !tryExplainByBuild(recorded, replayed, difference)) {
           return difference.text();
         }
       }
@@ -298,23 +317,50 @@ final class ActivationReplayer {
 
   /** The store library runs inside the actor, so that another build of it may make other calls. */
   private boolean tryExplainByBuild(
-      @Nullable RecordedOutput recorded, @Nullable RecordedOutput replayed) {
-    if (!(isLibraryCall(recorded) || isLibraryCall(replayed))
-        || context.isSameBuild().getAsBoolean()) {
+      @Nullable RecordedOutput recorded,
+      @Nullable RecordedOutput replayed,
+      OutputDifference difference) {
+    if (!hasOtherLibrary() || !(mayBeFromLibrary(recorded) || mayBeFromLibrary(replayed))) {
       return false;
     }
     result.addUncompared(
-        "Some calls to the store differ, which the other build of Kinetra that recorded them may explain; replay with that build to compare them.");
+        "Some timers or calls to the store differ, which the other build of Kinetra that recorded them may explain; replay with that build to compare them.");
+    if (!hasBuildDifference) {
+      hasBuildDifference = true;
+      difference
+          .text()
+          .lines()
+          .forEach(line -> result.notes.add("Step #" + (inputCount - 1) + ", " + line));
+    }
     if (recorded == null || replayed == null || !recorded.matchesExceptPayload(replayed)) {
-      interrupt("they follow a call to the store that another build of Kinetra made differently");
+      interrupt("they follow a difference that another build of Kinetra may explain");
     }
     return true;
   }
 
-  private static boolean isLibraryCall(@Nullable RecordedOutput output) {
+  /** Returns whether the actor uses the store library, and another build of it was recorded. */
+  private boolean hasOtherLibrary() {
+    Actor<?, ?> actor = runner == null ? null : runner.getActivation().getActor();
+    return !context.isSameBuild()
+        && (hasLibraryCall
+            || (actor != null && actor.getClass().getPackageName().equals(LIBRARY_PACKAGE)));
+  }
+
+  private static boolean isRedundantCancellation(RecordedOutput output) {
+    return output.type() == RecordedOutput.Type.CANCEL && output.handle() == Handles.NONE;
+  }
+
+  private static boolean mayBeFromLibrary(@Nullable RecordedOutput output) {
     return output != null
-        && output.type() == RecordedOutput.Type.EFFECT
-        && output.label().startsWith("kinetra.");
+        && switch (output.type()) {
+          case REPLY, PUBLISH, TELL, ASK, CREATE, CREATE_LOCALLY, LOOKUP, WATCH, EXCEPTION -> false;
+          case EFFECT -> isLibraryCall(output);
+          default -> true;
+        };
+  }
+
+  private static boolean isLibraryCall(RecordedOutput output) {
+    return output.type() == RecordedOutput.Type.EFFECT && output.label().startsWith("kinetra.");
   }
 
   /** Notes a difference that the same code can produce, and returns false for any other. */

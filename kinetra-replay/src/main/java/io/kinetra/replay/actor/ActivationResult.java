@@ -28,6 +28,7 @@ public final class ActivationResult {
   long skippedCount;
   boolean hasDifference;
   boolean hasSnapshotStart;
+  boolean hasRecordedEnd;
 
   /** Whether inputs could not run although an earlier input of this activation did. */
   boolean isInterrupted;

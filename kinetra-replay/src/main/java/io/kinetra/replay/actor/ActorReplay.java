@@ -2,7 +2,6 @@ package io.kinetra.replay.actor;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Application;
-import io.kinetra.config.BadInputException;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.model.NodeAddress;
@@ -26,20 +25,17 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +63,7 @@ public final class ActorReplay {
   private final String version;
   private final IntSet nameHashes = new IntOpenHashSet();
   private final Warnings warnings = new Warnings();
-  private final Map<Path, Set<ProcessKey>> sameBuildProcessesByDirectory = new HashMap<>();
-  private final Set<Path> tornFiles = new HashSet<>();
+  private final ActorGapFinder gaps = new ActorGapFinder(warnings);
 
   /** Prepares the replay of {@code selector}'s actor, or of all if it is null. */
   public ActorReplay(List<Application> applications, @Nullable ActorSelector selector) {
@@ -112,12 +107,34 @@ public final class ActorReplay {
     List<ActivationResult> results = new ArrayList<>();
 
     boolean hasGap = false;
+    Map<ProcessKey, RecordedProcess> processesByKey = new LinkedHashMap<>();
+    RecordingSet.scanDataRings(directories)
+        .processes()
+        .forEach(process -> processesByKey.put(ProcessKey.of(process.getHeader()), process));
+    List<BooleanSupplier> dataRingChecks = new ArrayList<>();
     for (List<ActorSegment> segments : findSegments(directories)) {
-      Interval period = periods.apply(segments.get(0).header());
+      SegmentHeader first = segments.get(0).header();
+      Interval period = periods.apply(first);
+      RecordedProcess process = processesByKey.remove(ProcessKey.of(first));
       List<ActorSegment> needed = segments.parallelStream().filter(this::isNeeded).toList();
-      results.addAll(replayPeriod(needed, period));
-      hasGap |= reportGaps(segments, period) && !needed.isEmpty();
+      // Only the segments of a process's loops name its build.
+      boolean isSameBuild = process != null && process.getBuildId().equals(BuildId.CURRENT);
+      List<ActivationResult> found = replayPeriod(needed, period, isSameBuild);
+      results.addAll(found);
+      hasGap |= gaps.reportGaps(segments, period);
+      hasGap |= gaps.reportLateStart(first, process, period);
+      if (process != null) {
+        dataRingChecks.add(() -> reportMissingActivations(process, segments, period, found));
+      }
     }
+    for (RecordedProcess process : processesByKey.values()) {
+      Interval period = periods.apply(process.getHeader());
+      dataRingChecks.add(() -> reportMissingActivations(process, List.of(), period, List.of()));
+    }
+    hasGap |=
+        dataRingChecks.parallelStream()
+            .map(BooleanSupplier::getAsBoolean)
+            .reduce(false, Boolean::logicalOr);
     results.removeIf(
         result -> result.replayedCount + result.skippedCount == 0 && !result.hasDifference);
     results.sort(
@@ -131,32 +148,17 @@ public final class ActorReplay {
         warnings.toList());
   }
 
-  /** Warns of each gap that may reach into {@code period}, and returns whether there is one. */
-  private boolean reportGaps(List<ActorSegment> segments, Interval period) {
-    boolean hasGap = false;
-    for (int i = 1; i < segments.size(); i++) {
-      ActorSegment previous = segments.get(i - 1);
-      SegmentHeader next = segments.get(i).header();
-      if (previous.hasGapBefore(next)
-          && next.startNanos() > period.startNanos()
-          && previous.header().startNanos() < period.endNanos()) {
-        hasGap = true;
-        if (!tornFiles.contains(previous.file())) {
-          warnings.add(
-              "gap in the recorded actors of "
-                  + next.process().address()
-                  + " from the end of "
-                  + previous.file()
-                  + " to "
-                  + Instant.ofEpochMilli(next.startEpochMillis()));
-        }
-      }
-    }
-    return hasGap;
+  private boolean reportMissingActivations(
+      RecordedProcess process,
+      List<ActorSegment> segments,
+      Interval period,
+      List<ActivationResult> results) {
+    return new MissingActivationFinder(process, selector, period, results)
+        .reportMissingEvents(segments, warnings);
   }
 
-  private List<ActivationResult> replayPeriod(List<ActorSegment> segments, Interval period)
-      throws IOException {
+  private List<ActivationResult> replayPeriod(
+      List<ActorSegment> segments, Interval period, boolean isSameBuild) throws IOException {
     List<ActorSegment> begun =
         segments.stream()
             .filter(segment -> segment.header().startNanos() < period.endNanos())
@@ -169,34 +171,17 @@ public final class ActorReplay {
                         .filter(segment -> segment.header().startNanos() <= period.startNanos())
                         .count()
                     - 1);
-    List<ActivationResult> found = replayProcess(begun.subList(first, begun.size()), period);
+    List<ActivationResult> found =
+        replayProcess(begun.subList(first, begun.size()), period, isSameBuild);
     // A snapshot holds less than the earlier inputs do, so they decide wherever it falls short.
     if (first > 0
         && found.stream()
             .anyMatch(
                 result ->
                     result.skippedCount > 0 || (result.hasDifference && result.hasSnapshotStart))) {
-      found = replayProcess(begun, period);
+      found = replayProcess(begun, period, isSameBuild);
     }
     return found;
-  }
-
-  /** Only the segments of a process's loops name its build. */
-  private boolean isOfSameBuild(ActorSegment segment) {
-    return sameBuildProcessesByDirectory
-        .computeIfAbsent(segment.file().getParent(), ActorReplay::findSameBuildProcesses)
-        .contains(ProcessKey.of(segment.header()));
-  }
-
-  private static Set<ProcessKey> findSameBuildProcesses(Path directory) {
-    try {
-      return RecordingSet.scan(List.of(directory)).processes().stream()
-          .filter(process -> process.getBuildId().equals(BuildId.CURRENT))
-          .map(process -> ProcessKey.of(process.getHeader()))
-          .collect(Collectors.toSet());
-    } catch (IOException | BadInputException e) {
-      return Set.of(); // Without those segments, the build is unknown.
-    }
   }
 
   private static boolean hasOnlyOldFormats(List<Path> directories) throws IOException {
@@ -250,8 +235,8 @@ public final class ActorReplay {
     }
   }
 
-  private List<ActivationResult> replayProcess(List<ActorSegment> segments, Interval period)
-      throws IOException {
+  private List<ActivationResult> replayProcess(
+      List<ActorSegment> segments, Interval period, boolean isSameBuild) throws IOException {
     List<ActivationResult> results = new ArrayList<>();
     IntStream stripes =
         selector == null
@@ -264,13 +249,7 @@ public final class ActorReplay {
             segment,
             stripe,
             new ActivationReplayer.Context(
-                segment.header(),
-                period,
-                text,
-                stores,
-                selector != null,
-                () -> isOfSameBuild(segment),
-                version),
+                segment.header(), period, text, stores, selector != null, isSameBuild, version),
             replayers);
       }
       replayers.values().forEach(replayer -> results.add(replayer.finish()));
@@ -309,8 +288,7 @@ public final class ActorReplay {
               }
             });
     if (!isIntact) {
-      tornFiles.add(segment.file());
-      warnings.add("torn file " + segment.file() + ": its intact part is used");
+      gaps.addTornFile(segment.file());
     }
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param selector the chosen actor, or null for all
  * @param activations in the order of their names and fencing tokens
  * @param hasOnlyOldFormats whether the recordings are too old for any actor to be re-executed
- * @param hasGap whether a process that ran a selected actor lost records of the period
+ * @param hasGap whether records of the period are missing that may concern a selected actor
  */
 public record ActorReport(
     @Nullable ActorSelector selector,

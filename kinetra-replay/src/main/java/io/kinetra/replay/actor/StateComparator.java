@@ -14,19 +14,27 @@ record StateComparator(
       new StateComparator(Actor::saveSnapshot, Actor::restoreSnapshot);
   static final StateComparator MOVE = new StateComparator(Actor::saveState, Actor::restoreState);
 
+  private static final String OTHER_LIBRARY_REASON =
+      "Some saved states could not be compared in full, because another build of Kinetra recorded them.";
   private static final String HEADING = "the saved state differs (recorded -> replayed):\n";
 
   /**
    * Returns the difference or the empty string, and notes in {@code result} what it cannot compare.
+   *
+   * @param hasOtherLibrary whether another build of the store library wrote {@code recordedState}
    */
   String findDifference(
       ActorKind<?, ?> kind,
       @Nullable Actor<?, ?> actor,
       byte[] recordedState,
+      boolean hasOtherLibrary,
       ActivationResult result) {
     try {
       byte[] state = actor == null ? null : saver.apply(actor);
-      if (state == null) {
+      if (state == null && hasOtherLibrary) {
+        result.addUncompared(OTHER_LIBRARY_REASON);
+        return "";
+      } else if (state == null) {
         return HEADING + recordedState.length + " bytes -> absent";
       }
       if (Arrays.equals(state, recordedState)) {
@@ -39,6 +47,10 @@ record StateComparator(
       if (fields.getDifferences().isEmpty() && ValueText.listAllChildren(recorded) != null) {
         // A view may leave out some of the actor's fields.
         fields = ValueComparison.compare(recorded, replayed);
+        if (hasOtherLibrary && !fields.getDifferences().isEmpty() && fields.isInByteArraysOnly()) {
+          result.addUncompared(OTHER_LIBRARY_REASON);
+          return "";
+        }
       }
       if (!fields.getDifferences().isEmpty()) {
         return HEADING + String.join("\n", fields.getDifferences());

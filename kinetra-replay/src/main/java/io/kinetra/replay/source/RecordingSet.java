@@ -47,7 +47,28 @@ public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
     return readHeaders(directories, List.copyOf(oldestByDirectory.values()));
   }
 
+  /** Reads the headers of the data rings alone; there may be none. */
+  public static RecordingSet scanDataRings(List<Path> directories) throws IOException {
+    return readHeaders(listFiles(directories, "-data" + SegmentWriter.EXTENSION));
+  }
+
   private static RecordingSet readHeaders(List<Path> directories, List<Path> files) {
+    RecordingSet recordings = readHeaders(files);
+    if (recordings.processes.isEmpty()) {
+      throw new BadInputException(
+          "no readable "
+              + SegmentWriter.EXTENSION
+              + " recording in "
+              + directories
+              + recordings.warnings.toList().stream()
+                  .limit(1)
+                  .map(warning -> "; " + warning)
+                  .collect(Collectors.joining()));
+    }
+    return recordings;
+  }
+
+  private static RecordingSet readHeaders(List<Path> files) {
     Warnings warnings = new Warnings();
     Map<ProcessKey, List<Segment>> segmentsByProcess = new LinkedHashMap<>();
     files.parallelStream()
@@ -60,17 +81,6 @@ public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
                       new ProcessKey(process.address(), process.id()), unused -> new ArrayList<>())
                   .add(segment);
             });
-    if (segmentsByProcess.isEmpty()) {
-      throw new BadInputException(
-          "no readable "
-              + SegmentWriter.EXTENSION
-              + " recording in "
-              + directories
-              + warnings.toList().stream()
-                  .limit(1)
-                  .map(warning -> "; " + warning)
-                  .collect(Collectors.joining()));
-    }
     List<RecordedProcess> processes = new ArrayList<>();
     segmentsByProcess
         .values()
