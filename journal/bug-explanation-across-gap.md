@@ -9,7 +9,8 @@ run without faults.
 
 **Fix.** An activation without an event after its host's gap has the ending `unknown`. No lease expires in a gap, and the snapshot reads
 "is a member". That alone would hide a real overlap after the gap, so the replay marks the activations in the next data segment's snapshot
-as still running.
+as still running. An activation without a recorded stop also no longer counts as running in its process's last, possibly
+unflushed second, where its stop may have been lost.
 
 **Test.** `GapExplanationTest`.
 

@@ -4,6 +4,7 @@ import static io.kinetra.cli.trace.Commands.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.node.NodeConfig;
+import io.kinetra.node.storage.FileTrees;
 import io.kinetra.replay.SimulatedRecording;
 import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.sim.SimulationOptions;
@@ -36,12 +37,7 @@ class GapExplanationTest {
   /** Replays a run without the seconds 5 to 30 of {@code rings}, and returns the report. */
   private String replayWithGap(String policy, String fault, String rings) throws IOException {
     Path input = directory.resolve("input");
-    SimulatedRecording.record(
-        ScenarioReader.readText(
-            SETUP.replace("POLICY", policy) + "faults: [" + fault + "]", NodeConfig.ALL_KEYS),
-        SimulationOptions.DEFAULT,
-        input,
-        node -> Instant.parse("2030-03-04T05:00:00Z"));
+    recordRun(SETUP.replace("POLICY", policy) + "faults: [" + fault + "]", input);
     for (String ring : rings.split(" ")) {
       for (int node = 0; node < 3; node++) {
         for (int number = 1; number <= 5; number++) {
@@ -85,5 +81,37 @@ class GapExplanationTest {
             replayWithGap("available", "{at: 45s, type: partition, groups: [[0, 1], [2]]}", rings))
         .contains("INCONCLUSIVE");
     assertThat(explainActors()).contains("both run");
+  }
+
+  /** Node 2 exits without flushing the stops of its moved actors, and returns during a gap. */
+  @Test
+  void activationWhoseStopMayBeUnflushedOverlapsNoSuccessor() throws IOException {
+    Path input = directory.resolve("input");
+    recordRun(
+        """
+        duration: 110s
+        cluster: {nodes: 3}
+        config: {recording.segment_duration: 10s}
+        workload: {actors: 12, rate: 4, zipf: 0}
+        faults: [{at: 1s, type: leave, nodes: [2], restart_after: 15s}]
+        """,
+        input);
+    for (Path file : FileTrees.listFiles(input)) {
+      if (input.relativize(file).toString().matches("node-000[01]/0+[1-9]-.*")) {
+        Files.delete(file);
+      }
+    }
+    execute("replay", input, "--output", directory.resolve("trace"));
+    assertThat(explainActors())
+        .contains("later events of its node are missing; the next owner was node 2")
+        .doesNotContain("both run");
+  }
+
+  private static void recordRun(String scenario, Path output) {
+    SimulatedRecording.record(
+        ScenarioReader.readText(scenario, NodeConfig.ALL_KEYS),
+        SimulationOptions.DEFAULT,
+        output,
+        node -> Instant.parse("2030-03-04T05:00:00Z"));
   }
 }

@@ -152,11 +152,16 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
     List<Interval> suspended = new ArrayList<>();
     for (int i = 0; i < events.size(); i++) {
       long nextNanos = i + 1 < events.size() ? events.get(i + 1).getTimeNanos() : endNanos;
-      Interval interval = new Interval(events.get(i).getTimeNanos(), nextNanos);
+      long timeNanos = events.get(i).getTimeNanos();
       if (Records.ActorChange.read(events.get(i)).event() == ActorEvent.SUSPENDED) {
-        suspended.add(interval);
+        suspended.add(new Interval(timeNanos, nextNanos));
       } else {
-        running.addAll(interval.intersect(host.leases()));
+        // An unrecorded stop may lie in the time that its process did not flush.
+        long runningEndNanos =
+            i + 1 < events.size()
+                ? nextNanos
+                : host.findFlushedEnd(new Interval(first.getTimeNanos(), endNanos));
+        running.addAll(new Interval(timeNanos, runningEndNanos).intersect(host.leases()));
       }
     }
     Interval lifetime = new Interval(first.getTimeNanos(), endNanos);

@@ -60,6 +60,23 @@ public record HostHistory(List<TraceEvent> events, List<Interval> leases, List<I
         .anyMatch(gap -> gap.startNanos() < timeNanos && timeNanos <= gap.endNanos());
   }
 
+  /**
+   * Returns from when the process that ran throughout {@code lifetime} may have lost its last
+   * events, or else the interval's end.
+   */
+  long findFlushedEnd(Interval lifetime) {
+    long endNanos = lifetime.endNanos();
+    for (TraceEvent event : events) {
+      if (isProcessBoundary(event) && event.getTimeNanos() <= lifetime.startNanos()) {
+        endNanos = lifetime.endNanos();
+      } else if (event.getType() == EventType.NOTE
+          && Records.readNote(event).equals(Records.UNFLUSHED_NOTE)) {
+        endNanos = Math.min(endNanos, event.getTimeNanos());
+      }
+    }
+    return endNanos;
+  }
+
   private void extendLease(long nowNanos, long expiryNanos) {
     Interval last = leases.isEmpty() ? null : leases.get(leases.size() - 1);
     if (last != null && nowNanos <= last.endNanos()) {
