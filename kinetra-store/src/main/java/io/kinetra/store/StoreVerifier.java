@@ -63,7 +63,18 @@ final class StoreVerifier {
     return operation.run(verifyStore(connection), connection);
   }
 
-  private SqlDialect verifyStore(Connection connection) throws SQLException {
+  private synchronized SqlDialect verifyStore(Connection connection) throws SQLException {
+    try {
+      return attemptVerification(connection);
+    } catch (SQLException failure) {
+      if (!StoreFailure.mayBeOtherIdentity(failure)) {
+        throw failure;
+      }
+      return attemptVerification(connection); // Another node may have marked the store meanwhile.
+    }
+  }
+
+  private SqlDialect attemptVerification(Connection connection) throws SQLException {
     boolean isSqlite = connection.getMetaData().getDatabaseProductName().equals("SQLite");
     SqlDialect dialect = isSqlite ? new SqliteDialect() : new PostgresDialect(connection);
     long expectedId = getExpectedId();
