@@ -31,3 +31,6 @@ too. The same test showed that `java.util.Date` still took numbers and 31 Februa
 A second independent test found another regression: six kinds of valid body got 400, because Jackson lists as settable a collection's getter, a final
 field, a back reference and the type id, and because names were compared with their case. It also found builders and aliased fields unchecked, and that
 `Timestamp` and `Calendar` took numbers. All nine cases of `RequiredPropertiesTest` fail without that repair.
+
+A third found that a builder's optional fields had become required, and that every final field was exempt. `@Nullable` on the built class now counts, and a
+final field is exempt only if its class initializes it.

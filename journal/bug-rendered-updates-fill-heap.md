@@ -22,3 +22,9 @@ Short updates do not wait.
 ## Cost
 
 Stalled clients that fill the budget delay long updates by about 5 s.
+
+## Follow-up
+
+An independent model-run test of this fix found that 300 slow watchers of 1 MB updates kept the budget full. An unrelated watch of 20 KB got 0 of 200 updates, and
+an HTTP reply that was being read counted as stalled. Shorter updates now have extra room (`UpdateBudgetTest`), a watcher that has just finished waits like the
+others, and each chunk of a response counts as progress.

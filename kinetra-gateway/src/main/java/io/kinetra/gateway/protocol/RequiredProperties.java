@@ -9,18 +9,23 @@ import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.annotation.JsonPOJOBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.BuilderBasedDeserializer;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -50,7 +55,12 @@ final class RequiredProperties extends DelegatingDeserializer {
     for (BeanPropertyDefinition definition : type.findProperties()) {
       String name = definition.getName();
       SettableBeanProperty property = bean.findProperty(name);
-      if (property != null && isInput(property, type) && isRequired(definition, type)) {
+      if (property != null
+          && !definition.hasConstructorParameter()
+          && isInput(property, type)
+          && isRequired(definition, type)
+          && !(bean instanceof BuilderBasedDeserializer
+              && isOptionalInProduct(config, type, name))) {
         names.put(name, name);
         property.findAliases(config).forEach(alias -> names.put(alias.getSimpleName(), name));
       }
@@ -65,10 +75,36 @@ final class RequiredProperties extends DelegatingDeserializer {
     JsonTypeInfo typeInfo = type.getClassAnnotations().get(JsonTypeInfo.class);
     return !(property instanceof SetterlessProperty)
         && !(property.getMember() instanceof AnnotatedField field
-            && Modifier.isFinal(field.getModifiers()))
+            && Modifier.isFinal(field.getModifiers())
+            && hasInitializer(field.getAnnotated(), type))
         && property.getAnnotation(JsonUnwrapped.class) == null
         && property.getAnnotation(JsonBackReference.class) == null
         && (typeInfo == null || !typeInfo.property().equals(property.getName()));
+  }
+
+  private static boolean hasInitializer(Field field, BeanDescription type) {
+    try {
+      Object instance = type.instantiateBean(/* fixAccess= */ true);
+      Object zero = field.getType().isPrimitive() ? ClassUtil.defaultValue(field.getType()) : null;
+      return instance == null
+          || !field.trySetAccessible()
+          || !Objects.equals(field.get(instance), zero);
+    } catch (IllegalAccessException | IllegalArgumentException e) {
+      return true;
+    }
+  }
+
+  private static boolean isOptionalInProduct(
+      DeserializationConfig config, BeanDescription builder, String name) {
+    JsonPOJOBuilder.Value settings = builder.findPOJOBuilderConfig();
+    AnnotatedMethod build =
+        builder.findMethod(
+            settings == null ? JsonPOJOBuilder.DEFAULT_BUILD_METHOD : settings.buildMethodName,
+            null);
+    BeanDescription product = config.introspect(build.getType());
+    return product.findProperties().stream()
+        .anyMatch(
+            definition -> definition.getName().equals(name) && !isRequired(definition, product));
   }
 
   private static boolean isRequired(BeanPropertyDefinition definition, BeanDescription type) {
@@ -82,8 +118,7 @@ final class RequiredProperties extends DelegatingDeserializer {
     }
     Method getter = definition.hasGetter() ? definition.getGetter().getAnnotated() : null;
     Method setter = definition.hasSetter() ? definition.getSetter().getAnnotated() : null;
-    return !definition.hasConstructorParameter()
-        && (field == null
+    return (field == null
             || OptionalFields.isRequired(field.getType(), field, field.getAnnotatedType()))
         && (getter == null
             || OptionalFields.isRequired(

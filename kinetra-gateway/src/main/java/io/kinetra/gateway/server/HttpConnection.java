@@ -251,6 +251,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
               if (!write.isSuccess()) {
                 handleFailure(write.cause());
               } else if (body.isReadable()) {
+                gateway.outputBudget.noteProgress(channel);
                 writeNextChunk(body);
               } else {
                 gateway.outputBudget.releaseChannel(channel);

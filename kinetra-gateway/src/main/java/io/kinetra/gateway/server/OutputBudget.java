@@ -41,6 +41,11 @@ final class OutputBudget {
     }
   }
 
+  synchronized void noteProgress(Channel channel) {
+    backlogsByChannel.computeIfPresent(
+        channel, (unused, backlog) -> new Backlog(backlog.length(), System.nanoTime()));
+  }
+
   synchronized void closeStalledChannels(long timeoutNanos) {
     backlogsByChannel.forEach(
         (channel, backlog) -> {

@@ -21,8 +21,8 @@ final class Subscription {
     return isReplacement;
   }
 
-  boolean needsBudget() {
-    return waitingUpdates.needsBudget();
+  int estimateAllocation() {
+    return waitingUpdates.estimateAllocation();
   }
 
   List<Update> takeUpdates() {

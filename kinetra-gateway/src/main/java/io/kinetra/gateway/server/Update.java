@@ -38,11 +38,9 @@ final class Update {
     return fencingToken == 0;
   }
 
-  /**
-   * Returns whether {@link #getMessage} would probably allocate a message that is sent in parts.
-   */
-  boolean needsBudget() {
-    return sharedMessage == null && expectedLength.get() > FrameWriter.PART_LENGTH;
+  /** Returns about what {@link #getMessage} would allocate. */
+  int estimateAllocation() {
+    return sharedMessage == null ? expectedLength.get() : 0;
   }
 
   private byte[] writeMessage(Caller caller) {

@@ -5,6 +5,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Bounds the heap of the long updates that are being sent. One that clients share counts once. */
 final class UpdateBudget {
+  static final long RETRY_DELAY_MILLIS = 50;
+  private static final long CONTENTION_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(2 * RETRY_DELAY_MILLIS);
   private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long STALL_CHECK_INTERVAL_NANOS = STALL_TIMEOUT_NANOS / 10;
 
@@ -12,6 +15,8 @@ final class UpdateBudget {
   private final OutputBudget outputBudget;
   private final IdentityHashMap<byte[], Integer> referenceCounts = new IdentityHashMap<>();
   private long totalLength;
+  private int refusedLength;
+  private long lastRefusalNanos = System.nanoTime() - CONTENTION_NANOS;
   private long lastStallCheckNanos = System.nanoTime();
 
   UpdateBudget(long maxTotalLength, OutputBudget outputBudget) {
@@ -30,12 +35,21 @@ final class UpdateBudget {
     }
   }
 
-  /** Returns whether another update may be encoded. If not, it disconnects stalled clients. */
-  boolean checkCapacity() {
+  /**
+   * Returns whether an update of about {@code length} bytes may be encoded. Shorter ones may exceed
+   * the budget by more, up to its double. While some wait, only their retries are admitted. A full
+   * budget disconnects stalled clients.
+   */
+  boolean checkCapacity(int length, boolean isRetry) {
     synchronized (this) {
-      if (totalLength < maxTotalLength) {
-        return true;
+      if (totalLength + length < maxTotalLength + maxTotalLength * FrameWriter.PART_LENGTH / length
+          || totalLength == 0) {
+        return isRetry
+            || 2L * length < refusedLength
+            || System.nanoTime() - lastRefusalNanos > CONTENTION_NANOS;
       }
+      lastRefusalNanos = System.nanoTime();
+      refusedLength = length;
       if (System.nanoTime() - lastStallCheckNanos < STALL_CHECK_INTERVAL_NANOS) {
         return false;
       }

@@ -17,13 +17,12 @@ final class UpdateQueue {
     return updates.isEmpty();
   }
 
-  boolean needsBudget() {
+  int estimateAllocation() {
+    int length = 0;
     for (Update update : updates) {
-      if (update.needsBudget()) {
-        return true;
-      }
+      length = Math.max(length, update.estimateAllocation());
     }
-    return false;
+    return length;
   }
 
   /** Adds {@code update}; returns whether it replaced an older one. */

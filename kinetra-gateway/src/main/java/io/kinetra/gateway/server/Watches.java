@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The actors that one WebSocket watches or is connected to, and the updates that wait for it. */
 final class Watches {
-  private static final long RETRY_DELAY_MILLIS = 50;
-
   private record Watch(
       Target<?, ?> target, Subscription subscription, @Nullable Presence<?> presence) {}
 
@@ -34,6 +32,9 @@ final class Watches {
 
   /** The watched actors whose updates wait for a grant. */
   private final Set<String> suspendedActors = new HashSet<>();
+
+  /** The watched actors whose updates have waited for the {@link UpdateBudget}. */
+  private final Set<String> retriedActors = new HashSet<>();
 
   Watches(Connection<?> connection, Caller caller, Grants grants, Consumer<byte[]> sender) {
     this.grants = grants;
@@ -92,6 +93,7 @@ final class Watches {
     if (watch != null) {
       waitingWatches.remove(watch);
       suspendedActors.remove(actor);
+      retriedActors.remove(actor);
       gateway.topics.unsubscribe(actor, connection.ioThread, watch.subscription());
       if (watch.presence() != null) {
         watch.presence().end();
@@ -140,7 +142,10 @@ final class Watches {
         && connection.channel.isWritable()
         && gateway.node.isLeased()) {
       Watch watch = waitingWatches.remove();
-      if (watch.subscription().needsBudget() && !gateway.updateBudget.checkCapacity()) {
+      int length = watch.subscription().estimateAllocation();
+      if (length > FrameWriter.PART_LENGTH
+          && !gateway.updateBudget.checkCapacity(
+              length, retriedActors.remove(watch.target().actor()))) {
         scheduleRetry(watch);
       } else if (grants.isGranted(watch.target())) {
         watch.subscription().takeUpdates().forEach(update -> sendUpdate(watch, update));
@@ -157,6 +162,7 @@ final class Watches {
     Runnable retry =
         () -> {
           if (watch.equals(watchesByActor.get(actor))) {
+            retriedActors.add(actor);
             queueUpdate(actor);
           }
         };
@@ -166,7 +172,7 @@ final class Watches {
             .eventLoop()
             .schedule(
                 () -> connection.ioThread.execute(retry),
-                RETRY_DELAY_MILLIS,
+                UpdateBudget.RETRY_DELAY_MILLIS,
                 TimeUnit.MILLISECONDS);
   }
 

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.Calendar;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,7 +29,7 @@ class RequiredPropertiesTest {
   }
 
   static final class FinalField {
-    public int level;
+    public final Integer level = null;
     private final Instant time = Instant.EPOCH;
 
     public Instant getTime() {
@@ -64,7 +65,7 @@ class RequiredPropertiesTest {
   }
 
   @JsonDeserialize(builder = LevelBuilder.class)
-  record Built(int level) {}
+  record Built(int level, @Nullable String note) {}
 
   static final class LevelBuilder {
     private int level;
@@ -74,8 +75,12 @@ class RequiredPropertiesTest {
       return this;
     }
 
+    public LevelBuilder withNote(String note) {
+      return this;
+    }
+
     public Built build() {
-      return new Built(level);
+      return new Built(level, null);
     }
   }
 

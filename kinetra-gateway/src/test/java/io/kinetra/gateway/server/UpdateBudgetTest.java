@@ -1,0 +1,20 @@
+package io.kinetra.gateway.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class UpdateBudgetTest {
+  private static final int LONG_LENGTH = 1 << 20;
+
+  @Test
+  void admitsShorterUpdatesWhileLongOnesFillIt() {
+    UpdateBudget budget = new UpdateBudget(8L * LONG_LENGTH, new OutputBudget(0));
+    for (int index = 0; index < 8; index++) {
+      budget.addReference(new byte[LONG_LENGTH]);
+    }
+
+    assertThat(budget.checkCapacity(LONG_LENGTH, /* isRetry= */ true)).isFalse();
+    assertThat(budget.checkCapacity(20_000, /* isRetry= */ false)).isTrue();
+  }
+}
