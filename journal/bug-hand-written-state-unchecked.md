@@ -24,4 +24,10 @@ Five cases of `HandWrittenStateTest`, four of which were expected failures. The 
 
 ## Cost
 
-A starting node calls `restoreState` and `saveState` of each throwaway actor up to 18 times instead of once.
+A starting node calls `restoreState` and `saveState` of each throwaway actor up to 18 times instead of once, or 274 if it
+must invent a prefix.
+
+## Follow-up
+
+An independent model-run test of this fix found a correct deploy refused. Its actor had no state before `onStart`, so the probe invented the version 0, under which
+each release named its current type. An invented prefix now counts only if the versions up to 32 select no other decoder (`StateLayoutTest`).

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record StateLayout(Schema schema, byte[] prefix, boolean isExtensible) {
   private static final int MAX_PREFIX_LENGTH = 8;
+  private static final int MAX_VERSION = 32;
 
   /** Returns null if the actor shows no derived codec. */
   static @Nullable StateLayout probeKind(ActorKind<?, ?> kind) {
@@ -33,7 +34,11 @@ public record StateLayout(Schema schema, byte[] prefix, boolean isExtensible) {
         return probeFields(actor, saved);
       }
       StateLayout layout = probePrefixes(actor, saved);
-      return layout == null ? probePrefixes(actor, new byte[MAX_PREFIX_LENGTH]) : layout;
+      if (layout != null) {
+        return layout;
+      }
+      layout = probePrefixes(actor, new byte[MAX_PREFIX_LENGTH]);
+      return layout == null || layout.dependsOnPrefix(actor) ? null : layout;
     } catch (Throwable failure) {
       return null;
     }
@@ -58,6 +63,25 @@ public record StateLayout(Schema schema, byte[] prefix, boolean isExtensible) {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether another version selects another decoder, so that an invented one says nothing.
+   */
+  private boolean dependsOnPrefix(Actor<?, ?> actor) {
+    for (int index = 0; index < prefix.length; index++) {
+      for (byte version = 1; version <= MAX_VERSION; version++) {
+        byte[] other = prefix.clone();
+        other[index] = version;
+        Throwable failure = tryRestore(actor, other);
+        if (failure instanceof MissingValueException missing
+            ? !missing.getSchema().equals(schema)
+            : failure == null || failure instanceof MalformedMessageException) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Finds the field that was encoded by an actor that decodes only in a later callback. */
