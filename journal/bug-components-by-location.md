@@ -1,4 +1,4 @@
-# An old release attaches appended components to another record (F21, partly fixed)
+# An old release attaches appended components to another record (F21, open)
 
 **Found by** an independent model-run test of the operator's tools.
 
@@ -22,30 +22,20 @@ These were compared on paper.
 | Attach components to the decoded objects | Exact for moves and swaps, but not for replacements, and a moved state is decoded by the application |
 | Refuse a rewrite in which such a map value changes | Exact. The actor would fail on changes that work today, and an in-memory state could not be refused at its move |
 
-## Fix
+## Tried and undone
 
-`RecordMatcher` combines them. A record's identifier is its first text, UUID or actor reference, or else its first enum, or else that of an enclosing record.
+74bff73e took a record's first text or enum as its identifier. It followed unchanged records to other keys, refused a save in which an identifier changed in
+place, and took such a map value for a new one in a move. A copy of the reproduction that accepts a refusal passed, with 0 of 50 actors wrong.
 
-| A record of the rewrite | In a save | In a move |
-|---|---|---|
-| Has the location and identifier of an earlier one | Gets its components | The same |
-| Has an identifier, and equals an earlier one that left its location | Gets its components | The same |
-| Is a changed list element with the same text identifier | Refused, as before | Gets its components |
-| Has another identifier at the same location | Refused | Is new if it is a map value with another text; otherwise gets the components |
-| Has no identifier, and seems moved or swapped | Refused | Goes by its location |
+An independent model-run test of that fix showed it to be worse than the bug for the commoner shape, a map by player id whose values change. Two seats that
+exchanged PLAYING and WAITING counted as swapped, a new player got the gems of one who had left, and a change of zone reset them: 30 of 30 actors were wrong,
+against none before. The refusal also lost the unsaved changes of 16 of 30 durable actors in the next deploy.
 
-## What no fix can do
+## What is left
 
-`new Item("spoon")` for a sword is the same call whether it renames or replaces the item, and the new release would keep the level only in the first case.
-The old release's code does not contain that decision. A save can refuse, but a move must choose, and is wrong for one of the two. A replacement with an
-equal identifier, or with only a numeric one, looks like a change in both.
+No fix exists for a replacement. `new Item("spoon")` for a sword is the same call whether it renames or replaces the item, and the new release would keep the
+level only in the first case. Moves and swaps of a durable state could be followed exactly by the identity of the decoded objects. That is not built.
 
 ## Test
 
-`RecordIdentityTest`, and `StateRewriterTest.refusesARewriteThatMayBeASwapOrATransfer`. The latter replaces an expected failure that took the ambiguous
-bytes above for a swap. A renamed item in a move is an expected failure. The original reproduction needs a changed copy, since its durable replacement is now refused.
-
-## Cost
-
-After a rollback, an actor fails on an ambiguous save, which includes a real rename. A renamed map value in a moved state now loses its appended components,
-which 0.2.0 kept. A state with such components is read twice at each rewrite.
+`StateRewriterTest.keepsTheComponentsOfRecordsThatSwapTheirKeys` is an expected failure.

@@ -113,7 +113,7 @@ final class StateRewriter {
       return state;
     }
     return new StoredState(
-        unknownComponents.insertInto(state.value(), /* allowsAmbiguity= */ false),
+        unknownComponents.insertInto(state.value()),
         unknownComponents.createMergedSchema().toBytes(),
         state.reminders(),
         computeOwnHash());

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two releases of an application take turns with one stored state. */
 class StateRewriterTest {
@@ -222,11 +223,12 @@ class StateRewriterTest {
   }
 
   @Test
-  void refusesARewriteThatMayBeASwapOrATransfer() {
-    assertThatThrownBy(() -> rewriteChest(Map.of("a", new Old.Item(4), "b", new Old.Item(3))))
-        .hasMessageContaining("state.chest[] may have been changed or swapped");
-    assertThat(rewriteChest(Map.of("a", new Old.Item(4), "b", new Old.Item(5))))
-        .isEqualTo(Map.of("a", new New.Item(4, 30), "b", new New.Item(5, 40)));
+  @ExpectedToFail(
+      value = "F21: unknown components stay at their map key",
+      withExceptions = AssertionError.class)
+  void keepsTheComponentsOfRecordsThatSwapTheirKeys() {
+    assertThat(rewriteChest(Map.of("a", new Old.Item(4), "b", new Old.Item(3))))
+        .isEqualTo(Map.of("a", new New.Item(4, 40), "b", new New.Item(3, 30)));
   }
 
   @Test

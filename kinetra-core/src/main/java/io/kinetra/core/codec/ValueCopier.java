@@ -1,15 +1,11 @@
 package io.kinetra.core.codec;
 
-import com.dynatrace.hash4j.hashing.Hashing;
-import io.kinetra.core.codec.EncodedRecord.Identifier;
 import io.kinetra.core.codec.Schema.Kind;
 import io.kinetra.core.codec.Schema.Member;
 import io.kinetra.core.codec.Schema.Node;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,29 +13,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over an encoded value, which removes the <em>tail</em> of each record, the components
- * that {@link #ownSchema} lacks, and appends the tail of the next {@link #pendingRecords} entry.
+ * that {@link #ownSchema} lacks, and appends the pending tail of that record's location.
  *
  * <p>A location consists of the component indexes, alternatives and map keys that lead to a record.
- * For an element of a list or set, it includes the known components.
+ * An element of a list or set is found again only by its known components, so while those are
+ * unchanged.
  */
 final class ValueCopier {
   private static final int MAX_DEPTH = 1_024;
-  private static final List<Kind> IDENTIFIER_KINDS =
-      List.of(Kind.STRING, Kind.UUID, Kind.ACTOR_REF);
 
   final Schema storedSchema;
   final Schema ownSchema;
   final boolean tracksElements;
-
-  /** Receives each record when it ends, unless it is null. */
-  @Nullable List<EncodedRecord> records;
-
-  Iterator<EncodedRecord> pendingRecords = Collections.emptyIterator();
-  boolean hasRemovedTail;
+  final Map<String, byte[]> pendingTails = new TreeMap<>();
+  final Map<String, byte[]> removedTails = new TreeMap<>();
   @Nullable String rewriteConflict;
   private final WireWriter location = new WireWriter(16);
   private final WireWriter output = new WireWriter(16);
-  private @Nullable EncodedRecord currentRecord;
 
   ValueCopier(Schema storedSchema, Schema ownSchema, boolean tracksElements) {
     this.storedSchema = storedSchema;
@@ -48,7 +38,7 @@ final class ValueCopier {
   }
 
   /** {@code hasIdentity} is as in {@link SchemaComparison#hasIdentity}, for the whole path. */
-  private record Position(String path, boolean hasIdentity, int depth, int nodeIndex) {
+  private record Position(String path, boolean hasIdentity, int depth) {
     Position enter(Node node, Member member, int index) {
       if (depth >= MAX_DEPTH) {
         throw new MalformedMessageException("the state is nested deeper than " + MAX_DEPTH);
@@ -56,15 +46,13 @@ final class ValueCopier {
       return new Position(
           SchemaComparison.extendPath(path, member),
           hasIdentity && SchemaComparison.hasIdentity(node, index),
-          depth + 1,
-          member.nodeIndex());
+          depth + 1);
     }
   }
 
   /** Returns the copy, followed by any bytes that follow the value in {@code reader}. */
   byte[] copy(WireReader reader) {
-    copyValue(
-        storedSchema.getRoot(), ownSchema.getRoot(), reader, new Position("state", true, 0, 0));
+    copyValue(storedSchema.getRoot(), ownSchema.getRoot(), reader, new Position("state", true, 0));
     output.writeRawBytes(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
     return output.toByteArray();
   }
@@ -134,13 +122,8 @@ final class ValueCopier {
     int start = output.writeInt(0).getLength();
     int locationLength = location.getLength();
     int commonCount = Math.min(stored.members().size(), own.members().size());
-    EncodedRecord record =
-        new EncodedRecord(
-            currentRecord, position.nodeIndex(), position.path(), !position.hasIdentity());
-    currentRecord = record;
     for (int index = 0; index < commonCount && reader.getRemaining() > 0; index++) {
       Member member = own.members().get(index);
-      int memberStart = output.getLength();
       boolean isPresent = !member.isNullable() || reader.readBoolean();
       if (member.isNullable()) {
         output.writeBoolean(isPresent);
@@ -150,11 +133,7 @@ final class ValueCopier {
         copyMember(stored.members().get(index), member, reader, position.enter(own, member, index));
         location.truncate(locationLength);
       }
-      if (records != null) {
-        updateIdentifier(record, ownSchema.getNode(member), memberStart);
-      }
     }
-    currentRecord = record.parent;
     int tailStart = reader.getPosition();
     List<String> setNames = new ArrayList<>();
     for (Member member : stored.members().subList(commonCount, stored.members().size())) {
@@ -167,39 +146,14 @@ final class ValueCopier {
     }
     reader.leave(outerLimit);
     if (!setNames.isEmpty() && commonCount == own.members().size()) {
-      record.tail = Arrays.copyOfRange(reader.getBuffer(), tailStart, reader.getPosition());
-      hasRemovedTail = true;
+      removedTails.put(
+          getLocation(), Arrays.copyOfRange(reader.getBuffer(), tailStart, reader.getPosition()));
     }
     if (!setNames.isEmpty() && !(position.hasIdentity() && commonCount == own.members().size())) {
       rewriteConflict =
           position.path() + " has the components " + setNames + ", which this release would lose";
     }
-    finishRecord(record, start);
-  }
-
-  private void updateIdentifier(EncodedRecord record, Node component, int start) {
-    boolean isConstant =
-        component.kind() == Kind.CHOICE
-            && !component.members().isEmpty()
-            && ownSchema.getNode(component.members().get(0)).kind() == Kind.CONSTANT;
-    Identifier earlier = record.ownIdentifier;
-    if (isConstant
-        ? earlier == null
-        : IDENTIFIER_KINDS.contains(component.kind())
-            && (earlier == null || earlier.isConstant())) {
-      record.ownIdentifier = new Identifier(copyAsText(output, start), isConstant);
-    }
-  }
-
-  private void finishRecord(EncodedRecord record, int start) {
-    if (records != null) {
-      record.location = copyAsText(location, 0);
-      record.knownHash =
-          Hashing.komihash5_0()
-              .hashBytesToLong(output.getBuffer(), start, output.getLength() - start);
-      records.add(record);
-    }
-    byte[] tail = pendingRecords.hasNext() ? pendingRecords.next().tail : null;
+    byte[] tail = pendingTails.isEmpty() ? null : pendingTails.remove(getLocation());
     if (tail != null) {
       output.writeRawBytes(tail, 0, tail.length);
     }
@@ -228,16 +182,15 @@ final class ValueCopier {
     WireReader ahead =
         new WireReader().wrap(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
     try {
-      known.copyValue(element, element, ahead, new Position("", false, 0, 0));
+      known.copyValue(element, element, ahead, new Position("", false, 0));
     } catch (MalformedMessageException | IncompatibleSchemaException e) {
       return; // The copy of the element names the cause.
     }
     location.writeBytes(known.output.toByteArray());
-    location.writeVarLong(occurrences.merge(copyAsText(location, 0), 1, Integer::sum));
+    location.writeVarLong(occurrences.merge(getLocation(), 1, Integer::sum));
   }
 
-  private static String copyAsText(WireWriter writer, int start) {
-    return new String(
-        writer.getBuffer(), start, writer.getLength() - start, StandardCharsets.ISO_8859_1);
+  private String getLocation() {
+    return new String(location.getBuffer(), 0, location.getLength(), StandardCharsets.ISO_8859_1);
   }
 }

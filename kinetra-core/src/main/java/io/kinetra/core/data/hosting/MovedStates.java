@@ -68,7 +68,7 @@ final class MovedStates {
               claim,
               kept.createMergedSchema().toBytes(),
               encodedSchema,
-              addPrefix(kept.insertInto(removePrefix(state), /* allowsAmbiguity= */ true)));
+              addPrefix(kept.insertInto(removePrefix(state))));
 
     } catch (MalformedMessageException e) {
       return wrapState(actor, state, claim, null); // The actor has saved with another codec.
