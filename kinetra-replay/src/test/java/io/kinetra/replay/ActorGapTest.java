@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay of actors does not pass if their ring lacks the beginning or the end of the period. */
 class ActorGapTest {
@@ -118,5 +119,27 @@ class ActorGapTest {
     Files.write(getSegmentPath(2), Arrays.copyOf(bytes, bytes.length - 1));
     assertThat(replayPeriod(null, "5500ms", Verdict.INCONCLUSIVE)).contains("torn file");
     replayPeriod(null, "3500ms", Verdict.PASS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without --output, a replay does not notice that all rings of a live node end early",
+      withExceptions = AssertionError.class)
+  void liveNodeWhoseRingsAllEndEarlyIsInconclusive() throws IOException {
+    Path input = directory.resolve("three-nodes");
+    Recordings.record(
+        input,
+        "{duration: 12s, cluster: {nodes: 3}, config: {recording.actor_kinds: divider, recording.segment_duration: 2s}}",
+        APPLICATION);
+    for (Path file : FileTrees.listFiles(input.resolve("node-0000"))) {
+      if (!file.getFileName().toString().matches("0+[0-2]-.*")) {
+        Files.delete(file);
+      }
+    }
+    assertThat(
+            new ActorReplay(List.of(APPLICATION), null)
+                .run(List.of(input), Period.WHOLE)
+                .getVerdict())
+        .isEqualTo(Verdict.INCONCLUSIVE);
   }
 }

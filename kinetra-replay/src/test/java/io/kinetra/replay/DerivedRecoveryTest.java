@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A derived scenario repeats the recorded formation and recoveries, and invents none. */
 class DerivedRecoveryTest {
@@ -86,5 +87,25 @@ class DerivedRecoveryTest {
     assertThat(deriveScenario().faults())
         .extracting(fault -> fault.effect().getType())
         .containsExactly("crash", "crash", "crash");
+  }
+
+  /** These faults are derived from a real cluster whose retired node 3 was no seed. */
+  @Test
+  @ExpectedToFail(
+      value = "A scenario makes every node a seed, so it founds no cluster while one is down",
+      withExceptions = AssertionError.class)
+  void foundingWithoutARetiredNodeTakesEffect() {
+    Scenario derived =
+        ScenarioReader.readText(
+            """
+        duration: 60s
+        cluster: {nodes: 4, machines: 4}
+        faults:
+          - {at: 1s, type: crash, nodes: [3]}
+          - {at: 10s, type: crash, nodes: [0, 1, 2], restart_after: 3s, disk: empty}
+          - {at: 15s, for: 10s, every: 1s, type: recover, nodes: [0]}
+        """);
+    assertThat(ScenarioRunner.run(derived, SimulationOptions.DEFAULT).inconclusiveReasons())
+        .noneMatch(reason -> reason.contains("quorum"));
   }
 }
