@@ -11,11 +11,9 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 11130201882 | S7 | Two sets of one-way delays leave every one of six members unimpaired. 11 of 20 seeds fail |
 | 11130207743 | S7 | One of three members reaches only one other, and loses 45% of what it sends in bursts. 6 of 20 seeds fail. Not examined |
 | 11130205498 | S7 | Members with bad paths compete for the leader's role for 10 s. 3 of 20 seeds fail |
-| 11130234751 | S2 | A member that reaches exactly half of the others, at a round trip of 240 ms, fails its trials and is evicted. 1 of 20 seeds fails |
 | 11100204523, 11100204989 | S7 | A host that is over 1,000 times slower reports progress just often enough to stay, while one of its names does not answer. 1 and 2 of 20 seeds fail |
-| The 12 that begin with 513 | P2, P5, S7, S9 | Found on 70b7ec6e; not examined or rerun since |
+| Those that begin with 513 | P2, S7, S9 | Found on 70b7ec6e; not examined or rerun since |
 | `dense-711800`, `dense-620811-3` | S7 | Under `available`, a small view has a delayed member, and its joiners wait or are admitted too late. [Merging sides](../merging-sides.md) describes the `dense` schedules |
-| `dense-448291-12` | S2 | Under `available`, a member that reaches a majority only with nodes outside its view is evicted. 3 of 20 seeds fail |
 | `dense-722656`, `dense-723132`, `dense-731889` | S7 | Under `available`. Not examined |
 | `split-views-under-jitter` | S7 | The faults of search seed 62000002801, under `available`. Drains, a second partition and a crash leave six connected nodes without a common view, at 380 ms of jitter. In the traced run, five found their own views 8 to 10 s after the crash, and the last merges after 13.7 s; a name is still unanswered at 15 s. 2 of 300 seeds fail, and 23 of 300 on 0.2.0 |
 

@@ -145,6 +145,8 @@ public final class ControlLoop implements Loop {
   public void poll(long nowNanos) {
     pauses.recordInput(nowNanos, this);
     bootstrap.poll(nowNanos);
+    MemberSession session = lifecycle.getSession();
+    membership.setQuorumLost(session != null && session.expectsNoView(nowNanos));
     membership.poll(nowNanos, lifecycle.getState().isLeased(nowNanos));
     requester.poll(nowNanos, lifecycle.getSession());
     lifecycle.checkBlocker(() -> bootstrap.getBlocker(nowNanos));

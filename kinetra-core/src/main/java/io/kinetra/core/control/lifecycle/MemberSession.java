@@ -32,6 +32,7 @@ import io.kinetra.core.wire.JoinMessages.JoinRequest;
 import io.kinetra.core.wire.JoinMessages.NoticeRequest;
 import io.kinetra.core.wire.JoinMessages.SnapshotRequest;
 import io.kinetra.core.wire.JoinMessages.ViewNotice;
+import io.kinetra.core.wire.LeaseMessages.Evidence;
 import io.kinetra.core.wire.Report;
 import io.kinetra.core.wire.Report.Intent;
 import io.kinetra.core.wire.ViewMessage;
@@ -58,6 +59,7 @@ final class MemberSession {
   private final StatePublisher publisher;
   private final ViewHistory history;
   private final int selfSlot;
+  private final long startNanos;
   private final Lease lease;
   private final LeaseManager leases;
   private final OwnershipPolicy policy;
@@ -99,6 +101,7 @@ final class MemberSession {
     this.readiness = readiness;
     this.publisher = publisher;
     this.history = history;
+    startNanos = nowNanos;
     lastRolePollNanos = nowNanos;
     formationEndNanos = nowNanos + FORMATION_NANOS;
     selfSlot = getView().findSlot(context.selfAddress());
@@ -131,6 +134,12 @@ final class MemberSession {
 
   boolean hasLostQuorum(long nowNanos) {
     return lease.hasLostQuorum(nowNanos);
+  }
+
+  /** Returns whether the quorum is lost and the lease has ended, or the first one is overdue. */
+  boolean expectsNoView(long nowNanos) {
+    return hasLostQuorum(nowNanos)
+        && nowNanos >= Math.max(lease.getExpiryNanos(), startNanos + context.config().leaseNanos());
   }
 
   Intent getIntent() {
@@ -182,6 +191,12 @@ final class MemberSession {
     NodeAddress source = getView().getAddress(slot);
     if (learner.compareViews(nowNanos, source, message)) {
       handleConsensusMessage(nowNanos, slot, source, message);
+    }
+    if (message instanceof Evidence) {
+      // Taking the role back during an eviction would restart its ballot.
+      context
+          .membership()
+          .extendLateness(nowNanos, nowNanos + context.config().getLeaderTimeoutNanos());
     }
     leases.handleMessage(nowNanos, slot, message, leader);
   }
@@ -443,6 +458,12 @@ final class MemberSession {
     // A member that has slept through a split first looks for the side that kept running.
     if (detector != null && (leases.hasQuorum(nowNanos) || nowNanos >= earliestForkNanos)) {
       leaderNanos = nowNanos;
+      if (!detector.getLongMissingSlots().isEmpty()) {
+        // An earlier pause is no reason to pass the role on, and so to restart this eviction.
+        context
+            .membership()
+            .forgetLatenessBefore(nowNanos - context.config().evictionTimeoutNanos());
+      }
       leader =
           leader == null
               ? new Leader(nowNanos, context, getView(), selfSlot, acceptor, leases, detector)

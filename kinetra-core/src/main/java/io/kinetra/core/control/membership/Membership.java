@@ -51,6 +51,11 @@ public final class Membership {
   private final long latenessThresholdNanos;
   private long deadlineNanos = Long.MAX_VALUE;
   private long degradedEndNanos;
+  private long lateTimerNanos;
+
+  /** Until when a late timer makes this node leave the leader's role to others. */
+  private long latenessEndNanos;
+
   private int nonMemberRoundCount;
   private boolean isLinkProbeAllowed = true;
 
@@ -143,11 +148,17 @@ public final class Membership {
     }
   }
 
+  /** Sets whether this member can expect no view, and so must find each crash itself. */
+  public void setQuorumLost(boolean isQuorumLost) {
+    prober.setQuorumLost(isQuorumLost);
+  }
+
   /** Fires due timers. The caller first delivers the datagrams that wait in the socket. */
   public void poll(long nowNanos, boolean isLeased) {
     if (nowNanos - deadlineNanos > latenessThresholdNanos) {
       prober.recordLateTimer();
-      markDegraded(nowNanos);
+      lateTimerNanos = nowNanos;
+      latenessEndNanos = nowNanos + RECOVERY_NANOS;
     }
     if (schedule.tryAdvance(nowNanos)) {
       health.lowerScore();
@@ -177,7 +188,22 @@ public final class Membership {
 
   /** Returns whether this node has lately run late or failed as leader, and so should not lead. */
   public boolean isDegraded(long nowNanos) {
-    return nowNanos - deadlineNanos > latenessThresholdNanos || nowNanos < degradedEndNanos;
+    return nowNanos - deadlineNanos > latenessThresholdNanos
+        || nowNanos < Math.max(degradedEndNanos, latenessEndNanos);
+  }
+
+  /** Keeps a node that has lately run late degraded until {@code endNanos} at least. */
+  public void extendLateness(long nowNanos, long endNanos) {
+    if (nowNanos < latenessEndNanos) {
+      latenessEndNanos = Math.max(latenessEndNanos, endNanos);
+    }
+  }
+
+  /** Ends the effect of the late timers, unless one has occurred after {@code nanos}. */
+  public void forgetLatenessBefore(long nanos) {
+    if (lateTimerNanos <= nanos) {
+      latenessEndNanos = 0;
+    }
   }
 
   public MessageHandler getHandler() {

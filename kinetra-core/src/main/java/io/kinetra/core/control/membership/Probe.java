@@ -24,12 +24,16 @@ final class Probe {
   /** The tick of the first ping; an ack of an earlier ping says nothing about this period. */
   long firstTick = Long.MAX_VALUE;
 
+  /** If not 0, no budget delays the probe, and a ping of this tick or a later one needs an ack. */
+  long requiredTick;
+
   long startNanos;
 
   /** The round number that the first ping carries, or 0. */
   long round;
 
   int deferralCount;
+  int holdCount;
 
   boolean isTimedOut;
   boolean isGossipPending;
@@ -40,6 +44,10 @@ final class Probe {
   Probe(int slot, Trigger trigger) {
     this.slot = slot;
     this.trigger = trigger;
+  }
+
+  boolean isRequired() {
+    return requiredTick != 0;
   }
 
   /** Withdraws the accusation of a refuted incarnation, and goes back to {@code maxAge}. */

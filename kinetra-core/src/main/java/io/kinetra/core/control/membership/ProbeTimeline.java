@@ -45,6 +45,14 @@ final class ProbeTimeline {
         || (!isReduced && age % SPARSE_ATTEMPT_INTERVAL == INITIAL_ATTEMPT_COUNT - 1);
   }
 
+  /**
+   * Returns the ticks for which a required probe does not age after its first ping: a good path's
+   * longest round trip. Quick retries would multiply the traffic on a slow network.
+   */
+  int getHoldTickCount() {
+    return timeoutAge / 2;
+  }
+
   boolean isIndirectAttemptDue(int age) {
     return age > 0 && (age < INITIAL_ATTEMPT_COUNT || Math.abs(age - timeoutAge) <= 1);
   }

@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A budget limits the probes that start in a tick, besides the round's: reports first, then the
  * sweep. No tick runs while nothing is outstanding.
+ *
+ * <p>Late acks shrink that budget and stop gossip, so neither bounds the time to a verdict. A
+ * member without a quorum, which gets no view either, therefore sweeps at the rate of {@link
+ * SweepPacer} whatever its budget is.
  */
 final class Prober {
   /** The nonce of a ping or ack that belongs to no probe. */
@@ -60,6 +64,7 @@ final class Prober {
   private final SeededRandom random;
   private final ProbeTimeline timeline;
   private final SlotCycle sweepOrder;
+  private final SweepPacer sweepPacer;
   private final long tickNanos;
   private final int helperCount;
   private final int sweepFactor;
@@ -96,6 +101,7 @@ final class Prober {
     helperCount = config.get(MembershipConfig.INDIRECT_PROBE_COUNT);
     sweepFactor = config.get(MembershipConfig.SWEEP_FACTOR);
     passTickCount = MembershipConfig.getTickCount(config, MembershipConfig.RECONTACT_DURATION);
+    sweepPacer = new SweepPacer(passTickCount);
     isVerifying = config.get(MembershipConfig.VERIFY_SUSPICIONS);
   }
 
@@ -121,7 +127,7 @@ final class Prober {
    */
   void rewindProbe(int slot) {
     Probe probe = probes.get(slot);
-    if (probe != null && timeline.isPrompt(probe.age)) {
+    if (probe != null && timeline.isPrompt(probe.age) && !probe.isRequired()) {
       probes.remove(slot);
     } else if (probe != null) {
       probe.rewind(timeline.getFinalAttemptsAge());
@@ -156,6 +162,10 @@ final class Prober {
     sweepVisitCount = Math.min(sweepVisitCount + visitCount, table.getView().getSlotCount());
   }
 
+  void setQuorumLost(boolean isQuorumLost) {
+    sweepPacer.setActive(isQuorumLost && sweepFactor > 0);
+  }
+
   /** Records that a timer fired late, so acks may have been dropped by a full receive buffer. */
   void recordLateTimer() {
     health.raiseScore(2);
@@ -188,6 +198,10 @@ final class Prober {
     if (!table.isAlive(slot) && table.hasSelf()) {
       // The member answers but has not refuted, so another ping must repeat the accusation.
       scheduleRecontact(slot);
+    }
+    if (nonce < probe.requiredTick) {
+      // The member may have crashed between that ping and the sweep's visit.
+      startProbe(slot, Trigger.SWEEP).requiredTick = probe.requiredTick;
     }
   }
 
@@ -231,7 +245,7 @@ final class Prober {
   }
 
   long getDeadlineNanos() {
-    boolean isIdle = probes.isEmpty() && sweepVisitCount == 0;
+    boolean isIdle = probes.isEmpty() && sweepVisitCount == 0 && !sweepPacer.isActive();
     return isIdle ? Long.MAX_VALUE : nextTickNanos;
   }
 
@@ -247,28 +261,62 @@ final class Prober {
     // No view revives a member, so the probes of dead ones always have the whole budget.
     int recontactBudget = budget;
     budget = expectsView ? LEASED_BUDGET : budget;
+    int requiredCount = requireProbes();
     for (Iterator<Probe> iterator = probes.values().iterator(); iterator.hasNext(); ) {
       Probe probe = iterator.next();
       boolean mayRun =
           probe.age > 0
+              || probe.isRequired()
               || probe.trigger == Trigger.SCHEDULE
               || (table.isDead(probe.slot) ? recontactBudget-- : budget--) > 0;
       if (mayRun && !advanceProbe(nowNanos, probe)) {
         iterator.remove();
       }
     }
-    for (; budget > 0 && sweepVisitCount > 0; sweepVisitCount--) {
+    for (budget -= requiredCount; budget > 0 && sweepVisitCount > 0; sweepVisitCount--) {
       int slot = sweepOrder.takeSlot(table.getView().getSlotCount());
       if (table.isPeer(slot) && !table.isDead(slot) && !probes.containsKey(slot)) {
         budget -= advanceProbe(nowNanos, startProbe(slot, Trigger.SWEEP)) ? 1 : 0;
+      }
+      if (sweepPacer.isActive()) {
+        boolean unused = tryRequireProbe(slot);
       }
     }
     wasLate = false;
     flushIndirectProbes();
   }
 
+  /** Makes the visits that are due regardless of the budget; returns the number of their probes. */
+  private int requireProbes() {
+    int slotCount = table.getView().getSlotCount();
+    int visitCount = sweepPacer.takeVisitCount(slotCount);
+    sweepVisitCount = Math.max(0, sweepVisitCount - visitCount);
+    int probeCount = 0;
+    for (int i = 0; i < visitCount; i++) {
+      probeCount += tryRequireProbe(sweepOrder.takeSlot(slotCount)) ? 1 : 0;
+    }
+    return probeCount;
+  }
+
+  private boolean tryRequireProbe(int slot) {
+    boolean needsProbe = table.isPeer(slot) && !table.isDead(slot);
+    if (needsProbe) {
+      startProbe(slot, Trigger.SWEEP).requiredTick = tick;
+    }
+    return needsProbe;
+  }
+
   /** Advances {@code probe} by one tick; returns false if it has ended. */
   private boolean advanceProbe(long nowNanos, Probe probe) {
+    if (probe.age == 1
+        && probe.trigger == Trigger.SWEEP
+        && probe.isRequired()
+        && probe.holdCount < timeline.getHoldTickCount()) {
+      if (++probe.holdCount == timeline.getHoldTickCount()) {
+        sendAttempt(nowNanos, probe, /* isIndirect= */ false);
+      }
+      return true;
+    }
     if (wasLate && probe.age > 0 && probe.deferralCount < MAX_DEFERRAL_COUNT) {
       probe.deferralCount++;
       sendAttempt(nowNanos, probe, true);

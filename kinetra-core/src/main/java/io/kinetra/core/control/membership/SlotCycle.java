@@ -13,6 +13,11 @@ public final class SlotCycle {
     cursor = random.nextInt(Integer.MAX_VALUE);
   }
 
+  /** Creates a cycle that starts where {@code other} is, and advances independently. */
+  public SlotCycle(SlotCycle other) {
+    cursor = other.cursor;
+  }
+
   public int takeSlot(int slotCount) {
     cursor = (cursor + STRIDE) % slotCount;
     return (int) cursor;

@@ -19,7 +19,12 @@ final class PeerCycle {
   private static final int MAX_SAMPLE_SIZE = 32;
 
   private final ControlContext context;
-  private final SlotCycle order;
+
+  /** Periodic users of one cycle could each draw the same part of the peers again and again. */
+  private final SlotCycle trialOrder;
+
+  private final SlotCycle censusOrder;
+  private final SlotCycle sampleOrder;
 
   /** Under {@code available}, former members may still serve, and so count in a census. */
   private final boolean countsFormerMembers;
@@ -33,7 +38,9 @@ final class PeerCycle {
   PeerCycle(ControlContext context) {
     this.context = context;
     countsFormerMembers = !context.config().policy().hasOneHistory();
-    order = new SlotCycle(context.random());
+    trialOrder = new SlotCycle(context.random());
+    censusOrder = new SlotCycle(trialOrder);
+    sampleOrder = new SlotCycle(trialOrder);
   }
 
   /** Sets the view that contains this node, or {@link View#EMPTY}, and discards the sample. */
@@ -78,14 +85,14 @@ final class PeerCycle {
 
   /** Returns the next peer; {@link #countPeers} must be positive. */
   NodeAddress takePeer() {
-    return takePeer(/* includesFormerMembers= */ false);
+    return takePeer(trialOrder, /* includesFormerMembers= */ false);
   }
 
   NodeAddress takeCensusPeer() {
-    return takePeer(countsFormerMembers);
+    return takePeer(censusOrder, countsFormerMembers);
   }
 
-  private NodeAddress takePeer(boolean includesFormerMembers) {
+  private NodeAddress takePeer(SlotCycle order, boolean includesFormerMembers) {
     for (int drawCount = 0; isMember(); drawCount++) {
       int slot = order.takeSlot(view.getSlotCount());
       NodeAddress address =
@@ -110,7 +117,10 @@ final class PeerCycle {
   List<NodeAddress> drawSample() {
     List<NodeAddress> members = new ArrayList<>();
     while (members.size() < Math.min(MAX_SAMPLE_SIZE, view.getMemberCount())) {
-      members.add(members.isEmpty() ? context.selfAddress() : takePeer());
+      members.add(
+          members.isEmpty()
+              ? context.selfAddress()
+              : takePeer(sampleOrder, /* includesFormerMembers= */ false));
     }
     return members;
   }

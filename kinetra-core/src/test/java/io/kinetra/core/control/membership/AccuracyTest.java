@@ -10,6 +10,7 @@ import io.kinetra.core.config.Config;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Healthy members are never marked dead, whatever happens to the nodes that observe them. */
@@ -22,6 +23,34 @@ class AccuracyTest {
     network.runWithPauses(120 * SECOND, 300 * MILLISECOND);
 
     assertThat(network.findChanges(slot -> true, SUSPECT)).isEmpty();
+  }
+
+  @Test
+  void pausesUnderLossCauseNoDeathWithoutAQuorum() {
+    TestNetwork network = new TestNetwork(200, 1);
+    network.lossRate = 0.05;
+    network.nodes.forEach(node -> node.membership.setQuorumLost(true));
+
+    network.runWithPauses(60 * SECOND, 300 * MILLISECOND);
+
+    assertThat(network.findChanges(slot -> true, DEAD)).isEmpty();
+  }
+
+  /** A node starts 25 probes a second, with one to seven pings each, and answers as many. */
+  @ParameterizedTest(name = "latencyMillis={0}")
+  @CsvSource({"1,60", "200,150", "1200,400"})
+  void trafficStaysBoundedWithoutAQuorum(int latencyMillis, int maxDatagramRate) {
+    int nodeCount = 150;
+    TestNetwork network = new TestNetwork(nodeCount, 1);
+    network.latencyNanos = latencyMillis * MILLISECOND;
+    network.nodes.forEach(node -> node.membership.setQuorumLost(true));
+    network.runFor(30 * SECOND);
+    long datagramCount = network.datagramCount;
+
+    network.runFor(10 * SECOND);
+
+    assertThat((network.datagramCount - datagramCount) / nodeCount / 10)
+        .isLessThan(maxDatagramRate);
   }
 
   @Test

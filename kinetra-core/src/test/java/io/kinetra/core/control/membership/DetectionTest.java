@@ -69,6 +69,23 @@ class DetectionTest {
         .allMatch(change -> change.slot() < boundarySlot);
   }
 
+  @ParameterizedTest(name = "delayMillis={0}")
+  @ValueSource(ints = {400, 3_000, 7_000})
+  void marksCrashDeadWithin15SecondsBesideLatePeersWithoutAQuorum(int delayMillis) {
+    TestNetwork network = new TestNetwork(120, 1);
+    network.lossRate = 0.05;
+    network.inboundDelayNanos =
+        slot -> slot < 10 ? 0 : (delayMillis + network.random.nextInt(delayMillis)) * MILLISECOND;
+    network.nodes.forEach(node -> node.membership.setQuorumLost(true));
+    network.runFor(10 * SECOND);
+
+    network.partition(60);
+    IntStream.range(0, 4).forEach(network::crash);
+    network.runFor(15 * SECOND);
+
+    assertThat(network.countMismatches(slot -> slot >= 4, slot -> slot < 4, DEAD)).isZero();
+  }
+
   @Test
   void isolatedNodeMissesTheDeadlineWithoutSweeps() {
     TestNetwork network =

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -46,6 +47,7 @@ final class TestNetwork {
   long nowNanos = SECOND;
   long datagramCount;
   long latencyNanos = MILLISECOND / 2;
+  IntToLongFunction inboundDelayNanos = slot -> 0;
   double lossRate;
   DropRule dropRule = (from, to, length) -> false;
   private final List<Host> hosts = new ArrayList<>();
@@ -179,7 +181,11 @@ final class TestNetwork {
     datagramCount++;
     hosts.get(from).sentByteCount += datagram.length + DATAGRAM_OVERHEAD;
     if (!dropRule.isDropped(from, to, datagram.length) && random.nextDouble() >= lossRate) {
-      long arrivalNanos = nowNanos + latencyNanos + random.nextLong(MILLISECOND / 5);
+      long arrivalNanos =
+          nowNanos
+              + latencyNanos
+              + inboundDelayNanos.applyAsLong(to)
+              + random.nextLong(MILLISECOND / 5);
       events.add(new Event(arrivalNanos, nextSequence++, from, to, datagram));
     }
   }
