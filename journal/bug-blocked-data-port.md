@@ -21,5 +21,10 @@ overload. `DrainStateTest.waitsForASlowLinkAndStopsEachActorOnce` showed that on
 
 **Cost.** An idle member sends one short probe every 2 s. A blocked node causes two views about every 20 s.
 
-**Left open.** A view in which half of the members would be starting, such as one of two, gives them their shards at once. The blocked node's names
-then fail for some seconds after each return. An entry test on the data port would end that, but members of 0.2.0 answer no process outside their view.
+**A cluster of two.** A view in which half of the members would be starting gives them their shards at once, so the blocked one of two got names
+after each return. An evicted address that returns to a view of one is now exempt. Only that one member applies the delta, and the joiner gets a
+snapshot, so 0.2.0 need not know the rule. The second of two nodes gets its shards about 2.5 s later after an eviction.
+`NodeImpairmentTest.givesNoShardsToTheSecondOfTwoNodesWithABlockedDataPort` shows it.
+
+**Left open.** Two or more blocked nodes that are half of the cluster still get shards after each return. A rule for them would change how every
+member applies a delta, which needs a new wire version.

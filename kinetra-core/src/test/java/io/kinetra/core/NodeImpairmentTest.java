@@ -31,7 +31,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The verdicts that need both loops of a node, in an idle cluster with default settings. */
 class NodeImpairmentTest {
@@ -90,9 +89,6 @@ class NodeImpairmentTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F53: a view of two has no slow start, so the node gets shards each time it returns",
-      withExceptions = AssertionError.class)
   void givesNoShardsToTheSecondOfTwoNodesWithABlockedDataPort() {
     evictsOnlyTheMachineWithABlockedDataPort(2, 1, true);
   }

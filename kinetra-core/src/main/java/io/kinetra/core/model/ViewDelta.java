@@ -223,7 +223,23 @@ public record ViewDelta(
       require(slot < slots.size() && slots.getGeneration(slot) == number, "starting slot", slot);
       slots.setShardStep(slot, 0);
     }
-    slots.limitStartingMembers();
+    if (!isReturnToSoleMember(parent)) {
+      slots.limitStartingMembers();
+    }
+  }
+
+  /**
+   * Returns whether this delta only readmits an evicted address to a view of one. That member holds
+   * all shards already, and the joiner must first show that its data port works. No other process
+   * applies such a delta, so releases without this rule get the same view from the snapshot.
+   */
+  private boolean isReturnToSoleMember(View parent) {
+    return parent.getMemberCount() == 1
+        && !parent.isDraining(parent.getOldestSlot())
+        && drainingSlots.isEmpty()
+        && admissions.size() == 1
+        && admissions.get(0).slot() < parent.getSlotCount()
+        && !parent.getEvictedAddress(admissions.get(0).slot()).isNone();
   }
 
   private static int requireOccupied(View parent, int slot) {
