@@ -22,3 +22,19 @@ file that a founding would take over.
 **Open.** A founder without a store, such as a seed that is only a gateway, still learns the floor from a later member
 (`ReplacedSeedTest.givesTheFoundersOfANewClusterAGenerationAboveTheFloorOfTheStore`). Its cluster has another id, and tokens rise.
 
+## Two sides under `available`
+
+**Symptom.** An address whose disk was emptied in between got generation 50,002 on both sides of a split.
+
+**Cause.** The random jump of a fork separates the sides' numbers, but a common floor, from a command or a shared store, made them equal again.
+
+**Fix.** The first admission after a view that skipped numbers jumps too. Jumping at the floor itself was rejected on paper: two sides with one
+store raise each other's floor every second, which would use 82% of all numbers in 28 hours.
+
+**Test.** `DivergedViewTest.givesAnAddressDifferentGenerationsOnTwoSides`.
+
+**Cost.** Up to 4,352 numbers for such an admission.
+
+**What no rule can exclude.** Two jumps still coincide about once in 4,000. The sides cannot communicate and the joiner remembers nothing, so each
+side's number is a function of its own history. A view of n members can split in 2^n ways, again and again, and each side can admit without
+limit, while there are 2^27 numbers. Fixed disjoint ranges therefore run out: three nested splits of 1,200 nodes would leave less than one number.

@@ -19,3 +19,13 @@ Accepting without any sync after a timeout was rejected on paper: with one more 
 
 **Cost.** Admitting another disk takes one more round trip, and sends the proposal twice. Three messages gain an optional last byte, which 0.2.0
 ignores: it syncs and accepts as before, so a mixed cluster is safe but keeps the bug.
+
+## An evicted node stayed out under `available`
+
+**Found by** the seed search (72000004222). One of three nodes was evicted, and the older of the other two had a read-only disk. The admission waited
+for a quorum of disks, and the node refused all calls (S7).
+
+**Fix.** That sync lets a recovery know every possible member, which only `exclusive` needs. Under `available`, the leader continues without it after
+a second. Under `exclusive` the node still waits for the disk.
+
+**Test.** `ReadOnlyDiskTest.admitsWithoutAQuorumOfDisksUnderTheAvailablePolicy`. **Cost.** None beyond the policy's own.

@@ -42,6 +42,7 @@ public final class ViewHistory {
 
   private FencedView current;
   private int byteCount;
+  private boolean hasSkippedSinceAdmission;
 
   /**
    * Starts a history at {@code first}.
@@ -83,9 +84,17 @@ public final class ViewHistory {
     return current.fenceNanos();
   }
 
+  /** Returns whether a view after the last one that admitted a member has skipped numbers. */
+  public boolean hasSkippedSinceAdmission() {
+    return hasSkippedSinceAdmission;
+  }
+
   /** Makes {@code next}, the result of {@code delta}, the current view. */
   public void append(ViewDelta delta, FencedView next) {
     View parent = getView();
+    hasSkippedSinceAdmission =
+        delta.admissions().isEmpty()
+            && (hasSkippedSinceAdmission || delta.number() > parent.getNumber() + 1);
     UndoLog undoLog =
         new UndoLog(
             parent.getSlotCount(),

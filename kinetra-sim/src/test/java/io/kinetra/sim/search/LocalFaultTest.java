@@ -11,9 +11,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The open bugs that the faults of {@link LocalFaultGenerator} have shown. */
 class LocalFaultTest {
   @Test
-  @ExpectedToFail(
-      value = "under available, one read-only disk of three keeps an evicted node out (S7)",
-      withExceptions = AssertionError.class)
   void servesAnEvictedNodeAgainBesideOneReadOnlyDisk() {
     String scenario =
         """

@@ -130,6 +130,13 @@ public final class Proposer {
     }
   }
 
+  /** Lets the acceptors accept a SYNCING value although no quorum has stored it. */
+  public void skipAdmissionSync(long nowNanos) {
+    if (state == State.SYNCING && value != null) {
+      sendValue(nowNanos, value, SyncMode.NO_WAIT);
+    }
+  }
+
   private void sendValue(long nowNanos, ViewDelta proposal, SyncMode syncMode) {
     value = proposal;
     state = syncMode == SyncMode.SYNC_ONLY ? State.SYNCING : State.ACCEPTING;

@@ -99,6 +99,11 @@ public final class SilenceDetector {
     return count;
   }
 
+  /** Returns whether the member in {@code slot} has been in contact after {@code nanos}. */
+  public boolean hasContactAfter(int slot, long nanos) {
+    return slot == sender.selfSlot || contacts.arrivalNanos[slot] > nanos;
+  }
+
   /** Describes the evidence against {@code slot}, for the log. */
   public String explainSilence(long nowNanos, int slot) {
     if (contacts.impairments.containsKey(slot)) {

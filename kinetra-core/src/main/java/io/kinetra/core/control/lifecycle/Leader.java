@@ -9,6 +9,7 @@ import io.kinetra.core.control.lease.LeaseManager;
 import io.kinetra.core.control.lease.SilenceDetector;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
+import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.core.wire.JoinMessages.JoinRequest;
 import io.kinetra.core.wire.Report;
@@ -43,11 +44,13 @@ final class Leader implements LeaseManager.ReportListener {
   private static final long SYNC_TIMEOUT_NANOS = Durations.SECOND;
 
   private final ControlContext context;
+  private final ViewHistory history;
   private final int selfSlot;
   private final OwnershipPolicy policy;
   private final LeaseManager leases;
   private final SilenceDetector detector;
   private final ChangeQueue changes;
+  private final DuplicateDiskCheck duplicateDisks;
 
   private View view;
   private Acceptor acceptor;
@@ -68,20 +71,21 @@ final class Leader implements LeaseManager.ReportListener {
   Leader(
       long nowNanos,
       ControlContext context,
-      View view,
+      ViewHistory history,
       int selfSlot,
       Acceptor acceptor,
       LeaseManager leases,
       SilenceDetector detector) {
     this.context = context;
-    this.view = view;
-
+    this.history = history;
+    view = history.getView();
     this.selfSlot = selfSlot;
     this.acceptor = acceptor;
     this.leases = leases;
     this.detector = detector;
     policy = context.config().policy();
     changes = new ChangeQueue(view, selfSlot);
+    duplicateDisks = new DuplicateDiskCheck(detector);
   }
 
   void enterView(long nowNanos, View newView, Acceptor newAcceptor) {
@@ -118,6 +122,9 @@ final class Leader implements LeaseManager.ReportListener {
     if (lastSlot >= 0
         && request.floorViewNumber() <= view.getNumber()
         && view.getLastGeneration(lastSlot) > leases.getLease().getSettledViewNumber()) {
+      return;
+    }
+    if (duplicateDisks.mustDefer(nowNanos, view, request)) {
       return;
     }
     changes.addJoin(nowNanos, request, hasClusterFormed);
@@ -177,10 +184,16 @@ final class Leader implements LeaseManager.ReportListener {
         : detector.explainSilence(nowNanos, slot);
   }
 
-  /** Lets the changes that admit no other disk proceed without the disks. */
+  /**
+   * Lets the changes that admit no other disk proceed without the disks. Under {@code available}
+   * all do, because a recovery need not know every member there.
+   */
   private void handleSyncTimeout(long nowNanos, Proposer ballot) {
     syncDeadlineNanos = nowNanos + SYNC_TIMEOUT_NANOS;
     ballot.skipNumberSync();
+    if (!policy.hasOneHistory()) {
+      ballot.skipAdmissionSync(nowNanos);
+    }
     if (ballot.getState() == Proposer.State.SYNCING) {
       changes.deferNewDisks();
       if (changes.isRequested(createDelta(nowNanos)) || stalledAcceptorNanos != Durations.NEVER) {
@@ -293,11 +306,11 @@ final class Leader implements LeaseManager.ReportListener {
     deadlineNanos = Durations.NEVER;
 
     ViewDelta delta = createDelta(nowNanos);
-    // Another side may number its next view from the same joiner's floor.
+    // Another side may number its views from the same floor: a joiner's, a store's or a command's.
     boolean followsOtherSide =
         !policy.hasOneHistory()
             && !delta.admissions().isEmpty()
-            && delta.number() > view.getNumber() + 1;
+            && (delta.number() > view.getNumber() + 1 || history.hasSkippedSinceAdmission());
     if (!absentSlots.isEmpty() || followsOtherSide) {
       delta = delta.withNumber(ViewNumbers.jumpForSplit(delta.number(), context.random()));
     }

@@ -466,7 +466,7 @@ final class MemberSession {
       }
       leader =
           leader == null
-              ? new Leader(nowNanos, context, getView(), selfSlot, acceptor, leases, detector)
+              ? new Leader(nowNanos, context, history, selfSlot, acceptor, leases, detector)
               : leader;
     } else if (leader == null
         || leader.getProposer() == null

@@ -191,7 +191,8 @@ final class CoordinatorElection {
       return true;
     }
     NodeAddress best = coordinator.isNone() ? context.selfAddress() : coordinator;
-    int bestViewNumber = coordinator.isNone() ? store.getViewNumber() : coordinatorViewNumber;
+    int bestViewNumber =
+        coordinator.isNone() ? store.createPeerInfo().viewNumber() : coordinatorViewNumber;
     return viewNumber == bestViewNumber ? address.compareTo(best) < 0 : viewNumber > bestViewNumber;
   }
 

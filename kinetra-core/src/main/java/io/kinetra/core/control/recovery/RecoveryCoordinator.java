@@ -41,6 +41,9 @@ final class RecoveryCoordinator {
    */
   private static final long DISK_RETRY_NANOS = 3 * StateResponder.PROMISE_NANOS;
 
+  /** Longer than an election and a recovery by another process take. */
+  private static final long YIELD_NANOS = 4 * StateQuery.TIMEOUT_NANOS;
+
   private final ControlContext context;
   private final ClusterMemory memory;
   private final RecoveryHost host;
@@ -59,6 +62,7 @@ final class RecoveryCoordinator {
 
   private long retryNanos = Durations.NEVER;
   private long nextAutomaticNanos = Durations.DISTANT_PAST;
+  private long yieldEndNanos = Durations.DISTANT_PAST;
   private int floorViewNumber;
 
   /** The number of a seal that founded no view. A retry reuses it, so numbers are not used up. */
@@ -98,7 +102,7 @@ final class RecoveryCoordinator {
     boolean canFound =
         (store.getClusterId() != 0 || joiner.hasContact())
             && election.getBlocker(nowNanos).reason() != Blocker.Reason.WIRE_VERSION;
-    if (query == null && canFound) {
+    if (query == null && canFound && nowNanos >= yieldEndNanos) {
       floorViewNumber = Math.max(floorViewNumber, joiner.getSeenViewNumber());
       isCommanded = false;
       isForced = true;
@@ -115,6 +119,7 @@ final class RecoveryCoordinator {
   void poll(long nowNanos, boolean mayBeSuperseded) {
     boolean isIdle = !host.isActive() || host.getState().isLeased(nowNanos);
     boolean isElected = false;
+    memory.getStore().setYielding(nowNanos < yieldEndNanos);
     if (isIdle || memory.getClusterId() == 0) {
       election.stop();
     } else if (election.poll(nowNanos, condition)) {
@@ -204,6 +209,9 @@ final class RecoveryCoordinator {
     if (previousQuery != null && hasSameMemberships(previousQuery.getReports(), reports)) {
       if (isSeal) {
         foundView(nowNanos, ended);
+      } else if (mustYield(reports.values())) {
+        yieldEndNanos = nowNanos + YIELD_NANOS;
+        nextAutomaticNanos = yieldEndNanos;
       } else {
         startSeal(nowNanos, ended);
       }
@@ -211,6 +219,17 @@ final class RecoveryCoordinator {
       previousQuery = ended;
       repeatRound(nowNanos, ended);
     }
+  }
+
+  /**
+   * Returns whether this process first lets another one coordinate. Its view would refuse most
+   * responders if their types or settings, which differ from its own, conflict with them.
+   */
+  private boolean mustYield(Collection<StateReport> reports) {
+    return !isForced
+        && yieldEndNanos == Durations.DISTANT_PAST
+        && !memory.getStore().hasJoined()
+        && 2 * reports.stream().filter(StateReport::isCompatible).count() < reports.size();
   }
 
   private void repeatRound(long nowNanos, StateQuery ended) {

@@ -163,7 +163,7 @@ final class StateResponder {
         request.nonce(),
         store.createPeerInfo(),
         store.getHighestViewNumber(),
-        store.listCandidates(),
+        store.listReportedCandidates(),
         state.isMember() ? state.view().getNumber() : 0,
         state.view().getMemberCount(),
         state.isMember() && state.selfSlot() == state.view().getOldestSlot(),

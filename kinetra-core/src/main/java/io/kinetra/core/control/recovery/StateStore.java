@@ -2,6 +2,7 @@ package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.consensus.ProposalLog;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
@@ -29,6 +30,11 @@ public final class StateStore implements ProposalLog {
   /** Bounds the addresses of nodes that are gone for good, which each recovery would add to. */
   private static final int MAX_EARLIER_ADDRESS_COUNT = 32;
 
+  /**
+   * A view that has lasted this long was no step of a shutdown, whose drains take up to 30 s each.
+   */
+  private static final long STABLE_VIEW_NANOS = 300 * Durations.SECOND;
+
   private final ControlContext context;
   private final HintWriter writer;
   private final ObjectLinkedOpenHashSet<MemberRecord> candidates;
@@ -42,6 +48,10 @@ public final class StateStore implements ProposalLog {
   private List<NodeAddress> unlistedAddresses;
 
   private View view = View.EMPTY;
+  private long viewStartNanos;
+
+  /** The last view of several members that has lasted {@link #STABLE_VIEW_NANOS}, or 0. */
+  private int stableViewNumber;
 
   /** The steps that led to the last installed view. */
   private ViewHistory history;
@@ -49,6 +59,7 @@ public final class StateStore implements ProposalLog {
   private long memberId;
   private long clusterId;
   private int highestViewNumber;
+  private boolean isYielding;
   private boolean isDirty;
   private long writeCount;
   private long syncedWriteCount;
@@ -92,6 +103,25 @@ public final class StateStore implements ProposalLog {
     return hasJoined() ? view.getNumber() : initial.viewNumber();
   }
 
+  /**
+   * Sets whether this process leaves a recovery to the others. It then names no view, which ranks
+   * it last, and reports that view's members as candidates, which any coordinator waits for.
+   */
+  void setYielding(boolean newIsYielding) {
+    isYielding = newIsYielding && !hasJoined();
+  }
+
+  /** Returns the nodes that another coordinator must hear from, besides those of its own view. */
+  List<MemberRecord> listReportedCandidates() {
+    List<MemberRecord> records = listCandidates();
+    if (isYielding) {
+      for (MemberRecord member : listMembers()) {
+        records.add(new MemberRecord(member.memberId(), member.address(), getViewNumber()));
+      }
+    }
+    return records;
+  }
+
   /** Returns the active wire version of the last view, or the lowest that this process supports. */
   public int getWireVersion() {
     return Math.max(
@@ -109,13 +139,14 @@ public final class StateStore implements ProposalLog {
     return hasJoined() ? MemberRecord.listMembers(view) : initial.members();
   }
 
-  /** Returns the removed members that the last view remembers, if that has one member. */
+  /** Returns the members removed since the last stable view, if the last view has one member. */
   List<MemberRecord> listFormerMembers() {
     if (view.getMemberCount() != 1) {
       return hasJoined() ? List.of() : initialExtension.formerMembers();
     }
     return IntStream.range(0, view.getSlotCount())
         .filter(slot -> !view.isOccupied(slot) && !view.getLastAddress(slot).isNone())
+        .filter(slot -> view.getRemovalViewNumber(slot) > stableViewNumber)
         .mapToObj(
             slot ->
                 new MemberRecord(
@@ -151,7 +182,7 @@ public final class StateStore implements ProposalLog {
         context.identity().clusterName(),
         clusterId,
         memberId,
-        getViewNumber(),
+        isYielding ? 0 : getViewNumber(),
         getWireVersion(),
         context.identity().profile().maxWireVersion());
   }
@@ -178,7 +209,7 @@ public final class StateStore implements ProposalLog {
     flush();
   }
 
-  public void recordView(long viewClusterId, ViewHistory installedHistory) {
+  public void recordView(long nowNanos, long viewClusterId, ViewHistory installedHistory) {
     View installed = installedHistory.getView();
     if (installed.getNumber() <= getViewNumber()) {
       throw new IllegalStateException(
@@ -194,7 +225,11 @@ public final class StateStore implements ProposalLog {
               listMembers().stream().map(MemberRecord::address), listLostAddresses().stream());
     }
     unlistedAddresses = addresses.filter(address -> installed.findLastSlot(address) < 0).toList();
+    if (view.getMemberCount() > 1 && nowNanos - viewStartNanos >= STABLE_VIEW_NANOS) {
+      stableViewNumber = view.getNumber();
+    }
     view = installed;
+    viewStartNanos = nowNanos;
     history = installedHistory;
     clusterId = viewClusterId;
     highestViewNumber = Math.max(highestViewNumber, installed.getNumber());

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recovery from the members' disks, with three seeds that are not declared complete. */
 class AutomaticRecoveryTest {
@@ -270,11 +269,11 @@ class AutomaticRecoveryTest {
 
   @Test
   void continuesJustAfterAMemberHasChangedItsAddress() {
-    assertRecoveryAfterAddressChange(1);
+    assertRecoveryAfterAddressChange(1, SECOND);
   }
 
   /** The directory's lock id is 1 before the change; it differs on another machine. */
-  private static void assertRecoveryAfterAddressChange(long newLockId) {
+  private static void assertRecoveryAfterAddressChange(long newLockId, long admissionTimeoutNanos) {
     ControlCluster cluster = new ControlCluster(1, 4, Config.DEFAULT);
     cluster.lockId = 1;
     IntStream.range(0, 3).forEach(index -> cluster.start(index, NO_HINT));
@@ -283,7 +282,7 @@ class AutomaticRecoveryTest {
     cluster.get(2).crash();
     cluster.lockId = newLockId;
     cluster.start(3, cluster.get(2).hint);
-    cluster.waitUntil("admitted", SECOND, cluster.get(3)::isLeased);
+    cluster.waitUntil("admitted", admissionTimeoutNanos, cluster.get(3)::isLeased);
 
     cluster.lockId = 1;
     restartWithOwnDisk(cluster, IntStream.of(0, 1));
@@ -294,9 +293,6 @@ class AutomaticRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F67: after half of the nodes have left, a graceful stop needs every seed",
-      withExceptions = AssertionError.class)
   void continuesAfterAGracefulStopWithoutHalfOfItsFormerMembers() {
     ControlCluster cluster = ControlCluster.startFormed(1, 4);
     for (int index = 3; index >= 0; index--) {
@@ -310,10 +306,23 @@ class AutomaticRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F67: a view lists a moved directory twice until its old address is evicted",
-      withExceptions = AssertionError.class)
+  void continuesAfterAGracefulStopThatFollowsAScaleIn() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 7);
+    for (int index = 6; index >= 0; index--) {
+      cluster.get(index).submit(new ControlCommand.Drain());
+      cluster.runFor(index == 2 ? 310 * SECOND : 2 * SECOND);
+    }
+    restartWithOwnDisk(cluster, IntStream.of(0));
+    cluster.runFor(20 * SECOND);
+    assertThat(cluster.get(0).getState().isMember()).isFalse();
+
+    restartWithOwnDisk(cluster, IntStream.of(1));
+
+    cluster.waitUntilConverged(8 * SECOND);
+  }
+
+  @Test
   void continuesJustAfterADirectoryHasMovedToAnotherMachine() {
-    assertRecoveryAfterAddressChange(2);
+    assertRecoveryAfterAddressChange(2, 5 * SECOND);
   }
 }

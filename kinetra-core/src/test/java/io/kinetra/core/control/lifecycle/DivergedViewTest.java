@@ -97,9 +97,6 @@ class DivergedViewTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F5: two sides can give an address with an empty disk the same generation",
-      withExceptions = AssertionError.class)
   void givesAnAddressDifferentGenerationsOnTwoSides() {
     ControlCluster cluster = startCluster(1, 5, "available");
     cluster.get(4).crash();

@@ -60,6 +60,17 @@ class ReadOnlyDiskTest {
   }
 
   @Test
+  void admitsWithoutAQuorumOfDisksUnderTheAvailablePolicy() {
+    ControlCluster cluster =
+        startThreeMembers(Config.DEFAULT.with(ControlConfig.POLICY, "available"), 0);
+    cluster.get(2).pause(12 * SECOND);
+
+    cluster.runFor(12 * SECOND);
+
+    cluster.waitUntilConverged(8 * SECOND);
+  }
+
+  @Test
   void evictsWhileAnAdmissionWaitsForTheDiskOfTheOldestMember() {
     ControlCluster cluster = startThreeMembers(Config.DEFAULT, 0);
     cluster.get(2).crash();

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.recovery.Blocker;
+import io.kinetra.core.model.Contract;
+import io.kinetra.core.model.ControlCommand;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 2 restarts under {@code available}, with settings that differ from the members'. */
@@ -70,6 +74,39 @@ class RefusedNodeTest {
     IntStream.of(0, 1).forEach(index -> cluster.start(index, cluster.get(index).hint));
 
     cluster.waitUntilConverged(10 * SECOND);
+  }
+
+  @ParameterizedTest(name = "isGraceful={0} policy={1}")
+  @CsvSource({"false,exclusive", "false,available", "true,exclusive", "true,available"})
+  void recoversWithTheSettingsOfMostNodesAfterAFullStop(boolean isGraceful, String policy) {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    for (int index = 4; index >= 0; index--) {
+      if (isGraceful) {
+        cluster.get(index).submit(new ControlCommand.Drain());
+      }
+      cluster.runFor(2 * SECOND);
+    }
+
+    IntStream.range(1, 5).forEach(index -> cluster.start(index, cluster.get(index).hint));
+    cluster.config =
+        Config.DEFAULT.with(ControlConfig.POLICY, policy).with(ControlConfig.LEASE_DURATION, "5s");
+    cluster.start(0, cluster.get(0).hint);
+
+    cluster.waitUntilConverged(8 * SECOND, index -> index > 0);
+    cluster.runFor(30 * SECOND);
+    assertThat(cluster.get(0).getStatus().blocker().reason())
+        .isEqualTo(Blocker.Reason.OTHER_SETTINGS);
+  }
+
+  @Test
+  void recoversAlthoughNoTypesHaveAMajority() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 3);
+    cluster.runFor(SECOND);
+    cluster.contracts = index -> List.of(new Contract("value-" + index, false, new byte[1]));
+
+    IntStream.range(0, 3).forEach(index -> cluster.start(index, cluster.get(index).hint));
+
+    cluster.waitUntilConverged(20 * SECOND);
   }
 
   @Test
