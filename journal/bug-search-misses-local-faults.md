@@ -17,7 +17,7 @@ also searches for two planted bugs; seeds 1 and 5 found them.
 | 5 | P5 or S9: calls to other actors were refused | Each had the slow actor, which ran throughout, as a part of the workload |
 | 3 | P5: a node did not rejoin, or two sides did not merge | Half of the disks or more were still read-only, and an admission needs a quorum of them |
 
-So the slow handler became a fault with an end, during which nodes count as slowed, and P5 waits for a quorum of writable disks. One later seed,
+So the slow handler became a fault with an end, during which its host (at first, every node) counts as slowed, and P5 waits for a quorum of writable disks. One later seed,
 72000002328, failed P3 under `available`: a node got a lower generation than the one that its read-only disk had missed. The checker now treats that like a lost disk.
 Seed 72000004325 was a mistake of `AlarmChecker`, which did not count a pause of all nodes as an outage until the next reply.
 

@@ -4,6 +4,9 @@ package io.kinetra.trace;
 public final class WorkloadNames {
   public static final String KIND_NAME = "session";
 
+  /** The prefix of the kinds whose actor a {@code slow_handler} fault calls. */
+  public static final String SLOW_KIND_PREFIX = "workload-slow-";
+
   /** The result of {@link #parse} for a name that no id produces. */
   public static final long NO_ID = -1;
 

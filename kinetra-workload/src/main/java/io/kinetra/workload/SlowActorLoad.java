@@ -10,6 +10,7 @@ import io.kinetra.core.random.SeededRandom;
 import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.Scenario;
+import io.kinetra.trace.WorkloadNames;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -37,10 +38,12 @@ final class SlowActorLoad {
           reply.send(handlerNanos);
         };
     serialKind =
-        ActorKind.<Long, Long>of("workload-slow-serial", Codecs.LONG, Codecs.LONG, () -> actor)
+        ActorKind.<Long, Long>of(
+                WorkloadNames.SLOW_KIND_PREFIX + "serial", Codecs.LONG, Codecs.LONG, () -> actor)
             .withActivationOnDemand();
     parallelKind =
-        ActorKind.<Long, Long>of("workload-slow-parallel", Codecs.LONG, Codecs.LONG, () -> actor)
+        ActorKind.<Long, Long>of(
+                WorkloadNames.SLOW_KIND_PREFIX + "parallel", Codecs.LONG, Codecs.LONG, () -> actor)
             .withActivationOnDemand()
             .withParallelExecution();
   }

@@ -48,5 +48,8 @@ sealed interface ClusterEvent {
       long timeNanos, int node, int generation, int earlierGeneration, boolean isRepeated)
       implements ClusterEvent {}
 
+  /** The actor of a {@code slow_handler} fault has started or ended on the node. */
+  record SlowActor(long timeNanos, int node, boolean isStart) implements ClusterEvent {}
+
   record LateRequest(long timeNanos, int node, Records.Request request) implements ClusterEvent {}
 }

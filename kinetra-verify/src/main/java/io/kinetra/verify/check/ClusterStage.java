@@ -201,6 +201,8 @@ final class ClusterStage {
       applyProcess(event.timeNanos(), event.node(), process.event());
     } else if (event instanceof ClusterEvent.Condition condition) {
       applyCondition(event.timeNanos(), condition.condition());
+    } else if (event instanceof ClusterEvent.SlowActor actor) {
+      truth.noteSlowActor(event.node(), actor.isStart());
     } else if (event instanceof ClusterEvent.Congestion) {
       truth.noteCongestion();
     } else if (event instanceof ClusterEvent.SocketsOpen) {
@@ -279,6 +281,7 @@ final class ClusterStage {
       endObserver(nowNanos, node);
       convergence.onStart(node);
       views.onStart(node);
+      truth.clearSlowActors(node);
       isShuttingDown |= event != ProcessEvent.START && measurement.hasEnded(nowNanos);
     }
     int generation =

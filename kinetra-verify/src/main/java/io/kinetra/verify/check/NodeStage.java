@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.trace.DropReason;
 import io.kinetra.trace.EventType;
@@ -191,6 +192,12 @@ final class NodeStage {
               change.event(),
               change.generation(),
               change.stopReason()));
+    }
+    boolean isStart = change.event() == ActorEvent.STARTED;
+    if (activation != null
+        && (isStart || state.host.findActivation(change.fencingToken()) == null)
+        && change.kindName().startsWith(WorkloadNames.SLOW_KIND_PREFIX)) {
+      outbox.add(new ClusterEvent.SlowActor(nowNanos, node, isStart));
     }
     if (hadSuspended != state.host.hasSuspended()) {
       outbox.add(new ClusterEvent.Suspension(nowNanos, node, !hadSuspended));

@@ -4,6 +4,7 @@ import io.kinetra.trace.Impairment;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RunManifest;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IntSummaryStatistics;
@@ -35,6 +36,7 @@ public final class GroundTruth {
   private final Instants processFaultTimes = new Instants();
 
   private final Instants stopTimes = new Instants();
+  private final Int2IntOpenHashMap slowActorCountsByHost = new Int2IntOpenHashMap();
   private Network network;
   private boolean isCongested;
   private boolean isStale;
@@ -46,7 +48,7 @@ public final class GroundTruth {
     this.manifest = manifest;
     this.processes = processes;
     this.views = views;
-    network = new Network(manifest, List.of(), false);
+    network = new Network(manifest, List.of(), false, new BitSet());
     appendSituation();
   }
 
@@ -97,6 +99,7 @@ public final class GroundTruth {
     } else {
       conditions.put(condition.id(), condition.impairments());
     }
+    onsetTimes.add(nowNanos);
     rebuildNetwork();
     isCongested &= network.hasBandwidthLimit();
     disturb();
@@ -106,6 +109,21 @@ public final class GroundTruth {
   public void noteCongestion() {
     if (network.hasBandwidthLimit() && !isCongested) {
       isCongested = true;
+      onsetTimes.add(nowNanos);
+      rebuildNetwork();
+    }
+  }
+
+  /** Notes that the actor of a {@code slow_handler} fault has started or ended on {@code host}. */
+  public void noteSlowActor(int host, boolean isStart) {
+    slowActorCountsByHost.addTo(host, isStart ? 1 : -1);
+    slowActorCountsByHost.remove(host, 0);
+    rebuildNetwork();
+  }
+
+  /** Notes that the process of {@code host} has ended, and its actors with it. */
+  public void clearSlowActors(int host) {
+    if (slowActorCountsByHost.remove(host) != 0) {
       rebuildNetwork();
     }
   }
@@ -253,11 +271,15 @@ public final class GroundTruth {
   }
 
   private void rebuildNetwork() {
+    BitSet slowActorHosts = new BitSet();
+    slowActorCountsByHost.keySet().intStream().forEach(slowActorHosts::set);
     network =
         new Network(
-            manifest, conditions.values().stream().flatMap(List::stream).toList(), isCongested);
+            manifest,
+            conditions.values().stream().flatMap(List::stream).toList(),
+            isCongested,
+            slowActorHosts);
     isStale = true;
-    onsetTimes.add(nowNanos);
   }
 
   private void refresh() {

@@ -39,6 +39,7 @@ public final class Network {
   private final BitSet slowNodes = new BitSet();
   private final BitSet starvedNodes = new BitSet();
   private final BitSet readOnlyNodes = new BitSet();
+  private final BitSet slowActorHosts;
   private final int[] groupByNode;
   private final Quality[][] qualities;
   private final float[][] timeoutProbabilities;
@@ -48,7 +49,12 @@ public final class Network {
   private double maxCpuFactor = 1;
 
   /** {@code isCongested} tells whether a queue has overflowed under the present impairments. */
-  Network(RunManifest manifest, List<Impairment> impairments, boolean isCongested) {
+  Network(
+      RunManifest manifest,
+      List<Impairment> impairments,
+      boolean isCongested,
+      BitSet slowActorHosts) {
+    this.slowActorHosts = slowActorHosts;
     isPerfect =
         manifest.baseLossRate() <= MAX_LOSS_RATE
             && manifest.baseDelayNanos() < 100 * Limits.MILLISECOND;
@@ -166,7 +172,7 @@ public final class Network {
         }
       }
       case SLOW_HANDLER -> {
-        slowNodes.or(impairment.sources());
+        slowNodes.or(slowActorHosts);
         isPerfect = false;
       }
       case READ_ONLY_DISK -> readOnlyNodes.or(impairment.sources());

@@ -3,17 +3,21 @@ package io.kinetra.verify.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.model.View;
 import io.kinetra.trace.Impairment;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
+import io.kinetra.trace.WorkloadNames;
 import io.kinetra.verify.report.FaultFigures;
 import io.kinetra.verify.report.Report;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Node 0 calls one name, and node 3 or 4 is slow. */
 class OverloadJudgeTest {
@@ -89,6 +93,32 @@ class OverloadJudgeTest {
     slowNode(3, 40, 100).actor(1, 2, 1, ActorEvent.STARTED);
     callHost(2, 5, 35, 9, Refusal.OVERLOADED)
         .assertRejected(40, "S9", "neither slow nor returning");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "3, 1"})
+  void countsOnlyTheHostOfASlowHandlerAsSlow(int slowHost, long expectedViolationCount) {
+    history.impair(
+        2,
+        40,
+        Impairment.of(
+            Impairment.Kind.SLOW_HANDLER, ScriptedHistory.range(0, 5), new BitSet(), 5e8));
+    ActorKey slowKey = ActorKey.of(WorkloadNames.SLOW_KIND_PREFIX, "slow");
+    history.atNode(
+        2.1,
+        slowHost,
+        trace ->
+            trace.onActor(
+                ScriptedHistory.toNanos(2.1),
+                WorkloadNames.SLOW_KIND_PREFIX,
+                slowKey,
+                9,
+                1,
+                ActorEvent.STARTED,
+                null));
+    history.actor(1, 2, 1, ActorEvent.STARTED);
+    assertThat(callHost(2, 5, 35, 9, Refusal.OVERLOADED).check(40).violationCount())
+        .isEqualTo(expectedViolationCount);
   }
 
   @Test
