@@ -30,3 +30,7 @@ in `AccuracyTest` for false deaths and traffic.
 Each of 150 such nodes sends 53 datagrams a second on a fast network, 105 at a round trip of 400 ms, and 335 at the worst measured one, 2.4 s.
 
 **Not covered by the bound.** A member that keeps its lease although no view is decided still relies on the leader's reports and on gossip.
+
+**Open.** The bound counts the observer's running time, because a probe must not age while its acks may overflow a paused process's buffer. In
+`open-failures/seed-70000002786.yaml`, an observer without a quorum pauses for 1.7 s of every 2.4 s, and needs 20.6 s; it needed 19.8 s before this fix.
+No fix was attempted.

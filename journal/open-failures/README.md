@@ -7,6 +7,7 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 
 | Seeds | Promise | What is known |
 |---|---|---|
+| 70000002786 | P2 | An observer without a quorum is itself paused for 71% of the time, and its probes age only while it runs |
 | 11130216058 | S7 | Three of seven members are 2.7 s away from the others, and pass their trials among themselves. They probably run no census, because they see no recent quorum. 20 of 20 seeds fail |
 | 11130201882 | S7 | Two sets of one-way delays leave every one of six members unimpaired. 11 of 20 seeds fail |
 | 11130207743 | S7 | One of three members reaches only one other, and loses 45% of what it sends in bursts. 6 of 20 seeds fail. Not examined |
