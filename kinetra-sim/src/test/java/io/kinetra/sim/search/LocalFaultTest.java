@@ -4,12 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Verdict;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The open bugs that the faults of {@link LocalFaultGenerator} have shown. */
 class LocalFaultTest {
+  static final String BUSY_HANDLER_SCENARIO =
+      """
+      duration: 45s
+      cluster: {nodes: 5}
+      workload: {actors: 50, rate: 20}
+      faults: [{for: 30s, type: slow_handler, length: 700ms, busy_share: 1}]
+      """;
+
   @Test
   void servesAnEvictedNodeAgainBesideOneReadOnlyDisk() {
     String scenario =
@@ -63,6 +72,17 @@ class LocalFaultTest {
             """);
 
     assertThat(report.requests().unknown()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a slow serial handler makes calls between other nodes fail (S9)",
+      withExceptions = AssertionError.class)
+  void answersCallsBetweenOtherNodes() {
+    for (int seed = 1; seed <= 8; seed++) {
+      assertThat(runScenario(BUSY_HANDLER_SCENARIO + "seed: " + seed).verdict())
+          .isEqualTo(Verdict.PASS);
+    }
   }
 
   private static Report runScenario(String text) {

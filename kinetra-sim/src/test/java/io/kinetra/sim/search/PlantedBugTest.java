@@ -109,7 +109,6 @@ class PlantedBugTest {
 
   @ParameterizedTest
   @CsvSource({
-    "slow-handler-blames-node, S2, '{for: 30s, type: slow_handler, length: 700ms, busy_share: 1}'",
     "data-port-untested, S7, '{at: 1s, for: 30s, type: blocked_port, to: [2], port: data}'",
     "recovery-needs-every-disk, P5, '{type: read_only_disk, nodes: [4]}, {at: 1s, type: crash, nodes: [0, 1, 2], restart_after: 1s}'"
   })
@@ -131,6 +130,20 @@ class PlantedBugTest {
       throws Exception {
     String scenario = "{duration: 14s, cluster: {nodes: 3}, workload: {" + workload + "}}";
     assertThat(listViolationsOfPatch(patchName, scenario)).containsOnly(invariant);
+  }
+
+  /** Without the patch this violates only S9, which {@link LocalFaultTest} expects. */
+  @Test
+  void slowHandlerExposesTheEvictionOfItsHost() throws Exception {
+    String scenario = LocalFaultTest.BUSY_HANDLER_SCENARIO;
+    assertThat(Trial.run(ScenarioReader.readText(scenario), List.of()).report().violations())
+        .allMatch(violation -> violation.message().contains("neither slow nor returning"));
+    try (PatchedBuild build =
+        new PatchedBuild(PATCHES.resolve("slow-handler-blames-node.patch"), directory)) {
+      assertThat(build.call("listViolatedInvariants", scenario, 1))
+          .asInstanceOf(InstanceOfAssertFactories.LIST)
+          .contains("S2");
+    }
   }
 
   @Test
