@@ -48,7 +48,7 @@ final class Election {
   /** Returns whether {@code slot} is among the first to campaign, or to take the role back. */
   boolean isStandby(int slot) {
     int rank = rankedSlots.indexOf(slot);
-    return rank >= 0 && rank <= STANDBY_COUNT;
+    return rank >= 0 && (rank <= STANDBY_COUNT || selfRank < 0 || rank < selfRank);
   }
 
   int getFirstSlot() {

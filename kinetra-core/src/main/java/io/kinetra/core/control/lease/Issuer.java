@@ -45,6 +45,7 @@ final class Issuer {
   private int voucherCount;
   private int contactCount;
   private boolean isOwnVouchFrozen;
+  private boolean isDeferring;
 
   /** Until when a quorum has vouched in the current view, or 0. */
   private long vouchedByQuorumNanos;
@@ -174,7 +175,6 @@ final class Issuer {
       contacts.impairments.remove(slot);
     } else {
       contacts.impairments.put(slot, report.impairment());
-      contacts.badPathNanos[slot] = 0;
     }
 
     hasUntalliedRenewals = true;
@@ -204,11 +204,17 @@ final class Issuer {
         Math.min(polls.getNextDeadlineNanos(), settlement.getNextDeadlineNanos()));
   }
 
-  /** Returns whether this member leaves the role to others: it is impaired or degraded. */
+  /** Sets whether this member waits for its leader to complete an eviction. */
+  void setDeferring(boolean isLeaderEvicting) {
+    isDeferring = isLeaderEvicting;
+  }
+
+  /** Returns whether this member leaves the role to others: it is impaired, degraded or defers. */
   boolean isYielding(long nowNanos) {
     return (config.policy().hasOneHistory()
             ? isExcluded(selfSlot)
             : contacts.impairments.containsKey(selfSlot))
+        || isDeferring
         || sender.context.membership().isDegraded(nowNanos);
   }
 
@@ -248,6 +254,9 @@ final class Issuer {
     contacts.directNanos[selfSlot] = nowNanos;
     quorumNanos = Math.max(quorumNanos, Quorums.findQuorumValue(view, contacts.directNanos));
     contactCount = 1 + contacts.countRecent(nowNanos, contacts.arrivalNanos);
+
+    // An impaired member has a bad path to every leader.
+    contacts.impairments.keySet().forEach((int slot) -> contacts.badPathNanos[slot] = 0);
     if (2 * contacts.countRecent(nowNanos, contacts.badPathNanos) >= contactCount) {
       // Witnesses and ballots need good direct paths, which another member may have.
       sender.context.membership().markDegraded(nowNanos);
@@ -321,7 +330,7 @@ final class Issuer {
             .count();
     return config.policy().hasOneHistory()
         ? Quorums.remainsQuorum(view, absentSlots)
-        : servingCount > impairedCount;
+        : servingCount > impairedCount || (servingCount == impairedCount && servingCount > 1);
   }
 
   private void pollWaitingMembers(long nowNanos) {

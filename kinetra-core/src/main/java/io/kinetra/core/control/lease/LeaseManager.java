@@ -44,6 +44,10 @@ public final class LeaseManager {
   private @Nullable Issuer issuer;
   private @Nullable SilenceDetector detector;
   private @Nullable Evidence leaderEvidence;
+
+  /** When the leader's evidence last showed that a member is overdue. */
+  private long overdueReportNanos = Durations.DISTANT_PAST;
+
   private Report report = Report.INITIAL;
   private boolean isRenewalDue = true;
   private long nextCycleNanos;
@@ -106,6 +110,15 @@ public final class LeaseManager {
    */
   public boolean hasReported(int slot) {
     return issuer != null && issuer.hasReported(slot);
+  }
+
+  /**
+   * Returns whether this member has lately heard that a quorum works. Unlike the {@link Lease}, it
+   * does not count the delay of its own path, which says nothing about the quorum.
+   */
+  public boolean hasQuorumReport(long nowNanos) {
+    return !lease.hasLostQuorum(nowNanos)
+        || nowNanos - renewer.getReportedQuorumNanos() <= config.getLeaderTimeoutNanos();
   }
 
   /** Returns the size of the largest side whose issuer is in {@code slots} and answers, or 0. */
@@ -244,14 +257,8 @@ public final class LeaseManager {
           sender.context.membership().verifySilence(target);
         }
       }
-    } else if (message instanceof Evidence evidence
-        && evidence.view().equals(view.getRef())
-        && evidence.echoNanos() <= nowNanos
-        && nowNanos - evidence.echoNanos() < SilenceDetector.getRoundNanos(config)) {
-      leaderEvidence = evidence;
-      if (slot == getLeaderSlot()) {
-        renewer.scheduleRenewal(nowNanos + SilenceDetector.getRoundNanos(config));
-      }
+    } else if (message instanceof Evidence evidence && evidence.view().equals(view.getRef())) {
+      handleEvidence(nowNanos, slot, evidence);
     } else if (message instanceof ViewSettled settled && settled.view().equals(view.getRef())) {
       lease.recordSettledView(Math.min(settled.settledViewNumber(), view.getNumber()));
     }
@@ -317,6 +324,19 @@ public final class LeaseManager {
     }
   }
 
+  private void handleEvidence(long nowNanos, int slot, Evidence evidence) {
+    boolean isFromLeader = slot == getLeaderSlot();
+    overdueReportNanos = isFromLeader ? nowNanos : overdueReportNanos;
+
+    long roundNanos = SilenceDetector.getRoundNanos(config);
+    if (evidence.echoNanos() <= nowNanos && nowNanos - evidence.echoNanos() < roundNanos) {
+      leaderEvidence = evidence;
+      if (isFromLeader) {
+        renewer.scheduleRenewal(nowNanos + roundNanos);
+      }
+    }
+  }
+
   /** Keeps a standby up to date, or a better ranked issuer that is about to take the role back. */
   private void shareEvidence(long nowNanos, int slot, long echoNanos) {
     Evidence evidence =
@@ -334,14 +354,15 @@ public final class LeaseManager {
             ? Durations.NEVER
             : Renewer.getQuorumAgeNanos(config, nowNanos, issuer.getQuorumNanos());
     boolean isImpaired = issuer != null && issuer.isExcluded(selfSlot);
-    boolean isYielding =
-        issuer == null
-            ? sender.context.membership().isDegraded(nowNanos)
-            : issuer.isYielding(nowNanos);
+    boolean isYielding = updateYielding(nowNanos);
     int leaderSlot =
         election.selectLeader(
             nowNanos, renewer.getIssuers(), ownNanos, isYielding, getLeaderSlot());
     if (leaderSlot != getLeaderSlot()) {
+      if (detector != null && !hasQuorum(nowNanos)) {
+        // One echo over a lossy path would otherwise return the role, and restart every eviction.
+        sender.context.membership().markDegraded(nowNanos);
+      }
       renewer.follow(leaderSlot);
       renewer.renew(nowNanos, report);
     }
@@ -368,6 +389,24 @@ public final class LeaseManager {
     if (election.isCampaignDue(nowNanos, leaderSlot)) {
       candidate.campaign(nowNanos);
     }
+  }
+
+  /** Returns whether this member leaves the role to others, which its acks then report too. */
+  private boolean updateYielding(long nowNanos) {
+    if (issuer == null) {
+      return isLeaderEvicting(nowNanos) || sender.context.membership().isDegraded(nowNanos);
+    }
+
+    issuer.setDeferring(isLeaderEvicting(nowNanos));
+    return issuer.isYielding(nowNanos);
+  }
+
+  /** Returns whether another member leads an eviction, whose count a new leader would restart. */
+  private boolean isLeaderEvicting(long nowNanos) {
+    return nowNanos - overdueReportNanos < config.getLeaderTimeoutNanos()
+        && getLeaderSlot() != selfSlot
+        && !renewer.isLeaderYielding()
+        && !sender.getView().isDraining(getLeaderSlot());
   }
 
   /** Assumes that the first rank leads, until an issuer shows otherwise. */

@@ -15,6 +15,9 @@ final class RemoteIssuer {
   /** The relay that last delivered a poll, until a direct ack shows that none is needed. */
   int relaySlot = LeaseSender.DIRECT;
 
+  /** When that relay last delivered a poll or a timely ack. */
+  long relayNanos = Durations.DISTANT_PAST;
+
   /** The local time until which this member has vouched for the issuer. */
   long vouchedNanos = Durations.DISTANT_PAST;
 

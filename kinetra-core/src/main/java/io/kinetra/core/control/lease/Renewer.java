@@ -28,6 +28,7 @@ final class Renewer {
   private @Nullable RemoteIssuer leader;
 
   private long retryNanos = Durations.NEVER;
+  private long reportedQuorumNanos = Durations.DISTANT_PAST;
 
   Renewer(long nowNanos, LeaseSender sender, Lease lease) {
     this.sender = sender;
@@ -43,6 +44,15 @@ final class Renewer {
 
   int getLeaderSlot() {
     return leader == null ? sender.selfSlot : leader.slot;
+  }
+
+  boolean isLeaderYielding() {
+    return leader != null && leader.isYielding;
+  }
+
+  /** Returns when an issuer last had a quorum, if its ack took no time to arrive. */
+  long getReportedQuorumNanos() {
+    return reportedQuorumNanos;
   }
 
   long getMinStalenessNanos(long nowNanos) {
@@ -75,8 +85,18 @@ final class Renewer {
 
   void handlePoll(long nowNanos, int slot, int relaySlot, Poll poll, Report report) {
     RemoteIssuer issuer = findOrAdd(slot);
+    if (relaySlot != LeaseSender.DIRECT
+        && issuer.echoNanos - poll.issuerNanos() > config.getMaxRoundTripNanos()) {
+      // The issuer would keep this relay for its prompt renewals, although its acks arrive too
+      // late.
+      return;
+    }
+
     issuer.recordEcho(nowNanos, poll.issuerNanos(), relaySlot == LeaseSender.DIRECT, renewNanos);
-    issuer.relaySlot = relaySlot == LeaseSender.DIRECT ? issuer.relaySlot : relaySlot;
+    if (relaySlot != LeaseSender.DIRECT) {
+      issuer.relaySlot = relaySlot;
+      issuer.relayNanos = nowNanos;
+    }
     sendRenewal(nowNanos, issuer, relaySlot, report);
   }
 
@@ -91,6 +111,10 @@ final class Renewer {
     issuer.recordEcho(nowNanos, ack.issuerNanos(), isDirect, renewNanos);
     boolean isTimely = nowNanos - ack.echoNanos() <= config.getMaxRoundTripNanos();
     issuer.relaySlot = isDirect && isTimely ? LeaseSender.DIRECT : issuer.relaySlot;
+    if (relaySlot == issuer.relaySlot
+        && nowNanos - ack.echoNanos() <= 2 * config.getMaxRoundTripNanos()) {
+      issuer.relayNanos = nowNanos;
+    }
     issuer.quorumAgeNanos = getQuorumAgeNanos(config, ack.issuerNanos(), ack.quorumNanos());
     // A distant issuer would otherwise seem to fail after each ack, and the role would never
     // settle.
@@ -110,6 +134,7 @@ final class Renewer {
     }
     if (ack.quorumNanos() != 0) {
       lease.recordQuorum(convertToLocal(ack, ack.quorumNanos()), ack.contactCount());
+      reportedQuorumNanos = Math.max(reportedQuorumNanos, nowNanos - issuer.quorumAgeNanos);
     }
     lease.recordSettledView(isCurrent ? Math.min(ack.settledViewNumber(), ack.view().number()) : 0);
     if (slot == getLeaderSlot() && isCurrent) {
@@ -138,6 +163,11 @@ final class Renewer {
       leader.isAwaitingAck = true;
       leader.ackDueNanos = Math.max(leader.ackDueNanos, nowNanos + leader.roundTripNanos);
     }
+    if (nowNanos - leader.relayNanos > config.evictionTimeoutNanos()) {
+      // While a relay delivers the renewals, the leader tries no other, even if no ack returns.
+      leader.relaySlot = LeaseSender.DIRECT;
+    }
+
     sendRenewal(nowNanos, leader, LeaseSender.DIRECT, report);
     if (leader.relaySlot != LeaseSender.DIRECT) {
       sendRenewal(nowNanos, leader, leader.relaySlot, report);

@@ -234,7 +234,7 @@ final class Lifecycle implements RecoveryHost {
   }
 
   void poll(long nowNanos) {
-    readiness.poll(nowNanos, session != null && !session.hasLostQuorum(nowNanos));
+    readiness.poll(nowNanos, session != null && session.hasQuorumReport(nowNanos));
     if (mayExit() && getPhase() == NodePhase.STUCK) {
       deactivate(nowNanos);
     }

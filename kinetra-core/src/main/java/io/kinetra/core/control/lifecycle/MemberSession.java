@@ -128,6 +128,10 @@ final class MemberSession {
     return getView().getAddress(leases.getLeaderSlot());
   }
 
+  boolean hasQuorumReport(long nowNanos) {
+    return leases.hasQuorumReport(nowNanos);
+  }
+
   boolean hasQuorum(long nowNanos) {
     return lease.hasFreshQuorum(nowNanos);
   }

@@ -25,6 +25,9 @@ final class Census {
   /** Gives each peer of the silent half seven attempts, so a good link is missed once in 10^7. */
   private static final int PINGS_PER_PEER = 4;
 
+  /** Random loss lets this many small answers in a row precede a full-size one once in 65,536. */
+  private static final int SIZE_FILTER_ACK_COUNT = 16;
+
   private final PeerCycle peers;
   private final long tickNanos;
   private final long timeoutTickCount;
@@ -37,6 +40,12 @@ final class Census {
   private boolean isFailing = true;
   private boolean isPadded;
 
+  /** The small answers of a large census's sample since the last full-size one. */
+  private int smallAckCount;
+
+  private boolean isTestingSize;
+  private boolean hasSizeFilter;
+
   Census(Config config, PeerCycle peers) {
     this.peers = peers;
     tickNanos = config.get(MembershipConfig.RETRY_INTERVAL);
@@ -47,7 +56,10 @@ final class Census {
     return isFailing;
   }
 
-  /** Makes the pings of a small census full-size, until one passes. */
+  /**
+   * Makes the pings full-size, until a census passes. That costs a large census too much for each
+   * lost datagram, so its sample first tests whether the size is the cause.
+   */
   void padPings() {
     isPadded = true;
   }
@@ -62,6 +74,9 @@ final class Census {
   void finish(boolean hasFailed) {
     isFailing = hasFailed;
     isPadded &= hasFailed;
+    hasSizeFilter &= hasFailed;
+    isTestingSize = false;
+    smallAckCount = 0;
     pingedPeers.clear();
     pingedPeers.trim();
     answeredPeers.clear();
@@ -72,9 +87,16 @@ final class Census {
   }
 
   void handleAck(NodeAddress peer, PathProbeAck ack) {
-    if (ack.number() == PathProbe.CENSUS_NUMBER
-        && pingedPeers.contains(peer)
-        && answeredPeers.add(peer)) {
+    if (ack.number() != PathProbe.CENSUS_NUMBER || !pingedPeers.contains(peer)) {
+      return;
+    }
+
+    if ((isTestingSize || hasSizeFilter) && !ack.isPadded()) {
+      smallAckCount += answeredPeers.contains(peer) ? 0 : 1;
+      hasSizeFilter |= smallAckCount >= SIZE_FILTER_ACK_COUNT;
+    } else if (answeredPeers.add(peer)) {
+      smallAckCount = 0;
+
       // A lead of two standard deviations is unlikely for a node that reaches less than half.
       int lead = 2 * answeredPeers.size() - pingedPeers.size();
       boolean isSampleGood =
@@ -104,11 +126,18 @@ final class Census {
     boolean isLarge = peerCount > PINGS_PER_PEER * MIN_BATCH_SIZE;
     long sampleTickCount = timeoutTickCount / (isLarge ? 1 : 2);
     boolean isSample = tickCount++ < sampleTickCount && !isFailing;
-    int maxPingCount =
-        pingCount
-            + (isSample
-                ? SAMPLE_SIZE
-                : Math.max(MIN_BATCH_SIZE, Math.min(pingCount / 4, peerCount / 8)));
+    isTestingSize = isLarge && isSample && isPadded;
+    int batchSize =
+        hasSizeFilter
+            ? MIN_BATCH_SIZE
+            : Math.max(MIN_BATCH_SIZE, Math.min(pingCount / 4, peerCount / 8));
+    boolean isFullSize = isPadded && (!isLarge || isTestingSize || hasSizeFilter);
+    sendPings(nowNanos, isSample, isSample ? SAMPLE_SIZE : batchSize, isFullSize);
+  }
+
+  private void sendPings(long nowNanos, boolean isSample, int batchSize, boolean isFullSize) {
+    int peerCount = peers.countCensusPeers();
+    int maxPingCount = pingCount + batchSize;
     List<NodeAddress> sample = isSample ? List.copyOf(pingedPeers) : List.of();
     for (int i = 0;
         i < (sample.isEmpty() ? peerCount : sample.size()) && pingCount < maxPingCount;
@@ -117,7 +146,10 @@ final class Census {
       pingedPeers.add(peer);
       if (!answeredPeers.contains(peer)) {
         pingCount++;
-        peers.send(peer, new PathProbe(PathProbe.CENSUS_NUMBER, nowNanos, isPadded && !isLarge));
+        peers.send(peer, new PathProbe(PathProbe.CENSUS_NUMBER, nowNanos, isFullSize));
+        if (isTestingSize) {
+          peers.send(peer, new PathProbe(PathProbe.CENSUS_NUMBER, nowNanos, /* isPadded= */ false));
+        }
       }
     }
   }

@@ -35,6 +35,9 @@ public final class EntryTest {
   private long answerNanos = Durations.DISTANT_PAST;
   private long nextRequestNanos;
 
+  /** The last answer on a path that can connect a side. Other joiners answer probes too. */
+  private long timelyAnswerNanos = Durations.DISTANT_PAST;
+
   /** From when any other side may replace the tested one. */
   private long deadlineNanos;
 
@@ -49,7 +52,7 @@ public final class EntryTest {
   }
 
   public boolean hasPassed() {
-    return answer != null && !paths.isFailing() && !census.isFailing();
+    return answer != null && hasTimelyContact() && !paths.isFailing() && !census.isFailing();
   }
 
   public @Nullable ViewNotice getAnswer() {
@@ -73,7 +76,7 @@ public final class EntryTest {
       return false;
     }
     if (notice.members().isEmpty()) {
-      if (isOtherSide || nowNanos - answerNanos > REQUEST_INTERVAL_NANOS) {
+      if (isOtherSide || nowNanos - timelyAnswerNanos > REQUEST_INTERVAL_NANOS) {
         peers.send(source, new NoticeRequest(nowNanos, /* isPadded= */ true));
       }
       return !isOtherSide;
@@ -93,6 +96,9 @@ public final class EntryTest {
     }
     answer = notice;
     answerNanos = nowNanos;
+    if (!context.config().separatesSides(nowNanos - notice.echoNanos())) {
+      timelyAnswerNanos = nowNanos;
+    }
     contact = source;
     nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
     peers.setSample(notice.members());
@@ -102,6 +108,7 @@ public final class EntryTest {
   /** Discards the result, which says nothing about the next tested view. */
   void restart(long nowNanos) {
     answer = null;
+    timelyAnswerNanos = Durations.DISTANT_PAST;
     peers.setSample(List.of());
     paths.start(nowNanos, context.random());
     census.finish(/* hasFailed= */ true);
@@ -142,6 +149,10 @@ public final class EntryTest {
   long getNextDeadlineNanos() {
     long probeNanos = Math.min(paths.getNextDeadlineNanos(), census.getNextDeadlineNanos());
     return answer == null ? Durations.NEVER : Math.min(nextRequestNanos, probeNanos);
+  }
+
+  private boolean hasTimelyContact() {
+    return !hasExpired(answerNanos, timelyAnswerNanos);
   }
 
   private boolean isPreferred(ViewNotice notice, ViewNotice tested) {
