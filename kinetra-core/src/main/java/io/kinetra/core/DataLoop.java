@@ -168,6 +168,7 @@ public final class DataLoop implements Loop {
             && cluster.getState().isMember()
             && cluster.getView().getShardStep(cluster.getSelfSlot()) == 0;
     progress.recordExcusedTime(actors.scheduler.takeExcusedNanos());
+    progress.recordInput(links.getReceivedDatagramCount(), links.isAdmissionClosed());
     if (progress.recordPoll(nowNanos, links.getInputDelayNanos(), hasNothingToServe)) {
       output.sendCommand(new ControlCommand.ReportProgress());
     }

@@ -16,6 +16,14 @@ final class ProgressReporter {
   private static final long MAX_INPUT_DELAY_NANOS = 1_500_000_000;
 
   /**
+   * The tolerated input delay of a loop that has nothing left to refuse and reads few datagrams.
+   */
+  private static final long MAX_STARVED_DELAY_NANOS = 250_000_000;
+
+  /** A healthy loop that is behind reads at least ten times as many in an interval. */
+  private static final long MIN_DATAGRAM_COUNT = 500;
+
+  /**
    * With less time between its pauses, the links to a node stay stalled and most calls are refused.
    */
   private static final long MIN_RUN_NANOS = 100_000_000;
@@ -30,6 +38,9 @@ final class ProgressReporter {
   private long longTurnNanos;
   private @Nullable ControlCommand longTurnReport;
   private long excusedTurnNanos;
+  private long datagramCount;
+  private long intervalStartDatagramCount;
+  private boolean isAdmissionClosed;
 
   /** The excused time since the loop has last caught up with its input. */
   private long excusedDelayNanos;
@@ -51,6 +62,12 @@ final class ProgressReporter {
   /** Records that slow actors have taken {@code nanos} of the present turn. */
   void recordExcusedTime(long nanos) {
     excusedTurnNanos += nanos;
+  }
+
+  /** Records the number of datagrams read so far, and whether nearly all requests are refused. */
+  void recordInput(long newDatagramCount, boolean isClosed) {
+    datagramCount = newDatagramCount;
+    isAdmissionClosed = isClosed;
   }
 
   /** Returns the shorter of the last two turns, which one pause does not lengthen. */
@@ -77,14 +94,18 @@ final class ProgressReporter {
       return false;
     }
     long excessNanos = 2 * longTurnNanos - (nowNanos - intervalStartNanos);
+    boolean isStarved =
+        isAdmissionClosed && datagramCount - intervalStartDatagramCount < MIN_DATAGRAM_COUNT;
+    long maxDelayNanos = isStarved ? MAX_STARVED_DELAY_NANOS : MAX_INPUT_DELAY_NANOS;
     boolean isInputTimely =
-        hasNothingToServe || inputDelayNanos - excusedDelayNanos <= MAX_INPUT_DELAY_NANOS;
+        hasNothingToServe || inputDelayNanos - excusedDelayNanos <= maxDelayNanos;
     boolean hasRun = nowNanos - intervalStartNanos - longTurnNanos >= MIN_RUN_NANOS;
     longTurnReport =
         isInputTimely && hasRun && excessNanos >= 0
             ? new ControlCommand.ReportLongTurns(excessNanos)
             : null;
     intervalStartNanos = nowNanos;
+    intervalStartDatagramCount = datagramCount;
     longTurnNanos = 0;
     return isInputTimely && excessNanos < 0;
   }

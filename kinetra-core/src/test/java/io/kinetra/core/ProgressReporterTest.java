@@ -3,6 +3,8 @@ package io.kinetra.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProgressReporterTest {
   private static final long MILLISECOND = 1_000_000;
@@ -27,6 +29,23 @@ class ProgressReporterTest {
   void reportsNothingWhileInputIsTooOldToBeAnswered() {
     assertThat(new ProgressReporter(0).recordPoll(0, 1_000 * MILLISECOND, false)).isTrue();
     assertThat(new ProgressReporter(0).recordPoll(0, 2_000 * MILLISECOND, false)).isFalse();
+  }
+
+  @ParameterizedTest(name = "datagramCount={0} isClosed={1} delayMillis={2} excusedMillis={3}")
+  @CsvSource({
+    "100, true, 600, 0, false",
+    "100, false, 600, 0, true",
+    "5000, true, 600, 0, true",
+    "100, true, 100, 0, true",
+    "100, true, 600, 500, true"
+  })
+  void reportsNothingWhileItStaysBehindOnFewDatagramsAndAdmitsNoRequests(
+      int datagramCount, boolean isClosed, int delayMillis, int excusedMillis, boolean expected) {
+    ProgressReporter reporter = new ProgressReporter(0);
+    reporter.recordInput(datagramCount, isClosed);
+    reporter.recordExcusedTime(excusedMillis * MILLISECOND);
+
+    assertThat(reporter.recordPoll(0, delayMillis * MILLISECOND, false)).isEqualTo(expected);
   }
 
   @Test

@@ -10,6 +10,9 @@ final class AdmitShare {
   static final int LEVELS_PER_HALVING = 16;
   static final int MAX_LEVEL = 10 * LEVELS_PER_HALVING;
 
+  /** Admits one request in 128. */
+  static final int CLOSED_LEVEL = 7 * LEVELS_PER_HALVING;
+
   /** A lower level, which refuses under a sixth, can result from one late time slice. */
   private static final int SHEDDING_LEVEL = 4;
 

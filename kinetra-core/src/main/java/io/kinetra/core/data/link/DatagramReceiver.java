@@ -169,9 +169,11 @@ final class DatagramReceiver {
       datagramSender.handleRelayedStream(link, relaySlot, streamHeader);
     }
     handleShares(nowNanos, link);
+    // A stalled link has sent copies through relays, which on its own machine need no port.
+    boolean isDirect = relaySlot == NO_RELAY && !link.hasRelay() && !link.isStalled;
     long ackedBytes = link.ackedBytes;
     outgoing.handleAck(nowNanos, link, streamHeader);
-    if (link.ackedBytes != ackedBytes) {
+    if (isDirect && link.ackedBytes != ackedBytes) {
       table.listener.onRoundTrip(link.slot);
     }
     table.scheduleFlush(link);
@@ -203,11 +205,12 @@ final class DatagramReceiver {
       case FORWARD -> {
         return forward(sender);
       }
-      case PATH_PROBE -> datagramSender.confirmPath(slot, datagramLength);
+      case PATH_PROBE -> datagramSender.confirmPath(slot, datagramLength, readProbeTicks());
       case PATH_CONFIRM -> {
         table.listener.onRoundTrip(slot);
         if (datagramLength >= Transport.BASE_DATAGRAM_LENGTH) {
-          DatagramSender.handleConfirmation(table.getOrCreateLink(slot), datagramLength);
+          DatagramSender.handleConfirmation(
+              nowNanos, table.getOrCreateLink(slot), datagramLength, readProbeTicks());
         }
       }
       default -> {
@@ -215,6 +218,10 @@ final class DatagramReceiver {
       }
     }
     return null;
+  }
+
+  private int readProbeTicks() {
+    return reader.getRemaining() < Integer.BYTES ? DatagramSender.NO_TIMESTAMP : reader.readInt();
   }
 
   private @Nullable RejectReason forward(NodeAddress origin) {

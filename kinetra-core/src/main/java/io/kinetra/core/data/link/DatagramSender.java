@@ -25,6 +25,12 @@ import io.kinetra.core.wire.link.StreamHeader;
  * to time. What was already cut for that length travels in two halves.
  */
 final class DatagramSender {
+  /** The timestamp of a short path test, and of any test or confirmation that 0.2.0 sends. */
+  static final int NO_TIMESTAMP = 0;
+
+  /** The round trip of the slowest good path, with the margin of the failure detector's trials. */
+  private static final int MAX_DIRECT_RTT_TICKS = StreamHeader.toTicks(1_125_000_000L);
+
   private static final long PATH_PROBE_INTERVAL_NANOS = 1_000_000_000L;
   private static final int MAX_DETOUR_TICKS = StreamHeader.toTicks(5_000_000_000L);
   private static final int MAX_PROBE_BACKOFF_SHIFT = 6;
@@ -99,9 +105,10 @@ final class DatagramSender {
   }
 
   private void sendPathProbe(long nowNanos, Link link, PathCondition condition) {
+    int nowTicks = StreamHeader.toTicks(nowNanos);
     if (condition.hasRelay()) {
       condition.nextProbeNanos = nowNanos + PATH_PROBE_INTERVAL_NANOS;
-      sendPadded(link.slot, DatagramKind.PATH_PROBE, Transport.BASE_DATAGRAM_LENGTH);
+      sendPadded(link.slot, DatagramKind.PATH_PROBE, Transport.BASE_DATAGRAM_LENGTH, nowTicks);
       return;
     }
     if (++condition.longProbeCount == REPORTED_PROBE_COUNT) {
@@ -110,21 +117,30 @@ final class DatagramSender {
     }
     int shift = Math.min(condition.longProbeCount - 1, MAX_PROBE_BACKOFF_SHIFT);
     condition.nextProbeNanos = nowNanos + (PATH_PROBE_INTERVAL_NANOS << shift);
-    sendPadded(link.slot, DatagramKind.PATH_PROBE, Transport.MAX_DATAGRAM_LENGTH);
+    sendPadded(link.slot, DatagramKind.PATH_PROBE, Transport.MAX_DATAGRAM_LENGTH, nowTicks);
   }
 
   /** Asks {@code slot} for a confirmation that says nothing about longer datagrams. */
   void sendShortProbe(int slot) {
-    sendPadded(slot, DatagramKind.PATH_PROBE, 0);
+    sendPadded(slot, DatagramKind.PATH_PROBE, 0, NO_TIMESTAMP);
   }
 
   /** Answers a test of {@code length} bytes from {@code slot}. */
-  void confirmPath(int slot, int length) {
-    sendPadded(slot, DatagramKind.PATH_CONFIRM, length);
+  void confirmPath(int slot, int length, int probeTicks) {
+    sendPadded(slot, DatagramKind.PATH_CONFIRM, length, probeTicks);
   }
 
-  /** Notes that the direct path of {@code link} carries {@code length} bytes in both directions. */
-  static void handleConfirmation(Link link, int length) {
+  /**
+   * Notes that the direct path of {@code link} carries {@code length} bytes in both directions. A
+   * late confirmation does not end a relay, because the link would stall again.
+   */
+  static void handleConfirmation(long nowNanos, Link link, int length, int probeTicks) {
+    if (link.hasRelay()
+        && probeTicks != NO_TIMESTAMP
+        && StreamHeader.toTicks(nowNanos) - probeTicks > MAX_DIRECT_RTT_TICKS) {
+      return;
+    }
+
     if (length == Transport.MAX_DATAGRAM_LENGTH) {
       link.condition = null;
       link.hasCarriedLongSegment = true;
@@ -163,8 +179,11 @@ final class DatagramSender {
     transmitInBaseLength(destinationSlot, pathWriter);
   }
 
-  private void sendPadded(int slot, DatagramKind kind, int length) {
+  private void sendPadded(int slot, DatagramKind kind, int length, int probeTicks) {
     writeEnvelope(pathWriter, slot, kind);
+    if (probeTicks != NO_TIMESTAMP) {
+      pathWriter.writeInt(probeTicks);
+    }
     while (pathWriter.getLength() < length) {
       pathWriter.writeByte(0);
     }

@@ -154,6 +154,15 @@ public final class LinkLayer implements Loop {
     return table.isShedding(table.getState().selfSlot());
   }
 
+  /** Returns whether this node admits under 1% of the requests, so that they are not its load. */
+  public boolean isAdmissionClosed() {
+    return table.backlog.node.share.getLevel(table.nowNanos) >= AdmitShare.CLOSED_LEVEL;
+  }
+
+  public long getReceivedDatagramCount() {
+    return table.counters.receivedDatagramCount;
+  }
+
   /** Sets how long the data loop's turns take at present. */
   public void setTurnNanos(long turnNanos) {
     gate.setTurnNanos(turnNanos);

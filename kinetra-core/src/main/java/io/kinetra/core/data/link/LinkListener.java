@@ -16,6 +16,6 @@ public interface LinkListener {
   /** Reports that the link to {@code slot} has stalled, then at most once a second while it is. */
   void onStalled(int slot);
 
-  /** Reports that {@code slot} has acknowledged new data, or confirmed a probe. */
+  /** Reports that {@code slot} has acknowledged new data or a probe on the direct path. */
   default void onRoundTrip(int slot) {}
 }

@@ -16,9 +16,12 @@ public enum DatagramKind {
   FORWARD,
   /** From a relay: the origin's address, then a whole {@link #STREAM} datagram. */
   FORWARDED,
-  /** Tests whether the direct path carries a datagram of this length: padding. */
+  /**
+   * Tests whether the direct path carries a datagram of this length: optionally the sender's ticks
+   * (int32), then padding.
+   */
   PATH_PROBE,
-  /** Answers a {@link #PATH_PROBE} on the direct path: padding up to the probe's length. */
+  /** Answers a {@link #PATH_PROBE} on the direct path: its ticks, then padding up to its length. */
   PATH_CONFIRM,
   /**
    * Half of a datagram that is too long for its path: twice the number of the split, plus one in

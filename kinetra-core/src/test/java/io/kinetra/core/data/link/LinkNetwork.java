@@ -48,6 +48,10 @@ final class LinkNetwork {
 
   long queueDropCount;
   boolean isMemoryShared;
+
+  /** The further delay of the datagrams from slot 0 to slot 1. */
+  long firstPathDelayNanos;
+
   DropRule dropRule = (from, to, length) -> false;
 
   private final PriorityQueue<Event> events =
@@ -138,6 +142,7 @@ final class LinkNetwork {
     byte[] lastDatagram = new byte[0];
     int lastSenderRefutation;
     int pathLimitCount;
+    int roundTripCount;
     View view;
     int refutation;
     long leaseExpiryNanos = Long.MAX_VALUE;
@@ -235,6 +240,7 @@ final class LinkNetwork {
             idleNanos
                 - nowNanos
                 + (isSharingMemory(destination) ? 0 : latencyNanos)
+                + (slot == 0 && receiver.slot == 1 ? firstPathDelayNanos : 0)
                 + random.nextLong(jitterNanos + 1);
         schedule(delayNanos, () -> receiver.receive(slot, datagram));
       } while (random.nextDouble() < duplicationRate);
@@ -249,6 +255,11 @@ final class LinkNetwork {
     public void onMessage(int senderSlot, int senderRefutation, WireReader message) {
       lastSenderRefutation = senderRefutation;
       handler.accept(senderSlot, message.readRawBytes(message.getRemaining()));
+    }
+
+    @Override
+    public void onRoundTrip(int peerSlot) {
+      roundTripCount++;
     }
 
     @Override

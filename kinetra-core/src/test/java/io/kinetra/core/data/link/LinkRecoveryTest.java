@@ -137,6 +137,43 @@ class LinkRecoveryTest {
   }
 
   @Test
+  void keepsItsRelayUntilTheDirectPathIsTimely() {
+    LinkNetwork network = new LinkNetwork(1, 3);
+    network.firstPathDelayNanos = 8 * SECOND;
+    for (int index = 0; index < 500; index++) {
+      network.schedule(
+          index * 100 * MILLISECOND, () -> network.getNode(0).sendMessage(1, new byte[1]));
+    }
+
+    network.runFor(30 * SECOND);
+    assertThat(network.getNode(0).stallTimes).isNotEmpty().allMatch(nanos -> nanos < 3 * SECOND);
+
+    network.firstPathDelayNanos = 0;
+    network.runFor(3 * SECOND);
+    long forwardedCount = countForwardedDatagrams(network);
+    network.runFor(20 * SECOND);
+    assertThat(countForwardedDatagrams(network)).isEqualTo(forwardedCount);
+    assertThat(network.getNode(1).messages).hasSize(500);
+  }
+
+  @Test
+  void reportsOnlyDirectRoundTripsAsProofOfAnOpenPort() {
+    LinkNetwork network = new LinkNetwork(1, 3);
+    network.dropRule = (from, to, length) -> from == 0 && to == 1;
+    for (int count = 1; count <= 3; count++) {
+      network.getNode(0).sendMessage(1, new byte[1]);
+      network.runFor(SECOND);
+      assertThat(network.getNode(1).messages).hasSize(count);
+    }
+    assertThat(network.getNode(0).roundTripCount).isZero();
+
+    network.getNode(0).sendMessage(2, new byte[1]);
+    network.runFor(SECOND);
+
+    assertThat(network.getNode(0).roundTripCount).isOne();
+  }
+
+  @Test
   void rejectsADeadIncarnationBehindARelay() {
     LinkNetwork network = new LinkNetwork(1, 3);
     network.dropRule = (from, to, length) -> from + to == 1;
