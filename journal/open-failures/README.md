@@ -8,14 +8,12 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | Seeds | Promise | What is known |
 |---|---|---|
 | 70000002786 | P2 | An observer without a quorum is itself paused for 71% of the time, and its probes age only while it runs |
-| 11130216058 | S7 | Three of seven members are 2.7 s away from the others, and pass their trials among themselves. They probably run no census, because they see no recent quorum. 20 of 20 seeds fail |
-| 11130201882 | S7 | Two sets of one-way delays leave every one of six members unimpaired. 11 of 20 seeds fail |
-| 11130207743 | S7 | One of three members reaches only one other, and loses 45% of what it sends in bursts. 6 of 20 seeds fail. Not examined |
-| 11130205498 | S7 | Members with bad paths compete for the leader's role for 10 s. 3 of 20 seeds fail |
-| 11100204523, 11100204989 | S7 | A host that is over 1,000 times slower reports progress just often enough to stay, while one of its names does not answer. 1 and 2 of 20 seeds fail |
 | Those that begin with 513 | P2, S7, S9 | Found on 70b7ec6e; not examined or rerun since |
-| `dense-711800`, `dense-620811-3` | S7 | Under `available`, a small view has a delayed member, and its joiners wait or are admitted too late. [Merging sides](../merging-sides.md) describes the `dense` schedules |
-| `dense-722656`, `dense-723132`, `dense-731889` | S7 | Under `available`. Not examined |
+| 11130207743, 51319900303 | S7 | Behind 45% bursty loss, or 1.4 s of jitter, a member passes just enough trials to stay. 12 and 43 of 60 seeds fail. [Unreachable names](../bug-unreachable-names.md) has the causes of all S7 rows |
+| 11100204523 | S7 | A name moves from one very slow host to the next, and each eviction takes 7 to 10 s. 1 of 100 seeds fails |
+| `dense-731889` | S7 | Under `available`, one of two members is behind a size filter, and stays until a third node has joined. Only its own seed of 261 fails |
+| `idle-minority-behind-size-filter` | S7 | 56 of 140 members receive only small datagrams. Each notices that only once it is called, so a name can move to another of them. 4 of 4 seeds fail |
+| 73000003611 | S7 | Five faults within 14 s, two of them at leaders, each delay the view that the last one needs. 5 of 30 seeds fail |
 | `split-views-under-jitter` | S7 | The faults of search seed 62000002801, under `available`. Drains, a second partition and a crash leave six connected nodes without a common view, at 380 ms of jitter. In the traced run, five found their own views 8 to 10 s after the crash, and the last merges after 13.7 s; a name is still unanswered at 15 s. 2 of 300 seeds fail, and 23 of 300 on 0.2.0 |
 
 On a machine whose data loops are starved for seconds, a message between two live nodes can take over 10 s. Moves then exceed their bound (S6), and a few one-way messages are dropped as
