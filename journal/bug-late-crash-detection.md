@@ -18,6 +18,9 @@
 | `crash-behind-long-delays` | 19 | 0 |
 | `crash-beside-slow-peers-in-a-split` | 29 | 0 |
 
+The starved nodes of the second schedule, which the checker does not judge, still take over 21 s. Of the three schedules with 1,000 nodes, only
+`seed-51318900007` was rerun, once and after the fix; it passes.
+
 **Failed attempts.** The first version gave these probes the usual quick and indirect retries unless the health was poor. At a round trip of 400 ms, each
 of 150 nodes then sent 568 datagrams a second, against 46 on a fast network. The second left out the quick retries. A lost first ping and a pause
 that began before the next then caused false suspicions, and 17 false deaths in a minute of 200 nodes. Now the probe does not age for 1.1 s after its first

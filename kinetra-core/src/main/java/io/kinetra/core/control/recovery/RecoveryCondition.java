@@ -2,7 +2,6 @@ package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.core.model.Quorums;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import java.util.ArrayList;
@@ -41,7 +40,7 @@ record RecoveryCondition(ClusterMemory memory, boolean isSeedListComplete, long 
     // One stale disk can show a view of one, as after a shutdown, while the cluster runs elsewhere.
     if (members.size() == 1
         && (nowNanos - startNanos < SEED_TIMEOUT_NANOS
-            || !hasFormerQuorum(store.listFormerMembers(), memberIds))) {
+            || !hasFormerMajority(store.listFormerMembers(), memberIds))) {
       if (!memory.hasResolvedSeeds()) {
         return Blocker.of(Blocker.Reason.SILENT_SEEDS, List.of());
       }
@@ -52,17 +51,13 @@ record RecoveryCondition(ClusterMemory memory, boolean isSeedListComplete, long 
         : Blocker.of(Blocker.Reason.MISSING_MEMBERS, missing.stream().distinct().toList());
   }
 
-  /**
-   * Returns whether a quorum of the nodes from which the view has shrunk to this one answers.
-   * Exactly half is one, because only one half has the last member. A single disk never is.
-   */
-  private boolean hasFormerQuorum(
+  /** Returns whether most of the nodes from which the view has shrunk to one member answer. */
+  private boolean hasFormerMajority(
       List<MemberRecord> formerMembers, Object2LongMap<NodeAddress> memberIds) {
     List<MemberRecord> members = new ArrayList<>(memory.getStore().listMembers());
     members.addAll(formerMembers);
-    int answerCount = members.size() - findMissing(members, List.of(), memberIds).size();
-    return answerCount > 1
-        && Quorums.isQuorum(answerCount, /* includesOldest= */ true, members.size());
+    return !formerMembers.isEmpty()
+        && 2 * findMissing(members, List.of(), memberIds).size() < members.size();
   }
 
   /** Members whose disks are copies share an id, and each of them needs a process of its own. */

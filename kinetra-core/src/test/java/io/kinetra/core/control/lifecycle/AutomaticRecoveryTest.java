@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recovery from the members' disks, with three seeds that are not declared complete. */
 class AutomaticRecoveryTest {
@@ -293,6 +294,9 @@ class AutomaticRecoveryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "F67: just after half of the nodes have left, a graceful stop needs every seed",
+      withExceptions = AssertionError.class)
   void continuesAfterAGracefulStopWithoutHalfOfItsFormerMembers() {
     ControlCluster cluster = ControlCluster.startFormed(1, 4);
     for (int index = 3; index >= 0; index--) {
@@ -303,6 +307,24 @@ class AutomaticRecoveryTest {
     restartWithOwnDisk(cluster, IntStream.of(0, 1));
 
     cluster.waitUntilConverged(30 * SECOND);
+  }
+
+  @Test
+  void recoversNoHalfOfAStoppedClusterBesideTheForcedRecoveryOfTheOther() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 4);
+    for (int index = 3; index >= 0; index--) {
+      cluster.get(index).submit(new ControlCommand.Drain());
+      cluster.runFor(2 * SECOND);
+    }
+    restartWithOwnDisk(cluster, IntStream.of(2, 3));
+    cluster.get(2).submit(new ControlCommand.Recover());
+    cluster.waitUntilConverged(15 * SECOND);
+
+    cluster.split(index -> index < 2);
+    restartWithOwnDisk(cluster, IntStream.of(0, 1));
+    cluster.runFor(20 * SECOND);
+
+    assertThat(cluster.listRunning(index -> index < 2)).noneMatch(ControlProcess::isLeased);
   }
 
   @Test
