@@ -14,6 +14,13 @@ public class Mailbox {
   /** The inputs that do not wait while the actor holds its messages. */
   private int ungatedCount;
 
+  private int awaitedCount;
+
+  /** Returns the number of inputs for which {@link Input#isAwaited} is true. */
+  public final int getAwaitedCount() {
+    return awaitedCount;
+  }
+
   public final int getCount() {
     return inputs.size();
   }
@@ -78,6 +85,7 @@ public class Mailbox {
   private void updateCounts(Input input, int sign) {
 
     byteCount += (long) sign * input.size;
+    awaitedCount += input.isAwaited() ? sign : 0;
     ungatedCount += input.isGated() ? 0 : sign;
   }
 }

@@ -119,6 +119,17 @@ class BacklogTest {
   }
 
   @Test
+  void answersWithin5SecondsAfterAPauseAt90PercentLoad() {
+    startLoad(900, 10);
+
+    cluster.pause(0).runFor(Duration.ofMillis(1_800)).resume(0).runFor(Duration.ofSeconds(5));
+    outcomes.clear();
+
+    assertAllHandledAfter(25);
+    assertThat(outcomes).isNotEmpty().allMatch(Outcome.Ok.class::isInstance);
+  }
+
+  @Test
   void dropsNothingAfterAHoldOf12Seconds() {
     startLoad(200, 50);
 

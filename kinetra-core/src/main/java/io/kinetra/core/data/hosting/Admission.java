@@ -20,6 +20,9 @@ final class Admission extends DataComponent {
   private static final int ACTOR_SHARE_DIVISOR = 4;
   private static final int SHEDDING_DIVISOR = 16;
 
+  /** Refusing the requests of a backlog does not shorten it if they are at most this part of it. */
+  private static final int REQUEST_SHARE_DIVISOR = 8;
+
   /** The part of its timeout that a reply may wait in its link. */
   static final int REPLY_WAIT_DIVISOR = 4;
 
@@ -85,7 +88,10 @@ final class Admission extends DataComponent {
   /** Returns whether {@code request} has waited so long that a refusal serves its caller better. */
   boolean isExpired(Delivery request) {
     long waitNanos = time.getNowNanos() - request.queuedNanos;
-    return waitNanos > maxDelayNanos && waitNanos > request.getTimeoutNanos() / 2;
+    long timeoutNanos = request.getTimeoutNanos();
+    return waitNanos > maxDelayNanos
+        && waitNanos
+            > (request.isBehindBacklog ? getMaxBacklogWaitNanos(request) : timeoutNanos / 2);
   }
 
   /**
@@ -122,12 +128,32 @@ final class Admission extends DataComponent {
     if (delayNanos > request.getTimeoutNanos() / 4
         && (delayNanos > maxDelayNanos / 2
             || (mailbox != null && mailbox.isShedding && hasStandingQueue(actor)))) {
+      if (mailbox != null && canWaitForBacklog(mailbox, request, delayNanos)) {
+        request.isBehindBacklog = true;
+        return true;
+      }
       if (mailbox != null && !mailbox.isGateClosed) {
         mailbox.isShedding = true;
       }
       return false;
     }
     return true;
+  }
+
+  /** One-way messages that have only waited are not dropped, and a busy actor catches up slowly. */
+  private boolean canWaitForBacklog(ActorMailbox mailbox, Delivery request, long delayNanos) {
+    return mailbox.trend != null
+        && mailbox.trend.isShrinking()
+        && !mailbox.isGateClosed
+        && mailbox.getAwaitedCount() < mailbox.getCount() / REQUEST_SHARE_DIVISOR
+        && Math.max(delayNanos, mailbox.estimateWorkNanos()) <= getMaxBacklogWaitNanos(request);
+  }
+
+  /** Leaves the rest of the timeout to the network. */
+  private long getMaxBacklogWaitNanos(Delivery request) {
+    long timeoutNanos =
+        request.getTimeoutNanos() > 0 ? request.getTimeoutNanos() : requestTimeoutNanos;
+    return timeoutNanos - timeoutNanos / REPLY_WAIT_DIVISOR;
   }
 
   /**

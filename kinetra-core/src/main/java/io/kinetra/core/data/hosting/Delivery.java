@@ -16,6 +16,10 @@ final class Delivery extends Input.Message {
 
   private final int hostGeneration;
   boolean isAnswered;
+
+  /** Whether this request was admitted to wait for a backlog of one-way messages. */
+  boolean isBehindBacklog;
+
   @Nullable OwedReply owedReply;
 
   Delivery(ClusterState state, int callerSlot, Envelope envelope, boolean hasCaller) {
