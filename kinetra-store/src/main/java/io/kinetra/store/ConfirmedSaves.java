@@ -21,7 +21,7 @@ final class ConfirmedSaves {
       "SELECT (fencing_token, sequence) >= (?, ?) FROM kinetra_checkpoint_v1 WHERE kind = ? AND name = ?";
 
   /** {@code write} is kept without its state. */
-  private record Save(Write write, boolean isDeletion) {
+  record Save(Write write, boolean isDeletion) {
     boolean hasNameOf(Writer writer) {
       return write.writer().kind().equals(writer.kind())
           && write.writer().name().equals(writer.name());
@@ -59,9 +59,10 @@ final class ConfirmedSaves {
    * Returns whether the database has each save, or a later claim or save of its name. An absent row
    * counts as purged by an operator if {@code isSameOrigin}, or if its checkpoint was deleted.
    */
-  boolean areAllStored(SqlDialect dialect, Connection connection, boolean isSameOrigin)
+  static boolean areAllStored(
+      List<Save> saves, SqlDialect dialect, Connection connection, boolean isSameOrigin)
       throws SQLException {
-    for (Save save : listSaves()) {
+    for (Save save : saves) {
       Write write = save.write();
       List<Boolean> rows =
           dialect.query(
@@ -80,7 +81,7 @@ final class ConfirmedSaves {
     return true;
   }
 
-  private synchronized List<Save> listSaves() {
+  synchronized List<Save> listSaves() {
     return List.copyOf(savesByIndex.values());
   }
 }

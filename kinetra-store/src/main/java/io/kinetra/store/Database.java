@@ -131,6 +131,7 @@ final class Database implements Service, AutoCloseable {
   public synchronized void start(NodeEnvironment environment) {
     nodes.add(environment);
     isStopped = false;
+    verifier.registration.stoppedWriters.directory = environment.dataDirectory();
   }
 
   @Override
@@ -172,7 +173,7 @@ final class Database implements Service, AutoCloseable {
     closePool();
   }
 
-  /** A row that stays behind expires, so a database that is down delays the stop only briefly. */
+  /** If the database is down, the next process of this node removes the row. */
   private void removeRegistration(DataSource source) {
     FutureTask<Boolean> removal =
         new FutureTask<>(
@@ -191,6 +192,9 @@ final class Database implements Service, AutoCloseable {
       removal.get(DEREGISTRATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
       removal.cancel(true);
+      verifier.registration.stoppedWriters.addEntry(
+          new StoppedWriters.Entry(
+              verifier.registration.name, verifier.confirmedSaves.listSaves()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -105,7 +105,8 @@ final class StoreVerifier {
       Verified previous = verified;
       boolean isSameOrigin =
           previous != null && previous.identity().origin().equals(identity.origin());
-      if (confirmedSaves.areAllStored(dialect, connection, isSameOrigin)) {
+      if (ConfirmedSaves.areAllStored(
+          confirmedSaves.listSaves(), dialect, connection, isSameOrigin)) {
         return;
       }
       SqlDialect guarded = dialect.withIdentity(identity);

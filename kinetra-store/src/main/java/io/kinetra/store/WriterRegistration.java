@@ -25,8 +25,8 @@ final class WriterRegistration {
   private static final long RENEWAL_INTERVAL_MILLIS = 3_000;
   private static final String EXPIRY_SQL = NOW_SQL + " + " + 10 * RENEWAL_INTERVAL_MILLIS;
 
-  private final String name =
-      "pid " + ProcessHandle.current().pid() + " (" + UUID.randomUUID() + ")";
+  final StoppedWriters stoppedWriters = new StoppedWriters();
+  final String name = "pid " + ProcessHandle.current().pid() + " (" + UUID.randomUUID() + ")";
 
   /** Ends with the verified timeline, or is empty if the database keeps no registrations. */
   private volatile String kind = "";
@@ -55,6 +55,7 @@ final class WriterRegistration {
       return;
     }
     deleteRows(dialect, connection, IS_EARLIER_SQL + " AND host = ?", kind, name);
+    stoppedWriters.verifyEntries(dialect, connection);
     List<String> names =
         dialect.query(
             connection,
@@ -105,6 +106,11 @@ final class WriterRegistration {
 
   void removeRow(SqlDialect dialect, Connection connection) throws SQLException {
     deleteRows(dialect, connection, "kind = ? AND host = ?", kind, name);
+  }
+
+  static void removeRowsOf(SqlDialect dialect, Connection connection, String name)
+      throws SQLException {
+    deleteRows(dialect, connection, IS_WRITER_SQL + " AND host = ?", name);
   }
 
   /** Removes all rows before {@code timeline}, once a loss is known and they could add nothing. */

@@ -5,13 +5,16 @@ import static io.kinetra.system.StoreFaultTest.getService;
 import static io.kinetra.system.StoreFaultTest.save;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.NodeEnvironment;
 import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.store.JdbcCheckpointStore;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -120,6 +123,23 @@ class StoreRollbackTest {
     failOver();
 
     waitUntil(() -> describeLoad(reader).equals("[2]"));
+  }
+
+  @Test
+  void continuesIfAWriterRestartsWithTheNewServersUrl(@TempDir Path directory) throws Exception {
+    NodeEnvironment node = new NodeEnvironment(directory, true, () -> 1);
+    try (JdbcCheckpointStore before = JdbcCheckpointStore.open(primary.getUrl());
+        JdbcCheckpointStore after = JdbcCheckpointStore.open(standby.getUrl())) {
+      getService(before).start(node);
+      assertThat(save(before, "a", 2)).isTrue();
+      stopStandby();
+      failOver();
+
+      getService(before).stop(node);
+      getService(after).start(node);
+
+      assertThat(describeLoad(after)).isEqualTo("[2]");
+    }
   }
 
   @Test
