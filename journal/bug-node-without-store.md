@@ -21,7 +21,12 @@ That also corrects a drain or a `LOCAL` creation that puts an actor on a node wi
 | Drain and exit | It ends a working gateway and voter, and the actors that need no store |
 | Ask, and move only the store's actors | Chosen |
 
-**Tests.** `UnusableStoreTest` and `StoreOnNodesTest`.
+The first version forced the move of every actor that still refused requests after 12 s. An independent model-run test then cut one node off for 14 s:
+ten debits moved and were saved, but their held credits became dead letters, and ten timers ended. Now an actor moves only if it loses neither.
 
-**Cost.** Nodes that start during an outage of the database delegate each start until it ends, and `cluster restart` stops then. If one node's outage lasts
-over 12 s, the messages that its actors hold become dead letters. There are two new message types, which a node of 0.2.0 counts as malformed and ignores.
+**Still open.** The other actors stay unavailable until the node reaches the store or is drained. Their held outputs would have to move with the state.
+
+**Tests.** `UnusableStoreTest`, with the open case as an expected failure, and `StoreOnNodesTest`.
+
+**Cost.** Nodes that start during an outage of the database delegate each start until it ends, and `cluster restart` stops then. What an `onStop` sends in such a move becomes
+a dead letter if it must wait for a write. There are two new message types, which a node of 0.2.0 counts as malformed and ignores.

@@ -120,12 +120,12 @@ final class CheckpointSession implements ActorLocal {
         tryCheckClaim(
             failure -> {
               if (failure != null) {
-                context.schedule(retryNanos, retry);
+                StoreTimers.scheduleTimer(context, retryNanos, retry);
               }
               callback.complete(failure);
             });
     if (!isStarted) {
-      context.schedule(retryNanos, retry);
+      StoreTimers.scheduleTimer(context, retryNanos, retry);
     }
   }
 

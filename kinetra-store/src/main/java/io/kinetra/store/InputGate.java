@@ -51,7 +51,7 @@ final class InputGate {
 
   void setStoreOverdue(String cause) {
     if (storeTimer == null) {
-      storeTimer = context.schedule(STORE_TIMEOUT_NANOS, this::handleTimeout);
+      storeTimer = StoreTimers.scheduleTimer(context, STORE_TIMEOUT_NANOS, this::handleTimeout);
       context.getLocal(StoreClaim.class, StoreClaim::new).isRefusingRequests = true;
     }
     if (!hasTimedOut && !cause.equals(overdueCause)) {

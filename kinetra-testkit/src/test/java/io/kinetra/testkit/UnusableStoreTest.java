@@ -5,18 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Placement;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.DurableKind;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node has another store than the cluster's, or cannot reach it. */
 class UnusableStoreTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final long DELAYED_BONUS = 100;
+
+  /** Passes a negative amount to "bank", and adds {@link #DELAYED_BONUS} again by a timer. */
   private static final ActorKind<Long, Long> COUNTER =
       DurableKind.<Long, Long, Long>of(
               "counter",
@@ -27,6 +33,11 @@ class UnusableStoreTest {
               () ->
                   (context, amount, reply) -> {
                     context.persist(context.getState() + amount);
+                    if (amount < 0) {
+                      context.tell(context.getSelf().kind().getRef("bank"), -amount);
+                    } else if (amount == DELAYED_BONUS) {
+                      context.schedule(TIMEOUT, () -> context.persist(context.getState() + amount));
+                    }
                     reply.send(context.getState());
                   })
           .toKind();
@@ -115,6 +126,42 @@ class UnusableStoreTest {
                   .mapToObj(index -> cluster.ask(0, COUNTER.getRef("c" + index), 0L)))
           .allMatch(outcome -> outcome instanceof Outcome.Ok<Long> ok && ok.value() == 2);
       assertThat(countFailedCalls(cluster.runFor(Duration.ofSeconds(60)), 200)).isZero();
+    }
+  }
+
+  private void isolateAPayerAndAnActorWithATimer(SimulatedCluster cluster) {
+    cluster.create(3, COUNTER.getRef("payer"), Placement.LOCAL);
+    cluster.create(3, COUNTER.getRef("timed"), Placement.LOCAL);
+    cluster.runFor(Duration.ofMillis(100));
+    storeOfNode3.isDown = true;
+    cluster.ask(0, COUNTER.getRef("payer"), -10L);
+    cluster.ask(0, COUNTER.getRef("timed"), DELAYED_BONUS);
+    cluster.runFor(Duration.ofSeconds(15));
+  }
+
+  @Test
+  void keepsTheHeldMessagesAndTimersOfAMemberThatAloneLosesItsStore() {
+    try (SimulatedCluster cluster = startCluster(1)) {
+      isolateAPayerAndAnActorWithATimer(cluster);
+
+      storeOfNode3.isDown = false;
+      cluster.runFor(TIMEOUT);
+
+      assertThat(List.of("payer", "bank", "timed"))
+          .map(name -> ((Outcome.Ok<Long>) cluster.ask(0, COUNTER.getRef(name), 0L)).value())
+          .containsExactly(-10L, 10L, 2 * DELAYED_BONUS);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F55: held outputs and timers cannot move with an unsaved state",
+      withExceptions = AssertionError.class)
+  void routesAroundAMemberWithoutItsStoreWhoseActorHoldsAMessage() {
+    try (SimulatedCluster cluster = startCluster(1)) {
+      isolateAPayerAndAnActorWithATimer(cluster);
+
+      assertThat(cluster.ask(0, COUNTER.getRef("payer"), 0L)).isInstanceOf(Outcome.Ok.class);
     }
   }
 

@@ -306,8 +306,10 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   }
 
   int getPendingCallCount() {
-    return pendingCallCount
-        - (extras == null || extras.claim == null ? 0 : extras.claim.periodicCallCount);
+    StoreClaim claim = findStoreClaim();
+    return claim != null && claim.canAbandonCalls()
+        ? 0
+        : pendingCallCount - (claim == null ? 0 : claim.periodicCallCount);
   }
 
   @Override
@@ -320,7 +322,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
    * move.
    */
   boolean isOwingReply() {
-    return hasHoldOrCaller(0);
+    StoreClaim claim = findStoreClaim();
+    return claim != null && claim.canAbandonCalls() ? mayNeedTimers() : hasHoldOrCaller(0);
   }
 
   /** Like {@link #isOwingReply()}, except for a hold that only the store's answer ends. */

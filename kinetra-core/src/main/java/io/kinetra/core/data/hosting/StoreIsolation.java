@@ -30,9 +30,7 @@ final class StoreIsolation extends DataComponent {
   /** After a common outage, members reconnect at different times. */
   private static final long RECONNECT_ALLOWANCE_NANOS = 5_000_000_000L;
 
-  /** The latest time for a move that still ends within the 15 s in which a name must answer. */
-  private static final long FORCED_MOVE_DELAY_NANOS = 12_000_000_000L;
-
+  private static final long DECLINE_REST_NANOS = 3_000_000_000L;
   private static final long CONFIRMATION_VALIDITY_NANOS = 2_000_000_000;
   private static final long MOVE_WAIT_NANOS = 10_000_000;
   private static final long PREPARATION_TIMEOUT_NANOS = 2_000_000_000;
@@ -43,13 +41,14 @@ final class StoreIsolation extends DataComponent {
   /** When each member has last confirmed its store, during this node's silence. */
   private final Int2LongOpenHashMap confirmationNanosBySlot = new Int2LongOpenHashMap(0);
 
-  /** They are asked again only once they refuse requests. */
+  /** They are asked again at {@link #restEndNanos}. */
   private final ObjectOpenHashSet<HostedActor> decliningActors = new ObjectOpenHashSet<>(0);
 
   /** The members whose queries the next probe answers. */
   private IntSet queryingSlots = new IntArraySet();
 
   private long firstConfirmationNanos;
+  private long restEndNanos = Long.MIN_VALUE;
   private int queryCount;
   private boolean isProbing;
 
@@ -93,8 +92,10 @@ final class StoreIsolation extends DataComponent {
       sendQueries();
     }
     if (isIsolated) {
-      moveActors(silenceNanos >= FORCED_MOVE_DELAY_NANOS);
-    } else {
+      moveActors();
+    }
+    if (nowNanos >= restEndNanos) {
+      restEndNanos = nowNanos + DECLINE_REST_NANOS;
       decliningActors.clear();
     }
   }
@@ -137,39 +138,35 @@ final class StoreIsolation extends DataComponent {
     }
   }
 
-  /**
-   * An actor that still answers moves only if it loses nothing. One that refuses requests moves as
-   * in a drain: with its unsaved state, but without the outputs that wait for that.
-   */
-  private void moveActors(boolean mayForce) {
+  /** Moves the actors that lose nothing by it: no timer, watch, call or held output. */
+  private void moveActors() {
     for (HostedActor actor : runtime.registrar.listAll()) {
       if (runtime.departures.getPendingCount() >= MAX_PENDING_COUNT) {
         return;
       }
       StoreClaim claim = actor.activation.findStoreClaim();
-      boolean isBlocked = claim != null && claim.isRefusingRequests;
-      boolean mayMove =
-          isBlocked
-              ? mayForce
-              : claim != null
-                  && !decliningActors.contains(actor)
-                  && !runtime.kinds.isWatchedByActor(actor.getKey());
-      if (mayMove && actor.isRunning() && !actor.isInTransit()) {
-        startMove(actor, isBlocked ? Urgency.FORCED : Urgency.OPTIONAL);
+      if (claim != null
+          && actor.isRunning()
+          && !actor.isInTransit()
+          && !decliningActors.contains(actor)
+          && !runtime.kinds.isWatchedByActor(actor.getKey())) {
+        startMove(actor, claim);
       }
     }
   }
 
-  private void startMove(HostedActor actor, Urgency urgency) {
+  private void startMove(HostedActor actor, StoreClaim claim) {
     int target = runtime.hosts.selectHost(actor.getKey(), confirmationNanosBySlot::containsKey);
     if (target >= 0) {
+      claim.isLeavingIsolatedNode = true;
       runtime.departures.startMove(
           actor,
           target,
           MoveCause.DRAIN,
-          new HandOverRequest(Mode.MOVE, urgency, MOVE_WAIT_NANOS, false),
+          new HandOverRequest(Mode.MOVE, Urgency.OPTIONAL, MOVE_WAIT_NANOS, false),
           PREPARATION_TIMEOUT_NANOS,
           result -> {
+            claim.isLeavingIsolatedNode = false;
             if (result == MoveResult.BUSY || result == MoveResult.IMMOVABLE) {
               decliningActors.add(actor);
             }
