@@ -174,7 +174,7 @@ final class Database implements Service, AutoCloseable {
   }
 
   /** If the database is down, the next process of this node removes the row. */
-  private void removeRegistration(DataSource source) {
+  private boolean tryRemoveRegistration(DataSource source) {
     FutureTask<Boolean> removal =
         new FutureTask<>(
             () -> {
@@ -189,21 +189,23 @@ final class Database implements Service, AutoCloseable {
             });
     startDaemon(removal);
     try {
-      removal.get(DEREGISTRATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      return removal.get(DEREGISTRATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
       removal.cancel(true);
-      verifier.registration.stoppedWriters.addEntry(
-          new StoppedWriters.Entry(
-              verifier.registration.name, verifier.confirmedSaves.listSaves()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    return false;
   }
 
   private void closePool() {
-    if (dataSource != null && verifier.registration.isActive()) {
-      removeRegistration(dataSource);
+    WriterRegistration registration = verifier.registration;
+    // An outage may have discarded the pool.
+    if (registration.isActive() && (dataSource == null || !tryRemoveRegistration(dataSource))) {
+      registration.stoppedWriters.addEntry(
+          new StoppedWriters.Entry(registration.name, verifier.confirmedSaves.listSaves()));
     }
+    registration.stoppedWriters.directory = null;
     if (dataSource instanceof SqlitePool pool) {
       pool.checkpointLog();
     }

@@ -135,6 +135,9 @@ class StoreRollbackTest {
       stopStandby();
       failOver();
 
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThat(StoreFaultTest.trySave(before, "a", 3)).isFalse(); // The pool becomes empty.
+      }
       getService(before).stop(node);
       getService(after).start(node);
 
