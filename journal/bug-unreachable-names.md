@@ -46,6 +46,7 @@ None had a violation, before or after the first version of these fixes.
 
 - A host that is hundreds of times slower, and a minority behind a long delay, are evicted where they used to stay. Their plain actors lose their state.
 - A large census with a lost full-size trial sends up to 6 full-size pings per tick, and 32 behind a size filter.
+- `available-deaf-leader-of-two` fails S7 in 5 of 60 seeds, and in 1 of 60 without these fixes. Whether they cause that was not determined.
 
 ## What is left
 
