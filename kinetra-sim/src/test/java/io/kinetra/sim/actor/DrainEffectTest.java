@@ -109,6 +109,16 @@ class DrainEffectTest {
 
   @Test
   void waitsForBusyActorsAndForLastEffectsAtTheSameTime() {
+    assertThat(countActorsInDrain(500, Duration.ofSeconds(22))).isZero();
+  }
+
+  @Test
+  void stopsAllIdleActorsAtOnceIfTheirLastEffectsFitTheQueue() {
+    assertThat(countActorsInDrain(16_384, Duration.ofSeconds(2))).isLessThanOrEqualTo(40);
+  }
+
+  /** Drains one of two nodes with 760 rooms and 40 pollers, whose effects never end. */
+  private static int countActorsInDrain(int queueCapacity, Duration duration) {
     AsyncEffectHandler<Long, Long> hangingHandler = input -> new CompletableFuture<>();
     SimulatedCluster cluster =
         SimulatedCluster.builder(1, 2)
@@ -119,7 +129,7 @@ class DrainEffectTest {
                         .addKind(POLLER)
                         .addEffect(WRITE, hangingHandler)
                         .addEffect(POLL, hangingHandler))
-            .setConfig(ExecutorConfig.EFFECT_QUEUE_CAPACITY.name(), "500")
+            .setConfig(ExecutorConfig.EFFECT_QUEUE_CAPACITY.name(), Integer.toString(queueCapacity))
             .start();
     cluster.execute(
         0,
@@ -127,9 +137,8 @@ class DrainEffectTest {
             IntStream.range(0, 800)
                 .forEach(i -> system.tell((i % 20 == 0 ? POLLER : ROOM).getRef("actor-" + i), 0L)));
 
-    cluster.runFor(Duration.ofSeconds(1)).leave(1).runFor(Duration.ofSeconds(22));
-
-    assertThat(cluster.getProcess(1).getDataLoop().getActorCount()).isZero();
+    cluster.runFor(Duration.ofSeconds(1)).leave(1).runFor(duration);
+    return cluster.getProcess(1).getDataLoop().getActorCount();
   }
 
   @Test

@@ -27,6 +27,10 @@ import java.util.stream.Stream;
  * service that hangs holds back only its own calls.
  */
 public final class Effects extends DataComponent {
+
+  /** A drain waits from this part of a limit on; the rest is for the actors that are stopping. */
+  private static final int FINAL_CALL_DIVISOR = 8;
+
   /** An asynchronous handler needs no thread while it waits. */
   private static final int DEFAULT_ASYNC_CONCURRENCY = 256;
 
@@ -192,12 +196,15 @@ public final class Effects extends DataComponent {
         .anyMatch(invocation -> invocation.call.caller != null && invocation.call.outcome == null);
   }
 
-  /** Returns whether the latest waiting call of some effect is that of an actor that has ended. */
+  /**
+   * Returns whether some effect fills up, and its latest waiting call is that of an ended actor.
+   */
   boolean hasWaitingFinalCall() {
     return queues.values().stream()
         .anyMatch(
             queue ->
                 !queue.waiting.isEmpty()
+                    && !hasCapacity(queue, FINAL_CALL_DIVISOR)
                     && queue.waiting.last().call.caller instanceof HostedActor actor
                     && actor.isEnded());
   }
@@ -236,14 +243,18 @@ public final class Effects extends DataComponent {
 
   /** Returns whether {@link #start} would accept {@code call}, whose effect this node must have. */
   boolean hasCapacity(Call<?> call) {
-    return hasCapacity(Objects.requireNonNull(queues.get(call.getEffect().name())));
+    return hasCapacity(Objects.requireNonNull(queues.get(call.getEffect().name())), 1);
   }
 
-  /** An effect keeps its equal part of the node's limit, however many calls the others have. */
-  private boolean hasCapacity(EffectQueue queue) {
-    return (pendingCount < maxPendingCount || queue.pendingCount < maxPendingCount / queues.size())
-        && queue.waiting.size() < maxWaitingCount
-        && queue.byteCount < maxBytes;
+  /**
+   * Returns whether {@code queue} is below its limits divided by {@code divisor}. An effect keeps
+   * its equal part of the node's limit, however many calls the others have.
+   */
+  private boolean hasCapacity(EffectQueue queue, int divisor) {
+    int pendingLimit = maxPendingCount / divisor;
+    return (pendingCount < pendingLimit || queue.pendingCount < pendingLimit / queues.size())
+        && queue.waiting.size() < maxWaitingCount / divisor
+        && queue.byteCount < maxBytes / divisor;
   }
 
   /** Starts or queues {@code call}. */
@@ -253,7 +264,7 @@ public final class Effects extends DataComponent {
       call.finish(new Outcome.Refused<>(Refusal.UNKNOWN_KIND));
     } else if (isClosed && !queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
       call.finish(new Outcome.Refused<>(Refusal.UNAVAILABLE, "the node is leaving"));
-    } else if (!hasCapacity(queue)) {
+    } else if (!hasCapacity(queue, 1)) {
       queue.failedCount++;
       reportIfFinal(call);
       call.finish(
