@@ -52,14 +52,14 @@ final class BacklogMonitor {
     this.counters = counters;
   }
 
-  void addRoundTrip(long nowNanos, long rttNanos, boolean isRemote, boolean isPeerShedding) {
+  void addRoundTrip(long nowNanos, long rttNanos, boolean isRemote, boolean hasOtherCause) {
     if (!isRemote) {
       localRttNanos = rttNanos;
       return;
     }
     remoteRttNanos = rttNanos;
-    if (isPeerShedding) {
-      return; // Its own queue explains the delay.
+    if (hasOtherCause) {
+      return; // The peer's own queue, or an earlier one, explains the delay.
     }
     minSampleNanos = Math.min(minSampleNanos, rttNanos);
     sampleStartNanos = sampleCount++ == 0 ? nowNanos : sampleStartNanos;

@@ -184,8 +184,13 @@ final class DatagramReceiver {
     // The echo is unset until the peer has received something.
     int rttTicks = StreamHeader.toTicks(nowNanos) - streamHeader.echo;
     if (streamHeader.echo != streamHeader.timestamp && rttTicks >= 0) {
+      // On a link that has been idle, the echo includes the delay of a datagram sent long ago.
+      boolean isEchoStale = link.queue == null && link.path.isStale(StreamHeader.toTicks(nowNanos));
       table.backlog.addRoundTrip(
-          nowNanos, StreamHeader.toNanos(rttTicks), link.isRemote, streamHeader.nodeLevel > 0);
+          nowNanos,
+          StreamHeader.toNanos(rttTicks),
+          link.isRemote,
+          /* hasOtherCause= */ streamHeader.nodeLevel > 0 || isEchoStale);
     }
     boolean isShedding = streamHeader.nodeLevel + streamHeader.networkLevel > 0;
     if (isShedding || link.peerNetworkShare != null) {

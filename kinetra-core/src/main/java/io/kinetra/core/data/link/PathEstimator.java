@@ -88,9 +88,13 @@ final class PathEstimator {
     minRttTicks = Math.min(minRttTicks, isDelayForeign ? smoothedRttTicks : ticks);
   }
 
+  boolean isStale(int nowTicks) {
+    return Integer.compareUnsigned(nowTicks - lastSampleTicks, STALE_SAMPLE_TICKS) > 0;
+  }
+
   /** Lowers an old estimate to the node's average, since a rarely used link corrects it slowly. */
   void expireEstimate(int nowTicks, PathEstimator average) {
-    if (Integer.compareUnsigned(nowTicks - lastSampleTicks, STALE_SAMPLE_TICKS) > 0) {
+    if (isStale(nowTicks)) {
       smoothedRttTicks = Math.min(smoothedRttTicks, average.smoothedRttTicks);
       rttDeviationTicks = Math.min(rttDeviationTicks, average.rttDeviationTicks);
     }
