@@ -8,7 +8,7 @@ Replies and the messages of moves waited behind them. The slow recovery of route
 
 **Fix.** While the routers' path sheds one-way messages, all peers on a machine share one burst.
 
-**Test.** `scenarios/regressions/starved-machines.yaml`, unchanged. Its seed had 10 violations and 34,616 pending messages, and now has none of either, like the next two seeds.
+**Test.** `OpenFailureTest.completesEveryMoveOnStarvedMachines`. The schedule stays open, because it still ends requests as `unknown` in moves (F83). Its seed had 10 late moves and 34,616 pending messages, and now has none of either, like the next two seeds.
 
 **Cost.** Behind an overloaded router, `tell` is refused as `OVERLOADED` sooner.
 

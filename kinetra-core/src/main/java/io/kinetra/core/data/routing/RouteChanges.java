@@ -37,7 +37,7 @@ final class RouteChanges extends DataComponent {
   private static final int MAX_ONE_WAY_ATTEMPT_COUNT = 166;
 
   /** A request with less than this part of its timeout left is refused, lest it end unknown. */
-  private static final int MIN_REMAINING_TIMEOUT_DIVISOR = 2;
+  private static final int MIN_REMAINING_TIMEOUT_DIVISOR = 3;
 
   private static final int HELD_OVERHEAD_BYTES = 128;
   private static final Outcome.Refused<?> OVERLOADED = new Outcome.Refused<>(Refusal.OVERLOADED);
