@@ -9,11 +9,10 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Watcher;
-import io.kinetra.scenario.NetworkSpec;
-import java.time.Duration;
 import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.NetworkSpec;
 import io.kinetra.scenario.Selection;
-
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -126,23 +125,31 @@ class LargeReplyOverloadTest {
   }
 
   @Test
-void fillsALinkWhoseDelayComesAndGoes() {
- SimulatedCluster cluster = SimulatedCluster.builder(1, 2).addApplication(builder -> builder.addKind(KIND)).start();
- cluster.create(0, KIND.getRef("file"), Placement.LOCAL);
- List<Outcome<byte[]>> outcomes = new ArrayList<>();
- cluster.execute(1, system -> system.scheduleAtFixedRate(Duration.ofMillis(50), (skippedCount, latenessNanos) -> system.ask(KIND.getRef("file"), 200_000L, outcomes::add)));
+  void fillsALinkWhoseDelayComesAndGoes() {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(1, 2).addApplication(builder -> builder.addKind(KIND)).start();
+    cluster.create(0, KIND.getRef("file"), Placement.LOCAL);
+    List<Outcome<byte[]>> outcomes = new ArrayList<>();
+    cluster.execute(
+        1,
+        system ->
+            system.scheduleAtFixedRate(
+                Duration.ofMillis(50),
+                (skippedCount, latenessNanos) ->
+                    system.ask(KIND.getRef("file"), 200_000L, outcomes::add)));
 
- for (int period = 0; period < 20; period++) {
-  cluster.inject(new FaultEffect.Delay(30_000_000, 0, Selection.ALL, Selection.ALL));
-  cluster.runFor(Duration.ofMillis(500)).heal();
-  cluster.inject(new FaultEffect.Delay(3_000_000, 0, Selection.ALL, Selection.ALL));
-  cluster.runFor(Duration.ofMillis(30)).heal();
- }
+    for (int period = 0; period < 20; period++) {
+      cluster.inject(new FaultEffect.Delay(30_000_000, 0, Selection.ALL, Selection.ALL));
+      cluster.runFor(Duration.ofMillis(500)).heal();
+      cluster.inject(new FaultEffect.Delay(3_000_000, 0, Selection.ALL, Selection.ALL));
+      cluster.runFor(Duration.ofMillis(30)).heal();
+    }
 
- assertThat(outcomes.stream().filter(Outcome.Ok.class::isInstance).count()).isGreaterThan(outcomes.size() * 7L / 10);
-}
+    assertThat(outcomes.stream().filter(Outcome.Ok.class::isInstance).count())
+        .isGreaterThan(outcomes.size() * 7L / 10);
+  }
 
-private static void downloadRepeatedly(ActorSystem system) {
+  private static void downloadRepeatedly(ActorSystem system) {
     system.ask(KIND.getRef("file"), 30_000L, outcome -> downloadRepeatedly(system));
   }
 

@@ -350,25 +350,27 @@ class DrainStateTest {
   }
 
   @ParameterizedTest(name = "delayMillis={0}, periodMillis={1}")
-@CsvSource({"30,200", "15,100", "30,500"})
-void fillsALinkWhoseDelayComesAndGoes(long delayMillis, long periodMillis) {
- try (SimulatedCluster cluster = createBuilder().setConfig("placement.enabled", "false").start()) {
-  createBuffers(cluster, 300, 200_000);
+  @CsvSource({"30,200", "15,100", "30,500"})
+  void fillsALinkWhoseDelayComesAndGoes(long delayMillis, long periodMillis) {
+    try (SimulatedCluster cluster =
+        createBuilder().setConfig("placement.enabled", "false").start()) {
+      createBuffers(cluster, 300, 200_000);
 
-  cluster.leave(1);
-  for (long millis = 0; millis < 12_000; millis += periodMillis) {
-   cluster.inject(new FaultEffect.Delay(delayMillis * 1_000_000, 0, Selection.ALL, Selection.ALL));
-   cluster.runFor(Duration.ofMillis(periodMillis)).heal();
-   cluster.inject(new FaultEffect.Delay(3_000_000, 0, Selection.ALL, Selection.ALL));
-   cluster.runFor(Duration.ofMillis(30)).heal();
+      cluster.leave(1);
+      for (long millis = 0; millis < 12_000; millis += periodMillis) {
+        cluster.inject(
+            new FaultEffect.Delay(delayMillis * 1_000_000, 0, Selection.ALL, Selection.ALL));
+        cluster.runFor(Duration.ofMillis(periodMillis)).heal();
+        cluster.inject(new FaultEffect.Delay(3_000_000, 0, Selection.ALL, Selection.ALL));
+        cluster.runFor(Duration.ofMillis(30)).heal();
+      }
+
+      assertThat(cluster.isRunning(1)).isFalse();
+      assertThat(moves.lostNames).isEmpty();
+    }
   }
 
-  assertThat(cluster.isRunning(1)).isFalse();
-  assertThat(moves.lostNames).isEmpty();
- }
-}
-
-private void drainMediumStates(long delayNanos, Duration timeout) {
+  private void drainMediumStates(long delayNanos, Duration timeout) {
     try (SimulatedCluster cluster =
         createBuilder().setConfig("placement.enabled", "false").start()) {
       createBuffers(cluster, 300, 200_000);

@@ -123,13 +123,14 @@ class OpenFailureTest {
   }
 
   /** The schedule's row is for another bug. */
-@Test
-void completesEveryMoveOnStarvedMachines() {
- assertThat(REPORTS_BY_SCHEDULE.get("starved-machines").violations()).noneMatch(violation -> violation.message().contains("no activation began with it"));
- assertThat(REPORTS_BY_SCHEDULE.get("starved-machines").oneWayMessages().pending()).isZero();
-}
+  @Test
+  void completesEveryMoveOnStarvedMachines() {
+    assertThat(REPORTS_BY_SCHEDULE.get("starved-machines").violations())
+        .noneMatch(violation -> violation.message().contains("no activation began with it"));
+    assertThat(REPORTS_BY_SCHEDULE.get("starved-machines").oneWayMessages().pending()).isZero();
+  }
 
-@Test
+  @Test
   void coversEverySchedule() throws IOException {
     try (Stream<Path> files = Files.list(DIRECTORY)) {
       assertThat(

@@ -36,7 +36,8 @@ final class OutgoingStreams {
   private final LinkTable table;
   private final IntConsumer stallHandler;
   private final ArrayDeque<SendQueue> spareQueues = new ArrayDeque<>();
-  private int windowLimitedLinkCount; private long totalAckedBytes;
+  private int windowLimitedLinkCount;
+  private long totalAckedBytes;
 
   OutgoingStreams(LinkTable table, IntConsumer stallHandler) {
     this.table = table;
@@ -55,7 +56,9 @@ final class OutgoingStreams {
           new DelayWindow(
               table.nowNanos,
               StreamHeader.toNanos(
-                  Math.min(link.path.getMinRttTicks(), link.path.getSmoothedRttTicks())), totalAckedBytes); }
+                  Math.min(link.path.getMinRttTicks(), link.path.getSmoothedRttTicks())),
+              totalAckedBytes);
+    }
     link.messageEndPosition = link.getEndPosition();
     table.scheduleFlush(link);
   }
@@ -145,8 +148,19 @@ final class OutgoingStreams {
     }
     if (ackedCount > 0) {
       int nowTicks = StreamHeader.toTicks(nowNanos);
-      if (link.delayWindow != null && isDraining()) { link.delayWindow = null; } else if (link.delayWindow != null) { if (table.isShedding(link.slot)) { link.delayWindow.forgetPeakRate(); } link.delayWindow.addSample(
-            nowNanos, StreamHeader.toNanos(nowTicks - header.echo), queue.getFlightBytes(), totalAckedBytes); } removeAckedSegments(nowNanos, link, queue, ackedCount);
+      if (link.delayWindow != null && isDraining()) {
+        link.delayWindow = null;
+      } else if (link.delayWindow != null) {
+        if (table.isShedding(link.slot)) {
+          link.delayWindow.forgetPeakRate();
+        }
+        link.delayWindow.addSample(
+            nowNanos,
+            StreamHeader.toNanos(nowTicks - header.echo),
+            queue.getFlightBytes(),
+            totalAckedBytes);
+      }
+      removeAckedSegments(nowNanos, link, queue, ackedCount);
       table.addRttSample(link, nowTicks, nowTicks - header.echo);
     }
     queue.isBackoffSuspended = true;
@@ -249,9 +263,11 @@ final class OutgoingStreams {
   }
 
   /** A draining node has no {@link DelayWindow}, because a wrong limit could cost it states. */
-private boolean isDraining() { return table.getState().view().isDraining(table.getState().selfSlot()); }
+  private boolean isDraining() {
+    return table.getState().view().isDraining(table.getState().selfSlot());
+  }
 
-private long getTimeoutNanos(Link link) {
+  private long getTimeoutNanos(Link link) {
     long timeoutNanos = link.path.getRetransmissionTimeoutNanos(table.config.ackDelayNanos());
     if (table.isEitherEndSlow(link.slot)) {
       return Math.max(timeoutNanos, MIN_SHEDDING_TIMEOUT_NANOS);
@@ -264,7 +280,8 @@ private long getTimeoutNanos(Link link) {
         link.condition == null && queue.getSegmentLength(0) > Records.MAX_SEGMENT_LENGTH * 15 / 16;
     int ackedBytes = queue.removeSegments(ackedCount);
     link.firstUnackedSequence += ackedCount;
-    link.ackedBytes += ackedBytes; totalAckedBytes += ackedBytes;
+    link.ackedBytes += ackedBytes;
+    totalAckedBytes += ackedBytes;
     table.counters.queuedBytes -= ackedBytes;
     link.budget.addAckedSegments(ackedCount);
     if (link.isStalled) {
