@@ -15,10 +15,13 @@ Since F44, a response is written in chunks from its array on the heap, and nothi
 They count in `OutputBudget`, except cached static files. The budget now disconnects by bytes times waiting time; by bytes alone, a healthy client with
 a slightly larger reply than the stalled ones would always lose.
 
+An independent model-run test showed that this alone collapses under 120 reading clients: 14 replies were complete and 664 cut off. From half of the budget,
+the gateway therefore refuses calls of a method whose long replies are in it.
+
 ## Test
 
-`SlowClientTest.disconnectsHttpClientsWhoseUnreadRepliesExceedTheBudget`.
+`SlowClientTest.refusesHttpCallsWhoseUnreadRepliesFillTheBudget`.
 
 ## Cost
 
-A lock for each response that is large or ends its connection.
+A lock for each HTTP call. Stalled downloads get other calls of the same method refused for about 5 s.

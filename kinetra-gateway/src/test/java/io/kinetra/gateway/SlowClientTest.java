@@ -173,7 +173,7 @@ class SlowClientTest {
   }
 
   @Test
-  void disconnectsHttpClientsWhoseUnreadRepliesExceedTheBudget() throws Exception {
+  void refusesHttpCallsWhoseUnreadRepliesFillTheBudget() throws Exception {
     TestGateway gateway = new TestGateway(node, Gateway.builder());
     gateway.createRoom("a");
     List<Socket> sockets = new ArrayList<>();
@@ -189,13 +189,17 @@ class SlowClientTest {
       assertThat(socket.getInputStream().read()).isEqualTo('H');
     }
 
+    int refusalCount = 0;
     List<Boolean> completions = new ArrayList<>();
     for (Socket socket : sockets) {
       try (socket) {
-        completions.add(
-            socket.getInputStream().readAllBytes().length > TestApplication.LARGE_REPLY_LENGTH);
+        String response =
+            new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        completions.add(response.length() > TestApplication.LARGE_REPLY_LENGTH);
+        refusalCount += response.contains("overloaded") ? 1 : 0;
       }
     }
-    assertThat(completions).startsWith(false).endsWith(true);
+    assertThat(completions).filteredOn(isComplete -> isComplete).hasSizeBetween(1, 16);
+    assertThat(refusalCount).isPositive();
   }
 }

@@ -28,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +39,17 @@ final class HttpConnection extends Connection<FullHttpRequest> {
   private static final String WEB_SOCKET_VERSION = "13";
   private static final int MAX_PIPELINED_REQUEST_COUNT = 32;
   private static final int CHUNK_LENGTH = 16 << 10;
+  private static final Pattern ACTOR_NAME = Pattern.compile("^(/v1/actors/[^/]*/)[^/]*");
 
   private final HttpApi api;
   private final Queue<Runnable> waitingRequests = new ArrayDeque<>();
   private final Queue<FullHttpRequest> retainedRequests = new ArrayDeque<>();
   private final boolean isOverLimit;
   private final boolean isMonitoringPort;
+
+  /** The path of the current request, without the actor's name. */
+  private String operation = "";
+
   private boolean isBusy;
   private boolean isClosing;
 
@@ -137,6 +143,12 @@ final class HttpConnection extends Connection<FullHttpRequest> {
           response -> sendResponse(response, isKeptAlive, needsKeepAliveHeader);
       RequestTarget target = RequestTarget.parse(request);
       checkRequest(request, target);
+      operation = ACTOR_NAME.matcher(target.path()).replaceFirst("$1");
+      if (target.path().startsWith("/v1/actors/") && gateway.outputBudget.isCongested(operation)) {
+        gateway.outputBudget.closeStalledChannels();
+        throw new RefusedException(
+            Reason.OVERLOADED, "too many long replies to this method are being sent");
+      }
       if (isMonitoringPort) {
         api.handleMonitoringRequest(request.method(), target.path(), responder);
       } else if (target.path().equals(WEB_SOCKET_PATH)) {
@@ -232,8 +244,10 @@ final class HttpConnection extends Connection<FullHttpRequest> {
                   response.protocolVersion(), response.status(), response.headers()),
               channel.voidPromise());
       // A read-only body is a cached file, which all its downloads share.
-      if (!response.content().isReadOnly() && channel.isActive()) {
-        gateway.outputBudget.setUnsentLength(channel, response.content().capacity());
+      if (!response.content().isReadOnly()
+          && response.content().capacity() > CHUNK_LENGTH
+          && channel.isActive()) {
+        gateway.outputBudget.addResponse(channel, response.content().capacity(), operation);
       }
       writeNextChunk(response.content());
     }

@@ -8,8 +8,7 @@ final class UpdateBudget {
   static final long RETRY_DELAY_MILLIS = 50;
   private static final long CONTENTION_NANOS =
       TimeUnit.MILLISECONDS.toNanos(2 * RETRY_DELAY_MILLIS);
-  private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long STALL_CHECK_INTERVAL_NANOS = STALL_TIMEOUT_NANOS / 10;
+  private static final long STALL_CHECK_INTERVAL_NANOS = OutputBudget.STALL_TIMEOUT_NANOS / 10;
 
   private final long maxTotalLength;
   private final OutputBudget outputBudget;
@@ -55,7 +54,7 @@ final class UpdateBudget {
       }
       lastStallCheckNanos = System.nanoTime();
     }
-    outputBudget.closeStalledChannels(STALL_TIMEOUT_NANOS);
+    outputBudget.closeStalledChannels();
     return false;
   }
 }
