@@ -1,4 +1,4 @@
-# A drain withheld the outcome of a retry
+# A drain withheld the outcome of a retry (partly fixed)
 
 **Found by** an independent model-run test of the core, which checked its record of requests against the promises.
 
@@ -12,12 +12,15 @@ To end polling loops, a drain took every call from the callback of a refusal for
 
 ## Fix
 
-Each first refusal may lead to 32 more, which are all delivered. Only a longer chain counts as an endless loop, and its last refusal is not delivered.
+A retry runs, if its timeout ends within the drain, up to three times in one chain of calls. One with a longer timeout gets its refusal. A longer chain still
+counts as an endless loop, and loses its last outcome.
+
+The first fix delivered 33 refusals in a row. An independent model-run test showed that 30 of 30 polling actors then exhausted their own retries and stopped.
 
 ## Test
 
-`DrainCallTest.deliversTheRefusalOfEachRetry`.
+`DrainCallTest.runsTheRetriesOfRefusedCalls`. `runsTheRetriesOfALongChain` is an expected failure.
 
 ## Cost
 
-A polling actor runs 32 more callbacks before it moves.
+A polling actor makes up to three more calls before it moves.

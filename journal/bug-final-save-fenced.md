@@ -12,12 +12,15 @@ The name was released while the write still waited. A message started a successo
 
 ## Fix
 
-An activation that passes on no state keeps its name until its last writes have ended. That holds for every stop, not only in a drain.
+An activation keeps its name until its last writes have ended, for at most 10 s. That holds for every stop and move. A write that is fenced after that
+time is reported as lost.
+
+The first fix had no timeout, and did not cover moved states. An independent model-run test found names unreachable for 34 s, and 21 of 29 moved actors' saves lost.
 
 ## Test
 
-`FinalWriteTest.startsNoSuccessorBeforeTheWrite`.
+Three cases of `FinalWriteTest`.
 
 ## Cost
 
-A successor starts one write later. If only the old host has lost the database, the name is unavailable for up to 30 s.
+A successor starts one write later. If only the old host has lost the database, the name is unavailable for 10 s.

@@ -56,8 +56,8 @@ public interface ActorSystem {
   <M, R> void ask(ActorRef<M, R> target, M message, Consumer<Outcome<R>> callback);
 
   /**
-   * Sends a request, whose one outcome is decided within {@code timeout}. An actor gets it only
-   * while it runs.
+   * Sends a request, and runs {@code callback} exactly once, at the latest after {@code timeout}. A
+   * suspended actor gets the outcome when it resumes.
    */
   <M, R> void ask(
       ActorRef<M, R> target, M message, Duration timeout, Consumer<Outcome<R>> callback);

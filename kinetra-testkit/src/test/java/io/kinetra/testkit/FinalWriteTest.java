@@ -6,12 +6,14 @@ import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.Checkpoints;
 import java.time.Duration;
 import java.util.List;
@@ -19,12 +21,13 @@ import java.util.stream.IntStream;
 
 /** Neither a successor nor the process's exit overtakes the write of a stop callback. */
 class FinalWriteTest {
-  private static final ActorKind<Long, Long> SESSION =
+  private final ActorKind<Long, Long> sessionKind =
       ActorKind.of("session", Codecs.LONG, Codecs.LONG, Session::new).withActivationOnDemand();
 
   private final ScriptedCluster actors = new ScriptedCluster();
+  private byte[] movedState;
 
-  private static final class Session implements Actor<Long, Long> {
+  private final class Session implements Actor<Long, Long> {
     private Checkpoints<Long> checkpoints;
     private long sum;
 
@@ -44,26 +47,31 @@ class FinalWriteTest {
     public void onStop(ActorContext<Long, Long> context, StopReason reason, Owner winner) {
       checkpoints.save(sum, isDurable -> {});
     }
+
+    @Override
+    public byte[] saveState() {
+      return movedState;
+    }
   }
 
   @SimulationTest(seedCount = 2)
   void startsNoSuccessorBeforeTheWrite(SimulationRun run) {
     SimulatedCluster cluster =
-        actors.start(run.buildCluster(3).addApplication(builder -> builder.addKind(SESSION)));
+        actors.start(run.buildCluster(3).addApplication(builder -> builder.addKind(sessionKind)));
     List<String> names = IntStream.range(0, 20).mapToObj(index -> "s" + index).toList();
     for (String name : names) {
-      cluster.create(1, SESSION.getRef(name), Placement.LOCAL);
-      cluster.runFor(Duration.ofMillis(100)).ask(0, SESSION.getRef(name), 7L);
+      cluster.create(1, sessionKind.getRef(name), Placement.LOCAL);
+      cluster.runFor(Duration.ofMillis(100)).ask(0, sessionKind.getRef(name), 7L);
     }
 
     actors.store.isDown = true;
     cluster.leave(1).runFor(Duration.ofMillis(1_100));
     actors.store.isDown = false;
-    cluster.execute(0, system -> names.forEach(name -> system.tell(SESSION.getRef(name), 0L)));
+    cluster.execute(0, system -> names.forEach(name -> system.tell(sessionKind.getRef(name), 0L)));
     actors.runSeconds(3);
 
     assertThat(names)
-        .map(name -> cluster.ask(0, SESSION.getRef(name), 0L))
+        .map(name -> cluster.ask(0, sessionKind.getRef(name), 0L))
         .extracting("value")
         .containsOnly(7L);
   }
@@ -89,5 +97,30 @@ class FinalWriteTest {
         .runFor(Duration.ofSeconds(5));
 
     assertThat(actors.readBalance("a")).isEqualTo(7);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void startsNoMovedSuccessorBeforeTheWrite(SimulationRun run) {
+    movedState = new byte[0];
+    startsNoSuccessorBeforeTheWrite(run);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void releasesTheNameInALongOutageAndReportsAFencedWrite(SimulationRun run) {
+    SimulatedCluster cluster =
+        actors.start(run.buildCluster(3).addApplication(builder -> builder.addKind(sessionKind)));
+    cluster.create(1, sessionKind.getRef("a"), Placement.LOCAL);
+    actors.runSeconds(1);
+
+    actors.store.isDown = true;
+    cluster.leave(1).runFor(Duration.ofSeconds(14));
+    Outcome<Long> outcome = cluster.ask(0, sessionKind.getRef("a"), 0L);
+    assertThat(outcome).isInstanceOf(Outcome.Ok.class);
+    actors.store.rows.load(
+        new CheckpointStore.Writer("session", "a", ((Outcome.Ok<Long>) outcome).fencingToken()));
+    actors.store.isDown = false;
+    actors.waitForExit(1);
+
+    assertThat(actors.drainLosses).singleElement().asString().contains("a successor had claimed");
   }
 }

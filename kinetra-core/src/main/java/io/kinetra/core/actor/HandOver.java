@@ -3,6 +3,7 @@ package io.kinetra.core.actor;
 import io.kinetra.api.Actor;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.HandOverRequest.Urgency;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,8 +20,8 @@ public final class HandOver extends Input {
   /** The actor, its saved state and the copy with a header must fit the heap together. */
   private static final int STATE_HEAP_DIVISOR = 4;
 
-  /** How many further refusals, such as those of retries, each first refusal may lead to. */
-  private static final int MAX_RETRY_COUNT = 32;
+  /** How many refused calls of one chain may be repeated. */
+  private static final int MAX_RETRY_COUNT = 3;
 
   private static final int MAX_DEFERRED_BYTES = 4 << 20;
   private static final String OUTCOME_LOSS =
@@ -31,13 +32,15 @@ public final class HandOver extends Input {
   /** The calls that this request has refused, and whose callbacks have yet to run. */
   private final List<Input> refusedCalls = new ArrayList<>(0);
 
-  /** The refused calls beyond {@link #retryBudget}, which belong to an endless loop. */
+  /** The refused calls beyond {@link #MAX_RETRY_COUNT}, which count as part of an endless loop. */
   private final List<Input> retriedCalls = new ArrayList<>(0);
 
   /** The calls that were refused during the running input, which the data loop has not seen. */
   private final List<Call<?>> unreleasedCalls = new ArrayList<>(0);
 
-  private long retryBudget;
+  /** For each pending call that follows a refusal, the retries that have led to it. */
+  private final Object2IntOpenHashMap<Input> retryCounts = new Object2IntOpenHashMap<>(0);
+
   private long deferredBytes;
   private volatile boolean isFinished;
 
@@ -73,7 +76,7 @@ public final class HandOver extends Input {
       refusedCalls.addAll(previous.refusedCalls);
       retriedCalls.addAll(previous.retriedCalls);
       deferredBytes = previous.deferredBytes;
-      retryBudget = previous.retryBudget;
+      retryCounts.putAll(previous.retryCounts);
     }
     return this;
   }
@@ -118,9 +121,20 @@ public final class HandOver extends Input {
     if (cause instanceof Input.Message) {
       return false;
     }
+    int retryCount = retryCounts.getOrDefault(cause, 0);
     boolean isRetry = refusedCalls.contains(cause);
-    (isRetry && retryBudget == 0 ? retriedCalls : refusedCalls).add(call);
-    retryBudget = isRetry ? Math.max(0, retryBudget - 1) : retryBudget + MAX_RETRY_COUNT;
+    if (isRetry && retryCount >= MAX_RETRY_COUNT) {
+      retriedCalls.add(call);
+    } else if (isRetry
+        && request.urgency() != Urgency.FORCED
+        && call.timeoutNanos <= HandOverRequest.FORCED_WAIT_NANOS) {
+      // It ends within the last attempt. Refusals in a row would exhaust the actor's own retries.
+      retryCounts.put(call, retryCount + 1);
+      return false;
+    } else {
+      refusedCalls.add(call);
+      retryCounts.put(call, isRetry ? MAX_RETRY_COUNT : retryCount);
+    }
     if (cause != null) {
       unreleasedCalls.add(call);
     }
@@ -138,6 +152,7 @@ public final class HandOver extends Input {
    */
   boolean poll(Activation<?, ?> activation, Input input) {
     unreleasedCalls.clear();
+    retryCounts.removeInt(input);
     refusedCalls.remove(input);
     retriedCalls.remove(input);
     boolean mustStay =

@@ -34,4 +34,7 @@ public record HandOverRequest(
     /** Like {@code NORMAL}, and it has no timer or watch from outside its start callback. */
     OPTIONAL
   }
+
+  /** The length of a drain's last attempt, in which the actor gets no message at all. */
+  public static final long FORCED_WAIT_NANOS = 4_000_000_000L;
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drain ends no call as unknown, and drops no outcome or message. */
 class DrainCallTest {
@@ -256,27 +257,45 @@ class DrainCallTest {
     assertThat(cluster.create(0, client, Placement.PRIMARY)).isInstanceOf(Outcome.Ok.class);
   }
 
-  private void askWithRetries(ActorSystem system, int attemptCount) {
+  /** Makes {@code callCount} successful calls, one after another. */
+  private void askWithRetries(ActorSystem system, int callCount) {
     system.ask(
         server,
         0L,
         outcome -> {
           outcomes.add(outcome);
-          if (attemptCount > 1) {
-            askWithRetries(system, attemptCount - 1);
+          int remainingCount = outcome instanceof Outcome.Ok ? callCount - 1 : callCount;
+          if (remainingCount > 0) {
+            askWithRetries(system, remainingCount);
           }
         });
   }
 
-  @Test
-  void deliversTheRefusalOfEachRetry() {
+  private void assertLateCallsSucceed(int callCount) {
     createClient(
         context ->
             context.ask(
-                server, 10_500L, Duration.ofSeconds(20), outcome -> askWithRetries(context, 10)));
+                server,
+                10_500L,
+                Duration.ofSeconds(20),
+                outcome -> askWithRetries(context, callCount)));
 
     drainWithin(12);
 
-    assertThat(outcomes).hasSize(10).allMatch(Outcome.Refused.class::isInstance);
+    assertThat(outcomes).filteredOn(Outcome.Ok.class::isInstance).hasSize(callCount);
+    assertThat(outcomes).hasSizeLessThanOrEqualTo(2 * callCount);
+  }
+
+  @Test
+  void runsTheRetriesOfRefusedCalls() {
+    assertLateCallsSucceed(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A drain takes a chain of four refused calls for an endless loop",
+      withExceptions = AssertionError.class)
+  void runsTheRetriesOfALongChain() {
+    assertLateCallsSucceed(10);
   }
 }

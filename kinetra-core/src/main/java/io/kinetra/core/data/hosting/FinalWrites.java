@@ -1,5 +1,6 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.data.DataComponent;
@@ -19,6 +20,9 @@ final class FinalWrites extends DataComponent {
   /** Longer than a database's failover. In a drain, {@code node.drain_timeout} applies instead. */
   private static final long TIMEOUT_NANOS = 30_000_000_000L;
 
+  /** Only this node may have lost the store, and its names must answer again within 15 s (S7). */
+  private static final long BARRIER_TIMEOUT_NANOS = 10_000_000_000L;
+
   /** {@code call} keeps the payload, and each attempt is a copy of it. */
   private record Write(HostedActor actor, Call<?> call, long deadlineNanos) {}
 
@@ -26,6 +30,9 @@ final class FinalWrites extends DataComponent {
   private static final class Barrier {
     int writeCount;
     Runnable listener = () -> {};
+    Cancellable timer = () -> {};
+    boolean hasTimedOut;
+    boolean isRedundant;
   }
 
   private final Effects effects;
@@ -65,13 +72,29 @@ final class FinalWrites extends DataComponent {
     }
   }
 
-  /** Runs {@code listener} when the ended {@code actor} has no write left. */
+  /** Runs {@code listener} when the ended {@code actor} has no write left, or after a timeout. */
   void awaitWrites(HostedActor actor, Runnable listener) {
     Barrier barrier = count == 0 ? null : barriersByActor.get(actor);
-    if (barrier == null) {
+    if (barrier == null || barrier.isRedundant) {
       listener.run();
     } else {
       barrier.listener = listener;
+      barrier.timer =
+          time.scheduleAfter(
+              BARRIER_TIMEOUT_NANOS,
+              () -> {
+                barrier.hasTimedOut = true;
+                barrier.listener = () -> {};
+                listener.run();
+              });
+    }
+  }
+
+  /** Notes that the moved state of {@code actor} contains what its writes would save. */
+  void markRedundant(HostedActor actor) {
+    Barrier barrier = barriersByActor.get(actor);
+    if (barrier != null) {
+      barrier.isRedundant = true;
     }
   }
 
@@ -100,10 +123,21 @@ final class FinalWrites extends DataComponent {
       reportLoss(write, String.valueOf(attempt.outcome));
     }
     Barrier barrier = Objects.requireNonNull(barriersByActor.get(write.actor()));
+    if (barrier.hasTimedOut
+        && attempt.outcome instanceof Outcome.Ok<?> ok
+        && isFenced((byte[]) ok.value())) {
+      reportLoss(write, "a successor had claimed the checkpoint");
+    }
     if (--barrier.writeCount == 0) {
+      barrier.timer.cancel();
       barriersByActor.remove(write.actor());
       barrier.listener.run();
     }
+  }
+
+  /** A write's result is a boolean, or a record that has one after its length. */
+  private static boolean isFenced(byte[] result) {
+    return result[result.length == 1 ? 0 : Integer.BYTES] == 0;
   }
 
   private void scheduleRetry() {

@@ -219,6 +219,9 @@ final class OutputDispatcher extends DataComponent {
   private void endActivation(HostedActor actor, Output.Stopped stopped) {
     StoreClaim claim = stopped.claim() == null ? new StoreClaim() : stopped.claim();
     byte[] state = claim.finalState == null ? stopped.state() : claim.finalState;
+    if (claim.finalState != null) {
+      effects.finalWrites.markRedundant(actor);
+    }
     activations.end(
         actor,
         stopped.reason(),

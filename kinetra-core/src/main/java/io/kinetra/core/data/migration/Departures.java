@@ -228,10 +228,7 @@ public final class Departures extends DataComponent {
             active.add(departure);
           }
         };
-    // Without a moved state, the successor knows only what has reached the store.
-    outputs.awaitAllOutput(
-        actor.getKey(),
-        state == null ? () -> host.awaitFinalWrites(actor, markFlushed) : markFlushed);
+    outputs.awaitAllOutput(actor.getKey(), () -> host.awaitFinalWrites(actor, markFlushed));
   }
 
   /**

@@ -68,9 +68,6 @@ public final class Drain extends DataComponent {
   /** From this time, its new calls are refused. */
   private static final long REFUSAL_DELAY_NANOS = MOVE_TIMEOUT_NANOS / 2;
 
-  /** The length of the last attempt, in which it gets no message at all. */
-  private static final long FORCED_WAIT_NANOS = 4_000_000_000L;
-
   /** How long a node without actors may start effects, which a loop would do without end. */
   private static final long NODE_EFFECT_NANOS = 1_000_000_000;
 
@@ -283,7 +280,7 @@ public final class Drain extends DataComponent {
   private HandOverRequest createRequest(ActorKey key, Attempts attempts) {
     Mode mode = selectMode(key, attempts);
     if (hasElapsed(attempts.firstBusyNanos, MOVE_TIMEOUT_NANOS)) {
-      return new HandOverRequest(mode, Urgency.FORCED, FORCED_WAIT_NANOS, false);
+      return new HandOverRequest(mode, Urgency.FORCED, HandOverRequest.FORCED_WAIT_NANOS, false);
     }
     boolean admitsActorMessages = attempts.count % 2 == 1;
     long waitNanos =
