@@ -30,4 +30,8 @@ previous generation. `RepeatedDatagramTest` shows that for one-way messages, and
 
 ## Cost
 
-A development script that needs the role must set `gateway.allow_anonymous_admin`. 0.2.0 does not know the key that `cluster up` now writes.
+A development script that needs the role must set `gateway.allow_anonymous_admin`.
+
+## Follow-up
+
+An independent model-run test found that 0.2.0 refused the new key in the file of `cluster up`, which prevented a rollback. It is now a command-line argument.

@@ -13,5 +13,6 @@ directory is not locked yet at that time, so each copy is named after its conten
 **Cost.** The jars' size on disk, and one copy at each start. Code that looks for files beside its own jar no longer finds them. A
 jar that cannot be copied is read in place, with a warning.
 
-**Follow-up.** A directory of classes was still read in place. It is now archived in the same way
+**Follow-up.** A directory of classes was still read in place. A first fix archived it, which an independent model-run test showed to break
+`Path.of(resource.toURI())`. It is now copied as a directory
 (`ApplicationLoaderTest.loadsClassesAfterTheirDirectoryWasRebuilt`).

@@ -12,7 +12,8 @@ It followed the seed with the highest view number, whatever its cluster.
 
 ## Fix
 
-`cluster restart` without a node list, and `cluster upgrade`, refuse seeds of two clusters, as `init` and `recover` do.
+`cluster restart` without a node list refuses seeds of two clusters, as `init` and `recover` do. An independent model-run test of that fix
+showed that a lone foreign seed still passed, so `restart` and `upgrade` also compare the configured `cluster_name`.
 
 ## Test
 

@@ -2,15 +2,12 @@ package io.kinetra.node;
 
 import io.kinetra.config.PrivateFiles;
 import io.kinetra.node.storage.FileTrees;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.FileVisitOption;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.security.DigestOutputStream;
+import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -18,13 +15,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,10 +49,11 @@ public final class JarCopies {
 
   /** Deletes the copies of earlier processes; the caller must have locked the data directory. */
   public void deleteUnusedCopies() {
-    try {
-      for (Path file : FileTrees.listFiles(directory)) {
+    try (Stream<Path> files =
+        Files.isDirectory(directory) ? Files.list(directory) : Stream.empty()) {
+      for (Path file : files.toList()) {
         if (!copiesByOriginal.containsValue(file)) {
-          Files.deleteIfExists(file);
+          FileTrees.delete(file);
         }
       }
     } catch (IOException e) {
@@ -70,7 +67,11 @@ public final class JarCopies {
       return;
     }
     try {
-      List<Path> libraries = Files.isDirectory(jar) ? List.of() : readClassPath(jar);
+      if (Files.isDirectory(jar)) {
+        copiesByOriginal.put(original, copyClasses(jar.toRealPath()));
+        return;
+      }
+      List<Path> libraries = readClassPath(jar);
       copiesByOriginal.put(original, copyJar(jar));
       libraries.stream().filter(Files::exists).forEach(this::addJar);
     } catch (IOException | IllegalArgumentException | NoSuchAlgorithmException e) {
@@ -82,42 +83,26 @@ public final class JarCopies {
     }
   }
 
+  private Path copyClasses(Path root) throws IOException {
+    PrivateFiles.createDirectories(directory);
+    if (directory.toRealPath().startsWith(root)) {
+      throw new IOException("it contains the data directory");
+    }
+    Path copy = directory.resolve("classes-" + UUID.randomUUID());
+    FileTrees.copy(root, copy);
+    return copy;
+  }
+
   private Path copyJar(Path jar) throws IOException, NoSuchAlgorithmException {
     PrivateFiles.createDirectories(directory);
     Path temporaryFile = Files.createTempFile(directory, null, null);
     MessageDigest digest = MessageDigest.getInstance("SHA-256");
-    try {
-      try (OutputStream output =
-          new BufferedOutputStream(
-              new DigestOutputStream(Files.newOutputStream(temporaryFile), digest))) {
-        if (Files.isDirectory(jar)) {
-          archiveClasses(jar.toRealPath(), output);
-        } else {
-          Files.copy(jar, output);
-        }
-      }
+    try (InputStream content = new DigestInputStream(Files.newInputStream(jar), digest)) {
+      Files.copy(content, temporaryFile, StandardCopyOption.REPLACE_EXISTING);
       String name = HexFormat.of().formatHex(digest.digest(), 0, 8) + "-" + jar.getFileName();
       return Files.move(temporaryFile, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);
-    }
-  }
-
-  private void archiveClasses(Path root, OutputStream output) throws IOException {
-    if (directory.toRealPath().startsWith(root)) {
-      throw new IOException("it contains the data directory");
-    }
-    try (ZipOutputStream archive = new ZipOutputStream(output);
-        Stream<Path> paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path path : paths.skip(1).sorted().toList()) {
-        ZipEntry entry = new ZipEntry(root.relativize(path) + (Files.isDirectory(path) ? "/" : ""));
-        archive.putNextEntry(entry.setLastModifiedTime(Files.getLastModifiedTime(path)));
-        if (Files.isRegularFile(path)) {
-          Files.copy(path, archive);
-        }
-      }
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
     }
   }
 

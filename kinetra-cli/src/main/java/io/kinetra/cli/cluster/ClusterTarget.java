@@ -1,5 +1,6 @@
 package io.kinetra.cli.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.cli.node.KeyCommand;
 import io.kinetra.cli.node.Setting;
 import io.kinetra.cli.node.Settings;
@@ -67,6 +68,24 @@ public final class ClusterTarget {
       throws IOException {
     return new DeploymentFilter(client, warnings)
         .findNodes(readSettings(configFile).find(Setting.CLUSTER_NAME, name -> name).orElse(null));
+  }
+
+  /**
+   * Fails if the settings have a {@code cluster_name}, and the node of {@code status} has another.
+   */
+  void requireConfiguredName(JsonNode status) throws IOException {
+    String actual = status.path("cluster_name").asText();
+    String expected =
+        readSettings(configFile).find(Setting.CLUSTER_NAME, name -> name).orElse(actual);
+    if (!actual.equals(expected)) {
+      throw new IOException(
+          status.path("address").asText()
+              + " has cluster_name='"
+              + actual
+              + "', not '"
+              + expected
+              + "'");
+    }
   }
 
   private Settings readSettings(@Nullable Path file) {

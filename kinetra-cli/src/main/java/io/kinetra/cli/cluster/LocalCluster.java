@@ -6,6 +6,7 @@ import io.kinetra.cli.node.Settings;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.config.PrivateFiles;
+import io.kinetra.gateway.GatewayConfig;
 import io.kinetra.node.process.JvmLauncher;
 import io.kinetra.node.socket.HostPort;
 import io.kinetra.node.storage.DataDirectory;
@@ -158,6 +159,11 @@ final class LocalCluster {
                 "--gateway-bind="
                     + new HostPort(address.host(), address.port() + GATEWAY_PORT_OFFSET),
                 "--machine=local-" + index));
+    // Not in the settings file, which 0.2.0 must be able to read after a rollback.
+    String developmentKey = "config." + GatewayConfig.DEVELOPMENT_MODE.name();
+    if (!readSettings().toMap().containsKey(developmentKey)) {
+      arguments.add("--set=" + developmentKey + "=true");
+    }
     copyJars(index, keepsJars).forEach(jar -> arguments.add("--app=" + jar));
     return launcher.startDetached(MAIN_CLASS, arguments, getStoreVariables(), getLogFile(index));
   }

@@ -141,7 +141,9 @@ final class RestartCommand implements Callable<Integer> {
 
   private void restartSupervisedNodes(ClusterClient client)
       throws IOException, InterruptedException {
-    List<NodeAddress> members = client.findMembers();
+    JsonNode contact = client.findContact().status();
+    target.requireConfiguredName(contact);
+    List<NodeAddress> members = ClusterClient.listMembers(contact);
     HealthWatch watch = new HealthWatch(client, client.queryNodes(members));
     List<NodeAddress> addresses =
         nodes.isEmpty()

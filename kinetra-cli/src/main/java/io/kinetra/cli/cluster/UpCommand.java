@@ -11,7 +11,6 @@ import io.kinetra.config.PrivateFiles;
 import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.ViewNumbers;
-import io.kinetra.gateway.GatewayConfig;
 import io.kinetra.node.AdminCommands;
 import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.process.FreePorts;
@@ -193,7 +192,6 @@ final class UpCommand implements Callable<Integer> {
       }
     }
     content.put(Setting.SEEDS.getKey(), seeds);
-    content.putIfAbsent("config." + GatewayConfig.DEVELOPMENT_MODE.name(), true);
     String scheme = content.containsKey(Setting.GATEWAY_TLS_KEY_FILE.getKey()) ? "https" : "http";
     content.putIfAbsent(Setting.GATEWAY_PUBLIC_URL.getKey(), scheme + GATEWAY_URL_SUFFIX);
     content.put(Setting.KEY_FILE.getKey(), cluster.getKeyFile().toString());

@@ -31,7 +31,7 @@ final class UpgradeCommand implements Callable<Integer> {
     ClusterClient client = target.createClient();
     ClusterClient.Contact contact = client.findContact();
     ClusterReport.requireOneCluster(client, contact);
-    ClusterReport.requireOneCluster(client, contact);
+    target.requireConfiguredName(contact.status());
     if (!ClusterClient.isLeased(contact.status())) {
       throw new IOException("the cluster is not serving; see `kinetra cluster status`");
     }

@@ -20,6 +20,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -320,6 +321,12 @@ class RestartCommandTest {
                       ExitStatus.FAILURE,
                       command + " --seeds=" + first.getAddress(0) + "," + second.getAddress(0)))
               .contains("there are 2 clusters");
+          Path config = Files.writeString(directory.resolve("live.yaml"), "cluster_name: live\n");
+          assertThat(
+                  runCommand(
+                      ExitStatus.FAILURE,
+                      command + " --config=" + config + " --seeds=" + first.getAddress(0)))
+              .contains("not 'live'");
         }
       }
     }
