@@ -8,6 +8,7 @@ import io.kinetra.core.data.DataContext;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes to the checkpoint store that activations start as they end. No callback can repeat
@@ -33,6 +34,9 @@ final class FinalWrites extends DataComponent {
     Cancellable timer = () -> {};
     boolean hasTimedOut;
     boolean isRedundant;
+
+    /** The store also rejects an earlier write that this one has overtaken. */
+    @Nullable Write lastWrite;
   }
 
   private final Effects effects;
@@ -65,7 +69,9 @@ final class FinalWrites extends DataComponent {
       reportLoss(write, "the waiting writes of stopped actors exceed actor.max_effect_size");
     } else {
       count++;
-      barriersByActor.computeIfAbsent(actor, unused -> new Barrier()).writeCount++;
+      Barrier barrier = barriersByActor.computeIfAbsent(actor, unused -> new Barrier());
+      barrier.writeCount++;
+      barrier.lastWrite = write;
       byteCount += call.payload.length;
       waiting.add(write);
       startWaiting();
@@ -124,6 +130,7 @@ final class FinalWrites extends DataComponent {
     }
     Barrier barrier = Objects.requireNonNull(barriersByActor.get(write.actor()));
     if (barrier.hasTimedOut
+        && write.equals(barrier.lastWrite)
         && attempt.outcome instanceof Outcome.Ok<?> ok
         && isFenced((byte[]) ok.value())) {
       reportLoss(write, "a successor had claimed the checkpoint");
