@@ -11,22 +11,21 @@ inspection of the store has failed delegates starts and rejects moves. It accept
 Keeping such a node out of the cluster was rejected: in an outage of the database, no restarted node could then serve as a gateway or vote.
 Withholding its shards was built and removed: a rolling restart during an outage then never settled, which `DurableStopTest` showed.
 
-A member that alone lost the store after it had used it still kept its actors, because it could not tell that from an outage of the database. After 2 s
-without a success it now asks eight members at a time to probe their stores (`StoreIsolation`). Once they have done so for 5 s, it moves its actors to them.
-That also corrects a drain or a `LOCAL` creation that puts an actor on a node without the store.
+**Still open.** A member that alone loses the store after it has used it keeps its actors. It cannot tell that from an outage
+of the database, in which moves would only add risk, so a fix needs members to exchange their stores' health. A drain, a `LOCAL` creation, a
+start that another member delegates, or one before the first inspection has failed can also put an actor on a node that never reached the store.
 
-| Option | Result |
+That exchange was built and removed (d7285a1c, dc6a2578). A node without answers asked other members to probe their stores, and moved its actors once
+they had done so for 5 s. With a frozen proxy in front of one of three processes, its names answered after 12.3 s. Independent model-run tests then
+found it worse than the outage:
+
+| Find | What a fix needs |
 |---|---|
-| Move without asking, and let targets without a store reject | Each rejection restarts the actor, which then cannot even answer reads in a common outage |
-| Drain and exit | It ends a working gateway and voter, and the actors that need no store |
-| Ask, and move only the store's actors | Chosen |
+| Forced moves saved ten debits, dropped their held credits, and ended ten timers | Held outputs that move with the state. Without them, such actors must stay |
+| While a synchronous standby was down, an idle member's empty probe succeeded. 30 of 30 readable actors were moved, and became unavailable | A probe that commits a real write |
+| Busy `Checkpoints` actors never became idle enough to move | A way to abandon their saves |
+| It ignored `placement.enabled: false` | That check |
 
-The first version forced the move of every actor that still refused requests after 12 s. An independent model-run test then cut one node off for 14 s:
-ten debits moved and were saved, but their held credits became dead letters, and ten timers ended. Now an actor moves only if it loses neither.
+**Tests.** `UnusableStoreTest`, with the first open case as an expected failure, and `StoreOnNodesTest`.
 
-**Still open.** The other actors stay unavailable until the node reaches the store or is drained. Their held outputs would have to move with the state.
-
-**Tests.** `UnusableStoreTest`, with the open case as an expected failure, and `StoreOnNodesTest`.
-
-**Cost.** Nodes that start during an outage of the database delegate each start until it ends, and `cluster restart` stops then. What an `onStop` sends in such a move becomes
-a dead letter if it must wait for a write. There are two new message types, which a node of 0.2.0 counts as malformed and ignores.
+**Cost.** Nodes that start during an outage of the database delegate each start until it ends, and `cluster restart` stops then.

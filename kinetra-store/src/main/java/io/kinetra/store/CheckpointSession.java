@@ -120,12 +120,12 @@ final class CheckpointSession implements ActorLocal {
         tryCheckClaim(
             failure -> {
               if (failure != null) {
-                StoreTimers.scheduleTimer(context, retryNanos, retry);
+                context.schedule(retryNanos, retry);
               }
               callback.complete(failure);
             });
     if (!isStarted) {
-      StoreTimers.scheduleTimer(context, retryNanos, retry);
+      context.schedule(retryNanos, retry);
     }
   }
 

@@ -201,7 +201,7 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
       if (inputGate.isStoreOverdue()) {
         inputGate.setStoreOverdue(failure);
       }
-      StoreTimers.scheduleTimer(context, retryNanos, this::attempt);
+      context.schedule(retryNanos, this::attempt);
       retryNanos = Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS);
     }
 

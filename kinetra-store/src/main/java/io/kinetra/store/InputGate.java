@@ -2,7 +2,6 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Cancellable;
-import io.kinetra.core.actor.StoreClaim;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,6 @@ final class InputGate {
     if (storeTimer != null) {
       storeTimer.cancel();
       storeTimer = null;
-      context.getLocal(StoreClaim.class, StoreClaim::new).isRefusingRequests = false;
       overdueCause = null;
       hasTimedOut = false;
       cancelHold();
@@ -51,8 +49,7 @@ final class InputGate {
 
   void setStoreOverdue(String cause) {
     if (storeTimer == null) {
-      storeTimer = StoreTimers.scheduleTimer(context, STORE_TIMEOUT_NANOS, this::handleTimeout);
-      context.getLocal(StoreClaim.class, StoreClaim::new).isRefusingRequests = true;
+      storeTimer = context.schedule(STORE_TIMEOUT_NANOS, this::handleTimeout);
     }
     if (!hasTimedOut && !cause.equals(overdueCause)) {
       overdueCause = cause;

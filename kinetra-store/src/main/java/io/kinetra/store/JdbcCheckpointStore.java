@@ -206,11 +206,6 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
     database.close();
   }
 
-  /** Fails as a save would, for a lock on the whole store, a privilege or a read-only server. */
-  void checkWritable() throws SQLException {
-    database.executeForCluster((dialect, connection) -> dialect.saveAll(connection, List.of()));
-  }
-
   private <T> List<T> requireUnlocked(List<@Nullable T> results) throws SQLException {
     int lockedCount = Collections.frequency(results, null);
     if (lockedCount == 0) {

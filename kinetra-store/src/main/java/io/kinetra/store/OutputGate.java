@@ -97,10 +97,6 @@ final class OutputGate {
     discardFrom(0, cause);
   }
 
-  boolean hasOnlyReplies() {
-    return outputs.stream().allMatch(output -> output.reply != null);
-  }
-
   boolean isEmpty() {
     return outputs.isEmpty();
   }

@@ -52,7 +52,6 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   private @Nullable Cancellable claimCheckTimer;
   private String claimCheckFailure = StateWriter.NO_ANSWER;
   private long lastActivityNanos;
-  private int backgroundSaveCount;
 
   /** The reminders that were due at the start; null once one has fired or none is near. */
   private @Nullable List<Reminders.Reminder> startReminders;
@@ -82,9 +81,6 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
         new StateWriter(context, state, this::createWakeUp, this::updateGates, this::runGuarded);
     actor = Objects.requireNonNull(definition.factory().get(), "the factory returned null");
     session.setClaimChecker(() -> runCallback(this::checkClaim));
-    // While the store is overdue, the waiting replies have already failed.
-    claim.hasWaitingWork =
-        () -> !gate.hasOnlyReplies() || isAwaitingOutcome() || backgroundSaveCount > 0;
   }
 
   void start(StartReason reason) {
@@ -342,12 +338,8 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   @Override
   public void saveInBackground(Consumer<Optional<String>> callback) {
-    backgroundSaveCount++;
     writer.addBackgroundCallback(
-        failure -> {
-          backgroundSaveCount--;
-          runCallback(() -> callback.accept(Optional.ofNullable(failure)));
-        });
+        failure -> runCallback(() -> callback.accept(Optional.ofNullable(failure))));
   }
 
   @Override

@@ -191,12 +191,7 @@ final class StateWriter {
   private void handleResult(long version, @Nullable String cause) {
     if (cause != null) {
       failure = cause;
-      StoreClaim.Task retry = this::resumeWriting;
-      if (migrationHold == null) {
-        context.schedule(retryNanos, retry); // It keeps waiting background saves from a move.
-      } else {
-        StoreTimers.scheduleTimer(context, retryNanos, retry);
-      }
+      context.schedule(retryNanos, (StoreClaim.Task) this::resumeWriting);
       retryNanos = Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS);
       return;
     }
@@ -224,7 +219,8 @@ final class StateWriter {
     if (!isTimerArmed) {
       isTimerArmed = true;
       long delayNanos = waitStartNanos + MAX_WAIT_NANOS - context.getNanoTime();
-      StoreTimers.scheduleTimer(context, delayNanos, (StoreClaim.Task) this::checkOverdue);
+      // The timer outlasts its write, and must not keep the actor from moving.
+      context.runAsStart(() -> context.schedule(delayNanos, (StoreClaim.Task) this::checkOverdue));
     }
   }
 

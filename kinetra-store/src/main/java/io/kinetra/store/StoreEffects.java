@@ -75,7 +75,6 @@ final class StoreEffects {
                         .map(write -> new MovedWrite(new long[0], write, false))
                         .toList()))
         .addBatchEffect(TRANSFER_AND_SAVE, writes -> FirstSaves.saveAll(store, writes))
-        .addEffect(FencedStores.PROBE_CHECKPOINTS, unused -> probeStore(store))
         .addEffect(TAKE_WAKE_UPS, poll -> takeWakeUps(store, poll))
         .setFencedStore(new FencedStores.CheckpointHandler(store, CheckpointSession::of));
   }
@@ -90,15 +89,6 @@ final class StoreEffects {
                 + " must implement CheckpointStore.transferAll, as one atomic step");
       }
     }
-  }
-
-  private static boolean probeStore(CheckpointStore store) throws Exception {
-    if (store instanceof JdbcCheckpointStore database) {
-      database.checkWritable();
-    } else {
-      long unusedToken = store.getHighestToken();
-    }
-    return true;
   }
 
   /** All nodes lease by the store's clock, so that one node's wrong clock delays nothing. */

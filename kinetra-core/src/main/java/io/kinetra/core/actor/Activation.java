@@ -119,12 +119,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
    * During a turn, the data loop may miss a claim, but only one whose first call is yet to start.
    */
   public boolean hasStoreClaim() {
-    return findStoreClaim() != null;
-  }
-
-  public @Nullable StoreClaim findStoreClaim() {
     Extras state = extras;
-    return state == null ? null : state.claim;
+    return state != null && state.claim != null;
   }
 
   public boolean isHoldingMessages() {
@@ -306,10 +302,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   }
 
   int getPendingCallCount() {
-    StoreClaim claim = findStoreClaim();
-    return claim != null && claim.canAbandonCalls()
-        ? 0
-        : pendingCallCount - (claim == null ? 0 : claim.periodicCallCount);
+    return pendingCallCount
+        - (extras == null || extras.claim == null ? 0 : extras.claim.periodicCallCount);
   }
 
   @Override
@@ -322,8 +316,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
    * move.
    */
   boolean isOwingReply() {
-    StoreClaim claim = findStoreClaim();
-    return claim != null && claim.canAbandonCalls() ? mayNeedTimers() : hasHoldOrCaller(0);
+    return hasHoldOrCaller(0);
   }
 
   /** Like {@link #isOwingReply()}, except for a hold that only the store's answer ends. */

@@ -1,10 +1,7 @@
 package io.kinetra.core.actor;
 
 import io.kinetra.api.ActorContext;
-import io.kinetra.api.Codecs;
-import io.kinetra.api.Effect;
 import io.kinetra.api.FencedStore;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,12 +21,6 @@ public final class FencedStores implements FencedStore {
       return store.getStoreId();
     }
   }
-
-  /** Fails if this node could not save a checkpoint now. */
-  public static final Effect<Boolean, Boolean> PROBE_CHECKPOINTS =
-      new Effect<>(Call.STORE_EFFECT_PREFIX + "probe", Codecs.BOOLEAN, Codecs.BOOLEAN)
-          .withMaxConcurrency(1)
-          .withTimeout(Duration.ofSeconds(2));
 
   /** The store whose id takes precedence is the first. */
   private final List<FencedStore> stores = new ArrayList<>();

@@ -5,7 +5,6 @@ import io.kinetra.api.ActorLocal;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.UnknownComponents;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +15,6 @@ public final class StoreClaim implements ActorLocal {
 
   /** Whether one of the activation's migration holds waits for a write. */
   public boolean isHoldingMigration;
-
-  /** Whether the actor refuses requests because the store is overdue. */
-  public boolean isRefusingRequests;
-
-  /** Whether the pending move leads to a node that, unlike this one, reaches the store. */
-  public volatile boolean isLeavingIsolatedNode;
-
-  /** Whether an output or a callback of the application waits for a write or a call. */
-  public BooleanSupplier hasWaitingWork = () -> false;
 
   /** In the store's own encoding; null until the store has confirmed a claim. */
   public byte @Nullable [] encoded;
@@ -56,11 +46,6 @@ public final class StoreClaim implements ActorLocal {
 
   /** A postponed stop whose wait is over. */
   @Nullable Runnable dueStop;
-
-  /** Returns whether a move loses nothing if it ignores the store's calls and hold. */
-  boolean canAbandonCalls() {
-    return isLeavingIsolatedNode && isRefusingRequests && !hasWaitingWork.getAsBoolean();
-  }
 
   /**
    * In a stop callback, keeps the activation running. {@code waiter} runs after that callback, and

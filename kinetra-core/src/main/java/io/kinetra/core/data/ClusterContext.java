@@ -18,7 +18,6 @@ public final class ClusterContext {
   private ShardTable shards = ShardTable.EMPTY;
   private boolean isDraining;
   private boolean lacksStore;
-  private boolean isIsolatedFromStore;
 
   public ClusterContext(LoopTime time, LinkLayer links) {
     this.time = time;
@@ -75,13 +74,9 @@ public final class ClusterContext {
     return isDraining;
   }
 
-  /** Returns whether this process has never had an answer from its store, or alone has lost it. */
+  /** Returns whether this process has tried its store, and has never had an answer. */
   public boolean lacksStore() {
-    return lacksStore || isIsolatedFromStore;
-  }
-
-  public void setIsolatedFromStore(boolean isIsolated) {
-    isIsolatedFromStore = isIsolated;
+    return lacksStore;
   }
 
   public void setLacksStore(boolean newLacksStore) {

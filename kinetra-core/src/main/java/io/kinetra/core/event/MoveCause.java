@@ -2,7 +2,7 @@ package io.kinetra.core.event;
 
 /** Why an actor moves to another node. Traces store the ordinals, so only append. */
 public enum MoveCause {
-  /** Its node drains, or alone has lost the checkpoint store. */
+  /** Its node drains. */
   DRAIN,
   /** Most of its messages go to actors on the target. */
   LOCALITY,

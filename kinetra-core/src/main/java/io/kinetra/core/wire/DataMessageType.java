@@ -39,8 +39,6 @@ public enum DataMessageType {
   MIGRATE(25, true, HostingMessages.Migrate.class),
   TAKEN_NAMES(26, true, RegistryMessages.TakenHashes.class),
   QUARANTINE(27, false, HostingMessages.Quarantine.class),
-  STORE_QUERY(36, false, StoreMessages.StoreQuery.class),
-  STORE_CONFIRMATION(37, false, StoreMessages.StoreConfirmation.class),
   PROPOSAL(28, false, PlacementMessages.Proposal.class),
   INVITATION(29, false, PlacementMessages.Invitation.class),
   LOAD_REPORT(30, false, PlacementMessages.LoadReport.class),

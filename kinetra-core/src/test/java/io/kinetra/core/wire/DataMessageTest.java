@@ -117,8 +117,6 @@ class DataMessageTest {
         new Golden(new PlacementMessages.Invitation(KEY, true, false), false, "1d KEY 01 00"),
         new Golden(
             new PlacementMessages.LoadReport(new Load(1, 2), 3, true), false, "1e 01 02 03 01"),
-        new Golden(new StoreMessages.StoreQuery(), false, "24"),
-        new Golden(new StoreMessages.StoreConfirmation(), false, "25"),
         new Golden(new PlacementMessages.LoadRequest(1, 2, 3), false, "1f 01 02 03"),
         new Golden(new PlacementMessages.LoadTransfer(new Load(1, 2)), false, "20 01 02"),
         new Golden(new HostingMessages.ReserveState(KEY, 2), false, "21 KEY 02"),

@@ -51,7 +51,6 @@ public final class ActorRuntime extends DataComponent {
   private final ApplicationCatalog catalog;
   private final StoreInspector storeInspector;
   private final ClaimChecks claimChecks;
-  private final StoreIsolation storeIsolation;
   final Registrar<HostedActor> registrar;
   final Mailboxes mailboxes;
   private final Quarantine quarantine;
@@ -122,7 +121,6 @@ public final class ActorRuntime extends DataComponent {
     deliveries = new Deliveries(context, this);
     outputs = new OutputDispatcher(context, this);
     scheduler = new Scheduler(context, driver, environment, this);
-    storeIsolation = new StoreIsolation(context, this, catalog.fencedStores);
     router.setLocalReceiver(deliveries::receiveLocally);
     router.getDeadLetters().setListener(this::scheduleDeadLetterHandlers);
   }
@@ -167,8 +165,6 @@ public final class ActorRuntime extends DataComponent {
       case PROPOSAL, INVITATION, LOAD_REPORT, LOAD_REQUEST, LOAD_TRANSFER ->
           placement.handleMessage(slot, message);
 
-      case STORE_QUERY -> storeIsolation.handleQuery(slot);
-      case STORE_CONFIRMATION -> storeIsolation.handleConfirmation(slot);
       case QUARANTINE -> quarantine.handleMessage((HostingMessages.Quarantine) message);
       default ->
           throw new IllegalArgumentException("type=" + message.type() + " is not a host's message");

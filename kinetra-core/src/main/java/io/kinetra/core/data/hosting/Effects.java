@@ -122,12 +122,8 @@ public final class Effects extends DataComponent {
         pendingCount--;
         queue.pendingCount--;
         queue.failedCount += outcome instanceof Outcome.Ok ? 0 : 1;
-        if (queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
-          if (outcome instanceof Outcome.Ok) {
-            storeSilenceStartNanos = Long.MAX_VALUE;
-          } else {
-            storeRecoveryEndNanos = time.getNowNanos() + STORE_RECOVERY_NANOS;
-          }
+        if (!(outcome instanceof Outcome.Ok) && queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
+          storeRecoveryEndNanos = time.getNowNanos() + STORE_RECOVERY_NANOS;
         }
         call.finish(outcome);
       }
@@ -146,7 +142,6 @@ public final class Effects extends DataComponent {
   private int pendingCount;
   private boolean isClosed;
   private long storeRecoveryEndNanos = Long.MIN_VALUE;
-  private long storeSilenceStartNanos = Long.MAX_VALUE;
 
   Effects(DataContext context, ApplicationCatalog catalog, String nodeAddress) {
     super(context);
@@ -164,11 +159,6 @@ public final class Effects extends DataComponent {
   /** Returns the number of calls whose callers have no outcome yet. */
   public int getPendingCount() {
     return pendingCount;
-  }
-
-  /** Returns the time since the first call to the store that followed its latest success, or 0. */
-  long getStoreSilenceNanos() {
-    return time.getNowNanos() - Math.min(storeSilenceStartNanos, time.getNowNanos());
   }
 
   /** Returns whether no call to the checkpoint store is slow now or has failed lately. */
@@ -272,9 +262,6 @@ public final class Effects extends DataComponent {
               Refusal.OVERLOADED, "effect '" + queue.name + "' has too many unfinished calls"));
     } else {
       Invocation invocation = new Invocation(queue, call);
-      if (queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
-        storeSilenceStartNanos = Math.min(storeSilenceStartNanos, time.getNowNanos());
-      }
       pendingCount++;
       queue.pendingCount++;
       queue.byteCount += invocation.size;
