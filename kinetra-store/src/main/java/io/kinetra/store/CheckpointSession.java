@@ -2,6 +2,7 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
+import io.kinetra.api.Cancellable;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
@@ -34,6 +35,7 @@ final class CheckpointSession implements ActorLocal {
 
   static final String CLAIM_LOST = "another activation has claimed its checkpoint";
 
+  private static final long MAX_CHECK_HOLD_NANOS = 500_000_000;
   private static final Codec<long[]> TOKENS_CODEC = Codecs.forType(long[].class);
   private static final String TOO_LARGE = "the checkpoint exceeds actor.max_message_size";
 
@@ -57,7 +59,7 @@ final class CheckpointSession implements ActorLocal {
   private CheckpointSession(ActorContext<?, ?> context) {
     this.context = context;
     claim = context.getLocal(StoreClaim.class, StoreClaim::new);
-    claim.checker = () -> checkClaim(failure -> {});
+    claim.checker = this::checkClaimBeforeMessages;
     claim.periodicChecker = this::checkClaimOnce;
     restorerHash = decodeRestorerHash();
     writer =
@@ -104,6 +106,17 @@ final class CheckpointSession implements ActorLocal {
    */
   void checkClaim(WriteCallback callback) {
     attemptCheck(Checkpoints.MIN_RETRY_NANOS, callback);
+  }
+
+  /** A plain actor decides by itself what waits in an outage, so the hold is brief. */
+  private void checkClaimBeforeMessages() {
+    Cancellable hold = context.holdMessages();
+    Cancellable timer = context.schedule(MAX_CHECK_HOLD_NANOS, (StoreClaim.Task) hold::cancel);
+    checkClaim(
+        failure -> {
+          timer.cancel();
+          hold.cancel();
+        });
   }
 
   private void checkClaimOnce() {

@@ -18,7 +18,8 @@ final class ConfirmedSaves {
   private static final int MAX_SAVE_COUNT = 64;
 
   private static final String IS_CURRENT_SQL =
-      "SELECT (fencing_token, sequence) >= (?, ?) FROM kinetra_checkpoint_v1 WHERE kind = ? AND name = ?";
+      "SELECT (fencing_token, sequence) >= (?, ?) OR (? AND state IS NULL)"
+          + " FROM kinetra_checkpoint_v1 WHERE kind = ? AND name = ?";
 
   /** {@code write} is kept without its state. */
   record Save(Write write, boolean isDeletion) {
@@ -71,6 +72,7 @@ final class ConfirmedSaves {
               row -> row.getBoolean(1),
               write.writer().fencingToken(),
               SqlDialect.getSequenceColumn(write),
+              save.isDeletion(), // A check of the claim may have added the purged row again.
               write.writer().kind(),
               SqlDialect.getNameColumn(write));
       boolean isStored = rows.isEmpty() ? isSameOrigin || save.isDeletion() : rows.get(0);

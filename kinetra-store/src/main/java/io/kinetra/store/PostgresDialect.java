@@ -151,6 +151,7 @@ final class PostgresDialect implements SqlDialect {
   private static final Set<String> UNSUPPORTED_FUNCTION_STATES =
       Set.of("0A000", "55000", "42501", "42883", "XX000");
 
+  static final String TABLE_ID_SQL = "to_regclass('kinetra_checkpoint_v1')::oid::text";
   static final String NOW_SQL = "(extract(epoch FROM now()) * 1000)::bigint";
 
   private final PostgresDriver driver;
@@ -217,7 +218,8 @@ final class PostgresDialect implements SqlDialect {
       throw new SQLException("the server is a standby", StoreFailure.READ_ONLY_STATE);
     }
     try {
-      String sql = "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)";
+      String sql =
+          "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.' || " + TABLE_ID_SQL;
       return query(connection, sql, row -> row.getString(1)).get(0);
     } catch (SQLException failure) {
       if (!UNSUPPORTED_FUNCTION_STATES.contains(String.valueOf(failure.getSQLState()))) {

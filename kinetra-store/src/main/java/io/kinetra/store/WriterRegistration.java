@@ -19,7 +19,13 @@ import java.util.concurrent.TimeUnit;
 final class WriterRegistration {
   private static final String KIND_PREFIX = "kinetra.writer.";
   private static final String IS_WRITER_SQL = "kind LIKE '" + KIND_PREFIX + "%'";
-  private static final String IS_EARLIER_SQL = IS_WRITER_SQL + " AND kind COLLATE \"C\" < ?";
+
+  /** The rows that a restored dump brings along name another table, and do not count. */
+  private static final String IS_EARLIER_SQL =
+      IS_WRITER_SQL
+          + " AND kind COLLATE \"C\" < ? AND split_part(kind, '.', 4) = "
+          + PostgresDialect.TABLE_ID_SQL;
+
   private static final String TABLE = "kinetra_host_v1";
 
   private static final long RENEWAL_INTERVAL_MILLIS = 3_000;

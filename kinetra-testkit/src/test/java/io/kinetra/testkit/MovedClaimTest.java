@@ -24,6 +24,7 @@ import io.kinetra.store.DurableKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A state that has moved is written only if its source still holds the claim. */
@@ -262,5 +263,32 @@ class MovedClaimTest {
 
     assertThat(cluster.getEvents().getActorChanges().toString()).contains("MIGRATED");
     assertThat(confirmedWrites).hasSizeGreaterThan(500).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void holdsAPlainActorsFirstMessageAfterAJoinForItsCheck() {
+    cluster =
+        SimulatedCluster.builder(1, 3)
+            .setConfig("ownership.policy", "available")
+            .setConfig("placement.enabled", "false")
+            .addApplication(store)
+            .addApplication(builder -> builder.addKind(PLAIN))
+            .start();
+    cluster.runFor(Duration.ofSeconds(2)).crash(2).runFor(Duration.ofSeconds(8));
+    List<String> names = IntStream.range(0, 3_000).mapToObj(index -> "n" + index).toList();
+    cluster.execute(0, system -> names.forEach(name -> system.tell(PLAIN.getRef(name), 1L)));
+    cluster.runFor(Duration.ofSeconds(2));
+    for (String name : names) {
+      long token = store.rows.load(new Writer("plain", name, 0)).fencingToken();
+      store.rows.save(
+          new Write(new Writer("plain", name, token + 1), 1, Codecs.toBytes(Codecs.LONG, 2L)));
+    }
+
+    cluster.restart(2).runUntil("a check", Duration.ofSeconds(5), () -> store.transferCount > 0);
+    cluster.runFor(Duration.ofMillis(200));
+
+    assertThat(names.subList(0, 20))
+        .map(name -> ((Outcome.Ok<Long>) cluster.ask(0, PLAIN.getRef(name), 0L)).value())
+        .containsOnly(2L);
   }
 }

@@ -6,11 +6,13 @@ import static io.kinetra.system.StoreFaultTest.save;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.NodeEnvironment;
+import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.store.JdbcCheckpointStore;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -156,5 +158,32 @@ class StoreRollbackTest {
     }
 
     assertThat(describeLoad(reader)).isNotEqualTo("[1]");
+  }
+
+  @Test
+  void usesABackupFromBeforeAFailover() throws Exception {
+    assertThat(save(writer, "a", 2)).isTrue();
+    String dump = primary.getDirectory().resolve("backup.dump").toString();
+    primary.runClient("pg_dump", "--format=custom", "--table=kinetra_*", "--file=" + dump);
+    writer.close();
+    stopStandby();
+    failOver();
+
+    standby.runClient("pg_restore", "--clean", "--if-exists", "--single-transaction", dump);
+
+    assertThat(describeLoad(reader)).isEqualTo("[2]");
+  }
+
+  @Test
+  void takesNoPurgedRowThatWasClaimedAgainForALoss() throws Exception {
+    Writer erased = new Writer("test", "erased", 1);
+    writer.save(new CheckpointStore.Write(erased, 2, null));
+    primary.execute("DELETE FROM kinetra_checkpoint_v1 WHERE name = 'erased'");
+    writer.transferAll(List.of(new CheckpointStore.Transfer(1, erased)));
+
+    primary.crash();
+    primary.start();
+
+    assertThat(describeLoad(writer)).isEqualTo("[1]");
   }
 }
