@@ -37,6 +37,9 @@ saves nothing. The standby and every surviving process have received the same by
 lossless one is refused too, which is the first option. Telling them apart needs a second synchronous copy of something from that process, which is what
 a synchronous standby is. `StoreRollbackTest` has this case as an expected failure. If such a process survives, it marks the store when it reconnects.
 
+The rows also miss a primary whose `synchronous_standby_names` is cleared after its standby has stopped: an independent model-run test then read 26 of 26
+older states. Rows for synchronous servers too would close that, but each of their failovers beside a crashed node would need an operator.
+
 **Cost.** A failover that loses saves stops all durable actors until an operator decides. So does one to an asynchronous standby within 30 s after a node's
 crash. Any other waits for the last node's reconnection. Each node runs four small statements every 3 s, and its stop takes up to 2 s longer while the
 database is down. Nodes of release 0.2.0 ignore the mark and the rows.
