@@ -11,7 +11,8 @@ short, but here shortened nothing.
 **Limit.** A request must not overtake its sender's messages (S3), and a pause must drop none (S10). So none can be answered while the backlog exceeds
 that wait, which after a pause of 2 s lasts over 5 s at loads above about 90%, and longer after a longer hold.
 
-**Test.** `BacklogTest.answersWithin5SecondsAfterAPauseAt90PercentLoad`. The original script needs idle cores. It failed in 3 of 3 runs on crowded
+**Test.** `BacklogTest.answersWithin5SecondsAfterAPauseAt90PercentLoad`. The same load in bursts of 100 ms is an expected failure.
+The original script needs idle cores. It failed in 3 of 3 runs on crowded
 ones, where two also dropped one-way messages as an overload; the last refusals that were noted came after 9 and 17 s.
 
 **Cost.** Such requests are answered after up to 1.5 s, in place of a quick refusal.

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One-way messages are dropped if their backlog keeps growing, and not because they have waited.
@@ -120,7 +121,19 @@ class BacklogTest {
 
   @Test
   void answersWithin5SecondsAfterAPauseAt90PercentLoad() {
-    startLoad(900, 10);
+    assertAnswersAfterPause(/* periodMillis= */ 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S9: a request cannot overtake a backlog of one-way messages",
+      withExceptions = AssertionError.class)
+  void answersWithin5SecondsAfterAPauseAt90PercentLoadInBursts() {
+    assertAnswersAfterPause(/* periodMillis= */ 100);
+  }
+
+  private void assertAnswersAfterPause(int periodMillis) {
+    startLoad(900, periodMillis);
 
     cluster.pause(0).runFor(Duration.ofMillis(1_800)).resume(0).runFor(Duration.ofSeconds(5));
     outcomes.clear();
