@@ -57,3 +57,10 @@ The [open failures](open-failures/README.md) have the schedules and their rates.
 - Under `available`, a tie between two members evicts neither. A joiner that two sides admit leaves a generation that must be evicted (`split-views-under-jitter`).
 - Each new fault can delay the view that the last one needs.
 - By calculation, a full-size census takes 8 s at 500 members and 19 s at 1,200.
+
+## Follow-up
+
+Two regression schedules failed after these fixes were merged with others. In `seed-76000101394` a ballot stalled for 7 s, probably behind the backoff of
+preemptions that had long ended, so a leader now resets it. A joiner also repeats its entry test when half of the tested view has been removed. Both schedules
+then pass with their own seeds. `available-deaf-leader-of-two` is not fixed by that: it fails 5 of 60 other seeds, against 1 of 60 before these fixes, and has
+a row in `OpenFailureTest`.

@@ -282,6 +282,11 @@ final class Leader implements LeaseManager.ReportListener {
   }
 
   private void startBallot(long nowNanos) {
+    if (nowNanos - acceptor.getLastChangeNanos() > 2 * getRivalTimeoutNanos()) {
+      // The rivals have given up, although the promises that they left can still preempt a ballot.
+      preemptionCount = 0;
+    }
+
     absentSlots = listAbsentSlots(nowNanos);
     leases.startBallot();
     proposer = new Proposer(nowNanos, context.messenger(), view, selfSlot, acceptor, absentSlots);
