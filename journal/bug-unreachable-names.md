@@ -61,6 +61,7 @@ The [open failures](open-failures/README.md) have the schedules and their rates.
 ## Follow-up
 
 Two regression schedules failed after these fixes were merged with others. In `seed-76000101394` a ballot stalled for 7 s, probably behind the backoff of
-preemptions that had long ended, so a leader now resets it. A joiner also repeats its entry test when half of the tested view has been removed. Both schedules
-then pass with their own seeds. `available-deaf-leader-of-two` is not fixed by that: it fails 5 of 60 other seeds, against 1 of 60 before these fixes, and has
-a row in `OpenFailureTest`.
+preemptions that had long ended, so a leader now resets it.
+
+`available-deaf-leader-of-two` fails its own seed and 5 of 60 others, against 1 of 60 before these fixes, so it may be their regression. Repeating a joiner's entry test
+after half of the view was removed made its own seed pass, but left that rate, and was undone. The schedule is now an expected failure in `OpenFailureTest`.

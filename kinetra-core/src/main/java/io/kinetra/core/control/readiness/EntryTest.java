@@ -87,9 +87,6 @@ public final class EntryTest {
     if (isOtherSide) {
       replacedSide = tested;
       restart(nowNanos);
-    } else if (2 * notice.members().size() <= tested.members().size()) {
-      // The removed half may have passed all trials.
-      restart(nowNanos);
     } else if (notice.contactCount() < tested.contactCount()) {
       // The removed members may have been the ones that answered.
       census.finish(/* hasFailed= */ true);
