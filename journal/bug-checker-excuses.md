@@ -21,8 +21,25 @@
 kept 90 to 100 each. It is presumably their router, which spends its CPU on their messages; that was not confirmed. The capacity is now that of a machine's slow nodes together.
 A count of 256 open messages was at first the only sign of an actor's backlog. That falsely failed seeds 73000003386 and 74000002032, whose relays handle a few messages a second; a long wait now counts too.
 
+## A second reading
+
+An independent review of these changes found four rules too lenient, and the seed search found one false report.
+
+| Rule | Fix | Test |
+|---|---|---|
+| Read-only disks on half of the members turned P5 off | Only while a running node needs an admission | `ConvergenceCheckerTest` |
+| A slow handler excused every drop whose path touched its host | It excuses none | `OneWayCheckerTest` |
+| A replay took any repeated view number after a full stop for a new cluster, and so hid a recovery that violates S1 | Only number 1, which no recovery installs. A founding with a token floor that repeats a number is reported, as in 0.2.0 | `ReplayStrictnessTest` |
+| `allowOutage` waived every inconclusive reason | Only those of an outage | `AvailabilityCheckerTest`, for the classification |
+| False S9 in seed 71000002460: the evicted node was 126 times slower and hosted a handler of 804 ms, so one request took 101 s | S9 requires the eviction of a node that cannot answer in time at the lowest admission. It is accepted if one handler outlasts the request timeout | `OverloadJudgeTest` |
+
 ## What still excuses more than it should
 
+Scripted histories show these as expected failures, in `OneWayCheckerTest`, `OverloadJudgeTest` and the `*StrictnessTest` classes.
+
+- S10: a view change or a move puts every node on a message's path. A stalled store or a bandwidth limit excuses every drop, and a load of 256 messages excuses a drop as `overloaded`.
+- S7: the time restarts at a fault of the name's new host, and at any fault between two calls that are over 3 s apart.
+- S9: all actors on the host of a slow handler count as a slow host's, and the slow hosts of one machine are judged by their sum.
 - The trace does not name the target of an untraced call or message, nor that of a move which never arrives. A fault of any node at that time excuses them.
   The same holds for a request while shards move.
 - A capacity is only what the hosts have shown. Hosts that answer little from the start pass; `SlowMachineTest` knows the true capacity.

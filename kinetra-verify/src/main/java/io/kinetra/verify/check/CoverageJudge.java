@@ -9,11 +9,23 @@ import java.util.Locale;
 import java.util.Set;
 
 /** Finds the reasons why a run without violations could not test its promises. */
-final class CoverageJudge {
+public final class CoverageJudge {
   /** An unexpected outage may take up this share of a run's time, and of its calls. */
   private static final double MAX_OUTAGE_SHARE = 0.5;
 
+  private static final String LOST_DISKS_REASON =
+      "the run ended without a quorum, and with lost disks; add a fault of type recover to act as the operator";
+  private static final String NO_QUORUM_REASON = "no quorum was well connected when the run ended";
+  private static final String OUTAGE_SUFFIX = "; if that is intended, add expect: outage";
+
   private CoverageJudge() {}
+
+  /** Returns whether {@code reason}, one of a report's inconclusive reasons, is an outage. */
+  public static boolean isOutageReason(String reason) {
+    return reason.equals(LOST_DISKS_REASON)
+        || reason.equals(NO_QUORUM_REASON)
+        || reason.endsWith(OUTAGE_SUFFIX);
+  }
 
   static List<String> listInconclusiveReasons(
       CheckContext context, GroundTruth truth, CallJudge calls, long runEndNanos) {
@@ -25,13 +37,12 @@ final class CoverageJudge {
     }
     Set<Expectation> expected = context.getManifest().checks().expectations();
     if (!truth.getSituation(endNanos - 1).hasServingSide() && truth.needsOperator()) {
-      reasons.add(
-          "the run ended without a quorum, and with lost disks; add a fault of type recover to act as the operator");
+      reasons.add(LOST_DISKS_REASON);
     } else if (!expected.isEmpty() && !calls.hasSettledAfterFaults()) {
       reasons.add(
           "the scenario has the key expect, so it must end with a connected quorum and 30 s without a change in its faults, to test the recovery");
     } else if (!truth.getSituation(endNanos - 1).hasServingSide()) {
-      reasons.add("no quorum was well connected when the run ended");
+      reasons.add(NO_QUORUM_REASON);
     }
     double outageShare =
         truth.computeMean(
@@ -41,8 +52,7 @@ final class CoverageJudge {
     if (outageShare > MAX_OUTAGE_SHARE && !expected.contains(Expectation.OUTAGE)) {
       reasons.add(
           format(
-              "no quorum was well connected for %.0f%% of the run; if that is intended, add expect: outage",
-              outageShare));
+              "no quorum was well connected for %.0f%% of the run" + OUTAGE_SUFFIX, outageShare));
     }
     if (calls.computeOverloadShare() > CallJudge.OVERLOAD_SHARE
         && !expected.contains(Expectation.OVERLOAD)) {
@@ -51,10 +61,7 @@ final class CoverageJudge {
               "the cluster was overloaded: %.1f%% of the calls failed or were skipped while no fault explained it",
               calls.computeOverloadShare()));
     } else if (calls.computeFailedShare() > MAX_OUTAGE_SHARE && expected.isEmpty()) {
-      reasons.add(
-          format(
-              "%.0f%% of the calls failed; if that is intended, add expect: outage",
-              calls.computeFailedShare()));
+      reasons.add(format("%.0f%% of the calls failed" + OUTAGE_SUFFIX, calls.computeFailedShare()));
     }
     return reasons;
   }

@@ -51,7 +51,7 @@ final class Disturbances {
         startNanos - AFTERMATH_NANOS,
         endNanos,
         situation -> {
-          nodes.or(situation.network().getSlowNodes());
+          situation.network().addSlowCpuNodes(nodes);
           if (situation.network().hasBandwidthLimit()) {
             nodes.set(0, nodeCount);
           }

@@ -78,11 +78,18 @@ final class OverloadJudge {
     this.violations = violations;
   }
 
-  /** Judges a removal. S2 covers the nodes that are not slow enough to count as starved. */
+  /**
+   * Judges a removal. S2 covers the nodes that are not slow enough to count as starved. S9 requires
+   * the eviction of a node that cannot answer even one request in time.
+   */
   void judgeRemoval(ViewHistory.Removal removal) {
     long endNanos = removal.timeNanos() - 1;
     if (isOnlyOverloaded(endNanos - QUIET_NANOS, endNanos)
-        && truth.getSituation(endNanos).network().isStarved(removal.node())) {
+        && truth.getSituation(endNanos).network().isStarved(removal.node())
+        && truth.holdsThroughout(
+            endNanos - QUIET_NANOS,
+            endNanos,
+            situation -> !situation.network().isBlockedByHandler(removal.node()))) {
       violations.add(
           "S9",
           removal.timeNanos(),

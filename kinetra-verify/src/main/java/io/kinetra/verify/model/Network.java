@@ -40,6 +40,7 @@ public final class Network {
   private final BitSet starvedNodes = new BitSet();
   private final BitSet readOnlyNodes = new BitSet();
   private final BitSet slowActorHosts;
+  private final List<Impairment> cpuImpairments = new ArrayList<>();
   private final int[] groupByNode;
   private final Quality[][] qualities;
   private final float[][] timeoutProbabilities;
@@ -47,6 +48,7 @@ public final class Network {
   private boolean isSaturated;
   private boolean isPerfect;
   private double maxCpuFactor = 1;
+  private double maxHandlerNanos;
 
   /** {@code isCongested} tells whether a queue has overflowed under the present impairments. */
   Network(
@@ -130,6 +132,22 @@ public final class Network {
     return starvedNodes.get(node);
   }
 
+  /** Returns whether the node's CPU factor makes one slow handler outlast the request timeout. */
+  public boolean isBlockedByHandler(int node) {
+    return slowActorHosts.get(node)
+        && cpuImpairments.stream()
+            .filter(impairment -> impairment.sources().get(node))
+            .anyMatch(
+                impairment ->
+                    impairment.magnitude() * maxHandlerNanos
+                        > (double) Limits.REQUEST_TIMEOUT_NANOS);
+  }
+
+  /** Adds the nodes with a CPU factor, which a slow handler alone does not give its host. */
+  public void addSlowCpuNodes(BitSet nodes) {
+    cpuImpairments.forEach(impairment -> nodes.or(impairment.sources()));
+  }
+
   public boolean hasSlowNode() {
     return !slowNodes.isEmpty();
   }
@@ -164,6 +182,7 @@ public final class Network {
         isPerfect = false;
       }
       case SLOW -> {
+        cpuImpairments.add(impairment);
         slowNodes.or(impairment.sources());
         maxCpuFactor = Math.max(maxCpuFactor, impairment.magnitude());
         isPerfect = false;
@@ -173,6 +192,7 @@ public final class Network {
       }
       case SLOW_HANDLER -> {
         slowNodes.or(slowActorHosts);
+        maxHandlerNanos = Math.max(maxHandlerNanos, impairment.magnitude());
         isPerfect = false;
       }
       case READ_ONLY_DISK -> readOnlyNodes.or(impairment.sources());

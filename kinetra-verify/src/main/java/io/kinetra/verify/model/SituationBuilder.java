@@ -26,6 +26,9 @@ final class SituationBuilder {
   private int electorateSize;
   private int readOnlyElectorCount;
 
+  /** Whether a running process is no member of the latest view. */
+  private boolean needsAdmission;
+
   SituationBuilder(
       Network network,
       ProcessTable processes,
@@ -61,9 +64,10 @@ final class SituationBuilder {
         node ->
             reachableVoterCounts[network.getGroup(node)]
                 + (voters.get(node) && !isGroupConnected(node) ? 1 : 0);
-    // An admission needs a quorum of writable disks, so without one the nodes cannot agree.
-    BitSet core =
-        2 * readOnlyElectorCount < Math.max(1, electorateSize) ? findCore() : new BitSet();
+    // An admission needs a quorum of writable disks.
+    boolean isAdmissionBlocked =
+        needsAdmission && 2 * readOnlyElectorCount >= Math.max(1, electorateSize);
+    BitSet core = isAdmissionBlocked ? new BitSet() : findCore();
     BitSet quorum = findQuorum();
     return new Situation(
         network,
@@ -89,6 +93,11 @@ final class SituationBuilder {
     boolean isElector = isExclusive ? viewGenerations[node] != 0 : processes.isRunning(node);
     electorateSize += isElector ? 1 : 0;
     readOnlyElectorCount += isElector && network.hasReadOnlyDisk(node) ? 1 : 0;
+    boolean isMember =
+        viewGenerations[node] != 0
+            && viewGenerations[node] == processes.getGeneration(node)
+            && !processes.hasDeparted(node);
+    needsAdmission |= processes.isRunning(node) && !isMember;
     if (isResponsive) {
       responsive.set(node);
       responsiveCounts[network.getGroup(node)]++;

@@ -72,10 +72,7 @@ public final class ViewHistory {
       return false;
     }
     Entry view = new Entry(change.number(), applyChange(previous, change));
-    if (isReplay
-        && isExclusive
-        && idsByNumber.containsKey(view.number())
-        && Arrays.stream(installed).allMatch(entry -> entry == empty)) {
+    if (isReplay && isExclusive && isNewFounding(view)) {
       beginNewCluster(nowNanos);
     }
     viewsById.put(change.id(), view);
@@ -153,6 +150,13 @@ public final class ViewHistory {
 
   public int getViewCount() {
     return viewsById.size();
+  }
+
+  /** A trace has no cluster ids, but a recovery follows a stored view, so its number exceeds 1. */
+  private boolean isNewFounding(Entry view) {
+    return view.number() == 1
+        && idsByNumber.containsKey(view.number())
+        && Arrays.stream(installed).allMatch(entry -> entry == empty);
   }
 
   /** A cluster that is founded after every process has ended counts its views anew. */

@@ -109,6 +109,17 @@ class AvailabilityCheckerTest {
         .isEqualTo(Verdict.INCONCLUSIVE);
   }
 
+  @Test
+  void distinguishesAnOutageFromAnOverload() {
+    assertThat(history.lose(10, 100, 0.5).check(35).inconclusiveReasons())
+        .isNotEmpty()
+        .allMatch(CoverageJudge::isOutageReason);
+    assertThat(
+            new ScriptedHistory().refuse(41, 0, Refusal.OVERLOADED).check(60).inconclusiveReasons())
+        .isNotEmpty()
+        .noneMatch(CoverageJudge::isOutageReason);
+  }
+
   private ScriptedHistory refuseEachSecond(int firstSecond, int lastSecond) {
     for (int second = firstSecond; second <= lastSecond; second++) {
       history.refuse(second, second - firstSecond, Refusal.UNAVAILABLE);

@@ -9,6 +9,7 @@ import io.kinetra.core.transport.Channel;
 import io.kinetra.trace.DropReason;
 import io.kinetra.trace.ProcessEvent;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failed calls that violate a promise whatever happens to other names, nodes and callers. */
 class CallStrictnessTest {
@@ -75,6 +76,30 @@ class CallStrictnessTest {
           history.atNode(20.495, 2, trace -> trace.recordHandled(toNanos(20.495), 3, 0, 1, 1));
           endOtherCallersRequest(20.5, 0, ScriptedHistory.NAME_ID, reply);
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F94: a fault of the name's new host restarts the outage's time (S7)",
+      withExceptions = AssertionError.class)
+  void rejectsAnOutageAcrossTheCrashOfTheNamesNewHost() {
+    beginOutage()
+        .process(20, 3, ProcessEvent.CRASH)
+        .assertRejectedDespite(
+            33, "S7", "name=session-7", () -> history.actor(19.5, 3, 1, ActorEvent.STARTED));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F94: any fault between calls over 3 s apart restarts the outage's time (S7)",
+      withExceptions = AssertionError.class)
+  void rejectsAnOutageOfARarelyCalledNameAcrossAnotherNodesCrash() {
+    history.process(10, 4, ProcessEvent.CRASH).evictLastNode(16);
+    for (int sequence = 0; sequence < 9; sequence++) {
+      history.refuse(11 + 3.2 * sequence, sequence, Refusal.UNAVAILABLE);
+    }
+    history.assertRejectedDespite(
+        39, "S7", "name=session-7", () -> history.process(23, 3, ProcessEvent.CRASH));
   }
 
   /** The name refuses every call of node 0 for 18 s after the crash of node 4. */

@@ -2,6 +2,7 @@ package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 1 and 2 share a machine and its clock. The other machine's clock errs by up to 25 ms. */
 class ClockStrictnessTest {
@@ -23,6 +24,18 @@ class ClockStrictnessTest {
     history.actor(5, 1, 3, ActorEvent.STARTED).actor(5.01, 1, 3, ActorEvent.STOPPED);
     history.actor(5.02, 2, 2, ActorEvent.STARTED).actor(5.03, 2, 2, ActorEvent.STOPPED);
     history.assertRejectedDespite(10, "S1", "token", this::addClockError);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F97: a replay does not know which processes share a clock (S1)",
+      withExceptions = AssertionError.class)
+  void rejectsAnOverlapOnOneMachineInAReplay() {
+    addClockError();
+    history.actor(1, 1, 1, ActorEvent.STARTED).actor(5.01, 1, 1, ActorEvent.STOPPED);
+    history.actor(5, 2, 2, ActorEvent.STARTED);
+    history.assertRejectedDespite(
+        10, "S1", "started while", () -> history.useReplay(0.025, MACHINE_COUNT));
   }
 
   private void addClockError() {

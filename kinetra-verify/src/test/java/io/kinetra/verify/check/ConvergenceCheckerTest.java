@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.model.View;
+import io.kinetra.trace.Impairment;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.verify.report.Report;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +46,20 @@ class ConvergenceCheckerTest {
         .pause(1, 9, 4)
         .markDead(8, 2, 4)
         .assertRejected(40, "P5", "the table of node=2 has member=4");
+  }
+
+  @Test
+  void appliesToMembersWithReadOnlyDisks() {
+    makeDisksReadOnly()
+        .pause(1, 9, 4)
+        .markDead(8, 2, 4)
+        .assertRejected(40, "P5", "the table of node=2 has member=4");
+  }
+
+  @Test
+  void requiresAnAdmissionOnlyWithWritableDisks() {
+    makeDisksReadOnly().partition(10, 20, 4).evictLastNode(17).assertAccepted(59);
+    history.assertRejected(91, "P5", "member=4 dead or absent; expected live");
   }
 
   @Test
@@ -93,5 +109,13 @@ class ConvergenceCheckerTest {
     Report report = history.actor(24, 4, 1, ActorEvent.LOST).assertAccepted(60);
     assertThat(report.overlapCount()).isEqualTo(1);
     assertThat(report.convergenceMaxSeconds()).isEqualTo(4);
+  }
+
+  private ScriptedHistory makeDisksReadOnly() {
+    return history.impair(
+        1,
+        60,
+        Impairment.of(
+            Impairment.Kind.READ_ONLY_DISK, ScriptedHistory.range(0, 3), new BitSet(), 1));
   }
 }

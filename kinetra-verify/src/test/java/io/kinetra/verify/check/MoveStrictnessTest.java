@@ -8,6 +8,7 @@ import io.kinetra.core.event.MemberStatus;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.StateChange;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An actor moves from node 4 to node 1 at 25 s, and S6 is violated while all nodes are healthy. */
 class MoveStrictnessTest {
@@ -44,6 +45,48 @@ class MoveStrictnessTest {
   void rejectsAStateThatWasLostBeforeABystanderCrashed() {
     history.assertRejectedDespite(
         40, "S6", "no activation began with it", () -> history.process(33, 3, ProcessEvent.CRASH));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F95: a concurrent fault of any node excuses an unknown outcome (S6)",
+      withExceptions = AssertionError.class)
+  void rejectsAnUnknownOutcomeShortlyAfterABystandersPause() {
+    loseOutcome();
+    completeDrain()
+        .assertRejectedDespite(40, "S6", "ended as unknown", () -> history.pause(22, 22.1, 3));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F95: a concurrent fault of any node excuses a lost state (S6)",
+      withExceptions = AssertionError.class)
+  void rejectsALostStateDuringABystandersLongPause() {
+    history.assertRejectedDespite(
+        40, "S6", "no activation began with it", () -> history.pause(22, 26, 3));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F95: a call without a known host or primary has every node on its path (S6)",
+      withExceptions = AssertionError.class)
+  void rejectsAnUnknownOutcomeWithoutAKnownPathLongAfterABystandersPause() {
+    long startNanos = ScriptedHistory.toNanos(25);
+    history.changeState(25.1, 1, 2, StateChange.Step.INHERITED, 0);
+    history.atNode(
+        27,
+        0,
+        trace ->
+            trace.recordRequest(
+                ScriptedHistory.toNanos(27),
+                0,
+                ScriptedHistory.NAME_ID + 1,
+                startNanos,
+                startNanos,
+                new Outcome.Unknown<>("timeout"),
+                0));
+    completeDrain()
+        .assertRejectedDespite(40, "S6", "ended as unknown", () -> history.pause(7, 11, 3));
   }
 
   /** The state arrives, but a request that is sent during the move times out. */

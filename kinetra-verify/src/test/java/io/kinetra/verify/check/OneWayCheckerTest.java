@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Refusal;
+import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.event.ActorEvent;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 tells an actor on node 1. */
 class OneWayCheckerTest {
@@ -255,13 +257,7 @@ class OneWayCheckerTest {
   @ParameterizedTest
   @CsvSource({"1.2, FAIL", "6, PASS"})
   void acceptsADropOnlyIfTheStoreHasFailed(double stallSeconds, Verdict expected) {
-    for (double seconds : List.of(2.0, 2 + stallSeconds)) {
-      history.add(
-          seconds,
-          NodeAddresses.NO_NODE,
-          writer ->
-              writer.recordFault(toNanos(seconds), 0, seconds == 2, FaultEffect.StoreStall.TYPE));
-    }
+    stallStore(stallSeconds);
     accept(2.1, 1);
     drop(3, 1, Refusal.UNAVAILABLE);
     assertThat(history.check(20).verdict()).isEqualTo(expected);
@@ -345,11 +341,97 @@ class OneWayCheckerTest {
         () -> history.process(10, 4, ProcessEvent.CRASH).evictLastNode(14));
   }
 
+  @Test
+  void rejectsADropBesideAnotherActorsSlowHandler() {
+    assertDropRejectedDespite(() -> history.addSlowHandler(1.5, 3, 1, 0.5));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F93: a view change puts every node on a message's path (S10)",
+      withExceptions = AssertionError.class)
+  void rejectsADropBesideABystandersEviction() {
+    assertDropRejectedDespite(
+        () -> history.process(0.5, 4, ProcessEvent.CRASH).evictLastNode(2.05));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F93: a move puts every node on a message's path (S10)",
+      withExceptions = AssertionError.class)
+  void rejectsADropInAPlannedMoveBesideASlowBystander() {
+    history.atNode(
+        2.02,
+        1,
+        trace ->
+            trace.onActor(
+                toNanos(2.02), "kind", KEY, 1, 1, ActorEvent.STOPPED, StopReason.MIGRATED));
+    history.actor(2.05, 2, KEY, 2, ActorEvent.STARTED);
+    assertDropRejectedDespite(this::slowBystander);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F93: a stalled store excuses drops at actors that use no store (S10)",
+      withExceptions = AssertionError.class)
+  void rejectsADropBesideAStalledStoreThatTheActorDoesNotUse() {
+    assertDropRejectedDespite(() -> stallStore(6));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F93: a bandwidth limit that is never reached excuses every drop (S10)",
+      withExceptions = AssertionError.class)
+  void rejectsADropUnderAnUnreachedBandwidthLimit() {
+    BitSet allNodes = ScriptedHistory.range(0, ScriptedHistory.NODE_COUNT);
+    assertDropRejectedDespite(Impairment.of(Impairment.Kind.BANDWIDTH, allNodes, allNodes, 1e9));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F93: a load without a backlog excuses a drop as overloaded (S10)",
+      withExceptions = AssertionError.class)
+  void rejectsADropAsOverloadedInAShortPauseUnderLightLoad() {
+    history.pause(1.9, 3.4, 1);
+    accept(2, 1);
+    drop(3.5, 1, Refusal.OVERLOADED);
+    history.assertRejectedDespite(
+        20, "S10", "nor any load", () -> count(0, "accepted=300 handled=300"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F93: a fault of any node excuses an untraced drop (S10)",
+      withExceptions = AssertionError.class)
+  void rejectsAnUntracedDropBesideASlowBystander() {
+    count(0, "accepted=1 message_hash=5");
+    count(1, "dropped_unavailable=1 message_hash=-5");
+    history.assertRejectedDespite(60, "S10", "were dropped", this::slowBystander);
+  }
+
+  private void slowBystander() {
+    history.impair(
+        1.5, 3, Impairment.of(Impairment.Kind.SLOW, ScriptedHistory.range(4, 5), new BitSet(), 2));
+  }
+
+  private void stallStore(double stallSeconds) {
+    for (double seconds : List.of(2.0, 2 + stallSeconds)) {
+      history.add(
+          seconds,
+          NodeAddresses.NO_NODE,
+          writer ->
+              writer.recordFault(toNanos(seconds), 0, seconds == 2, FaultEffect.StoreStall.TYPE));
+    }
+  }
+
   private void assertDropRejectedDespite(Impairment impairment) {
+    assertDropRejectedDespite(() -> history.impair(1.5, 3, impairment));
+  }
+
+  private void assertDropRejectedDespite(Runnable irrelevantChange) {
     accept(2, 1);
     drop(2.1, 1, Refusal.UNAVAILABLE);
-    history.assertRejectedDespite(
-        60, "S10", "was dropped", () -> history.impair(1.5, 3, impairment));
+    history.assertRejectedDespite(60, "S10", "was dropped", irrelevantChange);
   }
 
   /** Returns a name whose primary and backups are not on node 4. */

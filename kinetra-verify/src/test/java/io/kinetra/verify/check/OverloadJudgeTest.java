@@ -2,6 +2,7 @@ package io.kinetra.verify.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
@@ -18,6 +19,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 calls one name, and node 3 or 4 is slow. */
 class OverloadJudgeTest {
@@ -98,24 +100,7 @@ class OverloadJudgeTest {
   @ParameterizedTest
   @CsvSource({"2, 0", "3, 1"})
   void countsOnlyTheHostOfASlowHandlerAsSlow(int slowHost, long expectedViolationCount) {
-    history.impair(
-        2,
-        40,
-        Impairment.of(
-            Impairment.Kind.SLOW_HANDLER, ScriptedHistory.range(0, 5), new BitSet(), 5e8));
-    ActorKey slowKey = ActorKey.of(WorkloadNames.SLOW_KIND_PREFIX, "slow");
-    history.atNode(
-        2.1,
-        slowHost,
-        trace ->
-            trace.onActor(
-                ScriptedHistory.toNanos(2.1),
-                WorkloadNames.SLOW_KIND_PREFIX,
-                slowKey,
-                9,
-                1,
-                ActorEvent.STARTED,
-                null));
+    history.addSlowHandler(2, 40, slowHost, 0.5);
     history.actor(1, 2, 1, ActorEvent.STARTED);
     assertThat(callHost(2, 5, 35, 9, Refusal.OVERLOADED).check(40).violationCount())
         .isEqualTo(expectedViolationCount);
@@ -137,6 +122,73 @@ class OverloadJudgeTest {
   @Test
   void acceptsTheEvictionOfANodeThatCannotAnswerInTime() {
     slowNode(4, 40, 5_000).evictLastNode(8).assertAccepted(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0.8, 0", "4, 0.01, 1", "3, 0.8, 1"})
+  void acceptsAnEvictionOnlyIfTheNodesOwnHandlerOutlastsTheTimeout(
+      int slowHost, double handlerSeconds, int expectedViolationCount) {
+    slowNode(4, 40, 126).addSlowHandler(2, 40, slowHost, handlerSeconds).evictLastNode(8);
+    assertThat(history.check(20).violations())
+        .filteredOn(violation -> violation.message().contains("only overloaded"))
+        .hasSize(expectedViolationCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F95: a slow host's capacity is known only from its earlier answers (S9)",
+      withExceptions = AssertionError.class)
+  void rejectsASlowHostThatAnswersLittleFromItsStart() {
+    // At half its speed, the host can answer at least 5 calls a second.
+    history.actor(1, 3, 1, ActorEvent.STARTED);
+    history.impair(
+        20, 70, Impairment.of(Impairment.Kind.SLOW, ScriptedHistory.range(3, 4), new BitSet(), 2));
+    callHost(3, 5, 20, 10, Refusal.OVERLOADED);
+    callHost(3, 20, 65, 1, Refusal.OVERLOADED).assertRejected(70, "S9", "");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F95: the slow hosts of one machine are judged by their sum (S9)",
+      withExceptions = AssertionError.class)
+  void rejectsACollapseBesideAnotherSlowHostOfTheMachine() {
+    slowNode(1, 70, 10).useSockets(0).actor(1, 1, 1, ActorEvent.STARTED);
+    callHost(1, 5, 20, 10, Refusal.OVERLOADED);
+    callHost(1, 20, 65, 1, Refusal.OVERLOADED);
+    long nameId = ScriptedHistory.NAME_ID + 1;
+    ActorKey key = ActorKey.of(WorkloadNames.KIND_NAME, WorkloadNames.format(nameId));
+    slowNode(2, 70, 10).actor(1, 2, key, 2, ActorEvent.STARTED);
+    Outcome<String> reply = new Outcome.Ok<>("", ScriptedHistory.getAddress(2).toString(), 2);
+    for (int index = 1; index <= 1_800; index++) {
+      long counter = index;
+      double seconds = 5 + index / 30.0;
+      long timeNanos = ScriptedHistory.toNanos(seconds);
+      long startNanos = ScriptedHistory.toNanos(seconds - 0.01);
+      history.atNode(
+          seconds - 0.005,
+          2,
+          trace ->
+              trace.recordHandled(
+                  ScriptedHistory.toNanos(seconds - 0.005), 3, counter - 1, 2, counter));
+      history.atNode(
+          seconds,
+          3,
+          trace ->
+              trace.recordRequest(
+                  timeNanos, counter - 1, nameId, startNanos, startNanos, reply, counter));
+    }
+    history.assertRejectedDespite(70, "S9", "had shown a capacity", () -> history.useSockets(0, 2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F95: a slow handler excuses the refusals of its host's other actors (S8, S9)",
+      withExceptions = AssertionError.class)
+  void rejectsRefusalsOfAnotherActorBesideAHandlerOfOneMillisecond() {
+    slowNode(3, 40, 2).actor(1, 2, 1, ActorEvent.STARTED);
+    callHost(2, 5, 35, 1, Refusal.OVERLOADED)
+        .assertRejectedDespite(
+            40, "S9", "neither slow", () -> history.addSlowHandler(2, 40, 2, 0.001));
   }
 
   @Test

@@ -44,6 +44,16 @@ class ReplayStrictnessTest {
   }
 
   @Test
+  void rejectsARecoveryThatRepeatsAViewNumber() {
+    View previous = history.changeView(5, ALL_NODES, ALL_NODES).getView();
+    View recovered = new View(previous.getNumber(), 2_002, 5, List.of(previous.getMember(0)));
+    ALL_NODES.forEach(
+        node -> history.process(8, node, ProcessEvent.CRASH).process(9, node, ProcessEvent.START));
+    history.atNode(10, 0, trace -> trace.onView(toNanos(10), View.EMPTY, recovered));
+    history.useReplay().assertRejected(11, "S1", "another node installed");
+  }
+
+  @Test
   void leavesALateRecoveryOfUnknownDisksUndecided() {
     ALL_NODES.forEach(
         node ->

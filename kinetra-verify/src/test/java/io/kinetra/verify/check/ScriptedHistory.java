@@ -117,6 +117,13 @@ public final class ScriptedHistory {
     return this;
   }
 
+  public ScriptedHistory useReplay(double clockErrorSeconds, int machineCount) {
+    manifest =
+        RunManifest.of("scripted", RunManifest.REPLAY, 1, NODE_COUNT, machineCount, true)
+            .withHost(0, 0, toNanos(clockErrorSeconds));
+    return this;
+  }
+
   public ScriptedHistory add(double seconds, int node, Consumer<TraceWriter> action) {
     steps.add(new Step(seconds, node, action));
     return this;
@@ -170,6 +177,25 @@ public final class ScriptedHistory {
         seconds,
         endSeconds,
         Impairment.of(Impairment.Kind.LOSS, range(0, NODE_COUNT), range(0, NODE_COUNT), rate));
+  }
+
+  /** Adds a {@code slow_handler} fault, whose actor starts on {@code host} 0.1 s later. */
+  public ScriptedHistory addSlowHandler(
+      double seconds, double endSeconds, int host, double handlerSeconds) {
+    String kind = WorkloadNames.SLOW_KIND_PREFIX;
+    ActorKey key = ActorKey.of(kind, "slow");
+    atNode(
+        seconds + 0.1,
+        host,
+        trace -> trace.onActor(toNanos(seconds + 0.1), kind, key, 9, 1, ActorEvent.STARTED, null));
+    return impair(
+        seconds,
+        endSeconds,
+        Impairment.of(
+            Impairment.Kind.SLOW_HANDLER,
+            range(0, NODE_COUNT),
+            new BitSet(),
+            handlerSeconds * 1e9));
   }
 
   public ScriptedHistory expireLease(double seconds, int node) {
