@@ -142,6 +142,9 @@ class PostgresStoreTest {
         JdbcCheckpointStore store = new JdbcCheckpointStore(pool)) {
       assertThat(saveAndCountNames(store, pool, "direct")).isPositive();
 
+      // A direct connection that the pool is still opening would escape the eviction.
+      waitUntil(
+          () -> pool.getHikariPoolMXBean().getTotalConnections() == pool.getMaximumPoolSize());
       DataSource source = pool.getDataSource();
       source.getClass().getMethod("setUrl", String.class).invoke(source, pooler.getUrl());
       pool.getHikariPoolMXBean().softEvictConnections();
