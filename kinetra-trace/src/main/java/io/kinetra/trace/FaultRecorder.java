@@ -137,7 +137,9 @@ public final class FaultRecorder {
       if (scenario.faults().get(index).effect() instanceof FaultEffect.SlowHandler slow) {
         Impairment impairment =
             Impairment.of(
-                Impairment.Kind.SLOW_HANDLER,
+                slow.isParallel()
+                    ? Impairment.Kind.SLOW_PARALLEL_HANDLER
+                    : Impairment.Kind.SLOW_HANDLER,
                 select(nodeCount, node -> true),
                 new BitSet(),
                 (double) slow.handlerNanos());

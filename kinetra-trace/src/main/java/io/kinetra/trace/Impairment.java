@@ -49,7 +49,9 @@ public record Impairment(
     /** No write to the data directory completes; {@code magnitude} is unused. */
     READ_ONLY_DISK,
     /** The nanoseconds that the handler of one actor takes, which may run on any of the nodes. */
-    SLOW_HANDLER
+    SLOW_HANDLER,
+    /** Like {@link #SLOW_HANDLER}, for an actor that runs outside its node's loop. */
+    SLOW_PARALLEL_HANDLER
   }
 
   /** Creates a condition without bursts that applies to datagrams of every size. */

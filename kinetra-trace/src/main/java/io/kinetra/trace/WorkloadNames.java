@@ -7,6 +7,9 @@ public final class WorkloadNames {
   /** The prefix of the kinds whose actor a {@code slow_handler} fault calls. */
   public static final String SLOW_KIND_PREFIX = "workload-slow-";
 
+  /** The kind among them whose handler runs on its node's loop. */
+  public static final String SLOW_SERIAL_KIND_NAME = SLOW_KIND_PREFIX + "serial";
+
   /** The result of {@link #parse} for a name that no id produces. */
   public static final long NO_ID = -1;
 

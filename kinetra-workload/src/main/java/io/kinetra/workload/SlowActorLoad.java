@@ -39,7 +39,7 @@ final class SlowActorLoad {
         };
     serialKind =
         ActorKind.<Long, Long>of(
-                WorkloadNames.SLOW_KIND_PREFIX + "serial", Codecs.LONG, Codecs.LONG, () -> actor)
+                WorkloadNames.SLOW_SERIAL_KIND_NAME, Codecs.LONG, Codecs.LONG, () -> actor)
             .withActivationOnDemand();
     parallelKind =
         ActorKind.<Long, Long>of(

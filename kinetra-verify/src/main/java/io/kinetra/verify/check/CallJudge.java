@@ -12,13 +12,13 @@ import io.kinetra.verify.model.Situation;
 import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.report.Violations;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,8 +43,11 @@ final class CallJudge {
   private final NodeCounts signs;
   private final Disturbances disturbances;
 
-  /** For each second, the calls that overload failed. */
-  private final long[] overloadCounts;
+  /**
+   * The failures in a settled cluster other than refusals as overloaded, and those of them that
+   * overload explains.
+   */
+  private final CallCounts settledFailureCounts = new CallCounts();
 
   CallJudge(
       CheckContext context,
@@ -59,10 +62,6 @@ final class CallJudge {
     disturbances = new Disturbances(context, cluster);
     measurement = context.getMeasurement();
     secondCount = measurement.findSecond(measurement.getLoadEndNanos(runEndNanos) - 1) + 1;
-    overloadCounts = new long[secondCount];
-
-    Arrays.setAll(overloadCounts, second -> calls.get(second, Column.OVERLOADED));
-
     judgeSettledFailures(nameStages);
     judgePlannedMoves(nameStages);
     if (context.getManifest().checks().expectations().contains(Expectation.OVERLOAD)) {
@@ -94,7 +93,9 @@ final class CallJudge {
             .mapToLong(
                 second ->
                     isSettled(second)
-                        ? overloadCounts[second] + calls.get(second, Column.SKIPPED)
+                        ? calls.get(second, Column.OVERLOADED)
+                            + settledFailureCounts.get(second, Column.OVERLOADED)
+                            + calls.get(second, Column.SKIPPED)
                         : calls.get(second, Column.FAILED))
             .sum();
     return divideByCalls(count, listSeconds());
@@ -105,33 +106,59 @@ final class CallJudge {
     return secondCount > 0 && isSettled(secondCount - 1) && !isBeforeFaults(secondCount - 1);
   }
 
-  /** Each settled period has its own bound, so that a lossy one explains nothing in another. */
+  /**
+   * The failures must stay within the bound both if the whole cluster's overload explains the
+   * earliest ones, and if only the overload on a call's own path explains it.
+   */
   private void judgeSettledFailures(List<NameStage> nameStages) {
+    List<Group> groups =
+        mergeGroups(nameStages, stage -> stage.getSettledFailures().getFailedCalls());
     OverloadBudgets budgets = new OverloadBudgets(context, calls, signs);
+    Map<Long, List<Group>> byPath = groupByPeriod(groups, budgets::explainCalls);
+    Map<Long, List<Group>> byCluster =
+        groupByPeriod(
+            groups,
+            group -> {
+              long explainedCount = budgets.explainCallsByCluster(group);
+              settledFailureCounts.add(group.path().second(), Column.OVERLOADED, explainedCount);
+              settledFailureCounts.add(group.path().second(), Column.FAILED, group.count());
+              return explainedCount;
+            });
+    byPath.forEach(
+        (disturbanceNanos, unexplained) -> {
+          if (judgeSettledPeriod(disturbanceNanos, unexplained)) {
+            byCluster.remove(disturbanceNanos);
+          }
+        });
+    byCluster.forEach(this::judgeSettledPeriod);
+  }
+
+  /** Returns the calls that {@code explainer} leaves, by the time of the last fault before them. */
+  private Map<Long, List<Group>> groupByPeriod(
+      List<Group> groups, ToLongFunction<Group> explainer) {
     Map<Long, List<Group>> groupsByPeriod = new TreeMap<>();
-    for (Group group :
-        mergeGroups(nameStages, stage -> stage.getSettledFailures().getFailedCalls())) {
-      long explainedCount = budgets.explainCalls(group);
-      overloadCounts[group.path().second()] += explainedCount;
-      if (explainedCount < group.count()) {
+    for (Group group : groups) {
+      long count = group.count() - explainer.applyAsLong(group);
+      if (count > 0) {
         groupsByPeriod
             .computeIfAbsent(
                 truth.findLastDisturbance(group.first().timeNanos()), unused -> new ArrayList<>())
-            .add(new Group(group.path(), group.count() - explainedCount, group.first()));
+            .add(new Group(group.path(), count, group.first()));
       }
     }
-    groupsByPeriod.forEach(
-        (disturbanceNanos, groups) -> {
-          int first = measurement.findSecond(disturbanceNanos + Limits.CONVERGENCE_NANOS);
-          int last = groups.get(groups.size() - 1).path().second();
-          judgeGroups(
-              groups,
-              IntStream.rangeClosed(Math.max(0, first), last),
-              group ->
-                  group.createViolation(
-                      "P5",
-                      "the last fault had been over 30 s before, at time_ns=" + disturbanceNanos));
-        });
+    return groupsByPeriod;
+  }
+
+  /** Each settled period has its own bound, so that a lossy one explains nothing in another. */
+  private boolean judgeSettledPeriod(long disturbanceNanos, List<Group> groups) {
+    int first = measurement.findSecond(disturbanceNanos + Limits.CONVERGENCE_NANOS);
+    int last = groups.get(groups.size() - 1).path().second();
+    return judgeGroups(
+        groups,
+        IntStream.rangeClosed(Math.max(0, first), last),
+        group ->
+            group.createViolation(
+                "P5", "the last fault had been over 30 s before, at time_ns=" + disturbanceNanos));
   }
 
   /** Overload explains no unknown outcome here, since S9 has the excess refused. */
@@ -146,15 +173,23 @@ final class CallJudge {
             .filter(group -> isUndisturbed(group.path()))
             .sorted(Comparator.comparing(Group::first, NameEvent.ORDER))
             .toList();
-    groups.forEach(group -> drainSeconds.set(group.path().second()));
-    judgeGroups(
-        groups,
-        drainSeconds.stream().filter(this::hasNoConcurrentFault),
+    Function<Group, Violation> toViolation =
         group ->
             group.createViolation(
                 "S6",
                 group.count()
-                    + " requests on this path that began in one second ended as unknown during a planned move"));
+                    + " requests on this path that began in one second ended as unknown during a planned move");
+    BitSet plannedSeconds = new BitSet();
+    drainSeconds.stream().filter(this::isOnlyPlanned).forEach(plannedSeconds::set);
+    groups.forEach(group -> drainSeconds.set(group.path().second()));
+    // The loss in other seconds must not explain the outcomes of a drain without faults.
+    if (!judgeGroups(
+        groups, drainSeconds.stream().filter(this::hasNoConcurrentFault), toViolation)) {
+      judgeGroups(
+          groups.stream().filter(group -> plannedSeconds.get(group.path().second())).toList(),
+          plannedSeconds.stream(),
+          toViolation);
+    }
   }
 
   /** Returns the groups of all shards that began during the load. */
@@ -162,12 +197,11 @@ final class CallJudge {
       List<NameStage> nameStages, Function<NameStage, FailedCalls> source) {
     FailedCalls merged = new FailedCalls();
     nameStages.forEach(stage -> merged.addAll(source.apply(stage)));
-    return merged.listGroups().stream()
-        .filter(group -> group.path().second() >= 0 && group.path().second() < secondCount)
-        .toList();
+    return merged.listGroups().stream().filter(group -> group.path().second() >= 0).toList();
   }
 
-  private void judgeGroups(
+  /** Returns whether {@code groups} exceed their bound, and then reports them. */
+  private boolean judgeGroups(
       List<Group> groups, IntStream judgedSeconds, Function<Group, Violation> toViolation) {
     double meanCount =
         judgedSeconds
@@ -179,7 +213,9 @@ final class CallJudge {
             > FailureBounds.computeExplainedCount(meanCount)
         && !FailedCalls.areExplainedByStalls(groups, signs, context)) {
       groups.stream().map(toViolation).forEach(violations::add);
+      return true;
     }
+    return false;
   }
 
   private void judgeRecoveryFromOverload() {
@@ -192,7 +228,8 @@ final class CallJudge {
     }
     double share =
         divideByCalls(
-            Arrays.stream(overloadCounts, first, secondCount).sum(),
+            calls.sum(IntStream.range(first, secondCount), Column.OVERLOADED)
+                + settledFailureCounts.sum(IntStream.range(first, secondCount), Column.FAILED),
             IntStream.range(first, secondCount));
     if (share > OVERLOAD_SHARE && getSituation(first).isFaultFree()) {
       violations.add(
@@ -207,6 +244,13 @@ final class CallJudge {
   private boolean isNearGracefulStop(int second) {
     long startNanos = measurement.getSecondNanos(second);
     return truth.hasStop(startNanos - Limits.UNROUTABLE_NANOS, startNanos + DRAIN_NANOS);
+  }
+
+  private boolean isOnlyPlanned(int second) {
+    long startNanos = measurement.getSecondNanos(second);
+    long endNanos = startNanos + NodeCounts.REACH_SECONDS * Limits.SECOND;
+    return truth.hasLastingMember(startNanos, endNanos)
+        && truth.isOnlyPlanned(measurement.getLookBackNanos(startNanos), endNanos);
   }
 
   private boolean isUndisturbed(FailedCalls.Path path) {

@@ -60,7 +60,9 @@ final class ClusterStage {
     unseenReplayedNodes.set(0, nodeCount, manifest.transport().equals(RunManifest.REPLAY));
     processes =
         new ProcessTable(nodeCount, context.getLimits().pauseNanos(), context.getAssumedNodes());
-    views = new ViewHistory(manifest, violations);
+    views =
+        new ViewHistory(
+            manifest, violations, node -> processes.isRunning(node) && disks.hasStoredView(node));
     truth = new GroundTruth(manifest, processes, views, disks);
     changes = new HostChanges(measurement, truth, nodeCount);
     roles = new NodeRoles(measurement, truth, changes, processes, nodeCount);
@@ -299,6 +301,9 @@ final class ClusterStage {
       failures.onStart(nowNanos, node, measurement.hasStarted(nowNanos - 1));
     } else if (event != ProcessEvent.PAUSE && event != ProcessEvent.RESUME && !isShuttingDown) {
       failures.onExit(nowNanos, node, generation, event == ProcessEvent.CRASH);
+      if (generation != 0) {
+        disks.onMemberExit(node);
+      }
     }
     failures.setPaused(nowNanos, node, event == ProcessEvent.PAUSE);
     if (processes.apply(nowNanos, node, event)) {

@@ -7,9 +7,11 @@ import io.kinetra.verify.model.HostChanges;
 import io.kinetra.verify.model.HostChanges.Loss;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Measurement;
+import io.kinetra.verify.model.Situation;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Measures, for one shard of names, the time from each loss of hosts until their names answer. */
@@ -27,7 +29,7 @@ final class FailoverMeter {
   private static final long AFTERMATH_NANOS = 5 * Limits.SECOND;
 
   /** Consecutive failed calls to one name. */
-  private record Outage(Loss loss, long lastNanos) {}
+  private record Outage(Loss loss, long lastNanos, boolean hasOtherCause) {}
 
   private final Measurement measurement;
   private final GroundTruth truth;
@@ -41,11 +43,8 @@ final class FailoverMeter {
   /** The times of the losses of which a name had been failing since an earlier impairment. */
   private final LongOpenHashSet earlyLossTimes = new LongOpenHashSet();
 
-  /**
-   * By the time of a loss, the first time at which one of its names did not answer after S9's
-   * limit.
-   */
-  private final Long2LongOpenHashMap overdueNanos = new Long2LongOpenHashMap();
+  /** The times of the losses for which {@link #isOverdue} holds. */
+  private final LongOpenHashSet overdueLossTimes = new LongOpenHashSet();
 
   private final long limitNanos;
 
@@ -77,12 +76,15 @@ final class FailoverMeter {
     if ((outage != null && outage.loss().equals(loss))
         || isCausedBy(loss, hosts.getRemovalNanos(hostKey), call)) {
       // A request that timed out shows only that the name did not answer when it was sent.
+      boolean hasOtherCause = hasLaterFaultOnPath(loss, hosts.getRemovalNanos(hostKey), call);
       noteUnanswered(
-          loss, call.result() == RequestResult.UNKNOWN ? call.startNanos() : call.timeNanos());
+          loss,
+          call.result() == RequestResult.UNKNOWN ? call.startNanos() : call.timeNanos(),
+          hasOtherCause);
       if (call.result() != RequestResult.OK) {
-        outages.putAndMoveToLast(call.nameId(), new Outage(loss, call.timeNanos()));
+        outages.putAndMoveToLast(call.nameId(), new Outage(loss, call.timeNanos(), hasOtherCause));
       }
-      if (outageStartNanos < loss.timeNanos) {
+      if (outageStartNanos < loss.isolationNanos) {
         earlyLossTimes.add(loss.timeNanos);
       }
     }
@@ -93,7 +95,7 @@ final class FailoverMeter {
     Outage outage = findOutage(nameId, nowNanos);
     if (outage != null) {
       if (isNewlyRunning && nowNanos - outage.lastNanos() <= RETRY_NANOS) {
-        noteUnanswered(outage.loss(), nowNanos);
+        noteUnanswered(outage.loss(), nowNanos, outage.hasOtherCause());
       }
       outages.remove(nameId);
     }
@@ -105,8 +107,9 @@ final class FailoverMeter {
     }
   }
 
-  long getOverdueNanos(Loss loss) {
-    return overdueNanos.getOrDefault(loss.timeNanos, Limits.NEVER);
+  /** Returns whether a name did not answer after S9's limit, with no later fault on its path. */
+  boolean isOverdue(Loss loss) {
+    return overdueLossTimes.contains(loss.timeNanos);
   }
 
   boolean hasFailedBefore(Loss loss) {
@@ -123,11 +126,28 @@ final class FailoverMeter {
     return outage != null && nowNanos - outage.lastNanos() <= DEMAND_NANOS ? outage : null;
   }
 
-  private void noteUnanswered(Loss loss, long timeNanos) {
+  private void noteUnanswered(Loss loss, long timeNanos, boolean hasOtherCause) {
     unansweredNanos.mergeLong(loss.timeNanos, timeNanos, Math::max);
-    if (timeNanos - loss.timeNanos > limitNanos) {
-      overdueNanos.mergeLong(loss.timeNanos, timeNanos, Math::min);
+    if (timeNanos - loss.timeNanos > limitNanos && !hasOtherCause) {
+      overdueLossTimes.add(loss.timeNanos);
     }
+  }
+
+  /**
+   * Returns whether the host was evicted within S9's limit, and a fault after that limit separated
+   * the caller from the name's primary during {@code call}.
+   */
+  private boolean hasLaterFaultOnPath(Loss loss, long removalNanos, NameEvent.Call call) {
+    long dueNanos = loss.timeNanos + limitNanos;
+    Predicate<Situation> isPathIntact =
+        situation ->
+            situation.network().canReach(call.node(), call.primary())
+                && situation.isRunningUnfrozen(call.primary());
+    return call.primary() >= 0
+        && removalNanos <= dueNanos
+        && call.startNanos() > dueNanos
+        && isPathIntact.test(truth.getSituation(dueNanos))
+        && !truth.holdsThroughout(call.startNanos(), call.timeNanos(), isPathIntact);
   }
 
   /**

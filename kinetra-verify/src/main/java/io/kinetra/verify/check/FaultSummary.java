@@ -38,12 +38,9 @@ final class FaultSummary {
 
   void submitTo(OverloadJudge judge, CallCounts allCalls, NodeCounts signs, long runEndNanos) {
     for (HostChanges.Loss loss : changes.getLosses()) {
-      long overdueNanos =
-          nameStages.stream()
-              .mapToLong(stage -> stage.getFailover().getOverdueNanos(loss))
-              .min()
-              .orElseThrow();
-      judge.judgeFailover(loss, getFailoverNanos(loss), overdueNanos);
+      if (nameStages.stream().anyMatch(stage -> stage.getFailover().isOverdue(loss))) {
+        judge.judgeOverdueFailover(loss, getFailoverNanos(loss));
+      }
     }
     int secondCount = measurement.findSecond(measurement.getLoadEndNanos(runEndNanos) - 1) + 1;
     for (OverloadJudge.Period period : judge.listPeriods(secondCount)) {
@@ -58,13 +55,13 @@ final class FaultSummary {
     for (HostChanges.Loss loss : changes.getLosses()) {
       long startNanos =
           nameStages.stream().anyMatch(stage -> stage.getFailover().hasFailedBefore(loss))
-              ? loss.impairmentNanos
-              : loss.timeNanos;
+              ? loss.timeNanos
+              : loss.isolationNanos;
       failovers.add(
           new FaultFigures.Failover(
               toScenarioSeconds(startNanos),
               loss.hostCount,
-              Limits.toSeconds(loss.timeNanos - startNanos + getFailoverNanos(loss))));
+              Limits.toSeconds(Math.max(0, loss.timeNanos - startNanos + getFailoverNanos(loss)))));
     }
     failovers.sort(Comparator.comparingDouble(FaultFigures.Failover::atSeconds));
     SortedMap<Integer, Long> refusalCounts = new TreeMap<>();

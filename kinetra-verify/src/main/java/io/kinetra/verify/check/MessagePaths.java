@@ -78,7 +78,7 @@ final class MessagePaths {
   void onRoute(NameEvent.Route event) {
     long hash = hashHost(event.nameId(), event.node());
     Route latest = latestRoutes.get(hash);
-    if (latest != null && latest.node != event.target()) {
+    if (latest != null) {
       latest.next = new Route(event.target(), event.timeNanos());
       latestRoutes.put(hash, latest.next);
     }
@@ -108,7 +108,7 @@ final class MessagePaths {
     if (node == acceptance.node()
         || node == start.shard().primary()
         || start.shard().backups().contains(node)
-        || hadRoute(node, start.route(), lastNanos)
+        || hadRoute(node, generation, start.route(), lastNanos)
         || hadRole(generation, hashPrimary(acceptance, node), lastNanos)
         || hadRole(generation, hashHost(nameId, node), lastNanos)) {
       return true;
@@ -123,9 +123,11 @@ final class MessagePaths {
         || (owner.hasEnded() && owner.stateNanos <= lastNanos);
   }
 
-  private static boolean hadRoute(int node, Route first, long lastNanos) {
+  /** A route names a generation, which a view had admitted when the route was set. */
+  private boolean hadRoute(int node, int generation, Route first, long lastNanos) {
     for (Route route = first; route != null && route.startNanos <= lastNanos; route = route.next) {
-      if (route.node == node) {
+      if (route.node == node
+          && failures.hasReachedView(generation, route.startNanos + limits.clockErrorNanos())) {
         return true;
       }
     }

@@ -93,7 +93,7 @@ final class MoveChecker {
           ("had counted " + expectedCount + " messages")
               + (", but activation=" + successor + " began with " + successor.inheritedCount);
       losses.add(new Loss(origin, successor, problem));
-    } else {
+    } else if (isOnlyPlanned(origin.stateNanos) && hasTarget(origin.stateNanos)) {
       moveCount++;
     }
   }
@@ -109,16 +109,25 @@ final class MoveChecker {
     if (loss.successor() != null) {
       endNanos = Math.min(endNanos, loss.successor().startNanos);
     }
-    if (!truth.hasLastingMember(stopNanos - Limits.SECOND, stopNanos + TARGET_NANOS)) {
+    if (!hasTarget(stopNanos)) {
       return true;
     }
-    return !truth.isOnlyPlanned(lookBackNanos, stopNanos + MOVE_NANOS)
+    return !isOnlyPlanned(stopNanos)
         && (!disturbances.findImpairedNodes(stopNanos, endNanos).isEmpty()
             || !truth.holdsThroughout(
                 stopNanos - Disturbances.AFTERMATH_NANOS, endNanos, Situation::isCoreReliable)
             || disturbances
                 .findImpairedNodes(lookBackNanos, stopNanos)
                 .get(loss.origin().getHost()));
+  }
+
+  private boolean isOnlyPlanned(long stopNanos) {
+    return truth.isOnlyPlanned(
+        context.getMeasurement().getLookBackNanos(stopNanos), stopNanos + MOVE_NANOS);
+  }
+
+  private boolean hasTarget(long stopNanos) {
+    return truth.hasLastingMember(stopNanos - Limits.SECOND, stopNanos + TARGET_NANOS);
   }
 
   /**

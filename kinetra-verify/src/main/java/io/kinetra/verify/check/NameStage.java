@@ -204,7 +204,8 @@ final class NameStage {
 
   /**
    * S9 excuses from P4 and S7 the refusals as overloaded of a host that keeps answering. A name
-   * without a host starts on its primary; where the trace lacks that, any slow node may be it.
+   * without a host starts on its primary, which must also be slow; where the trace lacks the
+   * primary, any slow node may be it.
    */
   private boolean isExcusedRefusal(NameEvent.Call call, List<Outbox> outboxes) {
     if (call.refusal() != Refusal.OVERLOADED) {
@@ -213,11 +214,11 @@ final class NameStage {
     long sinceNanos = call.timeNanos() - ANSWER_GAP_NANOS;
     IntPredicate isAnswering =
         node -> outboxes.stream().anyMatch(outbox -> outbox.getLastReplyNanos(node) >= sinceNanos);
-    int memberHost = hosts.findMemberHost(call);
-    int host = memberHost >= 0 ? memberHost : call.primary();
+    int host = hosts.findMemberHost(call);
     return host >= 0
         ? isAnswering.test(host)
         : truth.getSituation(call.timeNanos()).network().getSlowNodes().stream()
+            .filter(node -> call.primary() < 0 || node == call.primary())
             .anyMatch(isAnswering);
   }
 

@@ -196,7 +196,7 @@ final class NodeStage {
     boolean isStart = change.event() == ActorEvent.STARTED;
     if (activation != null
         && (isStart || state.host.findActivation(change.fencingToken()) == null)
-        && change.kindName().startsWith(WorkloadNames.SLOW_KIND_PREFIX)) {
+        && change.kindName().equals(WorkloadNames.SLOW_SERIAL_KIND_NAME)) {
       outbox.add(new ClusterEvent.SlowActor(nowNanos, node, isStart));
     }
     if (hadSuspended != state.host.hasSuspended()) {

@@ -21,6 +21,8 @@ final class OverloadBudgets {
   /** A datagram counts at both its ends, and this keeps it from being used twice. */
   private final CallCounts usedTotals = new CallCounts();
 
+  private final CallCounts usedByCluster = new CallCounts();
+
   OverloadBudgets(CheckContext context, CallCounts totals, NodeCounts signs) {
     cluster = context.getCluster();
     this.totals = totals;
@@ -34,6 +36,21 @@ final class OverloadBudgets {
     return count
         + takeBudget(
             listNodesWithRouters(path), path.second(), Column.DROPPED, group.count() - count);
+  }
+
+  /** Like {@link #explainCalls}, with separate budgets that hold the overload of all nodes. */
+  long explainCallsByCluster(FailedCalls.Group group) {
+    long remainingCount = group.count();
+    for (int source : NodeCounts.listNearbySeconds(group.path().second()).toArray()) {
+      long budget =
+          totals.get(source, Column.OVERLOADED)
+              + CALLS_PER_DATAGRAM * totals.get(source, Column.DROPPED)
+              - usedByCluster.get(source, Column.FAILED);
+      long count = Math.min(remainingCount, budget);
+      usedByCluster.add(source, Column.FAILED, count);
+      remainingCount -= count;
+    }
+    return group.count() - remainingCount;
   }
 
   /** A call between machines shares their routers and network interfaces. */

@@ -86,10 +86,7 @@ final class OverloadJudge {
     long endNanos = removal.timeNanos() - 1;
     if (isOnlyOverloaded(endNanos - QUIET_NANOS, endNanos)
         && truth.getSituation(endNanos).network().isStarved(removal.node())
-        && truth.holdsThroughout(
-            endNanos - QUIET_NANOS,
-            endNanos,
-            situation -> !situation.network().isBlockedByHandler(removal.node()))) {
+        && !isBlockedByHandler(removal.node(), endNanos)) {
       violations.add(
           "S9",
           removal.timeNanos(),
@@ -101,18 +98,28 @@ final class OverloadJudge {
     }
   }
 
+  /** Returns whether a handler that outlasts the request timeout may be running on the node. */
+  private boolean isBlockedByHandler(int node, long timeNanos) {
+    for (long ageNanos = 0; ageNanos <= QUIET_NANOS; ageNanos += Limits.SECOND) {
+      if (truth.getSituation(timeNanos - ageNanos).network().computeHandlerNanos(node)
+          > (double) Math.max(ageNanos, Limits.REQUEST_TIMEOUT_NANOS)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   static long getFailoverLimitNanos(Limits limits) {
     return MAX_FAILOVER_NANOS + limits.handoffNanos() + limits.clockErrorNanos();
   }
 
-  /** {@code overdueNanos} is when a name of the loss was first seen unanswered after the limit. */
-  void judgeFailover(HostChanges.Loss loss, long failoverNanos, long overdueNanos) {
+  /** Judges a loss of which {@link FailoverMeter#isOverdue} holds. */
+  void judgeOverdueFailover(HostChanges.Loss loss, long failoverNanos) {
     long limitNanos = getFailoverLimitNanos(limits);
     long endNanos = loss.timeNanos + limitNanos;
-    if (failoverNanos > limitNanos
-        && !truth.getSituation(loss.timeNanos).network().getSlowNodes().isEmpty()
+    if (!truth.getSituation(loss.timeNanos).network().getSlowNodes().isEmpty()
         && isOnlyOverloaded(loss.timeNanos - QUIET_NANOS, loss.timeNanos - 1)
-        && isOnlyOverloaded(loss.timeNanos + limits.handoffNanos() + 1, overdueNanos)) {
+        && isOnlyOverloaded(loss.timeNanos + limits.handoffNanos() + 1, endNanos)) {
       violations.add(
           "S9",
           endNanos,

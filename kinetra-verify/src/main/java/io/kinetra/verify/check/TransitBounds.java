@@ -114,7 +114,7 @@ final class TransitBounds {
     return situation.isCoreComplete()
         && !situation.hosts().isEmpty()
         && !situation.network().hasBandwidthLimit()
-        && !situation.network().hasSlowNode();
+        && !situation.network().hasSlowCpu();
   }
 
   private void markSeconds(BitSet seconds, long startNanos, long endNanos) {

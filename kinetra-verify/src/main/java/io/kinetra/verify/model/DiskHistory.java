@@ -12,6 +12,9 @@ public final class DiskHistory {
   /** The nodes of {@link #lost} whose disk may also be intact. */
   private final BitSet unknown = new BitSet();
 
+  /** The nodes whose process ended as a member, and whose disk has not been replaced since. */
+  private final BitSet intact = new BitSet();
+
   private final BitSet everEmptied = new BitSet();
   private final BitSet stale = new BitSet();
   private final BitSet fallen = new BitSet();
@@ -22,6 +25,7 @@ public final class DiskHistory {
   /** Notes a start with an empty or a stale disk; {@code viewGenerations} is the latest view. */
   public void onStart(long nowNanos, int node, boolean isEmpty, int[] viewGenerations) {
     lastGenerations.remove(node);
+    intact.clear(node);
     everEmptied.set(node, isEmpty || everEmptied.get(node));
     stale.set(node, !isEmpty);
 
@@ -45,6 +49,16 @@ public final class DiskHistory {
   public void onUnknownDisk(int node) {
     unknown.set(node, !lost.get(node));
     lost.set(node);
+  }
+
+  /** Notes the end of a process that had a generation, and so has stored a view. */
+  public void onMemberExit(int node) {
+    intact.set(node);
+  }
+
+  /** Returns whether the node's disk still has the view of an earlier process. */
+  public boolean hasStoredView(int node) {
+    return intact.get(node);
   }
 
   /** Notes that the node has a generation, and so has caught up. */

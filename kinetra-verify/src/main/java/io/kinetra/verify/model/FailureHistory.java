@@ -168,6 +168,12 @@ public final class FailureHistory {
                     || view.timeNanos() > startNanos - VIEW_SPREAD_NANOS);
   }
 
+  /** Returns whether any node had installed a view of at least {@code viewNumber} by that time. */
+  public boolean hasReachedView(int viewNumber, long timeNanos) {
+    return installationsByViewId.values().stream()
+        .anyMatch(view -> view.viewNumber() >= viewNumber && view.timeNanos() <= timeNanos);
+  }
+
   private Failure getFailure(long nowNanos, int node, int generation) {
     return failuresByGeneration.computeIfAbsent(
         ViewHistory.toKey(node, generation), unused -> addFailure(node, generation, nowNanos));

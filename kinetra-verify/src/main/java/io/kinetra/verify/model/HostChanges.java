@@ -20,12 +20,11 @@ public final class HostChanges {
     public final long timeNanos;
     public int hostCount;
 
-    /** The start of an earlier loss or delay, if one led up to the pause or the cut. */
-    public long impairmentNanos;
+    /** When the first host was paused or cut off, which a loss or delay may have preceded. */
+    public long isolationNanos = Limits.NEVER;
 
     private Loss(long timeNanos) {
       this.timeNanos = timeNanos;
-      impairmentNanos = timeNanos;
     }
   }
 
@@ -75,11 +74,15 @@ public final class HostChanges {
     if (situation.frozen().get(node)
         || (situation.responsive().get(node) && !situation.healthy().get(node))) {
       long impairmentNanos = findFault(beforeNanos, earlier -> !earlier.canServe(node));
-      long lossNanos =
+      long isolationNanos =
           situation.isIsolated(node)
               ? findFault(beforeNanos, earlier -> earlier.isIsolated(node))
               : impairmentNanos;
-      addLoss(lossNanos, impairmentNanos, node, removal.generation());
+      addLoss(
+          measurement.hasStarted(impairmentNanos) ? impairmentNanos : isolationNanos,
+          isolationNanos,
+          node,
+          removal.generation());
     }
   }
 
@@ -130,7 +133,7 @@ public final class HostChanges {
     return truth.findLastDisturbance(truth.findStart(timeNanos, effect));
   }
 
-  private void addLoss(long timeNanos, long impairmentNanos, int node, int generation) {
+  private void addLoss(long timeNanos, long isolationNanos, int node, int generation) {
     long hostKey = ViewHistory.toKey(node, generation);
     if (measurement.findSecond(timeNanos) < 0 || lossesByHost.containsKey(hostKey)) {
       return;
@@ -143,8 +146,7 @@ public final class HostChanges {
     if (loss.hostCount++ == 0) {
       losses.add(loss);
     }
-    loss.impairmentNanos =
-        Math.min(loss.impairmentNanos, Math.max(measurement.getSecondNanos(0), impairmentNanos));
+    loss.isolationNanos = Math.min(loss.isolationNanos, Math.max(loss.timeNanos, isolationNanos));
     lossesByHost.put(hostKey, loss);
   }
 

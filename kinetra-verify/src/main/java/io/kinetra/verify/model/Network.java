@@ -21,6 +21,9 @@ public final class Network {
   private static final double MIN_MACHINE_BITS_PER_SECOND = 10e6;
   private static final double MIN_NODE_BITS_PER_SECOND = 1e6;
 
+  /** A shorter handler delays its host's other actors by less than a deadline may be late. */
+  private static final double MIN_BLOCKING_HANDLER_NANOS = 250.0 * Limits.MILLISECOND;
+
   /** The state of a link in both directions. */
   enum Quality {
     /** Full-size datagrams pass within the loss and delay that the promises assume. */
@@ -45,6 +48,7 @@ public final class Network {
   private final Quality[][] qualities;
   private final float[][] timeoutProbabilities;
   private boolean hasBandwidthLimit;
+  private boolean hasSlowHandler;
   private boolean isSaturated;
   private boolean isPerfect;
   private double maxCpuFactor = 1;
@@ -61,6 +65,9 @@ public final class Network {
         manifest.baseLossRate() <= MAX_LOSS_RATE
             && manifest.baseDelayNanos() < 100 * Limits.MILLISECOND;
     impairments.forEach(impairment -> classify(impairment, manifest, isCongested));
+    slowActorHosts.stream()
+        .filter(host -> computeHandlerNanos(host) >= MIN_BLOCKING_HANDLER_NANOS)
+        .forEach(slowNodes::set);
     groupByNode = new int[manifest.nodeCount()];
     IntArrayList representatives = assignGroups();
     int groupCount = representatives.size();
@@ -132,15 +139,15 @@ public final class Network {
     return starvedNodes.get(node);
   }
 
-  /** Returns whether the node's CPU factor makes one slow handler outlast the request timeout. */
-  public boolean isBlockedByHandler(int node) {
-    return slowActorHosts.get(node)
-        && cpuImpairments.stream()
+  /** Returns how long one slow handler occupies the node's loop, or 0 if the node hosts none. */
+  public double computeHandlerNanos(int node) {
+    double factor =
+        cpuImpairments.stream()
             .filter(impairment -> impairment.sources().get(node))
-            .anyMatch(
-                impairment ->
-                    impairment.magnitude() * maxHandlerNanos
-                        > (double) Limits.REQUEST_TIMEOUT_NANOS);
+            .mapToDouble(Impairment::magnitude)
+            .max()
+            .orElse(1);
+    return slowActorHosts.get(node) ? factor * maxHandlerNanos : 0;
   }
 
   /** Adds the nodes with a CPU factor, which a slow handler alone does not give its host. */
@@ -148,8 +155,13 @@ public final class Network {
     cpuImpairments.forEach(impairment -> nodes.or(impairment.sources()));
   }
 
-  public boolean hasSlowNode() {
-    return !slowNodes.isEmpty();
+  public boolean hasSlowCpu() {
+    return !cpuImpairments.isEmpty();
+  }
+
+  /** Returns whether a node is slow, or the handler of an actor is. */
+  boolean hasSlowness() {
+    return !slowNodes.isEmpty() || hasSlowHandler;
   }
 
   public boolean hasReadOnlyDisk(int node) {
@@ -191,10 +203,11 @@ public final class Network {
         }
       }
       case SLOW_HANDLER -> {
-        slowNodes.or(slowActorHosts);
+        hasSlowHandler = true;
         maxHandlerNanos = Math.max(maxHandlerNanos, impairment.magnitude());
         isPerfect = false;
       }
+      case SLOW_PARALLEL_HANDLER -> hasSlowHandler = true;
       case READ_ONLY_DISK -> readOnlyNodes.or(impairment.sources());
       case DUPLICATE, DRIFT, EMPTY_DISK, STALE_DISK, LEAVE -> {}
     }

@@ -12,7 +12,7 @@ public final class NodeRoles {
   private static final Roles NONE = new Roles(new BitSet(), new BitSet());
 
   /**
-   * Both sets are empty unless a node has been slow within 30 s or is returning.
+   * Both sets are empty unless a node or a handler has been slow within 30 s or is returning.
    *
    * @param bystanders the healthy nodes that are neither slow, recovering nor returning
    */
@@ -61,7 +61,10 @@ public final class NodeRoles {
       excluded.set(node, excluded.get(node) || isReturning);
     }
     if (excluded.isEmpty()
-        && findSlowNodes(timeNanos - Limits.CONVERGENCE_NANOS, timeNanos).isEmpty()) {
+        && truth.holdsThroughout(
+            timeNanos - Limits.CONVERGENCE_NANOS,
+            timeNanos,
+            situation -> !situation.network().hasSlowness())) {
       return NONE;
     }
     BitSet bystanders = (BitSet) truth.getSituation(timeNanos).healthy().clone();

@@ -55,6 +55,11 @@ public record Situation(
     return frozen.get(node) || (!healthy.get(node) && 2 * cutCount >= responsive.cardinality());
   }
 
+  /** Returns whether the node is responsive, or is only too slow for that. */
+  public boolean isRunningUnfrozen(int node) {
+    return responsive.get(node) || (network.isStarved(node) && !frozen.get(node));
+  }
+
   /** Adds the nodes that are frozen, starved or behind a bad link; without a quorum, all. */
   public void addImpairedNodes(BitSet nodes, int nodeCount) {
     for (int node = 0; node < nodeCount && (hosts.isEmpty() || !isCoreComplete); node++) {

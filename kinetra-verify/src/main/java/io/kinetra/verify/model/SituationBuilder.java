@@ -26,8 +26,8 @@ final class SituationBuilder {
   private int electorateSize;
   private int readOnlyElectorCount;
 
-  /** Whether a running process is no member of the latest view. */
-  private boolean needsAdmission;
+  /** The running processes that are no members of the latest view. */
+  private final BitSet unadmitted = new BitSet();
 
   SituationBuilder(
       Network network,
@@ -64,10 +64,7 @@ final class SituationBuilder {
         node ->
             reachableVoterCounts[network.getGroup(node)]
                 + (voters.get(node) && !isGroupConnected(node) ? 1 : 0);
-    // An admission needs a quorum of writable disks.
-    boolean isAdmissionBlocked =
-        needsAdmission && 2 * readOnlyElectorCount >= Math.max(1, electorateSize);
-    BitSet core = isAdmissionBlocked ? new BitSet() : findCore();
+    BitSet core = removeBlockedJoiners(findCore());
     BitSet quorum = findQuorum();
     return new Situation(
         network,
@@ -97,7 +94,7 @@ final class SituationBuilder {
         viewGenerations[node] != 0
             && viewGenerations[node] == processes.getGeneration(node)
             && !processes.hasDeparted(node);
-    needsAdmission |= processes.isRunning(node) && !isMember;
+    unadmitted.set(node, processes.isRunning(node) && !isMember);
     if (isResponsive) {
       responsive.set(node);
       responsiveCounts[network.getGroup(node)]++;
@@ -136,6 +133,15 @@ final class SituationBuilder {
       remaining.andNot(side);
     }
     return core;
+  }
+
+  /** An admission needs a quorum of writable disks. Without one, only the members must serve. */
+  private BitSet removeBlockedJoiners(BitSet core) {
+    if (2 * readOnlyElectorCount < Math.max(1, electorateSize) || !core.intersects(unadmitted)) {
+      return core;
+    }
+    core.andNot(unadmitted);
+    return holdsView(core) ? core : new BitSet();
   }
 
   /** Removes the group with the most bad links until the voters that remain have none. */

@@ -13,6 +13,8 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The members of the views that any node has installed, and when each generation was removed. */
@@ -45,8 +47,15 @@ public final class ViewHistory {
   private final Entry empty;
   private Entry latest;
   private boolean hasForked;
+  private final IntPredicate hasStoredView;
+  private final BitSet installers = new BitSet();
 
-  public ViewHistory(RunManifest manifest, Violations violations) {
+  /** The highest number among the first views of the nodes. A replay may lack the earlier ones. */
+  private int maxEntryNumber;
+
+  /** {@code hasStoredView} accepts the nodes that have restarted with the disk of a member. */
+  public ViewHistory(RunManifest manifest, Violations violations, IntPredicate hasStoredView) {
+    this.hasStoredView = hasStoredView;
     this.violations = violations;
     isExclusive = manifest.isExclusive();
     isReplay = manifest.transport().equals(RunManifest.REPLAY);
@@ -67,12 +76,16 @@ public final class ViewHistory {
       long nowNanos, int node, Records.ViewChange change, boolean isOnLargerSide) {
     Entry previous = change.isFirst() ? null : viewsById.get(change.previousId());
     Entry replaced = installed[node];
+    if (!installers.get(node)) {
+      installers.set(node);
+      maxEntryNumber = Math.max(maxEntryNumber, change.number());
+    }
     installed[node] = viewsById.getOrDefault(change.id(), empty);
     if (viewsById.containsKey(change.id()) || (previous == null && !change.isFirst())) {
       return false;
     }
     Entry view = new Entry(change.number(), applyChange(previous, change));
-    if (isReplay && isExclusive && isNewFounding(view)) {
+    if (isReplay && isExclusive && isNewFounding(node, view)) {
       beginNewCluster(nowNanos);
     }
     viewsById.put(change.id(), view);
@@ -152,11 +165,20 @@ public final class ViewHistory {
     return viewsById.size();
   }
 
-  /** A trace has no cluster ids, but a recovery follows a stored view, so its number exceeds 1. */
-  private boolean isNewFounding(Entry view) {
+  /**
+   * A trace has no cluster ids, but a recovery follows a stored view, so its number exceeds 1.
+   * Neither the founder nor half of the last view may have come back with their disks.
+   */
+  private boolean isNewFounding(int founder, Entry view) {
+    int[] members =
+        IntStream.range(0, installed.length)
+            .filter(node -> latest.generations()[node] != 0)
+            .toArray();
     return view.number() == 1
         && idsByNumber.containsKey(view.number())
-        && Arrays.stream(installed).allMatch(entry -> entry == empty);
+        && Arrays.stream(installed).allMatch(entry -> entry == empty)
+        && !hasStoredView.test(founder)
+        && 2 * Arrays.stream(members).filter(hasStoredView).count() < members.length;
   }
 
   /** A cluster that is founded after every process has ended counts its views anew. */
@@ -180,7 +202,10 @@ public final class ViewHistory {
    */
   private void noteEarlierRemovals(long nowNanos, Entry older) {
     for (int node = 0;
-        isReplay && isExclusive && older.number() < latest.number() && node < installed.length;
+        isReplay
+            && isExclusive
+            && older.number() < Math.min(maxEntryNumber, latest.number())
+            && node < installed.length;
         node++) {
       int generation = older.generations()[node];
       if (generation != 0 && generation != latest.generations()[node]) {

@@ -4,10 +4,12 @@ import static io.kinetra.verify.check.ScriptedHistory.toNanos;
 
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.trace.DropReason;
 import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.WorkloadNames;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -100,6 +102,43 @@ class CallStrictnessTest {
     }
     history.assertRejectedDespite(
         39, "S7", "name=session-7", () -> history.process(23, 3, ProcessEvent.CRASH));
+  }
+
+  /** Node 2 is the primary of a name without a host, and answers for another name. */
+  @Test
+  void rejectsOverloadRefusalsOfANameWithoutAHostWhosePrimaryIsNotSlow() {
+    Outcome<String> reply = new Outcome.Ok<>("", ScriptedHistory.getAddress(2).toString(), 1);
+    history.actor(
+        1,
+        2,
+        ActorKey.of(WorkloadNames.KIND_NAME, WorkloadNames.format(OTHER_NAME_ID)),
+        1,
+        ActorEvent.STARTED);
+    for (int sequence = 0; sequence <= 18; sequence++) {
+      double seconds = 11 + sequence;
+      history.endRequestThroughPrimary(
+          seconds, seconds, sequence, new Outcome.Refused<>(Refusal.OVERLOADED), 2);
+      endOtherCallersRequest(seconds - 0.5, sequence, OTHER_NAME_ID, reply);
+    }
+    history.assertRejected(35, "S7", "name=session-7");
+  }
+
+  @Test
+  void rejectsAFailureThatBeginsAtTheLastInstantOfTheRun() {
+    long endNanos = toNanos(41.001);
+    history.atNode(
+        41,
+        0,
+        trace ->
+            trace.recordRequest(
+                endNanos,
+                0,
+                ScriptedHistory.NAME_ID,
+                endNanos,
+                endNanos,
+                new Outcome.Refused<>(Refusal.UNAVAILABLE),
+                0));
+    history.assertRejected(41.001, "P5", "did not answer");
   }
 
   /** The name refuses every call of node 0 for 18 s after the crash of node 4. */

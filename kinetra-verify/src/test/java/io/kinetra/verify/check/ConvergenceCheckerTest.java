@@ -57,6 +57,13 @@ class ConvergenceCheckerTest {
   }
 
   @Test
+  void appliesToTheMembersWhileReadOnlyDisksBlockAnAdmission() {
+    makeDisksReadOnly().partition(10, 20, 4).evictLastNode(17).markDead(18, 2, 3);
+
+    history.assertRejected(59, "P5", "the table of node=2 has member=3");
+  }
+
+  @Test
   void requiresAnAdmissionOnlyWithWritableDisks() {
     makeDisksReadOnly().partition(10, 20, 4).evictLastNode(17).assertAccepted(59);
     history.assertRejected(91, "P5", "member=4 dead or absent; expected live");

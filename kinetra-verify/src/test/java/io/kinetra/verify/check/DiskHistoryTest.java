@@ -6,10 +6,7 @@ import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.scenario.DiskState;
 import io.kinetra.scenario.FaultEffect;
-import io.kinetra.scenario.TimelineEvent;
-import io.kinetra.trace.FaultRecorder;
 import io.kinetra.trace.NodeAddresses;
-import io.kinetra.trace.ProcessEvent;
 import io.kinetra.verify.model.DiskHistory;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Verdict;
@@ -50,13 +47,7 @@ class DiskHistoryTest {
   /** Restarts every node, the first {@code damagedCount} of them with {@code disk}. */
   private ScriptedHistory restartAll(DiskState disk, int damagedCount) {
     for (int node = 0; node < ScriptedHistory.NODE_COUNT; node++) {
-      TimelineEvent.Restart restart =
-          new TimelineEvent.Restart(0, node, node < damagedCount ? disk : DiskState.INTACT, false);
-      history.process(10, node, ProcessEvent.CRASH).process(11, node, ProcessEvent.START);
-      history.add(
-          11,
-          NodeAddresses.NO_NODE,
-          writer -> FaultRecorder.recordStep(writer, ScriptedHistory.toNanos(11), restart));
+      history.restart(10, node, node < damagedCount ? disk : DiskState.INTACT);
     }
     return history;
   }

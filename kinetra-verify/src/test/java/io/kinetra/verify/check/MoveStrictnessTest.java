@@ -1,10 +1,14 @@
 package io.kinetra.verify.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.StateChange;
 import org.junit.jupiter.api.Test;
@@ -87,6 +91,40 @@ class MoveStrictnessTest {
                 0));
     completeDrain()
         .assertRejectedDespite(40, "S6", "ended as unknown", () -> history.pause(7, 11, 3));
+  }
+
+  @Test
+  void rejectsAnUntracedUnknownOutcomeOfADrain() {
+    history
+        .changeState(25.1, 1, 2, StateChange.Step.INHERITED, 0)
+        .addLoadSample(25, LoadSample.UNKNOWN, 1);
+
+    completeDrain().assertRejected(40, "S6", "ended as unknown");
+  }
+
+  /** A second drain, shortly after a pause, has much loss and traffic, and no unknown outcome. */
+  @Test
+  void rejectsAnUnknownOutcomeOfADrainBesideTheLossOfAnotherDrain() {
+    loseOutcome();
+    completeDrain()
+        .assertRejectedDespite(
+            100,
+            "S6",
+            "ended as unknown",
+            () ->
+                history
+                    .pause(60, 60.1, 2)
+                    .lose(61, 100, 0.05)
+                    .addLoadSample(75, LoadSample.getCounterName(Refusal.UNAVAILABLE), 100_000)
+                    .process(95, 3, ProcessEvent.STOP));
+  }
+
+  @Test
+  void countsNoMoveAsCoverageWhoseLossAFaultWouldExplain() {
+    history.changeState(25.1, 1, 2, StateChange.Step.INHERITED, 0);
+
+    assertThat(history.check(40).coverage().moveCount()).isEqualTo(1);
+    assertThat(history.pause(21, 24, 4).check(40).coverage().moveCount()).isZero();
   }
 
   /** The state arrives, but a request that is sent during the move times out. */

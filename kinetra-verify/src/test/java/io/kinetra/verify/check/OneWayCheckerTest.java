@@ -201,6 +201,29 @@ class OneWayCheckerTest {
   }
 
   @Test
+  void rejectsALossIfTheRouteLedToAnEarlierGenerationOfTheFailedNode() {
+    accept(1.5, 9);
+    handle(1.6, 9);
+    history.atNode(
+        1.7, 0, trace -> trace.onRoute(toNanos(1.7), KEY, ScriptedHistory.getAddress(4)));
+    history.evictLastNode(2).changeView(3, List.of(0, 1, 2, 3, 4), List.of(0, 1, 2, 3, 4));
+    accept(30, 0, history.getView(), 1);
+    accept(31, 0, history.getView(), 2);
+    handle(31.1, 2);
+
+    assertThat(history.process(30.5, 4, ProcessEvent.CRASH).check(45).oneWayMessages().lost())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void rejectsALossBesideAnotherNodesSlowHandler() {
+    accept(2, 1);
+
+    history.assertRejectedDespite(
+        20, "S10", "neither handled nor dropped", () -> history.addSlowHandler(1, 30, 4, 0.5));
+  }
+
+  @Test
   void rejectsALossBeforeTheCrashOfItsHost() {
     accept(2, 1);
     accept(2.1, 2);

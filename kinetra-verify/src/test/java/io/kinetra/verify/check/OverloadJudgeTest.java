@@ -181,9 +181,6 @@ class OverloadJudgeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F95: a slow handler excuses the refusals of its host's other actors (S8, S9)",
-      withExceptions = AssertionError.class)
   void rejectsRefusalsOfAnotherActorBesideAHandlerOfOneMillisecond() {
     slowNode(3, 40, 2).actor(1, 2, 1, ActorEvent.STARTED);
     callHost(2, 5, 35, 1, Refusal.OVERLOADED)
@@ -201,19 +198,38 @@ class OverloadJudgeTest {
     callHost(4, 17, 18, 0, Refusal.UNAVAILABLE).assertRejected(30, "S9", "beside slow nodes");
   }
 
-  @Test
-  void rejectsASlowFailoverOnlyByAFailureBeforeTheNextFault() {
+  /** Node 0 cannot reach node 3 from 19 s on, and no call is made between 14 s and then. */
+  @ParameterizedTest
+  @CsvSource({"3, 16, 0", "2, 16, 1", "3, 18, 1"})
+  void acceptsALateFailureOnlyBehindALaterFaultOnItsOwnPath(
+      int primary, double evictionSeconds, int expectedViolationCount) {
     slowNode(3, 40, 100).actor(1, 4, 1, ActorEvent.STARTED);
-    history.process(10, 4, ProcessEvent.CRASH).evictLastNode(16);
+    history.process(10, 4, ProcessEvent.CRASH).evictLastNode(evictionSeconds);
     history.impair(
         19,
         21,
         Impairment.of(
             Impairment.Kind.LOSS, ScriptedHistory.range(0, 1), ScriptedHistory.range(3, 4), 1));
     callHost(4, 10, 14, 0, Refusal.UNAVAILABLE);
-    assertThat(callHost(4, 19, 20, 0, Refusal.UNAVAILABLE).assertAccepted(30).failoverMaxSeconds())
-        .isEqualTo(9.95);
+    history.endRequestThroughPrimary(
+        19.5, 19.5, sequence++, new Outcome.Refused<>(Refusal.UNAVAILABLE), primary);
+
+    assertThat(history.check(30).violationCount()).isEqualTo(expectedViolationCount);
     callHost(4, 17, 18, 0, Refusal.UNAVAILABLE).assertRejected(30, "S9", "beside slow nodes");
+  }
+
+  @Test
+  void rejectsAnEvictionLongAfterTheNodesLastSlowHandlerHasEnded() {
+    slowNode(4, 40, 100).addSlowHandler(2, 4, 4, 0.03).evictLastNode(12);
+
+    history.assertRejected(20, "S9", "only overloaded");
+  }
+
+  @Test
+  void rejectsRefusalsBesideAShortHandlerOnAnOtherwiseIdleCluster() {
+    history.addSlowHandler(2, 40, 2, 0.02).actor(1, 2, 1, ActorEvent.STARTED);
+
+    callHost(2, 5, 25, 9, Refusal.OVERLOADED).assertRejected(30, "S9", "neither slow");
   }
 
   @Test

@@ -3,12 +3,18 @@ package io.kinetra.verify.check;
 import static io.kinetra.verify.check.ScriptedHistory.toNanos;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.model.Member;
 import io.kinetra.core.model.View;
+import io.kinetra.scenario.DiskState;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
+import io.kinetra.trace.WorkloadNames;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What violates a promise in a run is undecided in a replay that lacks the evidence. */
 class ReplayStrictnessTest {
@@ -37,10 +43,39 @@ class ReplayStrictnessTest {
     View founded = new View(1, 2_001, 5, List.of(history.getView().getMember(0)));
     history.atNode(10, 0, trace -> trace.onView(toNanos(10), View.EMPTY, founded));
     history.useReplay().assertRejected(11, "S1", "another node installed");
-    ALL_NODES.forEach(
-        node -> history.process(8, node, ProcessEvent.CRASH).process(9, node, ProcessEvent.START));
+    ALL_NODES.forEach(node -> history.restart(8, node, DiskState.EMPTY));
     assertThat(history.assertAccepted(11).inconclusiveReasons())
         .anyMatch(reason -> reason.contains("founded anew"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void rejectsAFoundingByANodeWithItsDiskOrBesideAQuorumOfDisks(int emptyDiskCount) {
+    View founded = new View(1, 2_001, 5, List.of(history.getView().getMember(0)));
+    history.atNode(10, 0, trace -> trace.onView(toNanos(10), View.EMPTY, founded));
+    ALL_NODES.forEach(
+        node ->
+            history.restart(8, node, node < emptyDiskCount ? DiskState.EMPTY : DiskState.INTACT));
+
+    history.useReplay().assertRejected(11, "S1", "another node installed");
+  }
+
+  /**
+   * The view with the lower number is new, so the one with the higher number evicted nobody of it.
+   */
+  @Test
+  void rejectsAMoveFromAMemberOfAForkedView() {
+    View first = history.getView();
+    Member joiner = new Member(4, ScriptedHistory.getAddress(4), 2, 4, false);
+    View fork = new View(2, 2_002, 5, List.of(joiner));
+    history.recover(5, 0).atNode(6, 4, trace -> trace.onView(toNanos(6), first, fork));
+    ActorKey key =
+        ActorKey.of(WorkloadNames.KIND_NAME, WorkloadNames.format(ScriptedHistory.NAME_ID));
+    history.atNode(
+        7, 4, trace -> trace.onActor(toNanos(7), "kind", key, 1, 2, ActorEvent.STARTED, null));
+    history.expireLease(8, 4).actor(9, 0, 2, ActorEvent.STARTED);
+
+    history.assertRejectedDespite(10, "P4", "had not been evicted", history::useReplay);
   }
 
   @Test

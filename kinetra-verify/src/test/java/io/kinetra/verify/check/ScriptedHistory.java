@@ -16,8 +16,13 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.scenario.DiskState;
+import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.trace.CheckSettings;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.FaultRecorder;
 import io.kinetra.trace.Impairment;
+import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.NodeTrace;
 import io.kinetra.trace.ProcessEvent;
@@ -182,7 +187,7 @@ public final class ScriptedHistory {
   /** Adds a {@code slow_handler} fault, whose actor starts on {@code host} 0.1 s later. */
   public ScriptedHistory addSlowHandler(
       double seconds, double endSeconds, int host, double handlerSeconds) {
-    String kind = WorkloadNames.SLOW_KIND_PREFIX;
+    String kind = WorkloadNames.SLOW_KIND_PREFIX + "serial";
     ActorKey key = ActorKey.of(kind, "slow");
     atNode(
         seconds + 0.1,
@@ -350,6 +355,45 @@ public final class ScriptedHistory {
 
   public ScriptedHistory refuse(double seconds, long sequence, Refusal refusal) {
     return endRequest(seconds, seconds, sequence, new Outcome.Refused<>(refusal), 0);
+  }
+
+  /** Ends a request of node 0, in whose view {@code primary} has the name's shard. */
+  public ScriptedHistory endRequestThroughPrimary(
+      double startSeconds, double seconds, long sequence, Outcome<?> outcome, int primary) {
+    View routing =
+        new View(
+            1,
+            2_000,
+            NODE_COUNT,
+            List.of(new Member(primary, getAddress(primary), 1, primary, false)));
+    long startNanos = toNanos(startSeconds);
+    return atNode(
+        seconds,
+        0,
+        trace -> {
+          trace.getRecentViews().onView(0, View.EMPTY, routing);
+          trace.recordRequest(
+              toNanos(seconds), sequence, NAME_ID, startNanos, startNanos, outcome, 0);
+        });
+  }
+
+  /** Restarts {@code node} with {@code disk}, 1 s after its crash. */
+  public ScriptedHistory restart(double crashSeconds, int node, DiskState disk) {
+    double seconds = crashSeconds + 1;
+    TimelineEvent.Restart restart = new TimelineEvent.Restart(0, node, disk, false);
+    process(crashSeconds, node, ProcessEvent.CRASH).process(seconds, node, ProcessEvent.START);
+    return add(
+        seconds,
+        NodeAddresses.NO_NODE,
+        writer -> FaultRecorder.recordStep(writer, toNanos(seconds), restart));
+  }
+
+  /** Adds an untraced sample of node 0, which it reports 3 s after {@code second} began. */
+  public ScriptedHistory addLoadSample(int second, String counterName, long count) {
+    LoadSample sample =
+        new LoadSample(second, new TreeMap<>(Map.of(counterName, count)), new TreeMap<>());
+    return atNode(
+        second + 3, 0, trace -> trace.recordSample(EventType.LOAD, toNanos(second + 3), sample));
   }
 
   /** Ends a lookup of node 0. */
