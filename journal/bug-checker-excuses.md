@@ -35,16 +35,14 @@ An independent review of these changes found four rules too lenient, and the see
 
 ## What still excuses more than it should
 
-Scripted histories show these as expected failures, in `OneWayCheckerTest`, `OverloadJudgeTest` and the `*StrictnessTest` classes.
+[bug-checkers-weaker-than-release.md](bug-checkers-weaker-than-release.md) removed most of the remaining excuses. These are left; the first two are expected
+failures in `OneWayCheckerTest` and `ClockStrictnessTest`.
 
-- S10: a view change or a move puts every node on a message's path. A stalled store or a bandwidth limit excuses every drop, and a load of 256 messages excuses a drop as `overloaded`.
-- S7: the time restarts at a fault of the name's new host, and at any fault between two calls that are over 3 s apart.
-- S9: all actors on the host of a slow handler count as a slow host's, and the slow hosts of one machine are judged by their sum.
-- The trace does not name the target of an untraced call or message, nor that of a move which never arrives. A fault of any node at that time excuses them.
-  The same holds for a request while shards move.
-- A capacity is only what the hosts have shown. Hosts that answer little from the start pass; `SlowMachineTest` knows the true capacity.
-- A node that is over 20 times slower counts as impaired. So `deploy-on-busy-machines`, at 60 times, passes with its `unknown` outcomes, which `OpenFailureTest` counts by itself.
+- The trace does not name the target of an untraced message, so a fault of any node at that time excuses its drop.
 - A replay aligns each process's clock separately, and keeps the allowance between the nodes of one machine.
+- The trace names neither a call's backups nor the target of a move that never arrives, nor the shards of a later view. A concurrent fault of any node excuses those.
+- A host that is slow from its start has shown no capacity; `SlowMachineTest` knows the true one. A slow router may fall short if its machine does not.
+- A node that is over 20 times slower counts as impaired. So `deploy-on-busy-machines`, at 60 times, passes with its `unknown` outcomes, which `OpenFailureTest` counts by itself.
 - The two runs on many machines after which the allowance for clocks was widened were not repeated.
 
 **Cost.** One to two bytes for each failed call in the trace, which changes the digests. The checkers keep the calls that end as `unknown`, grouped by second and path, until the run ends.

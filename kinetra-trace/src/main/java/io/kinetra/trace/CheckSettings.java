@@ -16,6 +16,8 @@ import java.util.TreeSet;
  * @param tracedShare the share of the workload's names that have an event for each message
  * @param firstLocalNode the first of the nodes that this directory's machine runs
  * @param localNodeCount their number, or 0 if the run has only one directory
+ * @param hasStorelessSessions whether it is known that no session actor uses the store
+ * @param hasStorelessRelays whether it is known that no relay uses the store
  */
 public record CheckSettings(
     boolean hasWorkload,
@@ -23,10 +25,12 @@ public record CheckSettings(
     long rampNanos,
     double tracedShare,
     int firstLocalNode,
-    int localNodeCount) {
+    int localNodeCount,
+    boolean hasStorelessSessions,
+    boolean hasStorelessRelays) {
   /** The settings of a run without a scenario. */
   public static final CheckSettings DEFAULT =
-      new CheckSettings(false, Collections.emptySet(), 0, 1, 0, 0);
+      new CheckSettings(false, Collections.emptySet(), 0, 1, 0, 0, false, false);
 
   public CheckSettings {
     expectations = Collections.unmodifiableSet(new TreeSet<>(expectations));
@@ -40,10 +44,30 @@ public record CheckSettings(
         workload.rampNanos(),
         sample.share(),
         0,
-        0);
+        0,
+        workload.durableShare() == 0,
+        workload.relay() == null || !workload.relay().isDurable());
   }
 
   public CheckSettings withLocalNodes(int first, int count) {
-    return new CheckSettings(hasWorkload, expectations, rampNanos, tracedShare, first, count);
+    return new CheckSettings(
+        hasWorkload,
+        expectations,
+        rampNanos,
+        tracedShare,
+        first,
+        count,
+        hasStorelessSessions,
+        hasStorelessRelays);
+  }
+
+  /** Returns whether any target of the workload's one-way messages may use the store. */
+  public boolean mayUseStore() {
+    return !hasStorelessSessions || !hasStorelessRelays;
+  }
+
+  /** Returns whether the target with {@code nameId}, which is negative for a relay, may use it. */
+  public boolean mayUseStore(long nameId) {
+    return nameId >= 0 ? !hasStorelessSessions : !hasStorelessRelays;
   }
 }

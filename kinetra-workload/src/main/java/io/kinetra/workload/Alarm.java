@@ -59,6 +59,7 @@ final class Alarm implements DurableActor<Long, Long, Long> {
         name,
         dueTime,
         context.getWallTime(),
+        context.getFencingToken(),
         alarms.createReporter(context, context.getSelf().getName()));
     try {
       persistVersionOrThrow(context);

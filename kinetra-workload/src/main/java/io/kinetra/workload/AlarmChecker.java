@@ -40,7 +40,9 @@ public final class AlarmChecker {
   /** The durable reminders whose callback has not run, by their names. */
   private final Map<String, Reminder> pendingReminders = new TreeMap<>();
 
-  private final Set<String> firedReminderNames = new TreeSet<>();
+  /** For each reminder that has fired, the highest fencing token with which it did. */
+  private final Map<String, Long> firedTokensByName = new TreeMap<>();
+
   private final Set<String> failedReminderNames = new TreeSet<>();
   private long reminderCount;
   private Instant lastAnswerTime = Instant.EPOCH;
@@ -88,17 +90,25 @@ public final class AlarmChecker {
         .reminders()
         .forEach(
             (name, dueTime) -> {
-              if (!firedReminderNames.contains(name)) {
+              if (!firedTokensByName.containsKey(name)) {
                 pendingReminders.put(name, new Reminder(actorName, dueTime));
               }
             });
   }
 
-  /** Checks a reminder whose callback runs at {@code now}. */
-  void checkReminderTime(String name, Instant dueTime, Instant now, Consumer<String> reporter) {
-    firedReminderNames.add(name);
+  /**
+   * Checks a reminder whose callback runs at {@code now}. A duplicate under the available policy
+   * may repeat one at any later time, once its successor has fired it.
+   */
+  void checkReminderTime(
+      String name, Instant dueTime, Instant now, long fencingToken, Consumer<String> reporter) {
+    boolean hasFiredInSuccessor =
+        firedTokensByName.merge(name, fencingToken, Math::max) > fencingToken;
     pendingReminders.remove(name);
-    if (now.isBefore(dueTime) || (isOverdue(dueTime, now) && !failedReminderNames.contains(name))) {
+    if (now.isBefore(dueTime)
+        || (isOverdue(dueTime, now)
+            && !failedReminderNames.contains(name)
+            && !hasFiredInSuccessor)) {
       reporter.accept("reminder=" + name + " fired " + describeLateness(dueTime, now));
     }
   }

@@ -57,6 +57,14 @@ final class Activation {
     successorHost = successor.getHost();
   }
 
+  /**
+   * Returns whether {@code successor} started too soon after a move for another to have timed out.
+   */
+  boolean hasMovedDirectlyTo(Activation successor) {
+    return stopReason == StopReason.MIGRATED
+        && successor.startNanos - stateNanos < 250 * Limits.MILLISECOND;
+  }
+
   String getName() {
     return new Records.Name(nameId, nameText).format();
   }

@@ -5,6 +5,7 @@ import io.kinetra.trace.NodeAddresses;
 import io.kinetra.verify.check.CallCounts.Column;
 import io.kinetra.verify.check.FailedCalls.Group;
 import io.kinetra.verify.model.FailureBounds;
+import io.kinetra.verify.model.FailureHistory;
 import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Measurement;
@@ -42,6 +43,7 @@ final class CallJudge {
 
   private final NodeCounts signs;
   private final Disturbances disturbances;
+  private final FailureHistory failures;
 
   /**
    * The failures in a settled cluster other than refusals as overloaded, and those of them that
@@ -59,6 +61,7 @@ final class CallJudge {
     truth = cluster.getTruth();
     calls = traffic.getCalls();
     signs = traffic.getOverloadSigns();
+    failures = cluster.getFailures();
     disturbances = new Disturbances(context, cluster);
     measurement = context.getMeasurement();
     secondCount = measurement.findSecond(measurement.getLoadEndNanos(runEndNanos) - 1) + 1;
@@ -256,13 +259,16 @@ final class CallJudge {
   private boolean isUndisturbed(FailedCalls.Path path) {
     long startNanos = measurement.getSecondNanos(path.second());
     long lookBackNanos = measurement.getLookBackNanos(startNanos);
-    return hasNoConcurrentFault(path.second())
-        && (truth.isOnlyPlanned(lookBackNanos, startNanos)
-            || path.listNodes(context.getManifest().nodeCount())
-                .noneMatch(
-                    disturbances.findImpairedNodes(
-                            lookBackNanos + Disturbances.AFTERMATH_NANOS, startNanos)
-                        ::get));
+    if (!hasNoConcurrentFault(path.second())) {
+      return false;
+    }
+    if (truth.isOnlyPlanned(lookBackNanos, startNanos)) {
+      return true;
+    }
+    BitSet impaired =
+        disturbances.findImpairedNodes(lookBackNanos + Disturbances.AFTERMATH_NANOS, startNanos);
+    BitSet paused = failures.findPausedNodes(startNanos - Disturbances.AFTERMATH_NANOS, startNanos);
+    return path.listKnownNodes().noneMatch(node -> impaired.get(node) || paused.get(node));
   }
 
   /** While names and shards move, a request may be redirected to any node. */
@@ -272,8 +278,9 @@ final class CallJudge {
     long lookBackNanos = measurement.getLookBackNanos(startNanos);
     return truth.hasLastingMember(startNanos, endNanos)
         && (truth.isOnlyPlanned(lookBackNanos, endNanos)
-            || (truth.isOnlyPlanned(
+            || (truth.isConnected(
                     Math.max(lookBackNanos, startNanos - Disturbances.AFTERMATH_NANOS), endNanos)
+                && failures.findPausedNodes(startNanos - Limits.SECOND, endNanos).isEmpty()
                 && disturbances.findImpairedNodes(startNanos, endNanos).isEmpty()));
   }
 

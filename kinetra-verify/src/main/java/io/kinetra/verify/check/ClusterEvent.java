@@ -49,7 +49,8 @@ sealed interface ClusterEvent {
       implements ClusterEvent {}
 
   /** The actor of a {@code slow_handler} fault has started or ended on the node. */
-  record SlowActor(long timeNanos, int node, boolean isStart) implements ClusterEvent {}
+  record SlowActor(long timeNanos, int node, boolean isStart, boolean isSerial)
+      implements ClusterEvent {}
 
   record LateRequest(long timeNanos, int node, Records.Request request) implements ClusterEvent {}
 }

@@ -204,7 +204,7 @@ final class ClusterStage {
     } else if (event instanceof ClusterEvent.Condition condition) {
       applyCondition(event.timeNanos(), condition.condition());
     } else if (event instanceof ClusterEvent.SlowActor actor) {
-      truth.noteSlowActor(event.node(), actor.isStart());
+      truth.noteSlowActor(event.node(), actor.isStart(), actor.isSerial());
     } else if (event instanceof ClusterEvent.Congestion) {
       truth.noteCongestion();
     } else if (event instanceof ClusterEvent.SocketsOpen) {

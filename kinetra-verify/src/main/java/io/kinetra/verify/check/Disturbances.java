@@ -44,18 +44,13 @@ final class Disturbances {
         this::computeImpairedNodes);
   }
 
-  /** Like {@link #findImpairedNodes}, with the slowed nodes; under a bandwidth limit, all nodes. */
+  /** Like {@link #findImpairedNodes}, with the slowed nodes. */
   BitSet findImpairedOrSlowNodes(long startNanos, long endNanos) {
     BitSet nodes = (BitSet) findImpairedNodes(startNanos, endNanos).clone();
     truth.forEachSituation(
         startNanos - AFTERMATH_NANOS,
         endNanos,
-        situation -> {
-          situation.network().addSlowCpuNodes(nodes);
-          if (situation.network().hasBandwidthLimit()) {
-            nodes.set(0, nodeCount);
-          }
-        });
+        situation -> situation.network().addSlowCpuNodes(nodes));
     return nodes;
   }
 

@@ -2,16 +2,16 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.trace.RequestResult;
+import io.kinetra.verify.model.FailureHistory;
 import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.HostChanges;
 import io.kinetra.verify.model.HostChanges.Loss;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Measurement;
-import io.kinetra.verify.model.Situation;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures, for one shard of names, the time from each loss of hosts until their names answer. */
@@ -34,6 +34,7 @@ final class FailoverMeter {
   private final Measurement measurement;
   private final GroundTruth truth;
   private final HostChanges changes;
+  private final FailureHistory failures;
   private final NameHosts hosts;
   private final Long2ObjectLinkedOpenHashMap<Outage> outages = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -48,11 +49,12 @@ final class FailoverMeter {
 
   private final long limitNanos;
 
-  FailoverMeter(CheckContext context, GroundTruth truth, HostChanges changes, NameHosts hosts) {
+  FailoverMeter(CheckContext context, ClusterStage cluster, NameHosts hosts) {
     measurement = context.getMeasurement();
     limitNanos = OverloadJudge.getFailoverLimitNanos(context.getLimits());
-    this.truth = truth;
-    this.changes = changes;
+    truth = cluster.getTruth();
+    changes = cluster.getChanges();
+    failures = cluster.getFailures();
     this.hosts = hosts;
   }
 
@@ -76,7 +78,7 @@ final class FailoverMeter {
     if ((outage != null && outage.loss().equals(loss))
         || isCausedBy(loss, hosts.getRemovalNanos(hostKey), call)) {
       // A request that timed out shows only that the name did not answer when it was sent.
-      boolean hasOtherCause = hasLaterFaultOnPath(loss, hosts.getRemovalNanos(hostKey), call);
+      boolean hasOtherCause = hasLaterFaultOnPath(loss, hostKey, call);
       noteUnanswered(
           loss,
           call.result() == RequestResult.UNKNOWN ? call.startNanos() : call.timeNanos(),
@@ -134,20 +136,22 @@ final class FailoverMeter {
   }
 
   /**
-   * Returns whether the host was evicted within S9's limit, and a fault after that limit separated
-   * the caller from the name's primary during {@code call}.
+   * Returns whether a view evicted the host within S9's limit, and a fault after that limit hit the
+   * caller or the name's primary during {@code call}, or one retransmission before it.
    */
-  private boolean hasLaterFaultOnPath(Loss loss, long removalNanos, NameEvent.Call call) {
+  private boolean hasLaterFaultOnPath(Loss loss, long hostKey, NameEvent.Call call) {
     long dueNanos = loss.timeNanos + limitNanos;
-    Predicate<Situation> isPathIntact =
-        situation ->
-            situation.network().canReach(call.node(), call.primary())
-                && situation.isRunningUnfrozen(call.primary());
-    return call.primary() >= 0
-        && removalNanos <= dueNanos
-        && call.startNanos() > dueNanos
-        && isPathIntact.test(truth.getSituation(dueNanos))
-        && !truth.holdsThroughout(call.startNanos(), call.timeNanos(), isPathIntact);
+    if (call.startNanos() <= dueNanos || failures.findFirstRemovalNanos(hostKey) > dueNanos) {
+      return false;
+    }
+    return IntStream.of(call.node(), call.primary())
+        .filter(node -> node >= 0 && truth.getSituation(dueNanos).isFullyConnected(node))
+        .anyMatch(
+            node ->
+                !truth.holdsThroughout(
+                    Math.max(dueNanos, call.startNanos() - RETRY_NANOS),
+                    call.timeNanos(),
+                    situation -> situation.isFullyConnected(node)));
   }
 
   /**

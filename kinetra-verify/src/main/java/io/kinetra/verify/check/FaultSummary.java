@@ -5,6 +5,7 @@ import io.kinetra.verify.model.HostChanges;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Measurement;
 import io.kinetra.verify.report.FaultFigures;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +25,8 @@ final class FaultSummary {
   private final FailedCalls bystanderFailures = new FailedCalls();
   private final NodeCounts bySlowHost = new NodeCounts();
 
+  private final Int2LongOpenHashMap fullSpeedReplyCounts = new Int2LongOpenHashMap();
+
   FaultSummary(Measurement measurement, HostChanges changes, List<NameStage> nameStages) {
     this.measurement = measurement;
     this.changes = changes;
@@ -33,6 +36,7 @@ final class FaultSummary {
       toSlowHosts.addAll(stage.getOverload().toSlowHosts);
       bystanderFailures.addAll(stage.getOverload().bystanderFailures);
       bySlowHost.addAll(stage.getOverload().bySlowHost);
+      stage.getOverload().fullSpeedReplyCounts.forEach(fullSpeedReplyCounts::addTo);
     }
   }
 
@@ -47,6 +51,7 @@ final class FaultSummary {
       judge.judgeBystanders(period, allCalls, toBystanders, bystanderFailures, signs);
       judge.judgeSlowHosts(period, toSlowHosts);
       judge.judgeCapacities(period, bySlowHost);
+      judge.judgeScaledCapacities(period, bySlowHost, fullSpeedReplyCounts, secondCount);
     }
   }
 

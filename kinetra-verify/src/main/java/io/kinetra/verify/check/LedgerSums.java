@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -22,6 +23,8 @@ import java.util.stream.Stream;
 final class LedgerSums {
   /** Every limit in bytes allows more of the workload's one-way messages than this. */
   static final int MIN_BACKLOG_COUNT = 256;
+
+  private static final long REPORT_STEP_NANOS = 100 * Limits.MILLISECOND;
 
   private final Map<Integer, SortedMap<String, Long>> countersBySecond = new TreeMap<>();
 
@@ -34,6 +37,9 @@ final class LedgerSums {
   /** For each second, when a drop of one of its messages was last reported. */
   private final Int2LongOpenHashMap dropTimes = new Int2LongOpenHashMap();
 
+  /** For each second, how many ends of its messages were reported by each multiple of a step. */
+  private final Map<Integer, NavigableMap<Long, Long>> endCountsBySecond = new TreeMap<>();
+
   void addSample(long nowNanos, int node, int second, SortedMap<String, Long> counters) {
     if (counters.containsKey(LedgerCounters.ACCEPTED)) {
       reportTimes.put(toKey(node, second), nowNanos);
@@ -43,6 +49,10 @@ final class LedgerSums {
         .anyMatch(name -> counters.getOrDefault(name, 0L) > 0)) {
       dropTimes.mergeLong(second, nowNanos, Math::max);
     }
+    addEndCount(
+        second,
+        nowNanos / REPORT_STEP_NANOS + 1,
+        counters.getOrDefault(LedgerCounters.HANDLED, 0L));
     addCounters(second, counters);
     addNodeCount(node, second, counters.getOrDefault(LedgerCounters.ACCEPTED, 0L));
     addNodeCount(node, second, counters.getOrDefault(LedgerCounters.HANDLED, 0L));
@@ -51,6 +61,8 @@ final class LedgerSums {
   void addAll(LedgerSums other) {
     other.countersBySecond.forEach(this::addCounters);
     other.nodeCounts.forEach(nodeCounts::addTo);
+    other.endCountsBySecond.forEach(
+        (second, counts) -> counts.forEach((step, count) -> addEndCount(second, step, count)));
     reportTimes.putAll(other.reportTimes);
     other.dropTimes.forEach((second, nanos) -> dropTimes.mergeLong(second, nanos, Math::max));
   }
@@ -76,6 +88,30 @@ final class LedgerSums {
             .mapToLong(nearby -> nodeCounts.get(toKey(node, nearby)))
             .sum()
         >= MIN_BACKLOG_COUNT;
+  }
+
+  /**
+   * Returns whether enough untraced messages to fill a queue had been accepted by the end of {@code
+   * second}, and had not been reported as handled by {@code timeNanos}.
+   */
+  boolean mayHaveOpenMessages(int second, long timeNanos) {
+    long openCount = 0;
+    for (int sent = 0; sent <= second; sent++) {
+      long acceptedCount =
+          countersBySecond
+              .getOrDefault(sent, new TreeMap<>())
+              .getOrDefault(LedgerCounters.ACCEPTED, 0L);
+      long handledCount =
+          endCountsBySecond
+              .getOrDefault(sent, new TreeMap<>())
+              .headMap(timeNanos / REPORT_STEP_NANOS, true)
+              .values()
+              .stream()
+              .mapToLong(Long::longValue)
+              .sum();
+      openCount += Math.max(0, acceptedCount - handledCount);
+    }
+    return openCount >= MIN_BACKLOG_COUNT;
   }
 
   /** Returns a row for each second of the load, and for each later one that has counts. */
@@ -106,7 +142,10 @@ final class LedgerSums {
                   bounds.isUndisturbed(startNanos, deadlineNanos),
                   !dropTimes.containsKey((int) second)
                       || !bounds.explainsDrop(
-                          startNanos, dropTimes.get((int) second), node -> true),
+                          startNanos,
+                          dropTimes.get((int) second),
+                          context.getManifest().checks().mayUseStore(),
+                          node -> true),
                   calls.sum(NodeCounts.listNearbySeconds(second), CallCounts.Column.OVERLOADED) == 0
                       && IntStream.range(0, context.getManifest().nodeCount())
                           .noneMatch(node -> mayHaveBacklog(node, second)),
@@ -129,6 +168,12 @@ final class LedgerSums {
 
   private static long toKey(int node, int second) {
     return (long) node << Integer.SIZE | second;
+  }
+
+  private void addEndCount(int second, long step, long count) {
+    endCountsBySecond
+        .computeIfAbsent(second, unused -> new TreeMap<>())
+        .merge(step, count, Long::sum);
   }
 
   private void addCounters(int second, SortedMap<String, Long> counters) {

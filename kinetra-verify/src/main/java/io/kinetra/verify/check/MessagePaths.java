@@ -93,15 +93,15 @@ final class MessagePaths {
 
   /** Returns whether any generation of the node may have held it by {@code lastNanos}. */
   boolean mayBeOnPath(int node, Start start, long lastNanos) {
+    long sentNanos = start.acceptance().timeNanos();
     return mayPassGeneration(node, 0, start, lastNanos)
-        || failures.hasOtherView(
-            start.shard().viewNumber(),
-            Integer.MAX_VALUE,
-            start.acceptance().timeNanos(),
-            lastNanos);
+        || failures.mayHaveOtherShards(node, start.shard().viewNumber(), sentNanos, lastNanos);
   }
 
-  /** Unless one activation ran throughout, the path may hold any node that was to start one. */
+  /**
+   * Unless the name ran throughout, apart from direct moves, the path may hold any node that was to
+   * start it.
+   */
   private boolean mayPassGeneration(int node, int generation, Start start, long lastNanos) {
     NameEvent.OneWay acceptance = start.acceptance();
     long nameId = acceptance.step().target().id();
@@ -117,10 +117,16 @@ final class MessagePaths {
     while (owner != null && owner.startNanos > lastNanos) {
       owner = owner.previous;
     }
-    return owner == null
+    if (owner == null
         || owner.getHost() == node
-        || owner.startNanos > acceptance.timeNanos()
-        || (owner.hasEnded() && owner.stateNanos <= lastNanos);
+        || (owner.hasEnded() && owner.stateNanos <= lastNanos)) {
+      return true;
+    }
+    while (owner != null && owner.startNanos > acceptance.timeNanos()) {
+      Activation origin = owner.previous;
+      owner = origin != null && origin.hasMovedDirectlyTo(owner) ? origin : null;
+    }
+    return owner == null;
   }
 
   /** A route names a generation, which a view had admitted when the route was set. */

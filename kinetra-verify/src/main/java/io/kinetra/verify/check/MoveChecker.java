@@ -100,7 +100,7 @@ final class MoveChecker {
 
   /**
    * An earlier fault counts only at the source. Any node may have been the target, so that its
-   * fault counts while the state was in transit.
+   * fault counts while the state was in transit, unless the successor started at once.
    */
   private boolean isExplained(Loss loss, Disturbances disturbances) {
     long stopNanos = loss.origin().stateNanos;
@@ -113,12 +113,28 @@ final class MoveChecker {
       return true;
     }
     return !isOnlyPlanned(stopNanos)
-        && (!disturbances.findImpairedNodes(stopNanos, endNanos).isEmpty()
+        && (disturbances.findImpairedNodes(stopNanos, endNanos).stream()
+                .anyMatch(node -> mayHaveHeldState(node, loss))
             || !truth.holdsThroughout(
                 stopNanos - Disturbances.AFTERMATH_NANOS, endNanos, Situation::isCoreReliable)
             || disturbances
                 .findImpairedNodes(lookBackNanos, stopNanos)
                 .get(loss.origin().getHost()));
+  }
+
+  /** Only its eviction releases the name from another target before the move times out. */
+  private boolean mayHaveHeldState(int node, Loss loss) {
+    Activation successor = loss.successor();
+    return successor == null
+        || !loss.origin().hasMovedDirectlyTo(successor)
+        || node == loss.origin().getHost()
+        || node == successor.getHost()
+        || cluster.getFailures().listFailures().stream()
+            .anyMatch(
+                failure ->
+                    failure.node == node
+                        && failure.startNanos <= successor.startNanos
+                        && failure.endNanos >= loss.origin().stateNanos);
   }
 
   private boolean isOnlyPlanned(long stopNanos) {

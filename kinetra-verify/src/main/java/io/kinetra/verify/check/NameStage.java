@@ -55,7 +55,7 @@ final class NameStage {
     hosts = new NameHosts(context, names, cluster.getViews());
     owners = new OwnerSampler(context);
     overload = new OverloadMeter(context.getMeasurement(), cluster.getRoles(), hosts);
-    failover = new FailoverMeter(context, truth, cluster.getChanges(), hosts);
+    failover = new FailoverMeter(context, cluster, hosts);
     reachability = new ReachabilityChecker(context, truth, names, violations);
     settledFailures = new SettledFailures(context, truth, names);
     unknownOutcomes = new UnknownOutcomes(names);

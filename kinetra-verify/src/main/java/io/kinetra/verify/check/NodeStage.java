@@ -196,8 +196,9 @@ final class NodeStage {
     boolean isStart = change.event() == ActorEvent.STARTED;
     if (activation != null
         && (isStart || state.host.findActivation(change.fencingToken()) == null)
-        && change.kindName().equals(WorkloadNames.SLOW_SERIAL_KIND_NAME)) {
-      outbox.add(new ClusterEvent.SlowActor(nowNanos, node, isStart));
+        && change.kindName().startsWith(WorkloadNames.SLOW_KIND_PREFIX)) {
+      boolean isSerial = change.kindName().equals(WorkloadNames.SLOW_SERIAL_KIND_NAME);
+      outbox.add(new ClusterEvent.SlowActor(nowNanos, node, isStart, isSerial));
     }
     if (hadSuspended != state.host.hasSuspended()) {
       outbox.add(new ClusterEvent.Suspension(nowNanos, node, !hadSuspended));

@@ -146,6 +146,7 @@ final class OneWayChecker {
             bounds.explainsDrop(
                 drop.start().acceptance().timeNanos(),
                 drop.event().timeNanos(),
+                context.getManifest().checks().mayUseStore(drop.event().step().target().id()),
                 node ->
                     node == drop.event().node()
                         || paths.mayBeOnPath(node, drop.start(), drop.event().timeNanos()));
@@ -175,7 +176,10 @@ final class OneWayChecker {
                   traffic
                           .getOverloadSigns()
                           .hasNearbyCount(node, second, CallCounts.Column.OVERLOADED)
-                      || traffic.getLedger().mayHaveBacklog(node, second))) {
+                      || (traffic.getLedger().mayHaveBacklog(node, second)
+                          && traffic
+                              .getLedger()
+                              .mayHaveOpenMessages(second, drop.event().timeNanos())))) {
         target.add(
             createViolation(
                 "S10", drop.event(), drop.describeProblem() + ", nor any load on its path"));

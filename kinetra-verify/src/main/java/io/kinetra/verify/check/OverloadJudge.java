@@ -10,11 +10,15 @@ import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.HostChanges;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Measurement;
+import io.kinetra.verify.model.Network;
 import io.kinetra.verify.model.NodeRoles;
 import io.kinetra.verify.model.ViewHistory;
+import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.report.Violations;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,6 +49,8 @@ final class OverloadJudge {
 
   private static final double MIN_CAPACITY_SHARE = 0.7;
   private static final int CAPACITY_WINDOW_SECONDS = 10;
+  private static final int MIN_ROUTED_NODE_COUNT = 4;
+  private static final int NODES_PER_ROUTER = 10;
 
   /** Consecutive seconds of the load; {@code end} is exclusive. */
   record Period(int first, int end) {
@@ -184,9 +190,7 @@ final class OverloadJudge {
     }
   }
 
-  /**
-   * The slow hosts of a machine count together, since a router spends its capacity on the others.
-   */
+  /** Judges the slow hosts of each machine together, and each one by itself. */
   void judgeCapacities(Period period, NodeCounts calls) {
     ClusterSpec cluster = context.getCluster();
     IntStream.range(0, cluster.nodeCount())
@@ -196,42 +200,109 @@ final class OverloadJudge {
         .boxed()
         .collect(Collectors.groupingBy(cluster::getMachine, TreeMap::new, Collectors.toList()))
         .values()
-        .forEach(hosts -> judgeCapacity(period, calls.sumNodes(hosts), hosts));
+        .forEach(hosts -> judgeMachine(period, calls, hosts));
+  }
+
+  /** A router spends its capacity on the other nodes, and the trace does not tell which is one. */
+  private void judgeMachine(Period period, NodeCounts calls, List<Integer> hosts) {
+    Optional<Violation> ofMachine = judgeCapacity(period, calls.sumNodes(hosts), hosts);
+    List<Violation> ofHosts =
+        hosts.stream()
+            .map(List::of)
+            .flatMap(host -> judgeCapacity(period, calls.sumNodes(host), host).stream())
+            .toList();
+    ClusterSpec cluster = context.getCluster();
+    long nodeCount =
+        IntStream.range(0, cluster.nodeCount())
+            .filter(node -> cluster.getMachine(node) == cluster.getMachine(hosts.get(0)))
+            .count();
+    long routerCount =
+        nodeCount < MIN_ROUTED_NODE_COUNT ? 0 : (nodeCount - 1) / NODES_PER_ROUTER + 1;
+    if (ofMachine.isPresent()) {
+      violations.add(ofMachine.get());
+    } else if (ofHosts.size() > routerCount) {
+      ofHosts.forEach(violations::add);
+    }
+  }
+
+  /**
+   * A host's capacity is at least its mean rate of replies at full speed, divided by its CPU
+   * factor.
+   */
+  void judgeScaledCapacities(
+      Period period, NodeCounts calls, Int2LongMap fullSpeedReplyCounts, int secondCount) {
+    for (int host = 0; host < context.getManifest().nodeCount(); host++) {
+      CallCounts hostCalls = calls.sumNodes(List.of(host));
+      long offeredCount = hostCalls.sum(period.listSeconds(), Column.CALLS);
+      if (offeredCount == 0) {
+        continue;
+      }
+      int node = host;
+      long fullSpeedSeconds =
+          IntStream.range(0, secondCount)
+              .filter(second -> !roles.getRoles(second).slow().get(node))
+              .count();
+      double rate = (double) fullSpeedReplyCounts.get(host) / Math.max(1, fullSpeedSeconds);
+      double capacity =
+          period
+              .listSeconds()
+              .mapToDouble(
+                  second ->
+                      Math.min(
+                          hostCalls.get(second, Column.CALLS), rate * computeSpeed(node, second)))
+              .sum();
+      long answeredCount = countAnswers(hostCalls, period);
+      if (FailureBounds.computeExplainedCount(answeredCount + 1.0)
+          < MIN_CAPACITY_SHARE * capacity) {
+        violations.add(createCapacityViolation(period, List.of(host), hostCalls, (long) capacity));
+      }
+    }
+  }
+
+  /** Returns the share of its full speed that the node has; a slow handler may take all of it. */
+  private double computeSpeed(int node, int second) {
+    Network network = truth.getSituation(measurement.getSecondNanos(second)).network();
+    return network.computeHandlerNanos(node) > 0 ? 0 : 1 / network.computeCpuFactor(node);
+  }
+
+  private static long countAnswers(CallCounts calls, Period period) {
+    return calls.sum(period.listSeconds(), Column.CALLS)
+        - calls.sum(period.listSeconds(), Column.FAILED)
+        - calls.sum(period.listSeconds(), Column.OVERLOADED);
+  }
+
+  private Violation createCapacityViolation(
+      Period period, List<Integer> hosts, CallCounts calls, long capacity) {
+    String message =
+        ("in the next " + (period.end() - period.first()) + " s, the slow nodes=" + hosts)
+            + (" answered " + countAnswers(calls, period))
+            + (" of " + calls.sum(period.listSeconds(), Column.CALLS) + " traced requests")
+            + (", although they had shown a capacity of " + capacity);
+    return new Violation(
+        "S9", measurement.getSecondNanos(period.first()), message, hosts.get(0), null);
   }
 
   /**
    * The hosts' capacity is at least what they have answered in an earlier window under the same
    * faults.
    */
-  private void judgeCapacity(Period period, CallCounts calls, List<Integer> hosts) {
+  private Optional<Violation> judgeCapacity(Period period, CallCounts calls, List<Integer> hosts) {
     long capacity = 0;
     for (int first = period.first(); first + CAPACITY_WINDOW_SECONDS <= period.end(); first++) {
       Period window = new Period(first, first + CAPACITY_WINDOW_SECONDS);
       long offeredCount = calls.sum(window.listSeconds(), Column.CALLS);
-      long answeredCount =
-          offeredCount
-              - calls.sum(window.listSeconds(), Column.FAILED)
-              - calls.sum(window.listSeconds(), Column.OVERLOADED);
+      long answeredCount = countAnswers(calls, window);
       long startNanos = measurement.getSecondNanos(first);
       if (truth.findLastDisturbance(measurement.getSecondNanos(window.end())) >= startNanos) {
         capacity = 0;
       } else if (FailureBounds.computeExplainedCount(answeredCount + 1.0)
           < MIN_CAPACITY_SHARE * Math.min(capacity, offeredCount)) {
-        violations.add(
-            "S9",
-            startNanos,
-            hosts.get(0),
-            "in the next %d s, the slow nodes=%s answered %d of %d traced requests, although they had shown a capacity of %d",
-            CAPACITY_WINDOW_SECONDS,
-            hosts,
-            answeredCount,
-            offeredCount,
-            capacity);
-        return;
+        return Optional.of(createCapacityViolation(window, hosts, calls, capacity));
       } else {
         capacity = Math.max(capacity, answeredCount);
       }
     }
+    return Optional.empty();
   }
 
   private void reportPeriod(Period period, long failureCount, long callCount, String subject) {

@@ -17,6 +17,9 @@ final class OverloadMeter {
   /** The requests of all nodes to each slow host. */
   final NodeCounts bySlowHost = new NodeCounts();
 
+  /** The replies of each host in the seconds in which it was not slow. */
+  final Int2LongOpenHashMap fullSpeedReplyCounts = new Int2LongOpenHashMap();
+
   /** The requests of any node that were refused as overloaded, by host, or -1 if there is none. */
   final Int2LongOpenHashMap refusalCounts = new Int2LongOpenHashMap();
 
@@ -33,6 +36,10 @@ final class OverloadMeter {
   void onReply(long nowNanos, int caller, long nameId, int host) {
     if (hosts.onReply(nameId, host)) {
       countCall(nowNanos, caller, host, Column.CALLS);
+      int second = measurement.findSecond(nowNanos);
+      if (second >= 0 && !roles.getRoles(second).slow().get(host)) {
+        fullSpeedReplyCounts.addTo(host, 1);
+      }
     }
   }
 

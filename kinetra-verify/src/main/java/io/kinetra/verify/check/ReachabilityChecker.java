@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +55,6 @@ final class ReachabilityChecker {
     @Nullable Activation owner;
     @Nullable Streak ownerStreak;
     @Nullable Streak quorumStreak;
-
-    /** The last activation whose host's fault has restarted {@link #quorumStreak}. */
-    @Nullable Activation failedOwner;
 
     /** A lookup can find the owner of a name although no message gets through to it. */
     boolean isEndedBy(boolean isFromActor) {
@@ -229,7 +227,7 @@ final class ReachabilityChecker {
       return null;
     }
     Streak streak = failures.quorumStreak;
-    if (noteHostFault(call, failures) || streak == null || !isContinuedBy(streak, call)) {
+    if (streak == null || !isContinuedBy(streak, call)) {
       // A call that was in flight when a fault began shows no outage before that fault.
       streak = new Streak(Math.max(call.startNanos(), truth.findLastOnset(call.timeNanos())));
       failures.quorumStreak = streak;
@@ -245,36 +243,26 @@ final class ReachabilityChecker {
     return streak;
   }
 
-  /** Across a new fault, only frequent calls from the same quorum show that one outage lasts. */
+  /**
+   * Across a new fault, the calls must come from the same quorum. If they are rare, the name may
+   * have recovered between them, so the fault must not have hit its path.
+   */
   private boolean isContinuedBy(Streak streak, NameEvent.Call call) {
     return truth.findLastOnset(call.timeNanos()) <= streak.lastNanos
-        || (call.startNanos() - streak.lastNanos <= DEMAND_NANOS
-            && truth.isInLastingQuorum(call.node(), streak.startNanos, call.timeNanos()));
+        || (truth.isInLastingQuorum(call.node(), streak.startNanos, call.timeNanos())
+            && (call.startNanos() - streak.lastNanos <= DEMAND_NANOS
+                || !hasNewFaultOnPath(call, streak.lastNanos)));
   }
 
-  /**
-   * Returns whether a fault has just taken the name's own host out of the quorum, which begins a
-   * new failover. That counts once for each activation.
-   */
-  private boolean noteHostFault(NameEvent.Call call, Failures failures) {
+  /** Returns whether the name's host or primary has left the quorum since {@code sinceNanos}. */
+  private boolean hasNewFaultOnPath(NameEvent.Call call, long sinceNanos) {
     Activation owner = names.findNewest(call.nameId());
-    Streak streak = failures.quorumStreak;
-    if (owner == null
-        || streak == null
-        || owner == failures.failedOwner
-        || owner.hasEnded()
-        || truth.findLastOnset(call.timeNanos()) <= streak.lastNanos
-        || !isInQuorum(owner, Math.max(owner.startNanos, streak.lastNanos))
-        || isInQuorum(owner, call.timeNanos())) {
-      return false;
-    }
-    failures.failedOwner = owner;
-    return true;
-  }
-
-  private boolean isInQuorum(Activation activation, long timeNanos) {
-    return activation.process.isAlive(timeNanos)
-        && truth.getSituation(timeNanos).quorum().get(activation.getHost());
+    return IntStream.of(call.primary(), owner == null ? -1 : owner.getHost())
+        .filter(node -> node >= 0 && truth.getSituation(sinceNanos).quorum().get(node))
+        .anyMatch(
+            node ->
+                !truth.holdsThroughout(
+                    sinceNanos, call.timeNanos(), situation -> situation.quorum().get(node)));
   }
 
   private static Violation createViolation(

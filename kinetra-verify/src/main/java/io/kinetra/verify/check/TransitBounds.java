@@ -84,14 +84,17 @@ final class TransitBounds {
   }
 
   /**
-   * Returns whether the store, or a node that {@code mayBeOnPath} accepts, was disturbed while a
-   * message was in transit. After the load, nodes stop without a drain.
+   * Returns whether a store that the target {@code mayUseStore}, or a node that {@code mayBeOnPath}
+   * accepts, was disturbed while a message was in transit. After the load, nodes stop without a
+   * drain.
    */
-  boolean explainsDrop(long sentNanos, long dropNanos, IntPredicate mayBeOnPath) {
+  boolean explainsDrop(
+      long sentNanos, long dropNanos, boolean mayUseStore, IntPredicate mayBeOnPath) {
     return !isUndisturbed(sentNanos, dropNanos)
         && (!isObserved(dropNanos)
-            || stalledSeconds.previousSetBit(toSecond(dropNanos))
-                >= toSecond(sentNanos - Disturbances.AFTERMATH_NANOS)
+            || (mayUseStore
+                && stalledSeconds.previousSetBit(toSecond(dropNanos))
+                    >= toSecond(sentNanos - Disturbances.AFTERMATH_NANOS))
             || disturbances.findImpairedOrSlowNodes(sentNanos, dropNanos).stream()
                 .anyMatch(mayBeOnPath));
   }

@@ -7,6 +7,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * When each node had failed, by a crash, an eviction or a gap in its events, and when the store
@@ -41,7 +43,9 @@ public final class FailureHistory {
   /** A period in which the store did not answer. */
   public record Stall(long startNanos, long endNanos) {}
 
-  private record FirstInstallation(int viewNumber, long timeNanos) {}
+  private record Pause(int node, long startNanos, long endNanos) {}
+
+  private record FirstInstallation(int viewNumber, long timeNanos, BitSet removedNodes) {}
 
   private final List<Failure> failures = new ArrayList<>();
   private final Long2ObjectOpenHashMap<Failure> failuresByGeneration =
@@ -51,6 +55,7 @@ public final class FailureHistory {
   private final Map<Integer, Long> pauseStartNanosByNode = new TreeMap<>();
   private final Map<Integer, Failure> lastExitsByNode = new TreeMap<>();
   private final BitSet startedNodes = new BitSet();
+  private final List<Pause> pauses = new ArrayList<>();
   private final List<Stall> stalls = new ArrayList<>();
   private int activeStallCount;
 
@@ -65,7 +70,9 @@ public final class FailureHistory {
     if (isExclusive && view.isFirst() && exit != null) {
       exit.endNanos = Math.min(exit.endNanos, nowNanos);
     }
-    installationsByViewId.putIfAbsent(view.id(), new FirstInstallation(view.number(), nowNanos));
+    installationsByViewId.computeIfAbsent(
+        view.id(),
+        unused -> new FirstInstallation(view.number(), nowNanos, findRemovedNodes(view)));
     for (int i = 0; i < view.removed().size(); i += 2) {
       Failure failure =
           getFailure(nowNanos, view.removed().getInt(i), view.removed().getInt(i + 1));
@@ -120,7 +127,10 @@ public final class FailureHistory {
     if (isPaused) {
       pauseStartNanosByNode.putIfAbsent(node, nowNanos);
     } else {
-      pauseStartNanosByNode.remove(node);
+      Long startNanos = pauseStartNanosByNode.remove(node);
+      if (startNanos != null) {
+        pauses.add(new Pause(node, startNanos, nowNanos));
+      }
     }
   }
 
@@ -141,6 +151,23 @@ public final class FailureHistory {
     return failures.stream().filter(failure -> failure.hasCrashed || !failure.hasLeft).toList();
   }
 
+  /** Returns the nodes that were paused at some time between the two, however briefly. */
+  public BitSet findPausedNodes(long startNanos, long endNanos) {
+    BitSet nodes = new BitSet();
+    pauses.stream()
+        .filter(pause -> pause.startNanos() <= endNanos && pause.endNanos() >= startNanos)
+        .forEach(pause -> nodes.set(pause.node()));
+    pauseStartNanosByNode.forEach(
+        (node, pauseNanos) -> nodes.set(node, nodes.get(node) || pauseNanos <= endNanos));
+    return nodes;
+  }
+
+  /** Returns when any side first removed the generation with the {@link ViewHistory#toKey}. */
+  public long findFirstRemovalNanos(long hostKey) {
+    Failure failure = failuresByGeneration.get(hostKey);
+    return failure == null ? Limits.NEVER : failure.firstRemovalNanos;
+  }
+
   public List<Stall> getStalls() {
     return stalls;
   }
@@ -152,17 +179,23 @@ public final class FailureHistory {
   public boolean mayHaveOtherShards(
       Failure failure, int viewNumber, long startNanos, long endNanos) {
     return failure.removingViewNumber <= viewNumber
-        || hasOtherView(viewNumber, failure.removingViewNumber, startNanos, endNanos);
+        || listOtherViews(viewNumber, startNanos, endNanos)
+            .anyMatch(view -> view.viewNumber() < failure.removingViewNumber);
+  }
+
+  /** Like the other overload, for any generation of {@code node}. A non-member has no shard. */
+  public boolean mayHaveOtherShards(int node, int viewNumber, long startNanos, long endNanos) {
+    return listOtherViews(viewNumber, startNanos, endNanos)
+        .anyMatch(view -> !view.removedNodes().get(node));
   }
 
   /**
-   * Returns whether a node may have routed, between the two times, by a view that is below {@code
-   * limitNumber} and is not the one with {@code viewNumber}.
+   * Returns the views besides {@code viewNumber} by which a node may have routed between the times.
    */
-  public boolean hasOtherView(int viewNumber, int limitNumber, long startNanos, long endNanos) {
+  private Stream<FirstInstallation> listOtherViews(int viewNumber, long startNanos, long endNanos) {
     return installationsByViewId.values().stream()
-        .filter(view -> view.viewNumber() < limitNumber && view.timeNanos() <= endNanos)
-        .anyMatch(
+        .filter(view -> view.timeNanos() <= endNanos)
+        .filter(
             view ->
                 view.viewNumber() > viewNumber
                     || view.timeNanos() > startNanos - VIEW_SPREAD_NANOS);
@@ -172,6 +205,20 @@ public final class FailureHistory {
   public boolean hasReachedView(int viewNumber, long timeNanos) {
     return installationsByViewId.values().stream()
         .anyMatch(view -> view.viewNumber() >= viewNumber && view.timeNanos() <= timeNanos);
+  }
+
+  /** Returns the nodes that {@code view} removes without admitting another generation. */
+  private static BitSet findRemovedNodes(Records.ViewChange view) {
+    BitSet nodes = new BitSet();
+    IntStream.range(0, view.removed().size() / 2)
+        .map(i -> view.removed().getInt(2 * i))
+        .filter(node -> node >= 0)
+        .forEach(nodes::set);
+    IntStream.range(0, view.added().size() / 2)
+        .map(i -> view.added().getInt(2 * i))
+        .filter(node -> node >= 0)
+        .forEach(nodes::clear);
+    return nodes;
   }
 
   private Failure getFailure(long nowNanos, int node, int generation) {

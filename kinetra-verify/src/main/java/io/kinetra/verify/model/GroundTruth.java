@@ -37,6 +37,7 @@ public final class GroundTruth {
 
   private final Instants stopTimes = new Instants();
   private final Int2IntOpenHashMap slowActorCountsByHost = new Int2IntOpenHashMap();
+  private final Int2IntOpenHashMap parallelActorCountsByHost = new Int2IntOpenHashMap();
   private Network network;
   private boolean isCongested;
   private boolean isStale;
@@ -48,7 +49,7 @@ public final class GroundTruth {
     this.manifest = manifest;
     this.processes = processes;
     this.views = views;
-    network = new Network(manifest, List.of(), false, new BitSet());
+    network = new Network(manifest, List.of(), false, new BitSet(), new BitSet());
     appendSituation();
   }
 
@@ -115,15 +116,16 @@ public final class GroundTruth {
   }
 
   /** Notes that the actor of a {@code slow_handler} fault has started or ended on {@code host}. */
-  public void noteSlowActor(int host, boolean isStart) {
-    slowActorCountsByHost.addTo(host, isStart ? 1 : -1);
-    slowActorCountsByHost.remove(host, 0);
+  public void noteSlowActor(int host, boolean isStart, boolean isSerial) {
+    Int2IntOpenHashMap counts = isSerial ? slowActorCountsByHost : parallelActorCountsByHost;
+    counts.addTo(host, isStart ? 1 : -1);
+    counts.remove(host, 0);
     rebuildNetwork();
   }
 
   /** Notes that the process of {@code host} has ended, and its actors with it. */
   public void clearSlowActors(int host) {
-    if (slowActorCountsByHost.remove(host) != 0) {
+    if (slowActorCountsByHost.remove(host) + parallelActorCountsByHost.remove(host) != 0) {
       rebuildNetwork();
     }
   }
@@ -219,14 +221,18 @@ public final class GroundTruth {
    * Returns whether nothing but graceful stops and starts affected the cluster between the times.
    */
   public boolean isOnlyPlanned(long startNanos, long endNanos) {
-    return !hasProcessFault(startNanos, endNanos)
-        && holdsThroughout(
-            startNanos,
-            endNanos,
-            situation ->
-                situation.isCoreComplete()
-                    && situation.isCoreReliable()
-                    && !situation.quorum().isEmpty());
+    return !hasProcessFault(startNanos, endNanos) && isConnected(startNanos, endNanos);
+  }
+
+  /** Returns whether all running nodes served, with a reliable network, between the times. */
+  public boolean isConnected(long startNanos, long endNanos) {
+    return holdsThroughout(
+        startNanos,
+        endNanos,
+        situation ->
+            situation.isCoreComplete()
+                && situation.isCoreReliable()
+                && !situation.quorum().isEmpty());
   }
 
   /**
@@ -273,12 +279,15 @@ public final class GroundTruth {
   private void rebuildNetwork() {
     BitSet slowActorHosts = new BitSet();
     slowActorCountsByHost.keySet().intStream().forEach(slowActorHosts::set);
+    BitSet parallelActorHosts = new BitSet();
+    parallelActorCountsByHost.keySet().intStream().forEach(parallelActorHosts::set);
     network =
         new Network(
             manifest,
             conditions.values().stream().flatMap(List::stream).toList(),
             isCongested,
-            slowActorHosts);
+            slowActorHosts,
+            parallelActorHosts);
     isStale = true;
   }
 

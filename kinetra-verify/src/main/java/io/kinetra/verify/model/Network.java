@@ -43,6 +43,8 @@ public final class Network {
   private final BitSet starvedNodes = new BitSet();
   private final BitSet readOnlyNodes = new BitSet();
   private final BitSet slowActorHosts;
+  private final BitSet parallelActorHosts;
+  private final BitSet delayedNodes = new BitSet();
   private final List<Impairment> cpuImpairments = new ArrayList<>();
   private final int[] groupByNode;
   private final Quality[][] qualities;
@@ -59,7 +61,9 @@ public final class Network {
       RunManifest manifest,
       List<Impairment> impairments,
       boolean isCongested,
-      BitSet slowActorHosts) {
+      BitSet slowActorHosts,
+      BitSet parallelActorHosts) {
+    this.parallelActorHosts = parallelActorHosts;
     this.slowActorHosts = slowActorHosts;
     isPerfect =
         manifest.baseLossRate() <= MAX_LOSS_RATE
@@ -119,9 +123,12 @@ public final class Network {
     return probability;
   }
 
-  /** Returns whether the node's CPU cost is raised at all. */
+  /**
+   * Returns whether the node's timers may be late. A parallel handler also runs on the loop, until
+   * it is known to be slow.
+   */
   public boolean isSlow(int node) {
-    return slowNodes.get(node);
+    return slowNodes.get(node) || delayedNodes.get(node);
   }
 
   /** Returns the nodes whose CPU cost is raised; the caller must not modify them. */
@@ -141,13 +148,16 @@ public final class Network {
 
   /** Returns how long one slow handler occupies the node's loop, or 0 if the node hosts none. */
   public double computeHandlerNanos(int node) {
-    double factor =
-        cpuImpairments.stream()
-            .filter(impairment -> impairment.sources().get(node))
-            .mapToDouble(Impairment::magnitude)
-            .max()
-            .orElse(1);
-    return slowActorHosts.get(node) ? factor * maxHandlerNanos : 0;
+    return slowActorHosts.get(node) ? computeCpuFactor(node) * maxHandlerNanos : 0;
+  }
+
+  /** Returns the factor on the node's CPU cost. */
+  public double computeCpuFactor(int node) {
+    return cpuImpairments.stream()
+        .filter(impairment -> impairment.sources().get(node))
+        .mapToDouble(Impairment::magnitude)
+        .max()
+        .orElse(1);
   }
 
   /** Adds the nodes with a CPU factor, which a slow handler alone does not give its host. */
@@ -207,7 +217,12 @@ public final class Network {
         maxHandlerNanos = Math.max(maxHandlerNanos, impairment.magnitude());
         isPerfect = false;
       }
-      case SLOW_PARALLEL_HANDLER -> hasSlowHandler = true;
+      case SLOW_PARALLEL_HANDLER -> {
+        hasSlowHandler = true;
+        if (impairment.magnitude() >= MIN_BLOCKING_HANDLER_NANOS) {
+          delayedNodes.or(parallelActorHosts);
+        }
+      }
       case READ_ONLY_DISK -> readOnlyNodes.or(impairment.sources());
       case DUPLICATE, DRIFT, EMPTY_DISK, STALE_DISK, LEAVE -> {}
     }

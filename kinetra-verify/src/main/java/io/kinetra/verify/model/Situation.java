@@ -55,9 +55,10 @@ public record Situation(
     return frozen.get(node) || (!healthy.get(node) && 2 * cutCount >= responsive.cardinality());
   }
 
-  /** Returns whether the node is responsive, or is only too slow for that. */
-  public boolean isRunningUnfrozen(int node) {
-    return responsive.get(node) || (network.isStarved(node) && !frozen.get(node));
+  /** Returns whether the node runs, however slowly, with good links to all responsive nodes. */
+  public boolean isFullyConnected(int node) {
+    return (responsive.get(node) || (network.isStarved(node) && !frozen.get(node)))
+        && responsive.stream().allMatch(other -> network.canReach(node, other));
   }
 
   /** Adds the nodes that are frozen, starved or behind a bad link; without a quorum, all. */

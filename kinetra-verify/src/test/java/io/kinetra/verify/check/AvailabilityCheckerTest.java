@@ -91,9 +91,9 @@ class AvailabilityCheckerTest {
   }
 
   @Test
-  void countsAnOutageFromTheFaultOfItsOwnHost() {
+  void continuesAnOutageAcrossTheFaultOfItsOwnHost() {
     refuseEachSecond(11, 29).process(20, 3, ProcessEvent.CRASH).assertRejected(33, "S7", "");
-    history.actor(19.5, 3, 1, ActorEvent.STARTED).assertAccepted(33);
+    history.actor(19.5, 3, 1, ActorEvent.STARTED).assertRejected(33, "S7", "");
   }
 
   @Test

@@ -11,7 +11,6 @@ import io.kinetra.trace.DropReason;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.WorkloadNames;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failed calls that violate a promise whatever happens to other names, nodes and callers. */
 class CallStrictnessTest {
@@ -81,9 +80,6 @@ class CallStrictnessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F94: a fault of the name's new host restarts the outage's time (S7)",
-      withExceptions = AssertionError.class)
   void rejectsAnOutageAcrossTheCrashOfTheNamesNewHost() {
     beginOutage()
         .process(20, 3, ProcessEvent.CRASH)
@@ -92,9 +88,6 @@ class CallStrictnessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F94: any fault between calls over 3 s apart restarts the outage's time (S7)",
-      withExceptions = AssertionError.class)
   void rejectsAnOutageOfARarelyCalledNameAcrossAnotherNodesCrash() {
     history.process(10, 4, ProcessEvent.CRASH).evictLastNode(16);
     for (int sequence = 0; sequence < 9; sequence++) {

@@ -12,7 +12,6 @@ import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.StateChange;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An actor moves from node 4 to node 1 at 25 s, and S6 is violated while all nodes are healthy. */
 class MoveStrictnessTest {
@@ -52,9 +51,6 @@ class MoveStrictnessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F95: a concurrent fault of any node excuses an unknown outcome (S6)",
-      withExceptions = AssertionError.class)
   void rejectsAnUnknownOutcomeShortlyAfterABystandersPause() {
     loseOutcome();
     completeDrain()
@@ -62,18 +58,12 @@ class MoveStrictnessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F95: a concurrent fault of any node excuses a lost state (S6)",
-      withExceptions = AssertionError.class)
   void rejectsALostStateDuringABystandersLongPause() {
     history.assertRejectedDespite(
         40, "S6", "no activation began with it", () -> history.pause(22, 26, 3));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F95: a call without a known host or primary has every node on its path (S6)",
-      withExceptions = AssertionError.class)
   void rejectsAnUnknownOutcomeWithoutAKnownPathLongAfterABystandersPause() {
     long startNanos = ScriptedHistory.toNanos(25);
     history.changeState(25.1, 1, 2, StateChange.Step.INHERITED, 0);

@@ -370,18 +370,12 @@ class OneWayCheckerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F93: a view change puts every node on a message's path (S10)",
-      withExceptions = AssertionError.class)
   void rejectsADropBesideABystandersEviction() {
     assertDropRejectedDespite(
         () -> history.process(0.5, 4, ProcessEvent.CRASH).evictLastNode(2.05));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F93: a move puts every node on a message's path (S10)",
-      withExceptions = AssertionError.class)
   void rejectsADropInAPlannedMoveBesideASlowBystander() {
     history.atNode(
         2.02,
@@ -394,26 +388,18 @@ class OneWayCheckerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F93: a stalled store excuses drops at actors that use no store (S10)",
-      withExceptions = AssertionError.class)
   void rejectsADropBesideAStalledStoreThatTheActorDoesNotUse() {
+    history.useWorkload();
     assertDropRejectedDespite(() -> stallStore(6));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F93: a bandwidth limit that is never reached excuses every drop (S10)",
-      withExceptions = AssertionError.class)
   void rejectsADropUnderAnUnreachedBandwidthLimit() {
     BitSet allNodes = ScriptedHistory.range(0, ScriptedHistory.NODE_COUNT);
     assertDropRejectedDespite(Impairment.of(Impairment.Kind.BANDWIDTH, allNodes, allNodes, 1e9));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F93: a load without a backlog excuses a drop as overloaded (S10)",
-      withExceptions = AssertionError.class)
   void rejectsADropAsOverloadedInAShortPauseUnderLightLoad() {
     history.pause(1.9, 3.4, 1);
     accept(2, 1);

@@ -19,7 +19,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 calls one name, and node 3 or 4 is slow. */
 class OverloadJudgeTest {
@@ -135,9 +134,6 @@ class OverloadJudgeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F95: a slow host's capacity is known only from its earlier answers (S9)",
-      withExceptions = AssertionError.class)
   void rejectsASlowHostThatAnswersLittleFromItsStart() {
     // At half its speed, the host can answer at least 5 calls a second.
     history.actor(1, 3, 1, ActorEvent.STARTED);
@@ -148,9 +144,6 @@ class OverloadJudgeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F95: the slow hosts of one machine are judged by their sum (S9)",
-      withExceptions = AssertionError.class)
   void rejectsACollapseBesideAnotherSlowHostOfTheMachine() {
     slowNode(1, 70, 10).useSockets(0).actor(1, 1, 1, ActorEvent.STARTED);
     callHost(1, 5, 20, 10, Refusal.OVERLOADED);
@@ -198,9 +191,9 @@ class OverloadJudgeTest {
     callHost(4, 17, 18, 0, Refusal.UNAVAILABLE).assertRejected(30, "S9", "beside slow nodes");
   }
 
-  /** Node 0 cannot reach node 3 from 19 s on, and no call is made between 14 s and then. */
+  /** Node 1 cannot reach node 2 from 19 s on, and no call is made between 14 s and then. */
   @ParameterizedTest
-  @CsvSource({"3, 16, 0", "2, 16, 1", "3, 18, 1"})
+  @CsvSource({"2, 16, 0", "0, 16, 1", "2, 18, 1"})
   void acceptsALateFailureOnlyBehindALaterFaultOnItsOwnPath(
       int primary, double evictionSeconds, int expectedViolationCount) {
     slowNode(3, 40, 100).actor(1, 4, 1, ActorEvent.STARTED);
@@ -209,7 +202,7 @@ class OverloadJudgeTest {
         19,
         21,
         Impairment.of(
-            Impairment.Kind.LOSS, ScriptedHistory.range(0, 1), ScriptedHistory.range(3, 4), 1));
+            Impairment.Kind.LOSS, ScriptedHistory.range(1, 2), ScriptedHistory.range(2, 3), 1));
     callHost(4, 10, 14, 0, Refusal.UNAVAILABLE);
     history.endRequestThroughPrimary(
         19.5, 19.5, sequence++, new Outcome.Refused<>(Refusal.UNAVAILABLE), primary);

@@ -100,9 +100,11 @@ public final class ScriptedHistory {
     return this;
   }
 
-  /** Declares that the session actors run, which report the steps of their state. */
+  /**
+   * Declares that the session actors run, which report the steps of their state and use no store.
+   */
   public ScriptedHistory useWorkload() {
-    manifest = manifest.withChecks(new CheckSettings(true, Set.of(), 0, 1, 0, 0));
+    manifest = manifest.withChecks(new CheckSettings(true, Set.of(), 0, 1, 0, 0, true, true));
     return this;
   }
 

@@ -1,0 +1,54 @@
+# Some checkers had become weaker than in 0.2.0
+
+**Found by** model-run readings of the difference between 0.2.0 and the present checkers, and by the expected failures of
+[bug-checker-excuses.md](bug-checker-excuses.md).
+
+**Cause.** Each fix of a false report, and each new fault type, had added an excuse that was wider than its case.
+
+## Restored
+
+| Excuse | Now | Test |
+|---|---|---|
+| `overloaded` for a name without a host, if its primary answered | The primary must also be slow | `CallStrictnessTest` |
+| A late failover, after any fault beyond S9's limit | Only during a later fault of that caller, the name's primary or one of their links, and only if the eviction was in time | `OverloadJudgeTest` |
+| An eviction, if any slow handler had been long at any instant | Only the node's own serial handler, if it can last until the eviction | `OverloadJudgeTest` |
+| A lost message, if its sender's route had led to any generation of a failed node | Only a generation that was admitted when the route was set | `OneWayCheckerTest` |
+| A loss was dated from the cut | It is judged from the first impairment again, and only the figure counts from the cut | None: no history was found whose verdict differs |
+| S6 pooled the chance of loss over more seconds | The drains without faults also have a bound of their own | `MoveStrictnessTest` |
+| Overload on a path could explain other failures than the cluster's had, and dropped control datagrams no longer counted against the recovery | Both assignments must stay within the bound, and every settled failure counts against the recovery | None; by construction |
+| A failure that began at the run's last instant was dropped | It is judged | `CallStrictnessTest` |
+| Moves during faults counted as coverage | Only moves without faults, and reported losses | `MoveStrictnessTest` |
+| Read-only disks turned P5 off while a node waited for its admission | The members must agree and serve | `ConvergenceCheckerTest` |
+| A slow handler prolonged every message's deadline, and made its host a slow one | It prolongs none. Its host is slow only for a serial handler of 250 ms or more | `OneWayCheckerTest`, `OverloadJudgeTest` |
+| A replay took any second view 1 after a full stop for a new cluster | Not if the founder or half of the last view came back with their disks | `ReplayStrictnessTest` |
+| A replay took the members of any view with a lower number for evicted | Only of a view below one with which a recording begins | `ReplayStrictnessTest` |
+
+S6 missed no untraced `unknown`; a test now shows that.
+
+## Histories that 0.2.0 rejected and that keep the promise
+
+- **A late failure behind a later fault (S9).** The promise bounds the delay that overload adds to a failover. The host was evicted within the limit, and no call failed after the limit
+  until another fault hit its own caller or primary, which must reach its backups to register the name. Any other late failure is still a violation. The trace does not name the backups, so
+  each link of the primary counts. Accepting only the link between caller and primary falsely failed `seed-51320004179`, in which neither of them was the node that had been cut off.
+- **A message lost at its sender's route (S10).** The sender had routed the name to that generation while the message was open, and "the crash or eviction of a node on its way leaves its fate unknown".
+- **A member of an earlier view in a replay (P4, S2).** Under `exclusive`, views form one chain. A generation that is in view n and not in the installed view m > n has been evicted.
+- **A disk event after its start (P5).** The situation is rebuilt at the event, so that a cluster with an empty disk may wait for the operator, as P3 says.
+
+Three results of a replay are inconclusive and never pass. A trace has no cluster ids, so a founding on empty disks looks like a fork. A node that has not been a member since
+its recording began may have a replaced or stale disk, because there is no earlier state to compare it with. A killed process may have flushed a start and not the lease before it.
+
+A read-only disk does not store a generation. That matters only under `available` after a fork, where P3 orders generations "within a side". Without such a disk the rule is that of 0.2.0.
+
+## Excuses removed (F93 to F95)
+
+| Promise | No longer an excuse |
+|---|---|
+| S10 | The view that evicts a bystander; a move of under 250 ms; a stalled store that the target's kind does not use; a bandwidth limit that is not reached; untraced load that had been handled |
+| S6 | A bystander's short pause before the request; an earlier fault of a node that is not known to be on the path; a bystander's pause during a move of under 250 ms |
+| S7 | A fault of the name's new host; a bystander's fault between rare calls. `countsAnOutageFromTheFaultOfItsOwnHost` asserted the first, and now asserts the violation |
+| S9 | A host that answers little from the start of its slowness; another slow host of the machine; a short handler |
+
+**Failed attempt.** Treating the host of a parallel handler like any other node failed S3 in seed 81000000162: the first 925 ms handler runs on the loop, and a request ended 294 ms late.
+S8 allows that bounded delay, so this host keeps the allowance for its own deadlines, and no other.
+
+**Cost.** The trace has a new kind of condition for parallel handlers, and the manifest says which kinds use the store. Older manifests keep the excuse of a stalled store.
