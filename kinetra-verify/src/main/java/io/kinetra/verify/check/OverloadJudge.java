@@ -249,7 +249,8 @@ final class OverloadJudge {
               .mapToDouble(
                   second ->
                       Math.min(
-                          (double) hostCalls.get(second, Column.CALLS), rate * computeSpeed(node, second)))
+                          (double) hostCalls.get(second, Column.CALLS),
+                          rate * computeSpeed(node, second)))
               .sum();
       long answeredCount = countAnswers(hostCalls, period);
       if (FailureBounds.computeExplainedCount(answeredCount + 1.0)
