@@ -1,4 +1,4 @@
-# An old release attaches appended components to another record (F21, open)
+# An old release attaches appended components to another record (F21, partly fixed)
 
 **Found by** an independent model-run test of the operator's tools.
 
@@ -31,11 +31,31 @@ An independent model-run test of that fix showed it to be worse than the bug for
 exchanged PLAYING and WAITING counted as swapped, a new player got the gems of one who had left, and a change of zone reset them: 30 of 30 actors were wrong,
 against none before. The refusal also lost the unsaved changes of 16 of 30 durable actors in the next deploy.
 
+## Fix
+
+`RecordTracker` follows the decoded objects by identity. An object that a move or a swap relocates keeps its components, or their absence, since the new release
+would have moved the same object. A record that the application constructs continues the one at its location, as before. Equal bytes are never taken for identity,
+so the seats that exchange their status stay right. It covers durable actors, `Checkpoints`, moved states, and the checkpoints of moved states.
+
+Three rewrites show that an owner is ambiguous: a new record at the location of one that has just moved (a new item, or `previous = current; current = current.next()`),
+a constructed record at a second location (a move, or a constant), and a move to a location that cannot hold the components. `persist` refuses them. The first attempt showed
+that a refusal loses unsaved changes, so it happens only if the running callback's are the only ones. Otherwise the location decides, as before.
+
 ## What is left
 
-No fix exists for a replacement. `new Item("spoon")` for a sword is the same call whether it renames or replaces the item, and the new release would keep the
-level only in the first case. Moves and swaps of a durable state could be followed exactly by the identity of the decoded objects. That is not built.
+A replacement in place cannot be told from an update. Let two new releases handle one message by `put("hand", new Item("spoon", 0))` and by
+`put("hand", new Item("spoon", old.level()))`. Both have the same old release, which runs `put("hand", new Item("spoon"))`, and both stored the same bytes. So no
+function of the old code, its run and the stored state gives both results, and whatever is written is wrong for one of them. Only a refusal is never wrong. It
+would refuse every change to a nested record that has such a component, which 0.2.0 documents as working, and a rollback would stop those actors. A state in memory
+cannot be refused at all without losing it. So the update stays the meaning, and a replacement still inherits the components. A removal and a later addition
+between two moves of a state in memory look the same, since nothing encodes it in between.
 
 ## Test
 
-`StateRewriterTest.keepsTheComponentsOfRecordsThatSwapTheirKeys` is an expected failure.
+`StateRewriterTest` and `MovedRecordTest`. The former expected failure built new objects with exchanged values and expected a swap. That is the transfer above, so it now
+expects the opposite, and a real swap has its own test. `givesNoComponentsToARecordThatReplacesAnother` is an expected failure.
+
+## Cost
+
+While a state has unknown components, each write also traverses its objects, and the actor keeps an entry for each record. Refused writes fail the actor, which restarts.
+A replay of a plain actor that saves a moved state shows a difference in that save once a record has moved, because recordings lack the sender's schema.

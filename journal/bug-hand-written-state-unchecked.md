@@ -20,7 +20,7 @@ result of `Codecs.toBytes` would cover those. It was rejected on paper, because 
 
 ## Test
 
-Five cases of `HandWrittenStateTest`, four of which were expected failures. The case with a long header is an expected failure.
+Five cases of `HandWrittenStateTest`, four of which were expected failures.
 
 ## Cost
 
@@ -31,3 +31,20 @@ must invent a prefix.
 
 An independent model-run test of this fix found a correct deploy refused. Its actor had no state before `onStart`, so the probe invented the version 0, under which
 each release named its current type. An invented prefix now counts only if the versions up to 32 select no other decoder (`StateLayoutTest`).
+
+## States that no probe finds
+
+A `CodecInterceptor` now sees the derived codecs during `saveState` and `restoreState`, wherever their bytes go. The sender adds each type's schema, with a hash of its first
+value, to a field of the move's header that 0.2.0 ignores. The receiver recognizes the value by that hash when a codec decodes it. If the codec would misread it, the actor
+keeps its bytes and refuses messages until it moves on. Unknown components are put back inside the codec, before any compression or checksum, in a second call of `saveState`.
+The first call's result is recorded, so replays stay equal.
+
+Refusing the node by the types that a throwaway actor encodes was rejected: a release that raises its version byte and reads both formats would be refused, as in the follow-up above.
+So the long-header test, which allowed only a refused node or a right answer, now expects `START_FAILED` on the other release, and the whole state afterwards.
+
+The core may use neither thread-locals nor identity hashes, so the drivers supply both (`CodecSupport`). No identity map is iterated.
+
+**Cost.** After a JVM's first move, each call of a derived codec reads a thread-local; this was not measured. Such a move carries its schemas. A replay of a refused start shows a difference,
+because the header is not recorded.
+
+**Left.** A state that no probe finds and that is decoded only in a later callback is still unchecked (`doesNotMisreadACompressedStateThatIsDecodedLater`, an expected failure).

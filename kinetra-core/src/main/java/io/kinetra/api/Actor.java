@@ -32,7 +32,8 @@ public interface Actor<M, R> {
   /**
    * Returns the state that moves to another node, or null if this actor cannot move; a drain then
    * stops it with {@link StopReason#SHUTDOWN}. It runs when the actor owes no reply and awaits no
-   * outcome. Timers and subscriptions do not move.
+   * outcome. It may run more than once, so it must not change the state. Timers and subscriptions
+   * do not move.
    */
   default byte @Nullable [] saveState() {
     return null;

@@ -1,11 +1,11 @@
 package io.kinetra.api;
 
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.MissingValueException;
 import io.kinetra.core.codec.ScalarFormat;
 import io.kinetra.core.codec.Schema;
-import io.kinetra.core.codec.ValueFormat;
 import io.kinetra.core.codec.ValueFormats;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** The codec that {@link Codecs#forType} derives from a class. */
-final class DerivedCodec<T> implements Codec<T>, Schema.Provider {
-  private final ValueFormat format;
+final class DerivedCodec<T> implements Codec<T>, ValueFormats.Provider {
+  private final ValueFormats formats;
   private final Schema schema;
   private final byte[] encodedSchema;
 
@@ -27,15 +27,14 @@ final class DerivedCodec<T> implements Codec<T>, Schema.Provider {
             (writer, ref) -> writeRef(ref, writer, kinds),
             reader -> readRef(reader, kinds),
             null);
-    ValueFormats formats = new ValueFormats(type, List.of(refFormat), DerivedCodec::getFormerName);
-    format = formats.getFormat();
+    formats = new ValueFormats(type, List.of(refFormat), DerivedCodec::getFormerName);
     schema = formats.getSchema();
     encodedSchema = schema.toBytes();
   }
 
   @Override
   public void encode(T value, WireWriter writer) {
-    format.write(value, writer, 0);
+    CodecInterceptor.encode(this, value, writer);
   }
 
   @Override
@@ -44,7 +43,12 @@ final class DerivedCodec<T> implements Codec<T>, Schema.Provider {
     if (reader.getRemaining() == 0) {
       throw new MissingValueException(schema);
     }
-    return (T) format.read(reader, 0);
+    return (T) CodecInterceptor.decode(this, reader);
+  }
+
+  @Override
+  public ValueFormats getFormats() {
+    return formats;
   }
 
   @Override

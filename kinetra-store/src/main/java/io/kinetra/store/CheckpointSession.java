@@ -8,6 +8,8 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.StoreClaim;
+import io.kinetra.core.codec.RecordTracker;
+import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.Loaded;
@@ -51,6 +53,9 @@ final class CheckpointSession implements ActorLocal {
 
   /** See {@link StateRewriter#createForFirstSave}. It moves behind the claim's tokens. */
   private int restorerHash;
+
+  /** Whether a restore or a deletion has replaced any state that has moved here. */
+  private boolean isRestored;
 
   private long sequence;
   private boolean isWriting;
@@ -172,13 +177,45 @@ final class CheckpointSession implements ActorLocal {
     return rewriter == null ? state : rewriter.rewrite(state);
   }
 
+  <S> StoredState encodeState(Codec<S> codec, S state) {
+    StoredState encoded = StoredState.encode(codec, state);
+    RecordTracker moved =
+        isRestored || restorerHash != StateRewriter.COMPLETE
+            ? null
+            : StoreClaim.findMovedTracker(context);
+    if (moved == null) {
+      return encoded.locateComponents(claim.recordTracker, codec, state);
+    }
+    // The checkpoint's components are found by location, which is right until a record moves.
+    UnknownComponents located = moved.locateComponents(codec, state);
+    return located == null || !moved.hasMovedRecord()
+        ? encoded
+        : new StoredState(
+            located.insertInto(encoded.value()),
+            located.createMergedSchema().toBytes(),
+            encoded.reminders());
+  }
+
+  void setTracker(@Nullable RecordTracker tracker) {
+    claim.recordTracker = tracker;
+  }
+
+  /** Follows the records of {@code state}, which a replay has decoded from a snapshot. */
+  void trackRecords(DurableState<?> state) {
+    if (rewriter != null) {
+      state.trackRecords(rewriter);
+    }
+  }
+
   void discardUnknownComponents() {
+    setTracker(null);
     setRestoredRewriter(new StateRewriter(null, new byte[0]));
   }
 
   /** Records that the state in memory lacks the unknown components of {@code restored}. */
   private void setRestoredRewriter(StateRewriter restored) {
     rewriter = restored;
+    isRestored = true;
     byte[] movedSchema = StoreClaim.getMovedSchema(context);
     claim.unknownComponents = restored.findMovableComponents(movedSchema);
     restorerHash = restored.computeRestorerHash(movedSchema);

@@ -42,7 +42,7 @@ public final class Checkpoints<S> {
    * false if the store failed, in which case the write may or may not have happened.
    */
   public void save(S state, Consumer<Boolean> callback) {
-    write(StoredState.encode(codec, state), callback);
+    write(session.encodeState(codec, state), callback);
   }
 
   /** Removes the checkpoint; the callback is as for {@link #save}. */
@@ -72,8 +72,10 @@ public final class Checkpoints<S> {
   private Optional<S> decodeState(byte @Nullable [] bytes, StateRewriter rewriter) {
     try {
       rewriter.checkReadable();
-      return Optional.ofNullable(bytes)
-          .map(stored -> Codecs.fromBytes(codec, StoredState.fromBytes(stored).value()));
+      S state =
+          bytes == null ? null : Codecs.fromBytes(codec, StoredState.fromBytes(bytes).value());
+      session.setTracker(rewriter.createTracker(codec, state));
+      return Optional.ofNullable(state);
     } catch (RuntimeException e) {
       throw new StartFailedException(e);
     }

@@ -224,7 +224,10 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
         if (definition.isRestarted() || reason == StartReason.CREATED) {
           rewriter.checkRewritable(); // Such a start writes, or fires a reminder.
         }
-        return new DurableState<>(definition.stateCodec(), definition.initialState(), bytes);
+        DurableState<S> state =
+            new DurableState<>(definition.stateCodec(), definition.initialState(), bytes);
+        state.trackRecords(rewriter);
+        return state;
       } catch (IncompatibleSchemaException | MalformedMessageException e) {
         throw new UnreadableStateException(e);
       }

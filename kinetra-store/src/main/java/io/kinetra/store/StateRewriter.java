@@ -1,12 +1,15 @@
 package io.kinetra.store;
 
+import io.kinetra.api.Codec;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.RecordTracker;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a stored state against this release's schema, and keeps its unknown components. */
@@ -22,7 +25,7 @@ final class StateRewriter {
   private @Nullable String rewriteConflict;
   private int keeperHash;
 
-  /** The stored state, kept for {@link #writeSnapshot} only if it has unknown components. */
+  /** The latest state, kept for {@link #writeSnapshot} only if it has unknown components. */
   private byte @Nullable [] keptBytes;
 
   /** {@code storedBytes} is null for an absent checkpoint. */
@@ -112,11 +115,25 @@ final class StateRewriter {
     if (unknownComponents == null || unknownComponents.isEmpty() || !hasSchema(state.schema())) {
       return state;
     }
-    return new StoredState(
-        unknownComponents.insertInto(state.value()),
-        unknownComponents.createMergedSchema().toBytes(),
-        state.reminders(),
-        computeOwnHash());
+    UnknownComponents located = state.unknownComponents();
+    UnknownComponents kept = located == null ? unknownComponents : located;
+    StoredState merged =
+        kept.isEmpty()
+            ? state
+            : new StoredState(
+                kept.insertInto(state.value()),
+                kept.createMergedSchema().toBytes(),
+                state.reminders(),
+                computeOwnHash());
+    keptBytes = located == null ? keptBytes : merged.toBytes();
+    return merged;
+  }
+
+  /**
+   * Returns the tracker of {@code value}, which {@code codec} has decoded from the stored state.
+   */
+  @Nullable RecordTracker createTracker(Codec<?> codec, @Nullable Object value) {
+    return RecordTracker.create(unknownComponents, codec, value, IdentityHashMap::new);
   }
 
   private int computeOwnHash() {

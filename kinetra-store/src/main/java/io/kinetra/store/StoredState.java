@@ -3,10 +3,13 @@ package io.kinetra.store;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.core.codec.IncompatibleSchemaException;
+import io.kinetra.core.codec.RecordTracker;
 import io.kinetra.core.codec.Schema;
+import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a checkpoint. Layout: the value; the format version (uint8); the schema (with a
@@ -20,8 +23,15 @@ import java.util.Arrays;
  * @param keeperHash the hash of the last writer's own schema if it kept unknown components, or 0.
  *     In the input of a first save, it is the {@code restorerHash} of {@link
  *     StateRewriter#createForFirstSave}
+ * @param unknownComponents what a {@link RecordTracker} has found for {@code value}. It is not
+ *     stored
  */
-record StoredState(byte[] value, byte[] schema, byte[] reminders, int keeperHash) {
+record StoredState(
+    byte[] value,
+    byte[] schema,
+    byte[] reminders,
+    int keeperHash,
+    @Nullable UnknownComponents unknownComponents) {
   private static final byte[] EMPTY = {};
   private static final int VERSION = 1;
 
@@ -32,6 +42,18 @@ record StoredState(byte[] value, byte[] schema, byte[] reminders, int keeperHash
 
   StoredState(byte[] value, byte[] schema, byte[] reminders) {
     this(value, schema, reminders, 0);
+  }
+
+  StoredState(byte[] value, byte[] schema, byte[] reminders, int keeperHash) {
+    this(value, schema, reminders, keeperHash, null);
+  }
+
+  /** Returns this encoding of {@code state} with the components that its records have. */
+  <S> StoredState locateComponents(@Nullable RecordTracker tracker, Codec<S> codec, S state) {
+    return tracker == null
+        ? this
+        : new StoredState(
+            value, schema, reminders, keeperHash, tracker.locateComponents(codec, state));
   }
 
   static <S> StoredState encode(Codec<S> codec, S state) {
@@ -69,8 +91,16 @@ record StoredState(byte[] value, byte[] schema, byte[] reminders, int keeperHash
         keeperHash);
   }
 
+  /** Throws if a write would have to guess which record owns an unknown component. */
+  void checkUnambiguous() {
+    if (unknownComponents != null && unknownComponents.getRewriteConflict() != null) {
+      throw new IncompatibleSchemaException(
+          "the stored state cannot be replaced: " + unknownComponents.getRewriteConflict());
+    }
+  }
+
   StoredState withKeeperHash(int hash) {
-    return new StoredState(value, schema, reminders, hash);
+    return new StoredState(value, schema, reminders, hash, unknownComponents);
   }
 
   byte[] toBytes() {

@@ -214,21 +214,114 @@ class StateRewriterTest {
         .isEqualTo(new Old.Wallet(1, 2));
   }
 
-  private static Map<String, New.Item> rewriteChest(Map<String, Old.Item> chest) {
-    byte[] stored = save(null, createPlayer(New.Tier.BASIC, new New.Item(5, 0)));
-    Old.Player player = restore(stored, Old.Player.class);
-    Old.Player changed =
-        new Old.Player(player.tier(), player.hand(), player.pet(), chest, player.bag());
-    return restore(save(stored, changed), New.Player.class).chest();
+  /** An activation of the old release, which changes one decoded state. */
+  private static final class OldActivation {
+    private final Codec<Old.Player> codec = Codecs.forType(Old.Player.class);
+    private final StateRewriter rewriter;
+    final DurableState<Old.Player> state;
+    final Map<String, Old.Item> chest;
+
+    OldActivation() {
+      byte[] stored = save(null, createPlayer(New.Tier.BASIC, new New.Item(5, 0)));
+      rewriter = new StateRewriter(stored, StoredState.getSchema(codec));
+      state = new DurableState<>(codec, () -> null, stored);
+      state.trackRecords(rewriter);
+      chest = state.getValue().chest();
+    }
+
+    New.Player persist() {
+      StoredState encoded = state.encodeValue();
+      encoded.checkUnambiguous();
+      return restore(rewriter.rewrite(encoded).toBytes(), New.Player.class);
+    }
+  }
+
+  @Test
+  void keepsTheComponentsOfRecordsThatSwapTheirKeys() {
+    OldActivation old = new OldActivation();
+    old.chest.put("a", old.chest.put("b", old.chest.get("a")));
+
+    assertThat(old.persist().chest())
+        .isEqualTo(Map.of("a", new New.Item(4, 40), "b", new New.Item(3, 30)));
+  }
+
+  @Test
+  void keepsTheComponentsOfRecordsThatExchangeTheirValues() {
+    OldActivation old = new OldActivation();
+    old.chest.putAll(Map.of("a", new Old.Item(4), "b", new Old.Item(3)));
+
+    assertThat(old.persist().chest())
+        .isEqualTo(Map.of("a", new New.Item(4, 30), "b", new New.Item(3, 40)));
+  }
+
+  @Test
+  void followsARecordFromAMapToAComponentAndThroughItsUpdate() {
+    OldActivation old = new OldActivation();
+    Old.Player player = old.state.getValue();
+    old.state.setValue(
+        new Old.Player(
+            null, old.chest.put("a", player.hand()), player.pet(), old.chest, List.of()));
+    assertThat(old.persist().hand()).isEqualTo(new New.Item(3, 30));
+    old.chest.put("a", new Old.Item(2));
+
+    assertThat(old.persist().chest()).containsEntry("a", new New.Item(2, 10));
+    assertThat(old.persist().pet()).contains(new New.Cat(2, "Tom"));
+  }
+
+  @Test
+  void givesNoComponentsToARecordThatHadNone() {
+    OldActivation old = new OldActivation();
+    old.chest.put("a", old.state.getValue().bag().remove(0));
+
+    assertThat(old.persist().chest()).containsEntry("a", new New.Item(5, 0));
+  }
+
+  @Test
+  void takesBackAMoveWithItsState() {
+    OldActivation old = new OldActivation();
+    StoredState previous = old.state.encodeValue();
+    old.chest.put("c", old.chest.remove("a"));
+    old.persist();
+    old.state.revertTo(previous);
+
+    assertThat(old.persist().chest()).containsEntry("a", new New.Item(3, 30));
+  }
+
+  @Test
+  void refusesANewRecordAtTheLocationOfOneThatHasJustMoved() {
+    OldActivation old = new OldActivation();
+    old.chest.put("c", old.chest.put("a", new Old.Item(9)));
+
+    assertThatThrownBy(old::persist).hasMessageContaining("may be a copy");
+  }
+
+  @Test
+  void refusesToMoveARecordThatMayBeAConstant() {
+    OldActivation old = new OldActivation();
+    old.chest.put("a", new Old.Item(9));
+    old.persist();
+    old.chest.put("b", old.chest.remove("a"));
+
+    assertThatThrownBy(old::persist).hasMessageContaining("may have moved or be a constant");
+  }
+
+  @Test
+  void refusesToMoveARecordIntoAList() {
+    OldActivation old = new OldActivation();
+    old.state.getValue().bag().add(old.chest.remove("a"));
+
+    assertThatThrownBy(old::persist).hasMessageContaining("is in a list");
   }
 
   @Test
   @ExpectedToFail(
-      value = "F21: unknown components stay at their map key",
+      value = "F21: a replacement is the same call as an update, which keeps the components",
       withExceptions = AssertionError.class)
-  void keepsTheComponentsOfRecordsThatSwapTheirKeys() {
-    assertThat(rewriteChest(Map.of("a", new Old.Item(4), "b", new Old.Item(3))))
-        .isEqualTo(Map.of("a", new New.Item(4, 40), "b", new New.Item(3, 30)));
+  void givesNoComponentsToARecordThatReplacesAnother() {
+    OldActivation old = new OldActivation();
+    old.chest.put("a", new Old.Item(9));
+
+    assertThat(old.persist().chest()).containsEntry("a", new New.Item(9, 0));
   }
 
   @Test

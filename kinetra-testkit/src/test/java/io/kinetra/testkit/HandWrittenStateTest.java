@@ -10,8 +10,14 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.sim.SimulatedCluster;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -31,7 +37,13 @@ class HandWrittenStateTest {
     /** Like {@link #DEFERRED}, but a save encodes the initial state until then. */
     INITIALIZED,
     /** A header of 16 bytes precedes the record. */
-    LONG_HEADER
+    LONG_HEADER,
+    COMPRESSED,
+    DEFERRED_COMPRESSED;
+
+    boolean isCompressed() {
+      return this == COMPRESSED || this == DEFERRED_COMPRESSED;
+    }
   }
 
   interface Balance {
@@ -78,14 +90,17 @@ class HandWrittenStateTest {
       byte[] body = Codecs.toBytes(Codecs.forType(type), getState());
       byte[] bytes = new byte[prefixLength + body.length];
       System.arraycopy(body, 0, bytes, prefixLength, body.length);
-      return bytes;
+      return encoding.isCompressed() ? compressBytes(bytes) : bytes;
     }
 
     @Override
-    public void restoreState(byte[] bytes) {
+    public void restoreState(byte[] saved) {
+      byte[] bytes = encoding.isCompressed() ? decompressBytes(saved) : saved;
       encodedState =
           prefixLength == 0 ? bytes : Arrays.copyOfRange(bytes, prefixLength, bytes.length);
-      if (encoding != Encoding.DEFERRED && encoding != Encoding.INITIALIZED) {
+      if (encoding != Encoding.DEFERRED
+          && encoding != Encoding.INITIALIZED
+          && encoding != Encoding.DEFERRED_COMPRESSED) {
         getState();
       }
     }
@@ -95,6 +110,22 @@ class HandWrittenStateTest {
         state = Codecs.fromBytes(Codecs.forType(type), encodedState);
       }
       return state;
+    }
+  }
+
+  private static byte[] compressBytes(byte[] bytes) {
+    return readAllBytes(new DeflaterInputStream(new ByteArrayInputStream(bytes)));
+  }
+
+  private static byte[] decompressBytes(byte[] bytes) {
+    return readAllBytes(new InflaterInputStream(new ByteArrayInputStream(bytes)));
+  }
+
+  private static byte[] readAllBytes(InputStream input) {
+    try (input) {
+      return input.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -142,14 +173,39 @@ class HandWrittenStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F25: no probe finds the codec in every hand-written format",
-      withExceptions = AssertionError.class)
   void doesNotMisreadAStateBehindALongHeader() {
-    assertStateSurvives(ReorderedWallet.class, Encoding.LONG_HEADER);
+    assertStateSurvives(ReorderedWallet.class, Encoding.LONG_HEADER, "START_FAILED");
+  }
+
+  @Test
+  void doesNotMisreadACompressedState() {
+    assertStateSurvives(ReorderedWallet.class, Encoding.COMPRESSED, "START_FAILED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F25: codecs are observed only during restoreState",
+      withExceptions = AssertionError.class)
+  void doesNotMisreadACompressedStateThatIsDecodedLater() {
+    assertStateSurvives(ReorderedWallet.class, Encoding.DEFERRED_COMPRESSED, "START_FAILED");
+  }
+
+  @Test
+  void keepsAnAppendedComponentBehindALongHeader() {
+    assertStateSurvives(OldWallet.class, Encoding.LONG_HEADER);
+  }
+
+  @Test
+  void keepsAnAppendedComponentOfACompressedState() {
+    assertStateSurvives(OldWallet.class, Encoding.COMPRESSED);
   }
 
   private void assertStateSurvives(Class<? extends Balance> otherType, Encoding encoding) {
+    assertStateSurvives(otherType, encoding, Long.toString(WALLET.coins()));
+  }
+
+  private void assertStateSurvives(
+      Class<? extends Balance> otherType, Encoding encoding, String otherAnswer) {
     ActorKind<String, String> kind = createKind(Wallet.class, encoding);
     Arrays.fill(kindsByNode, kind);
     cluster =
@@ -163,7 +219,7 @@ class HandWrittenStateTest {
     cluster.leave(1).runFor(STEP_DURATION).restart(1).runFor(STEP_DURATION);
     if (cluster.getProcess(1).getClusterState().isMember()) {
       cluster.leave(0).runFor(STEP_DURATION);
-      assertThat(askWallet(1, "coins")).isEqualTo(Long.toString(WALLET.coins()));
+      assertThat(askWallet(1, "coins")).isEqualTo(otherAnswer);
       cluster.restart(0).runFor(STEP_DURATION).leave(1).runFor(STEP_DURATION);
     }
 
@@ -175,6 +231,8 @@ class HandWrittenStateTest {
         cluster.ask(node, createKind(Wallet.class, Encoding.DIRECT).getRef("a"), command);
     if (outcome instanceof Outcome.Ok<String> ok) {
       return ok.value();
+    } else if (outcome instanceof Outcome.Refused<String> refused) {
+      return refused.reason().name();
     }
     throw new IllegalStateException("command=" + command + " ended in " + outcome);
   }

@@ -13,6 +13,8 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.SavedState;
+import io.kinetra.core.codec.StateRestorer;
 import io.kinetra.core.random.SeededRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,12 +38,17 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   private static final byte ENDED = 3;
 
   /** What most activations never need. An idle actor may take 256 bytes in all. */
-  private static final class Extras {
+  static final class Extras {
     final List<ActorLocal> locals = new ArrayList<>(0);
     @Nullable SeededRandom random;
     @Nullable ActivationObserver observer;
     @Nullable HandOver handOver;
     @Nullable StoreClaim claim;
+    @Nullable StateRestorer restorer;
+
+    /** Passes to the data loop with {@link Output.Stopped}. */
+    @Nullable SavedState savedState;
+
     int holdCount;
     int messageHoldCount;
     int unmovableSubscriptionCount;
@@ -471,7 +478,10 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     Actor<M, R> created = Objects.requireNonNull(kind.factory().get(), "the factory returned null");
     actor = created;
     if (start.state != null) {
-      actor = UndecodedActor.restoreOrReplace(this, created, start.state);
+      actor = UndecodedActor.restoreOrReplace(this, created, start.state, start.restorer);
+      if (start.restorer != null && (actor != created || start.restorer.isNeededForSave())) {
+        getExtras().restorer = start.restorer;
+      }
     }
     if (start.claim != null) {
       getLocal(StoreClaim.class, StoreClaim::new).encoded = start.claim;
@@ -513,6 +523,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
       // A pending call or a departure still references this activation.
       extras.locals.clear();
       extras.claim = null;
+      extras.restorer = null;
       extras.observer = null;
       extras.deferredInputs = null;
     }
@@ -552,7 +563,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     canSend = next == RUNNING;
   }
 
-  private Extras getExtras() {
+  Extras getExtras() {
     if (extras == null) {
       extras = new Extras();
     }

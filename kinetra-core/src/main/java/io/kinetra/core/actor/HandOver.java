@@ -3,6 +3,7 @@ package io.kinetra.core.actor;
 import io.kinetra.api.Actor;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.HandOverRequest.Urgency;
+import io.kinetra.core.codec.SavedState;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -187,16 +188,23 @@ public final class HandOver extends Input {
       return;
     }
     Actor<?, ?> actor = Objects.requireNonNull(activation.getActor());
-    byte[] state;
+    Activation.Extras extras = activation.getExtras();
+    SavedState saved;
     boolean isDurable;
     try {
-      state = actor.saveState();
+      saved =
+          SavedState.saveState(
+              actor::saveState,
+              extras.restorer,
+              extras.claim == null ? null : extras.claim.recordTracker,
+              activation.executor.environment.threads().getCodecSupport());
       isDurable = actor.isStateDurable();
     } catch (Throwable failure) {
       activation.reportFailure(activation.toString(), failure);
       refuseState(activation, "saveState threw " + failure.getClass().getName());
       return;
     }
+    byte[] state = saved.getMergedState() == null ? saved.getState() : saved.getMergedState();
     if (state == null) {
       refuseState(activation, OUTCOME_LOSS.equals(loss) ? null : loss); // No state lacks them.
     } else if (request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITHOUT_HOST) {
@@ -209,8 +217,16 @@ public final class HandOver extends Input {
               ? loss
               : "state length=" + state.length + " exceeds " + getMaxStateLength(activation));
     } else {
-      activation.end(StopReason.MIGRATED, null, state, loss);
+      extras.savedState = saved;
+      activation.end(StopReason.MIGRATED, null, saved.getState(), loss);
     }
+  }
+
+  /** Returns the details of the state in an activation's {@link Output.Stopped}, once. */
+  public static @Nullable SavedState takeSavedState(Activation<?, ?> activation) {
+    SavedState saved = activation.getExtras().savedState;
+    activation.getExtras().savedState = null;
+    return saved;
   }
 
   private long getMaxStateLength(Activation<?, ?> activation) {

@@ -4,6 +4,7 @@ import io.kinetra.api.ActorContext;
 import io.kinetra.api.Owner;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.StateRestorer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,9 @@ public abstract class Input {
 
     /** The content of the {@link StoreClaim} that has moved with {@code state}. */
     public final byte @Nullable [] claim;
+
+    /** Set if {@code state} may have another release's types. It is not recorded. */
+    public @Nullable StateRestorer restorer;
 
     public Start(StartReason reason, byte @Nullable [] state, byte @Nullable [] claim) {
       size += state == null ? 0 : state.length;

@@ -3,6 +3,8 @@ package io.kinetra.core.actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.RecordTracker;
+import io.kinetra.core.codec.StateRestorer;
 import io.kinetra.core.codec.UnknownComponents;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -35,6 +37,9 @@ public final class StoreClaim implements ActorLocal {
 
   /** What a restore has left out of the state in memory, which a move puts back. */
   public @Nullable UnknownComponents unknownComponents;
+
+  /** Follows the records of the restored state, if that has unknown components. */
+  public @Nullable RecordTracker recordTracker;
 
   /** Whether the start is complete only at {@link #confirmStart}, and not after its callback. */
   boolean isStartDeferred;
@@ -91,6 +96,13 @@ public final class StoreClaim implements ActorLocal {
     return context instanceof Activation<?, ?> activation
         ? activation.getRecord().getMovedSchema()
         : new byte[0];
+  }
+
+  /** Returns what follows the records of a moved state that has unknown components, or null. */
+  public static @Nullable RecordTracker findMovedTracker(ActorContext<?, ?> context) {
+    StateRestorer restorer =
+        context instanceof Activation<?, ?> activation ? activation.getExtras().restorer : null;
+    return restorer == null ? null : restorer.findRewritableTracker();
   }
 
   /** Returns the limit on the encoded input of a write by {@code context}. */

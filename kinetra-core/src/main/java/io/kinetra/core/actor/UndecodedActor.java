@@ -4,6 +4,7 @@ import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
+import io.kinetra.core.codec.StateRestorer;
 import io.kinetra.core.codec.UnsupportedValueException;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +23,19 @@ final class UndecodedActor<M, R> implements Actor<M, R> {
 
   /** Returns {@code actor} with {@code state} restored, or its replacement. */
   static <M, R> Actor<M, R> restoreOrReplace(
-      Activation<M, R> activation, Actor<M, R> actor, byte[] state) {
+      Activation<M, R> activation,
+      Actor<M, R> actor,
+      byte[] state,
+      @Nullable StateRestorer restorer) {
     try {
-      actor.restoreState(state);
+      if (restorer == null) {
+        actor.restoreState(state);
+      } else {
+        restorer.restoreState(
+            state,
+            actor::restoreState,
+            activation.executor.environment.threads().getCodecSupport());
+      }
       return actor;
     } catch (UnsupportedValueException e) {
       activation.reportFailure(activation.toString(), e);

@@ -1,7 +1,9 @@
 package io.kinetra.core.codec;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +102,28 @@ public record Schema(List<Node> nodes) {
 
   Node getRoot() {
     return nodes.get(0);
+  }
+
+  /** Returns whether two nodes of this schema describe the same encoding. */
+  boolean hasEqualLayout(Node first, @Nullable Node second) {
+    return second != null
+        && (first == second || hasEqualLayout(first, second, new LinkedHashSet<>()));
+  }
+
+  private boolean hasEqualLayout(Node first, Node second, Set<List<Integer>> comparedIndexes) {
+    if (first.kind() != second.kind() || first.members().size() != second.members().size()) {
+      return false;
+    }
+    for (int index = 0; index < first.members().size(); index++) {
+      Member left = first.members().get(index);
+      Member right = second.members().get(index);
+      if (!left.matches(right)
+          || (comparedIndexes.add(List.of(left.nodeIndex(), right.nodeIndex()))
+              && !hasEqualLayout(getNode(left), getNode(right), comparedIndexes))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns this schema without enum constants, which may be thousands and never conflict. */

@@ -1,17 +1,36 @@
 package io.kinetra.core.codec;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The record components of a stored value that a later release appended. {@link #extract} verifies
  * that this release can read the value, and {@link #insertInto} puts them back into a rewrite. The
- * unknown components of a record end when a rewrite has no record at its location.
+ * unknown components of a record end when a rewrite has no record at its location. A {@link
+ * RecordTracker} moves them with their records.
  */
 public final class UnknownComponents {
-  private final ValueCopier extraction;
+  final Schema storedSchema;
+  final Schema ownSchema;
+  final boolean tracksElements;
+  final Map<String, byte[]> tails;
+  private final @Nullable String rewriteConflict;
 
-  private UnknownComponents(ValueCopier extraction) {
-    this.extraction = extraction;
+  private UnknownComponents(
+      Schema storedSchema,
+      Schema ownSchema,
+      boolean tracksElements,
+      Map<String, byte[]> tails,
+      @Nullable String rewriteConflict) {
+    this.storedSchema = storedSchema;
+    this.ownSchema = ownSchema;
+    this.tracksElements = tracksElements;
+    this.tails = tails;
+    this.rewriteConflict = rewriteConflict;
+  }
+
+  UnknownComponents withTails(Map<String, byte[]> newTails, @Nullable String conflict) {
+    return new UnknownComponents(storedSchema, ownSchema, tracksElements, newTails, conflict);
   }
 
   /**
@@ -22,7 +41,12 @@ public final class UnknownComponents {
   public static UnknownComponents extract(byte[] value, Schema storedSchema, Schema ownSchema) {
     ValueCopier copier = new ValueCopier(storedSchema, ownSchema, !storedSchema.equals(ownSchema));
     byte[] unused = copier.copy(new WireReader().wrap(value));
-    return new UnknownComponents(copier);
+    return new UnknownComponents(
+        storedSchema,
+        ownSchema,
+        copier.tracksElements,
+        copier.removedTails,
+        copier.rewriteConflict);
   }
 
   /** Returns {@code value} without the components that {@code schema} lacks. */
@@ -31,26 +55,25 @@ public final class UnknownComponents {
   }
 
   public boolean isEmpty() {
-    return extraction.removedTails.isEmpty();
+    return tails.isEmpty();
   }
 
   /** Returns why a rewrite may lose components, or null. */
   public @Nullable String getRewriteConflict() {
-    return extraction.rewriteConflict;
+    return rewriteConflict;
   }
 
   /** Returns the schema of the results of {@link #insertInto}. */
   public Schema createMergedSchema() {
-    return new SchemaComparison(extraction.storedSchema, extraction.ownSchema).getMergedSchema();
+    return new SchemaComparison(storedSchema, ownSchema).getMergedSchema();
   }
 
   /** Returns {@code value}, which this release encoded, with the unknown components. */
   public byte[] insertInto(byte[] value) {
-    Schema schema = extraction.ownSchema;
-    ValueCopier copier = new ValueCopier(schema, schema, extraction.tracksElements);
-    copier.pendingTails.putAll(extraction.removedTails);
+    ValueCopier copier = new ValueCopier(ownSchema, ownSchema, tracksElements);
+    copier.pendingTails.putAll(tails);
     byte[] result = copier.copy(new WireReader().wrap(value));
-    extraction.removedTails.keySet().removeAll(copier.pendingTails.keySet());
+    tails.keySet().removeAll(copier.pendingTails.keySet());
     return result;
   }
 }

@@ -27,6 +27,11 @@ import java.util.stream.Stream;
  * read from the wire.
  */
 public final class ValueFormats {
+  /** Implemented by a derived codec. */
+  public interface Provider extends Schema.Provider {
+    ValueFormats getFormats();
+  }
+
   /** The format of a type that contains itself, while that format is being derived. */
   private record ForwardReference(List<ValueFormat> formats, int index) implements ValueFormat {
     @Override
@@ -180,7 +185,7 @@ public final class ValueFormats {
         : Stream.of(type);
   }
 
-  private ValueFormat getFormat(Member member) {
+  ValueFormat getFormat(Member member) {
     return formats.get(member.nodeIndex());
   }
 

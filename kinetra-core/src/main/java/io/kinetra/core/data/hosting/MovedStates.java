@@ -6,7 +6,9 @@ import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.StateLayout;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.SavedState;
 import io.kinetra.core.codec.Schema;
+import io.kinetra.core.codec.StateRestorer;
 import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -17,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends each moved state of one kind with its schema, and keeps the components that a later release
  * appended until the actor moves on. Layout: the {@code StoreClaim}, the state's schema, and the
- * sender's own if that differs (each with a length prefix); then the state.
+ * sender's own if that differs (each with a length prefix); then the state. For a state of unknown
+ * layout, the first schema is empty, and the second is replaced by {@link
+ * SavedState#getDescriptions}, which release 0.2.0 ignores.
  */
 final class MovedStates {
   private static final byte[] NO_BYTES = {};
@@ -48,19 +52,26 @@ final class MovedStates {
       Object actor,
       byte @Nullable [] state,
       byte @Nullable [] claim,
-      @Nullable UnknownComponents restored) {
+      @Nullable UnknownComponents restored,
+      @Nullable SavedState saved) {
     Arrival arrival = keptByActor.isEmpty() ? null : keptByActor.remove(actor);
     if (state == null) {
       return null;
     }
-    if (!hasPrefix(state)) {
-      return addHeader(claim, NO_BYTES, NO_BYTES, state);
+    if (saved != null && saved.getMergedState() != null) {
+      return addHeader(claim, NO_BYTES, saved.getDescriptions(), saved.getMergedState());
+    }
+    if (schema == null || !hasPrefix(state) || (saved != null && saved.isForwarded())) {
+      return addHeader(claim, NO_BYTES, saved == null ? NO_BYTES : saved.getDescriptions(), state);
     }
     if (arrival != null && arrival.stateHash() == computeHash(state)) {
       return addHeader(claim, arrival.stateSchema(), arrival.senderSchema(), state);
     }
     UnknownComponents kept =
         arrival == null || arrival.components() == null ? restored : arrival.components();
+    if (kept != null && saved != null && saved.getLayoutComponents() != null) {
+      kept = saved.getLayoutComponents();
+    }
     try {
       return kept == null
           ? addHeader(claim, encodedSchema, NO_BYTES, state)
@@ -71,7 +82,7 @@ final class MovedStates {
               addPrefix(kept.insertInto(removePrefix(state))));
 
     } catch (MalformedMessageException e) {
-      return wrapState(actor, state, claim, null); // The actor has saved with another codec.
+      return wrapState(actor, state, claim, null, null); // The actor has saved with another codec.
     }
   }
 
@@ -81,14 +92,22 @@ final class MovedStates {
     }
     WireReader reader = new WireReader().wrap(bytes);
     byte[] claim = reader.readBytes();
-    return new Input.Start(reason, readState(actor, reader), claim.length == 0 ? null : claim);
-  }
-
-  /** Returns the state for {@code actor}; {@code reader} is at the schemas. */
-  private byte[] readState(Object actor, WireReader reader) {
     byte[] stateSchema = reader.readBytes();
     byte[] senderSchema = reader.readBytes();
-    byte[] state = reader.readRawBytes(reader.getRemaining());
+    byte[] state =
+        adaptState(actor, stateSchema, senderSchema, reader.readRawBytes(reader.getRemaining()));
+    Input.Start start = new Input.Start(reason, state, claim.length == 0 ? null : claim);
+    Arrival arrival = keptByActor.isEmpty() ? null : keptByActor.get(actor);
+    if (arrival != null && arrival.components() != null) {
+      start.restorer = StateRestorer.createForLayout(arrival.components());
+    } else if (stateSchema.length == 0 && senderSchema.length > 0) {
+      start.restorer = StateRestorer.createForDescriptions(senderSchema);
+    }
+    return start;
+  }
+
+  /** Returns the state for {@code actor}. */
+  private byte[] adaptState(Object actor, byte[] stateSchema, byte[] senderSchema, byte[] state) {
     if (schema == null
         || !hasPrefix(state)
         || stateSchema.length == 0

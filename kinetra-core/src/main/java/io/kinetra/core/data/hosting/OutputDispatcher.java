@@ -7,12 +7,14 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Call;
+import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.SavedState;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
@@ -219,14 +221,16 @@ final class OutputDispatcher extends DataComponent {
   private void endActivation(HostedActor actor, Output.Stopped stopped) {
     StoreClaim claim = stopped.claim() == null ? new StoreClaim() : stopped.claim();
     byte[] state = claim.finalState == null ? stopped.state() : claim.finalState;
+    SavedState saved = state == null ? null : HandOver.takeSavedState(actor.activation);
     if (claim.finalState != null) {
       effects.finalWrites.markRedundant(actor);
+      saved = null;
     }
     activations.end(
         actor,
         stopped.reason(),
         actor.hostedKind.movedStates.wrapState(
-            actor, state, claim.encoded, claim.unknownComponents),
+            actor, state, claim.encoded, claim.unknownComponents, saved),
         stopped.cause() == null ? claim.loss : stopped.cause());
   }
 

@@ -26,7 +26,7 @@ class MovedStatesTest {
     byte[] claim = {0x77};
     String expected = "0177" + "1b" + SCHEMA + "00" + STATE;
 
-    assertThat(HEX.formatHex(states.wrapState(this, HEX.parseHex(STATE), claim, null)))
+    assertThat(HEX.formatHex(states.wrapState(this, HEX.parseHex(STATE), claim, null, null)))
         .isEqualTo(expected);
     assertThat(states.createStart(this, StartReason.MIGRATED, HEX.parseHex(expected)))
         .usingRecursiveComparison()

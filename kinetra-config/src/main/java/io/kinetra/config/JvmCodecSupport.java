@@ -1,0 +1,31 @@
+package io.kinetra.config;
+
+import io.kinetra.core.codec.CodecInterceptor;
+import io.kinetra.core.codec.CodecSupport;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The instance that real and simulated nodes share. */
+public final class JvmCodecSupport implements CodecSupport {
+  public static final CodecSupport INSTANCE = new JvmCodecSupport();
+
+  private static final ThreadLocal<@Nullable CodecInterceptor> INTERCEPTOR = new ThreadLocal<>();
+
+  private JvmCodecSupport() {}
+
+  @Override
+  public @Nullable CodecInterceptor getInterceptor() {
+    return INTERCEPTOR.get();
+  }
+
+  @Override
+  public void setInterceptor(@Nullable CodecInterceptor interceptor) {
+    INTERCEPTOR.set(interceptor);
+  }
+
+  @Override
+  public <V> Map<Object, V> createIdentityMap() {
+    return new IdentityHashMap<>();
+  }
+}

@@ -1,0 +1,156 @@
+package io.kinetra.core.codec;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A state for a move, with what the codecs have encoded while the actor saved it. */
+public final class SavedState extends CodecInterceptor {
+  /** The values of one codec. */
+  private static final class EncodedType {
+    final ValueFormats.Provider codec;
+    final Object firstValue;
+    final ValueDescription description;
+    int valueCount;
+
+    EncodedType(ValueFormats.Provider codec, Object firstValue, ValueDescription description) {
+      this.codec = codec;
+      this.firstValue = firstValue;
+      this.description = description;
+    }
+  }
+
+  private final @Nullable StateRestorer restorer;
+
+  /** The save without unknown components, if this one repeats it to insert them. */
+  private final @Nullable SavedState plainSave;
+
+  private final Map<byte[], EncodedType> types = new TreeMap<>(Arrays::compare);
+  private byte @Nullable [] state;
+  private byte @Nullable [] mergedState;
+  private byte[] descriptions = {};
+  private boolean isForwarded;
+  private @Nullable UnknownComponents layoutComponents;
+
+  private SavedState(@Nullable StateRestorer restorer, @Nullable SavedState plainSave) {
+    this.restorer = restorer;
+    this.plainSave = plainSave;
+  }
+
+  /**
+   * Runs {@code callback}, and again if the values inside its bytes have unknown components. A
+   * recording gets the first result, because a replay does not have those components.
+   *
+   * @param checkpointTracker follows the state that the actor has restored from a store
+   */
+  public static SavedState saveState(
+      Supplier<byte @Nullable []> callback,
+      @Nullable StateRestorer restorer,
+      @Nullable RecordTracker checkpointTracker,
+      @Nullable CodecSupport support) {
+    SavedState saved = new SavedState(restorer, null);
+    byte[] state = saved.runCallback(callback, support);
+    if (state == null) {
+      return saved;
+    }
+    if (restorer == null || restorer.layoutComponents != null) {
+      saved.locateComponents(restorer == null ? checkpointTracker : restorer.layoutTracker);
+    } else if (ValueDescription.computeHash(state, 0, state.length) == restorer.stateHash
+        && saved.types.isEmpty()) {
+      saved.descriptions = restorer.encodedDescriptions;
+      saved.isForwarded = true;
+    } else if (restorer.hasTrackedValues()) {
+      SavedState merged = new SavedState(restorer, saved);
+      try {
+        saved.mergedState = merged.runCallback(callback, support);
+        saved.descriptions = merged.descriptions;
+      } catch (RuntimeException e) {
+        // The actor's format has no room for longer values, so the state moves as it is.
+        saved.mergedState = null;
+      }
+    }
+    return saved;
+  }
+
+  /** Returns the actor's own bytes, or null if it cannot move. */
+  public byte @Nullable [] getState() {
+    return state;
+  }
+
+  /** Returns the bytes with the unknown components of a state of unknown layout, if it has any. */
+  public byte @Nullable [] getMergedState() {
+    return mergedState;
+  }
+
+  /** Returns whether the actor has only kept the bytes of a state that came with descriptions. */
+  public boolean isForwarded() {
+    return isForwarded;
+  }
+
+  /** Returns the encoded types of the state, or no bytes if it has used no derived codec. */
+  public byte[] getDescriptions() {
+    return descriptions;
+  }
+
+  /** Returns the unknown components of a state of known layout, if its records were followed. */
+  public @Nullable UnknownComponents getLayoutComponents() {
+    return layoutComponents;
+  }
+
+  private byte @Nullable [] runCallback(
+      Supplier<byte @Nullable []> callback, @Nullable CodecSupport support) {
+    state = runWith(support, this, callback);
+    List<ValueDescription> all = new ArrayList<>();
+    types.values().forEach(type -> all.add(type.description));
+    descriptions = ValueDescription.encodeAll(all);
+    return state;
+  }
+
+  private void locateComponents(@Nullable RecordTracker tracker) {
+    for (EncodedType type : types.values()) {
+      if (tracker != null && type.valueCount == 1 && tracker.canTrack(type.codec)) {
+        layoutComponents = tracker.locateComponents(type.codec, type.firstValue);
+      }
+    }
+  }
+
+  @Override
+  void handleEncoded(ValueFormats.Provider codec, Object value, WireWriter writer, int start) {
+    StateRestorer.DecodedType decoded =
+        plainSave == null || restorer == null ? null : restorer.findType(codec);
+    RecordTracker anyTracker = decoded == null ? null : decoded.tracker;
+    if (plainSave != null && restorer != null && decoded != null && anyTracker != null) {
+      EncodedType plainType = plainSave.types.get(codec.getEncodedSchema());
+      boolean isOnlyValue =
+          decoded.valueCount == 1 && plainType != null && plainType.valueCount == 1;
+      RecordTracker tracker = isOnlyValue ? anyTracker : restorer.findTracker(value);
+      UnknownComponents components =
+          tracker == null ? null : tracker.locateComponents(codec, value);
+      if (components != null) {
+        byte[] merged =
+            components.insertInto(
+                Arrays.copyOfRange(writer.getBuffer(), start, writer.getLength()));
+        writer.truncate(start);
+        writer.writeRawBytes(merged, 0, merged.length);
+      }
+    }
+    EncodedType type = types.get(codec.getEncodedSchema());
+    if (type == null) {
+      byte[] ownSchema = codec.getEncodedSchema();
+      type =
+          new EncodedType(
+              codec,
+              value,
+              anyTracker == null
+                  ? ValueDescription.describeValue(writer, start, ownSchema, new byte[0])
+                  : ValueDescription.describeValue(
+                      writer, start, anyTracker.createMergedSchema().toBytes(), ownSchema));
+      types.put(codec.getEncodedSchema(), type);
+    }
+    type.valueCount++;
+  }
+}

@@ -1,0 +1,204 @@
+package io.kinetra.core.codec;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Observes the codecs during the restore of a moved state. It checks each value against its
+ * sender's schema, and keeps its unknown components for a {@link SavedState}.
+ */
+public final class StateRestorer extends CodecInterceptor {
+  /** What is known about the values of one codec. */
+  static final class DecodedType {
+    /** Null until the sender's type is identified. */
+    @Nullable Schema sentSchema;
+
+    /** Whether {@link #sentSchema} leaves out the components of a conflicting release. */
+    boolean isTruncated;
+
+    int valueCount;
+
+    /** The tracker of the latest value that has one. */
+    @Nullable RecordTracker tracker;
+
+    private @Nullable List<ValueDescription> compatibleDescriptions;
+  }
+
+  /** The components of a state with a known layout, which stay outside the actor's own bytes. */
+  final @Nullable UnknownComponents layoutComponents;
+
+  final byte[] encodedDescriptions;
+  @Nullable RecordTracker layoutTracker;
+  long stateHash;
+  private final List<ValueDescription> descriptions;
+  private final Map<byte[], DecodedType> types = new TreeMap<>(Arrays::compare);
+  private @Nullable CodecSupport support;
+  private @Nullable Map<Object, RecordTracker> trackersByValue;
+  private final List<ValueDescription> misreadValues = new ArrayList<>(0);
+  private String conflict = "";
+
+  private StateRestorer(@Nullable UnknownComponents layoutComponents, byte[] encodedDescriptions) {
+    this.layoutComponents = layoutComponents;
+    this.encodedDescriptions = encodedDescriptions;
+    descriptions = ValueDescription.decodeAll(encodedDescriptions);
+  }
+
+  /** Returns the restorer of a state whose first value has {@code components}. */
+  public static StateRestorer createForLayout(UnknownComponents components) {
+    return new StateRestorer(components, new byte[0]);
+  }
+
+  /** Returns the restorer of a state that came with {@link SavedState#getDescriptions}. */
+  public static StateRestorer createForDescriptions(byte[] descriptions) {
+    return new StateRestorer(null, descriptions);
+  }
+
+  /**
+   * Passes {@code state} to {@code callback}.
+   *
+   * @throws UnsupportedValueException if a codec would misread its value, whatever {@code callback}
+   *     has made of that failure
+   */
+  public void restoreState(
+      byte[] state, Consumer<byte[]> callback, @Nullable CodecSupport driverSupport) {
+    support = driverSupport;
+    stateHash = ValueDescription.computeHash(state, 0, state.length);
+    try {
+      runWith(
+          support,
+          this,
+          () -> {
+            callback.accept(state);
+            return state;
+          });
+    } catch (RuntimeException e) {
+      if (misreadValues.isEmpty()) {
+        throw e;
+      }
+    }
+    if (!misreadValues.isEmpty()) {
+      throw new UnsupportedValueException(conflict);
+    }
+  }
+
+  /** Returns whether a completed restore has left anything for the next save. */
+  public boolean isNeededForSave() {
+    return layoutComponents != null || types.isEmpty() || hasTrackedValues();
+  }
+
+  /** Returns the tracker of a state of known layout, unless a rewrite of it may lose components. */
+  public @Nullable RecordTracker findRewritableTracker() {
+    return layoutComponents == null || layoutComponents.getRewriteConflict() != null
+        ? null
+        : layoutTracker;
+  }
+
+  boolean hasTrackedValues() {
+    return trackersByValue != null;
+  }
+
+  @Nullable DecodedType findType(ValueFormats.Provider codec) {
+    return types.get(codec.getEncodedSchema());
+  }
+
+  @Nullable RecordTracker findTracker(Object value) {
+    return trackersByValue == null ? null : trackersByValue.get(value);
+  }
+
+  @Override
+  Object decodeValue(ValueFormats.Provider codec, WireReader reader) {
+    IdentityMaps maps = Objects.requireNonNull(support);
+    if (layoutComponents != null) {
+      Object value = readValue(codec, reader);
+      if (layoutTracker == null) {
+        layoutTracker = RecordTracker.create(layoutComponents, codec, value, maps);
+      }
+      return value;
+    }
+    DecodedType type = types.computeIfAbsent(codec.getEncodedSchema(), unused -> new DecodedType());
+    type.valueCount++;
+    if (type.sentSchema == null) {
+      identifyType(type, codec, reader);
+    }
+    Schema sentSchema = type.sentSchema;
+    if (sentSchema == null || (sentSchema == codec.getSchema() && !type.isTruncated)) {
+      return readValue(codec, reader);
+    }
+    int start = reader.getPosition();
+    byte[] bytes;
+    UnknownComponents components;
+    try {
+      WireReader ahead = new WireReader().wrap(reader.getBuffer(), start, reader.getRemaining());
+      ValueSkipper.skipValue(sentSchema, sentSchema.getRoot(), ahead);
+      bytes = Arrays.copyOfRange(reader.getBuffer(), start, ahead.getPosition());
+      components =
+          UnknownComponents.extract(truncateValue(type, bytes), sentSchema, codec.getSchema());
+    } catch (IncompatibleSchemaException | MalformedMessageException e) {
+      return readValue(codec, reader); // The codec rejects a value that it cannot hold.
+    }
+    reader.skip(bytes.length);
+    Object value = readValue(codec, new WireReader().wrap(truncateValue(type, bytes)));
+    RecordTracker tracker = RecordTracker.create(components, codec, value, maps);
+    if (tracker != null) {
+      type.tracker = tracker;
+      trackersByValue = trackersByValue == null ? maps.createIdentityMap() : trackersByValue;
+      trackersByValue.put(value, tracker);
+    }
+    return value;
+  }
+
+  private static byte[] truncateValue(DecodedType type, byte[] bytes) {
+    return type.isTruncated && type.sentSchema != null
+        ? UnknownComponents.removeFrom(bytes, type.sentSchema)
+        : bytes;
+  }
+
+  private void identifyType(DecodedType type, ValueFormats.Provider codec, WireReader reader) {
+    Schema ownSchema = codec.getSchema();
+    if (type.compatibleDescriptions == null) {
+      if (descriptions.stream()
+          .anyMatch(sent -> Arrays.equals(sent.schema(), codec.getEncodedSchema()))) {
+        type.sentSchema = ownSchema;
+        return;
+      }
+      type.compatibleDescriptions =
+          descriptions.stream()
+              .filter(sent -> findConflict(getSenderSchema(sent), ownSchema) == null)
+              .toList();
+    }
+    for (ValueDescription sent : type.compatibleDescriptions) {
+      if (sent.isNextIn(reader)) {
+        // The sender may have kept components for a release that was rolled back.
+        type.isTruncated = findConflict(sent.schema(), ownSchema) != null;
+        type.sentSchema =
+            Schema.fromBytes(type.isTruncated ? getSenderSchema(sent) : sent.schema());
+        misreadValues.remove(sent);
+        return;
+      }
+    }
+    // Values of two types can have equal bytes, so a match proves nothing beside a compatible type.
+    for (ValueDescription sent : descriptions) {
+      if (type.compatibleDescriptions.isEmpty() && sent.isNextIn(reader)) {
+        misreadValues.add(sent);
+        conflict = "the moved state would be misread: " + findConflict(sent.schema(), ownSchema);
+        throw new UnsupportedValueException(conflict);
+      }
+    }
+  }
+
+  private static byte[] getSenderSchema(ValueDescription sent) {
+    return sent.senderSchema().length == 0 ? sent.schema() : sent.senderSchema();
+  }
+
+  private static @Nullable String findConflict(byte[] sentSchema, Schema ownSchema) {
+    List<String> conflicts =
+        new SchemaComparison(Schema.fromBytes(sentSchema), ownSchema).getConflicts();
+    return conflicts.isEmpty() ? null : conflicts.get(0);
+  }
+}
