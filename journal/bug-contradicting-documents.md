@@ -18,7 +18,7 @@
 |---|---|
 | S6, and a drain that succeeds if `saveState` returns null | Null declares that the actor has no state to keep, so none is lost |
 | A deploy loses no request, but some ended as `unknown` | Those are bugs (F61, F83). A drain that gives up on a reply fails with status 3 |
-| "Handled or refused", and `unknown` | The README and the guarantees now say that a failure can hide which happened. A caller cannot tell a lost request from a lost reply |
+| "Handled or refused", and `unknown` | The README says that a failure can hide which happened, and the guarantees point to S3. A caller cannot tell a lost request from a lost reply |
 | The README omitted the worse figures | It has them |
 | A stuck parallel actor does not end its node, but nine do | The guide and the Javadoc name the limit |
 | `tell` orders per node, or per parallel actor | The Javadoc now says what the guide says |

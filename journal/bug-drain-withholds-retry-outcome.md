@@ -17,6 +17,9 @@ counts as an endless loop, and loses its last outcome.
 
 The first fix delivered 33 refusals in a row. An independent model-run test showed that 30 of 30 polling actors then exhausted their own retries and stopped.
 
+No bound removes the rest. Up to any instant, an actor in a chain of n calls and one that polls for ever can have made the same calls and shown the same
+state. The drain must end, so it moves the second at some call, and with it the first if n is larger. Only the actor knows the difference, and says it with `holdMigration`.
+
 ## Test
 
 `DrainCallTest.runsTheRetriesOfRefusedCalls`. `runsTheRetriesOfALongChain` is an expected failure.

@@ -17,11 +17,20 @@ seed 2303 of `RandomFaultTest`. That schedule breaks the assumption on disks, bu
 on the other half while this one was down, and then started this one behind a partition: names had two owners. The rule is undone, and
 `recoversNoHalfOfAStoppedClusterBesideTheForcedRecoveryOfTheOther` guards against it.
 
+**A third attempt was too wide.** Any majority of the former members sufficed. After a graceful stop, `cluster recover` on one seed, and the return of
+the other four nodes behind a partition, names had two owners, where 0.2.0 had waited for that seed. A model's review of the rule found this, and
+`recoversNoMajorityOfAStoppedClusterBesideTheForcedRecoveryOfTheRest` fails on it. Now every node must answer too that was a member when the last one began
+to stop, which is what a crash at that instant requires. If the last one was alone by then, all former members must answer.
+
+What remains cannot be closed while O13 holds. Let a seed leave, and the others then stop together. In one run the seed is gone for good, and O13 requires
+the others to continue. In the other an operator has recovered the cluster from that seed, against the command's condition, behind a partition. The others
+have the same disks and inputs in both.
+
 **Rejected on paper.** A majority of the seeds: two restored backups of five nodes can be two of three seeds
 (`foundsNoSecondClusterFromAMinorityOfTheBackupsOfAGracefulStop`). Counting a doubled id once: a copy may have continued alone behind a split.
 
-**What still needs the operator.** A graceful stop within five minutes after half or more of the nodes have left, or of a cluster that was scaled in to
-one node, if a removed node is still a seed. The disks are then in the same state as restored ones beside a running cluster.
+**What still needs the operator.** A graceful stop within five minutes after half or more of the nodes have left, a stop of one node after another
+within five minutes after any has left, or a stop of a cluster that was scaled in to one node, if a removed node is still a seed. The disks are then in the same state as restored ones beside a running cluster.
 
 **Cost.** The hint of a view of one lists the former members, in the extension that 0.2.0 ignores. A directory that has moved to another
 machine joins only after the eviction of its old address, and a copy of a member's directory after that member's next renewal.

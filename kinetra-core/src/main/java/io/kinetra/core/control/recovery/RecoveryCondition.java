@@ -39,8 +39,7 @@ record RecoveryCondition(ClusterMemory memory, boolean isSeedListComplete, long 
     List<NodeAddress> missing = findMissing(members, store.listCandidates(), memberIds);
     // One stale disk can show a view of one, as after a shutdown, while the cluster runs elsewhere.
     if (members.size() == 1
-        && (nowNanos - startNanos < SEED_TIMEOUT_NANOS
-            || !hasFormerMajority(store.listFormerMembers(), memberIds))) {
+        && (nowNanos - startNanos < SEED_TIMEOUT_NANOS || !includesFormerMembers(memberIds))) {
       if (!memory.hasResolvedSeeds()) {
         return Blocker.of(Blocker.Reason.SILENT_SEEDS, List.of());
       }
@@ -51,12 +50,22 @@ record RecoveryCondition(ClusterMemory memory, boolean isSeedListComplete, long 
         : Blocker.of(Blocker.Reason.MISSING_MEMBERS, missing.stream().distinct().toList());
   }
 
-  /** Returns whether most of the nodes from which the view has shrunk to one member answer. */
-  private boolean hasFormerMajority(
-      List<MemberRecord> formerMembers, Object2LongMap<NodeAddress> memberIds) {
-    List<MemberRecord> members = new ArrayList<>(memory.getStore().listMembers());
+  /**
+   * Returns whether most of the nodes from which the view has shrunk to one member answer, and all
+   * that were members when that one began to stop. A crash at that instant would need those too. If
+   * it was already alone, all must answer: an operator may have recovered the cluster from any.
+   */
+  private boolean includesFormerMembers(Object2LongMap<NodeAddress> memberIds) {
+    StateStore store = memory.getStore();
+    List<MemberRecord> formerMembers = store.listFormerMembers();
+    List<MemberRecord> members = new ArrayList<>(store.listMembers());
     members.addAll(formerMembers);
+    List<MemberRecord> lastMembers = new ArrayList<>(store.listMembers());
+    formerMembers.stream()
+        .filter(member -> member.viewNumber() > store.getStopViewNumber())
+        .forEach(lastMembers::add);
     return !formerMembers.isEmpty()
+        && findMissing(lastMembers, List.of(), memberIds).isEmpty()
         && 2 * findMissing(members, List.of(), memberIds).size() < members.size();
   }
 

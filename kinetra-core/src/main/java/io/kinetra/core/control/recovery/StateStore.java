@@ -53,6 +53,9 @@ public final class StateStore implements ProposalLog {
   /** The last view of several members that has lasted {@link #STABLE_VIEW_NANOS}, or 0. */
   private int stableViewNumber;
 
+  /** See {@link StoredExtension#stopViewNumber}. */
+  private int stopViewNumber;
+
   /** The steps that led to the last installed view. */
   private ViewHistory history;
 
@@ -152,8 +155,17 @@ public final class StateStore implements ProposalLog {
                 new MemberRecord(
                     view.getMemberId(slot),
                     view.getLastAddress(slot),
-                    view.getLastGeneration(slot)))
+                    view.getRemovalViewNumber(slot)))
         .toList();
+  }
+
+  /** Records that this process begins a graceful stop in the last view. */
+  public void recordStop() {
+    stopViewNumber = view.getMemberCount() > 1 ? view.getNumber() : 0;
+  }
+
+  int getStopViewNumber() {
+    return hasJoined() ? stopViewNumber : initialExtension.stopViewNumber();
   }
 
   /** Returns the addresses of earlier members that a recovery has left out of the views. */
@@ -304,7 +316,8 @@ public final class StateStore implements ProposalLog {
                 listMembers(),
                 listCandidates(),
                 history.encodeStepsBefore(View.MAX_NUMBER),
-                new StoredExtension(listFormerMembers(), listLostAddresses()).encode())
+                new StoredExtension(listFormerMembers(), listLostAddresses(), getStopViewNumber())
+                    .encode())
             .encode());
   }
 

@@ -347,4 +347,50 @@ class AutomaticRecoveryTest {
   void continuesJustAfterADirectoryHasMovedToAnotherMachine() {
     assertRecoveryAfterAddressChange(2, 5 * SECOND);
   }
+
+  @Test
+  void recoversNoMajorityOfAStoppedClusterBesideTheForcedRecoveryOfTheRest() {
+    for (int intervalMillis : new int[] {0, 2_000}) {
+      ControlCluster cluster = ControlCluster.startFormed(1, 5);
+      for (int index = 0; index < 5; index++) {
+        cluster.get(index).submit(new ControlCommand.Drain());
+        cluster.runFor(intervalMillis * MILLISECOND);
+      }
+      cluster.runFor(5 * SECOND);
+      int lastIndex =
+          IntStream.range(0, 5)
+              .filter(index -> StoredState.decode(cluster.get(index).hint).members().size() == 1)
+              .findFirst()
+              .orElseThrow();
+      int seedIndex = lastIndex == 1 ? 2 : 1;
+      restartWithOwnDisk(cluster, IntStream.of(seedIndex));
+      cluster.get(seedIndex).submit(new ControlCommand.Recover());
+      cluster.waitUntilConverged(15 * SECOND);
+
+      cluster.split(index -> index == seedIndex);
+      restartWithOwnDisk(cluster, IntStream.range(0, 5).filter(index -> index != seedIndex));
+      cluster.runFor(30 * SECOND);
+
+      assertThat(cluster.listRunning())
+          .as("intervalMillis=%d", intervalMillis)
+          .filteredOn(ControlProcess::isLeased)
+          .containsExactly(cluster.get(seedIndex));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F67: just after a seed has left, a stop of one node after another needs that seed",
+      withExceptions = AssertionError.class)
+  void continuesAfterASequentialStopWithoutASeedThatHasLeft() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    for (int index = 0; index < 5; index++) {
+      cluster.get(index).submit(new ControlCommand.Drain());
+      cluster.runFor(2 * SECOND);
+    }
+
+    restartWithOwnDisk(cluster, IntStream.range(1, 5));
+
+    cluster.waitUntilConverged(30 * SECOND);
+  }
 }
