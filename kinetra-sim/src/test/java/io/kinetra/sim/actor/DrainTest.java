@@ -1,5 +1,6 @@
 package io.kinetra.sim.actor;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.kinetra.sim.actor.Ledger.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -218,6 +219,20 @@ class DrainTest {
 
       assertThat(lostNames).containsExactly("oversized");
       assertThat(getValue(cluster.ask(0, ordinary, 0L))).isEqualTo(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F31: a drain loses a state of over 256 MiB",
+      withExceptions = AssertionError.class)
+  void movesAStateOfAnyLength() {
+    try (SimulatedCluster cluster = createBuilder(1, 3, node -> true).start()) {
+      createCounter(cluster, 1, "oversized");
+
+      drain(cluster, 1, Duration.ofSeconds(30));
+
+      assertThat(lostNames).isEmpty();
     }
   }
 

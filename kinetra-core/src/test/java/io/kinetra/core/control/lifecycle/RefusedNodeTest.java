@@ -1,5 +1,6 @@
 package io.kinetra.core.control.lifecycle;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -130,5 +131,24 @@ class RefusedNodeTest {
     assertThat(cluster.listRunning())
         .extracting(process -> process.getState().generation())
         .containsExactly(1, 1, 1, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A forced recovery continues with the settings of the node that gets the command",
+      withExceptions = AssertionError.class)
+  void recoversWithTheSettingsOfMostNodesOnCommand() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    cluster.runFor(SECOND);
+    cluster.get(4).crash();
+    IntStream.range(1, 4).forEach(index -> cluster.start(index, cluster.get(index).hint));
+    cluster.config = Config.DEFAULT.with(ControlConfig.LEASE_DURATION, "5s");
+    cluster.start(0, cluster.get(0).hint);
+    cluster.runFor(5 * SECOND);
+
+    cluster.get(0).submit(new ControlCommand.Recover());
+    cluster.runFor(30 * SECOND);
+
+    assertThat(cluster.listRunning(index -> index > 0)).allMatch(ControlProcess::isLeased);
   }
 }
