@@ -184,7 +184,7 @@ public final class KinetraNode implements AutoCloseable {
   /** Returns why this node's services or most of its actors do not work, although it is ready. */
   public List<String> findServiceProblems() {
     return Stream.concat(
-            runtime.services.stream().map(Service::findProblem),
+            runtime.listServiceProblems().stream(),
             Stream.ofNullable(runtime.failures.findProblem(runtime.clock.getAsLong())))
         .filter(Objects::nonNull)
         .toList();

@@ -33,6 +33,7 @@ import io.kinetra.recording.Recorder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -41,6 +42,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +94,7 @@ final class NodeRuntime {
   private volatile long serviceClusterId;
 
   private final StoreIdCheck storeIds;
+  private final @Nullable OwnStoreMonitor storeMonitor;
   private final StoreFloorReader storeFloors;
   final NodeResources resources;
   private final LogQueue logQueue;
@@ -131,7 +134,8 @@ final class NodeRuntime {
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     services = catalog.getServices();
     storeIds = new StoreIdCheck(catalog.findStore(), dataDirectory, this::drainAndFail);
-    catalog.setStoreGuard(storeIds);
+    storeMonitor = catalog.fencedStores.needsMonitor() ? new OwnStoreMonitor(storeIds) : null;
+    catalog.setStoreGuard(Objects.requireNonNullElse(storeMonitor, storeIds));
     storeFloors =
         new StoreFloorReader(
             catalog.findStore(), () -> serviceClusterId == 0 && !stopRequest.isDone());
@@ -277,6 +281,10 @@ final class NodeRuntime {
     scheduleTask(monitor, adminServer::closeExpiredConnections, ADMIN_EXPIRY_INTERVAL_NANOS);
     scheduleTask(
         resources.createScheduler("blockers"), this::checkBlocker, BlockerLog.CHECK_INTERVAL_NANOS);
+    scheduleTask(
+        resources.createScheduler("store"),
+        storeIds::recheckReplacedStore,
+        BlockerLog.CHECK_INTERVAL_NANOS);
     if (settings.keyRing() instanceof KeyFileWatcher watcher) {
       scheduleTask(
           resources.createScheduler("keys"),
@@ -392,6 +400,15 @@ final class NodeRuntime {
       LOGGER.warn("The node drains, because {}", failure.getMessage());
       startDrain();
     }
+  }
+
+  List<String> listServiceProblems() {
+    return Stream.concat(
+            services.stream().map(Service::findProblem),
+            Stream.of(
+                storeIds.findProblem(), storeMonitor == null ? null : storeMonitor.findProblem()))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   boolean isReady() {

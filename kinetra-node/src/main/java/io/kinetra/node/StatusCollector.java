@@ -1,6 +1,5 @@
 package io.kinetra.node;
 
-import io.kinetra.api.Service;
 import io.kinetra.core.DataStatus;
 import io.kinetra.core.control.lifecycle.ControlStatus;
 import io.kinetra.core.event.RejectReason;
@@ -11,10 +10,8 @@ import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Queries both loops and combines their answers into a {@link NodeStatus}. */
@@ -51,11 +48,7 @@ final class StatusCollector {
     NodeSettings settings = runtime.settings;
     ClusterState state = control.state();
     String blocker = runtime.blockerLog.describeBlocker(control.blocker());
-    String serviceProblems =
-        runtime.services.stream()
-            .map(Service::findProblem)
-            .filter(Objects::nonNull)
-            .collect(Collectors.joining("; "));
+    String serviceProblems = String.join("; ", runtime.listServiceProblems());
     return new NodeStatus(
         settings.identity().address().toString(),
         settings.machine(),

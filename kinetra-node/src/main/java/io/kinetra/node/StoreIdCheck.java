@@ -29,6 +29,12 @@ final class StoreIdCheck implements ApplicationCatalog.StoreGuard {
 
   private volatile boolean hasMismatch;
 
+  /** Whether the store has shown the cluster's id. Another id is then no fault of this node. */
+  private volatile boolean wasVerified;
+
+  /** Set while a store that was verified shows another id. */
+  private volatile @Nullable String replacementProblem;
+
   /**
    * Whether the store has no ids or has served without one. It stays in use beside members whose
    * stores have one.
@@ -66,6 +72,7 @@ final class StoreIdCheck implements ApplicationCatalog.StoreGuard {
     if (expectedId != 0 && ownId != expectedId) {
       throw createMismatch("this node's checkpoint store", ownId);
     }
+    wasVerified = expectedId != 0;
   }
 
   /** Runs on the control loop. */
@@ -98,10 +105,33 @@ final class StoreIdCheck implements ApplicationCatalog.StoreGuard {
         && !agreement.await(AGREEMENT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
       throw new IllegalStateException("the cluster has not agreed on its checkpoint store yet");
     }
-    if (expectedId != 0 && ownId != expectedId) {
+    long clusterStoreId = expectedId;
+    if (clusterStoreId != 0 && ownId == clusterStoreId) {
+      wasVerified = true;
+      replacementProblem = null;
+    } else if (wasVerified) {
+      String problem = "the checkpoint store " + StoreIds.describeMismatch(ownId, clusterStoreId);
+      replacementProblem = problem;
+      throw new IllegalStateException(problem);
+    } else if (clusterStoreId != 0) {
       reportMismatch("this node's checkpoint store", ownId);
     }
     requireNoMismatch();
+  }
+
+  @Nullable String findProblem() {
+    return replacementProblem;
+  }
+
+  /** Notices the return of the cluster's store, also if no actor uses it. It may block. */
+  void recheckReplacedStore() {
+    if (store != null && replacementProblem != null) {
+      try {
+        checkStore(store, true);
+      } catch (Exception stillReplaced) {
+        // The problem stays.
+      }
+    }
   }
 
   /** The message reaches callers and their clients, so it names no file. */

@@ -84,6 +84,7 @@ final class CheckpointSession implements ActorLocal {
       byte[] schema,
       BiConsumer<byte @Nullable [], StateRewriter> onLoaded,
       Consumer<String> onFailure) {
+    StoreClaim.checkAccess(context);
     beginRestore();
     context.runEffect(
         CheckpointStore.LOAD,
@@ -243,6 +244,7 @@ final class CheckpointSession implements ActorLocal {
 
   /** Writes {@code state} and {@code wakeUp}, for which null means as in {@link Write}. */
   void write(@Nullable StoredState state, @Nullable WakeUp wakeUp, WriteCallback callback) {
+    StoreClaim.checkAccess(context);
     if (state == null) {
       discardUnknownComponents();
     }

@@ -148,7 +148,8 @@ public interface CheckpointStore extends Application, FencedStore {
 
   /**
    * Returns names whose wake-ups are due, and leases those, so that other polls skip them for a
-   * while. Only durable actors need this.
+   * while. Without it, {@code setReminder} throws, and a kind that restarts after a host's loss
+   * cannot start.
    */
   default List<String> takeWakeUps(Poll poll) throws Exception {
     throw new UnsupportedOperationException(getClass().getName() + " keeps no wake-ups");

@@ -267,6 +267,7 @@ final class Database implements Service, AutoCloseable {
   }
 
   private <T> T executeOn(Connection connection, Operation<T> operation) throws SQLException {
+    boolean wasAutoCommit = connection.getAutoCommit();
     try {
       connection.setAutoCommit(true);
       return verifier.runOperation(connection, operation);
@@ -275,6 +276,19 @@ final class Database implements Service, AutoCloseable {
         connection.abort(Runnable::run);
       }
       throw failure;
+    } finally {
+      if (!wasAutoCommit) {
+        disableAutoCommit(connection);
+      }
+    }
+  }
+
+  /** Not every pool resets the mode, and the application's rollbacks depend on it. */
+  private static void disableAutoCommit(Connection connection) {
+    try {
+      connection.setAutoCommit(false);
+    } catch (SQLException closed) {
+      // The operation's own result counts, and a closed connection serves nobody else.
     }
   }
 

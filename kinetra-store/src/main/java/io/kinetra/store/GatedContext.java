@@ -15,6 +15,7 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.Tick;
 import io.kinetra.api.Watcher;
 import io.kinetra.core.actor.Activation;
+import io.kinetra.core.actor.StoreClaim;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
@@ -25,9 +26,12 @@ import org.jspecify.annotations.Nullable;
 /** A context that puts every output into an {@link OutputGate}, and wraps every callback. */
 abstract class GatedContext<M, R> implements ActorContext<M, R> {
   final ActorContext<M, R> context;
-  final OutputGate gate = new OutputGate(this::checkAccess);
+  final OutputGate gate = new OutputGate(this::beginChange);
   private int pendingCallCount;
   private boolean isStarting;
+
+  /** Whether another actor's callback has used this context since the last own one. */
+  boolean hasExternalChange;
 
   GatedContext(ActorContext<M, R> context) {
     this.context = context;
@@ -44,10 +48,20 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
     return context instanceof Activation<?, ?> activation && activation.hasWaitingCaller();
   }
 
-  private void checkAccess() {
-    if (context instanceof Activation<?, ?> activation) {
-      activation.checkAccess();
+  /**
+   * Precedes each change of the state or the gate. It throws on a wrong thread. In another actor's
+   * callback, it schedules an own one, whose end completes the change.
+   */
+  final void beginChange() {
+    StoreClaim.checkAccess(context);
+    if (!isInOwnCallback() && !hasExternalChange) {
+      hasExternalChange = true;
+      context.schedule(0, (StoreClaim.Task) () -> runCallback(() -> {}));
     }
+  }
+
+  final boolean isInOwnCallback() {
+    return !(context instanceof Activation<?, ?> activation) || activation.isInTurn();
   }
 
   final Reply<R> wrapReply(Reply<R> reply) {
@@ -252,6 +266,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
   }
 
   private <T> Consumer<T> bindCallback(Consumer<T> callback) {
+    StoreClaim.checkAccess(context);
     pendingCallCount++;
     return outcome -> {
       pendingCallCount--;

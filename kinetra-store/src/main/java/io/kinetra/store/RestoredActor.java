@@ -87,6 +87,9 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   }
 
   void start(StartReason reason) {
+    if (definition.isRestarted()) {
+      requireWakeUps("withRestartAfterHostLoss");
+    }
     // A wake-up with nothing to do is left over from another release, and would repeat for ever.
     if (definition.isRestarted() || (reason == StartReason.CREATED && !isReminderNear())) {
       persistWakeUp();
@@ -253,6 +256,10 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     if (!isEnding()) {
       runGuarded(
           () -> {
+            if (hasExternalChange) {
+              hasExternalChange = false;
+              completeCallback(); // An exception of this callback must not take that change back.
+            }
             callback.run();
             completeCallback();
           });
@@ -332,24 +339,28 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   @Override
   public void persist(S value) {
+    beginChange();
     state.setValue(value);
     isPersistRequested = true;
   }
 
   @Override
   public void setState(S value) {
+    beginChange();
     session.checkRewritable();
     state.setValue(value);
   }
 
   @Override
   public void saveInBackground(Consumer<Optional<String>> callback) {
+    beginChange();
     writer.addBackgroundCallback(
         failure -> runCallback(() -> callback.accept(Optional.ofNullable(failure))));
   }
 
   @Override
   public void deleteState() {
+    beginChange();
     state.delete();
     isDeleteRequested = true;
     isPersistRequested = true;
@@ -357,12 +368,15 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   @Override
   public void setReminder(String name, Instant dueTime) {
+    beginChange();
+    requireWakeUps("setReminder");
     state.reminders.set(name, Objects.requireNonNull(dueTime, "dueTime"));
     persistWakeUp();
   }
 
   @Override
   public void cancelReminder(String name) {
+    beginChange();
     if (state.reminders.remove(name)) {
       persistWakeUp();
     }
@@ -375,7 +389,19 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   @Override
   public void stop() {
-    isStopping = true;
+    beginChange();
+    if (isInOwnCallback()) {
+      isStopping = true;
+    } else {
+      context.schedule(0, (StoreClaim.Task) () -> runCallback(this::stop));
+    }
+  }
+
+  private void requireWakeUps(String methodName) {
+    if (!StoreClaim.hasWakeUps(context)) {
+      throw new UnsupportedOperationException(
+          methodName + " needs a CheckpointStore that implements takeWakeUps");
+    }
   }
 
   /** An actor that stops before its first timer, as in {@code onStart}, would never fire these. */

@@ -7,7 +7,7 @@ import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.Write;
-import java.lang.reflect.Method;
+import java.util.Arrays;
 import java.util.List;
 
 /** Connects a {@link CheckpointStore} to a node. */
@@ -60,7 +60,13 @@ final class StoreEffects {
   private StoreEffects() {}
 
   static void addEffects(CheckpointStore configured, ApplicationBuilder builder) {
-    requireTransfers(configured);
+    // The default alone is not atomic.
+    if (!overridesMethod(configured, "transferAll")) {
+      throw new IllegalArgumentException(
+          configured.getClass().getName()
+              + " must implement CheckpointStore.transferAll, as one atomic step");
+    }
+    boolean hasWakeUps = overridesMethod(configured, "takeWakeUps");
     CheckpointStore store = SimulatedStoreScope.selectStore(configured);
     builder
         .addBatchEffect(CheckpointStore.LOAD, store::loadAll)
@@ -75,20 +81,20 @@ final class StoreEffects {
                         .map(write -> new MovedWrite(new long[0], write, false))
                         .toList()))
         .addBatchEffect(TRANSFER_AND_SAVE, writes -> FirstSaves.saveAll(store, writes))
-        .addEffect(TAKE_WAKE_UPS, poll -> takeWakeUps(store, poll))
-        .setFencedStore(new FencedStores.CheckpointHandler(store, CheckpointSession::of));
+        .addEffect(
+            TAKE_WAKE_UPS,
+            poll -> hasWakeUps ? takeWakeUps(store, poll) : new TakenWakeUps(List.of(), 0))
+        .setFencedStore(
+            new FencedStores.CheckpointHandler(
+                store, CheckpointSession::of, hasWakeUps, store instanceof JdbcCheckpointStore));
   }
 
-  /** The default alone is not atomic. */
-  private static void requireTransfers(CheckpointStore store) {
-    for (Method method : store.getClass().getMethods()) {
-      if (method.getName().equals("transferAll")
-          && method.getDeclaringClass() == CheckpointStore.class) {
-        throw new IllegalArgumentException(
-            store.getClass().getName()
-                + " must implement CheckpointStore.transferAll, as one atomic step");
-      }
-    }
+  private static boolean overridesMethod(CheckpointStore store, String name) {
+    return Arrays.stream(store.getClass().getMethods())
+        .noneMatch(
+            method ->
+                method.getName().equals(name)
+                    && method.getDeclaringClass() == CheckpointStore.class);
   }
 
   /** All nodes lease by the store's clock, so that one node's wrong clock delays nothing. */

@@ -13,6 +13,8 @@ import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.store.JdbcCheckpointStore;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URL;
@@ -287,5 +289,29 @@ class PostgresStoreTest {
         assertThat(postgres.queryNumber("SELECT count(*)" + WAITING_SQL)).isZero();
       }
     }
+  }
+
+  @Test
+  void leavesAutoCommitOffInAPoolThatDoesNotResetIt() throws Exception {
+    try (Connection connection = beginTransaction("SELECT 1")) {
+      connection.commit();
+      Connection unclosable =
+          createProxy(
+              Connection.class,
+              (proxy, method, arguments) ->
+                  method.getName().equals("close") ? null : method.invoke(connection, arguments));
+      DataSource pool = createProxy(DataSource.class, (proxy, method, arguments) -> unclosable);
+      try (JdbcCheckpointStore store = new JdbcCheckpointStore(pool)) {
+        assertThat(save(store, "a", 1)).isTrue();
+      }
+
+      assertThat(connection.getAutoCommit()).isFalse();
+    }
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            PostgresStoreTest.class.getClassLoader(), new Class<?>[] {type}, handler));
   }
 }

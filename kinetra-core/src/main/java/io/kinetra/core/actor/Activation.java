@@ -118,6 +118,11 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     return Objects.requireNonNull(executor.turn).getInput(executor.turn.handledCount);
   }
 
+  /** Returns false in another actor's callback, which may use a serial actor's context too. */
+  public boolean isInTurn() {
+    return isInTurn;
+  }
+
   public boolean isSuspended() {
     return phase == SUSPENDED;
   }

@@ -61,6 +61,9 @@ public final class ApplicationCatalog {
   public interface StoreGuard {
     /** Throws to fail the effect. {@code isInspection} is true for {@link #INSPECT_STORE}. */
     void checkStore(FencedStore store, boolean isInspection) throws Exception;
+
+    /** Follows each such effect, before its callback. */
+    default void recordResult(EffectResult result, boolean isInspection) {}
   }
 
   /** Begins the name of each effect of a checkpoint store. */
@@ -285,15 +288,22 @@ public final class ApplicationCatalog {
    */
   public @Nullable CompletionStage<?> executeEffect(
       String name, byte[] input, Consumer<EffectResult> callback) {
-    if (name.startsWith(STORE_EFFECT_PREFIX) && hasStore()) {
-      try {
-        storeGuard.checkStore(fencedStores, name.equals(INSPECT_STORE.name()));
-      } catch (Throwable failure) {
-        callback.accept(EffectResult.ofFailure(FailureText.describe(failure)));
-        return null;
-      }
+    if (!name.startsWith(STORE_EFFECT_PREFIX) || !hasStore()) {
+      return getBinding(name).execute(input, callback);
     }
-    return getBinding(name).execute(input, callback);
+    boolean isInspection = name.equals(INSPECT_STORE.name());
+    Consumer<EffectResult> recordingCallback =
+        result -> {
+          storeGuard.recordResult(result, isInspection);
+          callback.accept(result);
+        };
+    try {
+      storeGuard.checkStore(fencedStores, isInspection);
+    } catch (Throwable failure) {
+      recordingCallback.accept(EffectResult.ofFailure(FailureText.describe(failure)));
+      return null;
+    }
+    return getBinding(name).execute(input, recordingCallback);
   }
 
   public @Nullable FencedStore findStore() {

@@ -6,6 +6,7 @@ package io.kinetra.core.actor;
  * @param maxDrainedStateBytes the limit on a state that a drain moves
  * @param maxOutputBytes the limit on the outputs of one turn, above which sends are refused
  * @param randomSeed the seed from which each activation's stream is derived
+ * @param hasWakeUps false if the checkpoint store does not implement wake-ups
  */
 public record ExecutorEnvironment(
     String nodeAddress,
@@ -16,4 +17,5 @@ public record ExecutorEnvironment(
     long randomSeed,
     NodeClock clock,
     ActivationObserver.Factory observers,
-    ThreadSupport threads) {}
+    ThreadSupport threads,
+    boolean hasWakeUps) {}

@@ -8,8 +8,16 @@ import java.util.function.Consumer;
 
 /** All fenced stores of a node as one. Tokens must exceed the highest of each. */
 public final class FencedStores implements FencedStore {
-  /** Marks the store that handles the checkpoints' effects. A later one replaces it. */
-  public record CheckpointHandler(FencedStore store, Consumer<ActorContext<?, ?>> sessionOpener)
+  /**
+   * Marks the store that handles the checkpoints' effects. A later one replaces it.
+   *
+   * @param isMonitored whether the store logs its failures and reports its readiness by itself
+   */
+  public record CheckpointHandler(
+      FencedStore store,
+      Consumer<ActorContext<?, ?>> sessionOpener,
+      boolean hasWakeUps,
+      boolean isMonitored)
       implements FencedStore {
     @Override
     public long getHighestToken() throws Exception {
@@ -36,6 +44,16 @@ public final class FencedStores implements FencedStore {
 
   public boolean hasCheckpoints() {
     return !stores.isEmpty() && stores.get(0) instanceof CheckpointHandler;
+  }
+
+  /** Returns false if the checkpoint store does not implement wake-ups. */
+  public boolean hasWakeUps() {
+    return !hasCheckpoints() || ((CheckpointHandler) stores.get(0)).hasWakeUps();
+  }
+
+  /** Returns whether the node must report the failures of the checkpoint store. */
+  public boolean needsMonitor() {
+    return hasCheckpoints() && !((CheckpointHandler) stores.get(0)).isMonitored();
   }
 
   /** Returns false if an id of 0 is only the default, and so does not mean an empty database. */

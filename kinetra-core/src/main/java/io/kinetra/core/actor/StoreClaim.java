@@ -105,6 +105,18 @@ public final class StoreClaim implements ActorLocal {
     return restorer == null ? null : restorer.findRewritableTracker();
   }
 
+  /** Throws unless the calling thread may use {@code context}. */
+  public static void checkAccess(ActorContext<?, ?> context) {
+    if (context instanceof Scope scope) {
+      scope.checkAccess();
+    }
+  }
+
+  /** Returns false if the node's checkpoint store cannot start an actor without a message. */
+  public static boolean hasWakeUps(ActorContext<?, ?> context) {
+    return !(context instanceof Scope scope) || scope.executor.environment.hasWakeUps();
+  }
+
   /** Returns the limit on the encoded input of a write by {@code context}. */
   public static long getMaxWriteBytes(ActorContext<?, ?> context) {
     return context instanceof Scope scope

@@ -58,7 +58,8 @@ class ActorExecutorTest {
                 }
               },
               ActivationObserver.Factory.NONE,
-              ThreadSupport.NONE));
+              ThreadSupport.NONE,
+              true));
   private final Activation<String, String> activation = startActivation(1);
 
   private final class ScriptedActor implements Actor<String, String> {

@@ -63,7 +63,16 @@ class ActorThreadsTest implements ActorThreads.Listener, DirectPort {
     ActorExecutor executor =
         new ActorExecutor(
             new ExecutorEnvironment(
-                "host:1", 1, 1_024, 1_024, 8_192, 7, threads, threads.getObservers(), threads),
+                "host:1",
+                1,
+                1_024,
+                1_024,
+                8_192,
+                7,
+                threads,
+                threads.getObservers(),
+                threads,
+                true),
             this);
     Turn turn = new Turn(Long.MAX_VALUE);
     turn.setActivation(new Activation<>(kind, new Identity(kind.getRef("one").key(), 1), executor));

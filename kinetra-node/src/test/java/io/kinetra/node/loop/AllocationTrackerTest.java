@@ -28,7 +28,7 @@ class AllocationTrackerTest {
   private final ActorExecutor executor =
       new ActorExecutor(
           new ExecutorEnvironment(
-              "host:1", 1, 1_024, 1_024, 8_192, 7, driver, driver.getObservers(), driver));
+              "host:1", 1, 1_024, 1_024, 8_192, 7, driver, driver.getObservers(), driver, true));
   private final AllocationTracker tracker = new AllocationTracker(0);
 
   @BeforeEach

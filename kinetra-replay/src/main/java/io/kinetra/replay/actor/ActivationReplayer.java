@@ -183,10 +183,9 @@ final class ActivationReplayer {
               hasOtherLibrary(),
               result);
     } else if (input.type() == RecordedInput.Type.START) {
-      runner = new ActivationRunner(knownKind, header, result.getProcess(), context.text());
+      runner = createRunner(knownKind);
     } else if (available != null) {
-      ActivationRunner resumed =
-          new ActivationRunner(knownKind, header, result.getProcess(), context.text());
+      ActivationRunner resumed = createRunner(knownKind);
       resumed.setNodeState(nowNanos, wallOffsetNanos, input.isReady());
       if (tryResume(resumed, available)) {
         runner = resumed;
@@ -427,5 +426,10 @@ final class ActivationReplayer {
 
   private boolean isInPeriod() {
     return nowNanos >= context.period().startNanos();
+  }
+
+  private ActivationRunner createRunner(ActorKind<?, ?> knownKind) {
+    return new ActivationRunner(
+        knownKind, header, result.getProcess(), context.text(), context.stores().hasWakeUps());
   }
 }

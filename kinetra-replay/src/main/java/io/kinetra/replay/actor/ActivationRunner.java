@@ -58,7 +58,11 @@ final class ActivationRunner
   private boolean isReady = true;
 
   ActivationRunner(
-      ActorKind<?, ?> kind, ActivationHeader header, ProcessHeader process, StepText text) {
+      ActorKind<?, ?> kind,
+      ActivationHeader header,
+      ProcessHeader process,
+      StepText text,
+      boolean hasWakeUps) {
     this.header = header;
     this.text = text;
     key = ActorKey.of(header.kindName(), header.name());
@@ -74,7 +78,8 @@ final class ActivationRunner
                 process.id(),
                 this,
                 unused -> this,
-                ThreadSupport.NONE),
+                ThreadSupport.NONE,
+                hasWakeUps),
             this);
     activation = createActivation(kind);
   }

@@ -1,6 +1,5 @@
 package io.kinetra.sim.actor;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.kinetra.sim.actor.Ledger.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains and starts in a cluster whose nodes run different kinds, and drains of busy actors. */
 class DrainTest {

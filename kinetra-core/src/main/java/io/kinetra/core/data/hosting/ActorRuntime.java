@@ -86,7 +86,7 @@ public final class ActorRuntime extends DataComponent {
       Directory directory,
       TransferQueue transfers) {
     super(context);
-    ExecutorEnvironment environment = createEnvironment(identity, config, driver);
+    ExecutorEnvironment environment = createEnvironment(identity, config, driver, catalog);
 
     this.catalog = catalog;
     storeInspector = new StoreInspector(output, cluster);
@@ -132,7 +132,7 @@ public final class ActorRuntime extends DataComponent {
   }
 
   private static ExecutorEnvironment createEnvironment(
-      NodeIdentity identity, Config config, ExecutorDriver driver) {
+      NodeIdentity identity, Config config, ExecutorDriver driver, ApplicationCatalog catalog) {
     return new ExecutorEnvironment(
         identity.address().toString(),
         config.get(DataConfig.REQUEST_TIMEOUT),
@@ -142,7 +142,8 @@ public final class ActorRuntime extends DataComponent {
         SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL),
         driver,
         driver.getObservers(),
-        driver);
+        driver,
+        catalog.fencedStores.hasWakeUps());
   }
 
   /** Runs {@code task} outside any actor; an exception is reported and has no other effect. */

@@ -1,6 +1,5 @@
 package io.kinetra.core.control.lifecycle;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 2 restarts under {@code available}, with settings that differ from the members'. */
 class RefusedNodeTest {
