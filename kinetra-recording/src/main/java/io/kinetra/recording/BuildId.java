@@ -3,7 +3,9 @@ package io.kinetra.recording;
 import io.kinetra.core.control.lifecycle.ControlLoop;
 import io.kinetra.core.random.SeededRandom;
 import java.io.IOException;
+import java.net.JarURLConnection;
 import java.net.URISyntaxException;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.CodeSource;
@@ -13,6 +15,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 
 /** Identifies the protocol code: two builds have one id if their core classes are identical. */
 public final class BuildId {
@@ -22,32 +25,44 @@ public final class BuildId {
   public static final String UNKNOWN = "unknown";
 
   /** The id of the running build. */
-  public static final String CURRENT = compute();
+  public static final String CURRENT =
+      compute(ControlLoop.class.getProtectionDomain().getCodeSource());
 
   private BuildId() {}
 
-  private static String compute() {
-    CodeSource source = ControlLoop.class.getProtectionDomain().getCodeSource();
-    if (source == null || !source.getLocation().getProtocol().equals("file")) {
+  static String compute(@Nullable CodeSource source) {
+    if (source == null || source.getLocation() == null) {
       return UNKNOWN;
     }
+    URL location = source.getLocation();
     try {
-      Path location = Path.of(source.getLocation().toURI());
-      return HexFormat.of()
-          .toHexDigits(Files.isDirectory(location) ? hashDirectory(location) : hashJar(location));
+      if (location.getProtocol().equals("file")) {
+        return HexFormat.of().toHexDigits(hashPath(Path.of(location.toURI())));
+      }
+      // A jar within a jar, as in Spring Boot. Its class loader owns the open file.
+      return location.openConnection() instanceof JarURLConnection nested
+          ? HexFormat.of().toHexDigits(hashJar(nested.getJarFile()))
+          : UNKNOWN;
     } catch (IOException | URISyntaxException e) {
       return UNKNOWN;
     }
   }
 
-  private static long hashJar(Path jar) throws IOException {
-    try (ZipFile zip = new ZipFile(jar.toFile())) {
-      return zip.stream()
-          .filter(entry -> isCoreClass(entry.getName()))
-          .mapToLong(ZipEntry::getCrc)
-          .map(SeededRandom::mix)
-          .sum();
+  private static long hashPath(Path path) throws IOException {
+    if (Files.isDirectory(path)) {
+      return hashDirectory(path);
     }
+    try (ZipFile jar = new ZipFile(path.toFile())) {
+      return hashJar(jar);
+    }
+  }
+
+  private static long hashJar(ZipFile jar) {
+    return jar.stream()
+        .filter(entry -> isCoreClass(entry.getName()))
+        .mapToLong(ZipEntry::getCrc)
+        .map(SeededRandom::mix)
+        .sum();
   }
 
   private static long hashDirectory(Path directory) throws IOException {

@@ -33,6 +33,7 @@ final class TestSoftware implements NodeSoftware {
       new SimulatedStoreScope(new InMemoryCheckpointStore(), JdbcCheckpointStore.class::isInstance);
 
   private int inspectedFailureCount;
+  private @Nullable AssertionError effectAssertion;
 
   TestSoftware(long seed, ClusterBuilder builder, EventLog events) {
     this.seed = seed;
@@ -75,7 +76,20 @@ final class TestSoftware implements NodeSoftware {
   }
 
   @Override
+  public void onEffectFailure(Throwable failure) {
+    if (effectAssertion == null && failure instanceof AssertionError assertion) {
+      effectAssertion = assertion;
+    }
+  }
+
+  @Override
   public void afterApplicationCode(SimulatedNode node) {
+    AssertionError assertion = effectAssertion;
+    if (assertion != null) {
+      effectAssertion = null;
+      throw createFailure(
+          node, "an effect's handler failed an assertion: " + assertion.getMessage(), assertion);
+    }
     // The data loop contains what a callback throws, which must not hide a test's own assertion.
     List<EventLog.ApplicationFailure> failures = events.getApplicationFailures();
     while (inspectedFailureCount < failures.size()) {

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.core.model.NodeAddress;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -41,13 +43,26 @@ record DeploymentFilter(ClusterClient client, Consumer<String> warnings) {
     if (seedsById.size() > 1) {
       warnings.accept("warning: the seeds belong to several clusters: " + seedsById);
     }
-    List<NodeAddress> members =
-        new ArrayList<>(new ClusterClient(client.admin(), seeds).findMembers());
+    List<NodeAddress> members = findMembersOfEachView(seeds);
     members.removeAll(client.seeds());
     return Stream.concat(
             seeds.stream(), selectNodes(members, client.queryNodes(members), name).stream())
         .distinct()
         .toList();
+  }
+
+  /** Each side of a split has its own view, which lists no member of the others. */
+  private List<NodeAddress> findMembersOfEachView(List<NodeAddress> seeds) throws IOException {
+    Set<NodeAddress> members =
+        new LinkedHashSet<>(new ClusterClient(client.admin(), seeds).findMembers());
+    for (JsonNode status : client.queryNodes(seeds)) {
+      if (ClusterClient.isReachable(status)
+          && !members.contains(ClusterClient.getAddress(status))) {
+        members.addAll(
+            ClusterClient.listMembers(client.queryNode(ClusterClient.getAddress(status), "")));
+      }
+    }
+    return new ArrayList<>(members);
   }
 
   private static String findCommonName(List<JsonNode> statuses) throws IOException {

@@ -8,6 +8,7 @@ import io.kinetra.cli.trace.Commands.Result;
 import io.kinetra.node.EmbeddedCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +37,28 @@ class CollectCommandTest {
       assertThat(execute(arguments).err()).contains("skipped: " + staging.getAddress(0));
       assertThat(output.toFile().list()).containsExactly(live.getAddress(0).replace(':', '-'));
     }
+  }
+
+  @Test
+  void collectsTheMembersOfEachSeedsView() throws Exception {
+    try (EmbeddedCluster first = startSide("first");
+        EmbeddedCluster second = startSide("second")) {
+      String seeds = first.getAddress(0) + "," + second.getAddress(0);
+      Path output = directory.resolve("output");
+      Object[] arguments = {"recordings", "collect", "--seeds", seeds, "--output", output};
+
+      EmbeddedCluster.waitUntil(() -> execute(arguments).status() == ExitStatus.SUCCESS);
+
+      assertThat(output.toFile().list()).hasSize(4);
+    }
+  }
+
+  private EmbeddedCluster startSide(String name) throws Exception {
+    EmbeddedCluster cluster = new EmbeddedCluster(2, builder -> {});
+    AtomicInteger index = new AtomicInteger();
+    cluster.startAll(
+        builder -> builder.dataDirectory(directory.resolve(name + index.getAndIncrement())));
+    return cluster;
   }
 
   private EmbeddedCluster startDeployment(String name) throws Exception {

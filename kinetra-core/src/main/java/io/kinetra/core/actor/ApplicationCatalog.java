@@ -79,28 +79,33 @@ public final class ApplicationCatalog {
               reader -> new StoreSummary(reader.readLong(), reader.readLong())));
 
   private record Binding<I, O>(Effect<I, O> effect, EffectHandler<I, O> handler) {
-    @Nullable CompletionStage<?> execute(byte[] encodedInput, Consumer<EffectResult> callback) {
+    @Nullable CompletionStage<?> execute(
+        byte[] encodedInput, Consumer<EffectResult> callback, Consumer<Throwable> failureObserver) {
       EffectResult result;
       try {
         I input = Codecs.fromBytes(effect.inputCodec(), encodedInput);
         if (handler instanceof AsyncEffectHandler<I, O> async) {
           CompletionStage<O> stage = async.start(input);
-          stage.whenComplete((output, failure) -> callback.accept(createResult(output, failure)));
+          stage.whenComplete(
+              (output, failure) -> callback.accept(createResult(output, failure, failureObserver)));
           return stage;
         }
-        result = createResult(handler.handle(input), null);
+        result = createResult(handler.handle(input), null, failureObserver);
       } catch (Throwable failure) {
+        failureObserver.accept(failure);
         result = EffectResult.ofFailure(FailureText.describe(failure));
       }
       callback.accept(result);
       return null;
     }
 
-    private EffectResult createResult(O output, @Nullable Throwable failure) {
+    private EffectResult createResult(
+        O output, @Nullable Throwable failure, Consumer<Throwable> failureObserver) {
       if (failure != null) {
         boolean isWrapped = failure instanceof CompletionException && failure.getCause() != null;
-        return EffectResult.ofFailure(
-            FailureText.describe(isWrapped ? failure.getCause() : failure));
+        Throwable cause = isWrapped ? failure.getCause() : failure;
+        failureObserver.accept(cause);
+        return EffectResult.ofFailure(FailureText.describe(cause));
       }
       try {
         return new EffectResult(true, Codecs.toBytes(effect.outputCodec(), output));
@@ -261,6 +266,7 @@ public final class ApplicationCatalog {
   private final List<Service> services = new ArrayList<>();
   public final FencedStores fencedStores = new FencedStores();
   private StoreGuard storeGuard = (store, isInspection) -> {};
+  private Consumer<Throwable> failureObserver = failure -> {};
 
   private ApplicationCatalog() {}
 
@@ -289,7 +295,7 @@ public final class ApplicationCatalog {
   public @Nullable CompletionStage<?> executeEffect(
       String name, byte[] input, Consumer<EffectResult> callback) {
     if (!name.startsWith(STORE_EFFECT_PREFIX) || !hasStore()) {
-      return getBinding(name).execute(input, callback);
+      return getBinding(name).execute(input, callback, failureObserver);
     }
     boolean isInspection = name.equals(INSPECT_STORE.name());
     Consumer<EffectResult> recordingCallback =
@@ -303,7 +309,7 @@ public final class ApplicationCatalog {
       recordingCallback.accept(EffectResult.ofFailure(FailureText.describe(failure)));
       return null;
     }
-    return getBinding(name).execute(input, recordingCallback);
+    return getBinding(name).execute(input, recordingCallback, failureObserver);
   }
 
   public @Nullable FencedStore findStore() {
@@ -313,6 +319,11 @@ public final class ApplicationCatalog {
   /** Must be called before the first effect. */
   public void setStoreGuard(StoreGuard guard) {
     storeGuard = guard;
+  }
+
+  /** Sets what sees each failure of an effect's handler. Must precede the first effect. */
+  public void setFailureObserver(Consumer<Throwable> observer) {
+    failureObserver = observer;
   }
 
   /** Returns what the members must agree on; a real node has started its services before. */

@@ -35,6 +35,7 @@ final class EffectExecutor {
     this.catalog = catalog;
     this.dataLoop = dataLoop;
     this.random = random;
+    catalog.setFailureObserver(software::onEffectFailure);
   }
 
   void startEffect(long effectId, String effectName, byte[] input) {

@@ -35,6 +35,9 @@ public interface NodeSoftware {
    */
   default void afterApplicationCode(SimulatedNode node) {}
 
+  /** Receives what an effect's handler has thrown. Its caller only gets an unknown outcome. */
+  default void onEffectFailure(Throwable failure) {}
+
   /** Runs just before {@code process} exits at the end of a drain. */
   default void onGracefulStop(SimulatedProcess process) {}
 

@@ -34,7 +34,12 @@ public class GameServer {
         KinetraNode.builder().bind(bindAddress).seeds(seeds).addApplication(game).start();
     node.drainOnShutdown();
     // The gateway is no bean: it must stay open during the drain, and closes with its node.
-    Gateway.builder().bind(gatewayAddress).addApplication(game).start(node);
+    try {
+      Gateway.builder().bind(gatewayAddress).addApplication(game).start(node);
+    } catch (IOException | RuntimeException e) {
+      node.close(); // It is no bean yet, and its thread would keep the JVM running.
+      throw e;
+    }
     return node;
   }
 }

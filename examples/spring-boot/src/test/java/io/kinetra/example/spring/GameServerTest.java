@@ -2,9 +2,14 @@ package io.kinetra.example.spring;
 
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.process.FreePorts;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -52,6 +57,26 @@ class GameServerTest {
           .contains("kinetra_ready 1.0");
       assertThat(sendHello("ws://" + gateway + "/v1/websocket")).contains("\"caller\":\"bob\"");
     }
+  }
+
+  @Test
+  void closesTheNodeIfTheGatewayCannotStart(@TempDir Path directory) throws Exception {
+    int port = FreePorts.findNodePorts(1).get(0);
+    try (ServerSocket occupied = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(
+              () ->
+                  SpringApplication.run(
+                      GameServer.class,
+                      "--spring.main.banner-mode=off",
+                      "--game.bind=127.0.0.1:" + port,
+                      "--game.seeds=127.0.0.1:" + port,
+                      "--game.gateway-bind=127.0.0.1:" + occupied.getLocalPort(),
+                      "--game.store-url=jdbc:sqlite:" + directory.resolve("game.db")))
+          .hasStackTraceContaining("in use");
+    }
+
+    assertThatNoException()
+        .isThrownBy(() -> new DatagramSocket(port, InetAddress.getLoopbackAddress()).close());
   }
 
   private String send(HttpRequest.Builder request) throws Exception {
