@@ -32,6 +32,7 @@ final class ConfirmedSaves {
   /** Concurrent batches can commit in either order, so each of them has an entry. */
   private final NavigableMap<Long, Save> savesByIndex = new TreeMap<>();
 
+  final SaveMarker marker = new SaveMarker();
   private long confirmedCount;
 
   synchronized long getConfirmedCount() {
@@ -57,11 +58,27 @@ final class ConfirmedSaves {
   }
 
   /**
+   * Returns whether the database has each of this process's saves. An absent row was purged if the
+   * marker follows its save. Otherwise that is assumed only on the same server, with all markers.
+   */
+  boolean checkSaves(SqlDialect dialect, Connection connection, boolean isSameOrigin)
+      throws SQLException {
+    long markedCount = marker.readCount(dialect, connection);
+    boolean hasAllMarkers = markedCount >= marker.confirmedCount;
+    return areAllStored(listSaves(0, markedCount), dialect, connection, true)
+        && areAllStored(
+            listSaves(markedCount, Long.MAX_VALUE),
+            dialect,
+            connection,
+            isSameOrigin && hasAllMarkers);
+  }
+
+  /**
    * Returns whether the database has each save, or a later claim or save of its name. An absent row
-   * counts as purged by an operator if {@code isSameOrigin}, or if its checkpoint was deleted.
+   * counts as purged by an operator if {@code mayBePurged}, or if its checkpoint was deleted.
    */
   static boolean areAllStored(
-      List<Save> saves, SqlDialect dialect, Connection connection, boolean isSameOrigin)
+      List<Save> saves, SqlDialect dialect, Connection connection, boolean mayBePurged)
       throws SQLException {
     for (Save save : saves) {
       Write write = save.write();
@@ -75,7 +92,7 @@ final class ConfirmedSaves {
               save.isDeletion(), // A check of the claim may have added the purged row again.
               write.writer().kind(),
               SqlDialect.getNameColumn(write));
-      boolean isStored = rows.isEmpty() ? isSameOrigin || save.isDeletion() : rows.get(0);
+      boolean isStored = rows.isEmpty() ? mayBePurged || save.isDeletion() : rows.get(0);
       if (!isStored) {
         return false;
       }
@@ -85,5 +102,9 @@ final class ConfirmedSaves {
 
   synchronized List<Save> listSaves() {
     return List.copyOf(savesByIndex.values());
+  }
+
+  private synchronized List<Save> listSaves(long fromIndex, long toIndex) {
+    return List.copyOf(savesByIndex.subMap(fromIndex, toIndex).values());
   }
 }

@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 final class Database implements Service, AutoCloseable {
   private static final String SHARED_ID_NAME = "the id of the checkpoint store";
   private static final long PROBE_INTERVAL_MILLIS = 1_000;
+
+  /** After this long without a result, a marker would only join the operations that wait. */
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private static final long DEREGISTRATION_TIMEOUT_MILLIS = 2_000;
 
   /** Work on one connection. */
@@ -50,6 +54,7 @@ final class Database implements Service, AutoCloseable {
   private final AtomicInteger runningCount = new AtomicInteger();
   private final List<NodeEnvironment> nodes = new CopyOnWriteArrayList<>();
   private @Nullable DataSource dataSource;
+  private volatile long lastSuccessNanos;
   private volatile boolean isClosed;
 
   /** A node asks its store for the id at its start, but never a store that another has replaced. */
@@ -73,7 +78,8 @@ final class Database implements Service, AutoCloseable {
     runningCount.incrementAndGet();
     try {
       T result = executeOnPool(operation);
-      monitor.recordSuccess(System.nanoTime() - startNanos);
+      lastSuccessNanos = System.nanoTime();
+      monitor.recordSuccess(lastSuccessNanos - startNanos);
       if (verifier.registration.isActive()) {
         scheduleProbe();
       }
@@ -183,6 +189,7 @@ final class Database implements Service, AutoCloseable {
                     connection,
                     (dialect, verified) -> {
                       verifier.registration.removeRow(dialect, verified);
+                      verifier.confirmedSaves.marker.removeRows(dialect, verified);
                       return true;
                     });
               }
@@ -312,12 +319,31 @@ final class Database implements Service, AutoCloseable {
       if (!isClosed && !isStopped && (hasFailed.getAndSet(false) || isIdle)) {
         execute((prepared, connection) -> prepared.saveAll(connection, List.of()));
       }
+      writeMarkerIfDue();
     } catch (SQLException alreadyRecorded) {
       hasFailed.set(true);
     }
     isProbeScheduled.set(false);
     if (hasFailed.get() || verifier.registration.isActive()) {
       scheduleProbe();
+    }
+  }
+
+  private void writeMarkerIfDue() throws SQLException {
+    SaveMarker marker = verifier.confirmedSaves.marker;
+    long saveCount = verifier.confirmedSaves.getConfirmedCount();
+    boolean isStalled =
+        runningCount.get() > 0 && System.nanoTime() - lastSuccessNanos > STALL_NANOS;
+    if (!isClosed
+        && !isStopped
+        && !isStalled
+        && verifier.registration.isActive()
+        && saveCount > marker.confirmedCount) {
+      execute(
+          (dialect, connection) -> {
+            marker.writeCount(dialect, connection, saveCount);
+            return true;
+          });
     }
   }
 }

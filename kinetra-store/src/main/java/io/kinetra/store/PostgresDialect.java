@@ -151,7 +151,7 @@ final class PostgresDialect implements SqlDialect {
   private static final Set<String> UNSUPPORTED_FUNCTION_STATES =
       Set.of("0A000", "55000", "42501", "42883", "XX000");
 
-  static final String TABLE_ID_SQL = "to_regclass('kinetra_checkpoint_v1')::oid::text";
+  private static final String TABLE_ID_SQL = "to_regclass('kinetra_checkpoint_v1')::oid::text";
   static final String NOW_SQL = "(extract(epoch FROM now()) * 1000)::bigint";
 
   private final PostgresDriver driver;
@@ -217,9 +217,20 @@ final class PostgresDialect implements SqlDialect {
       // Its promotion would change the timeline, but not the instance id.
       throw new SQLException("the server is a standby", StoreFailure.READ_ONLY_STATE);
     }
+    String timeline =
+        queryOptionalText(
+            connection, "left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.' || " + TABLE_ID_SQL);
+    // The table of a dump can get the same object id on an unrelated server.
+    return timeline.isEmpty()
+        ? ""
+        : timeline
+            + queryOptionalText(connection, "'-' || system_identifier FROM pg_control_system()");
+  }
+
+  /** Returns an empty string if the server does not offer a function in {@code selection}. */
+  private String queryOptionalText(Connection connection, String selection) throws SQLException {
     try {
-      String sql =
-          "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.' || " + TABLE_ID_SQL;
+      String sql = "SELECT " + selection;
       return query(connection, sql, row -> row.getString(1)).get(0);
     } catch (SQLException failure) {
       if (!UNSUPPORTED_FUNCTION_STATES.contains(String.valueOf(failure.getSQLState()))) {

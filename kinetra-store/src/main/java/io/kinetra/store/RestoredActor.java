@@ -81,7 +81,13 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     claim = context.getLocal(StoreClaim.class, StoreClaim::new);
     inputGate = new InputGate(context, () -> {});
     writer =
-        new StateWriter(context, state, this::createWakeUp, this::updateGates, this::runGuarded);
+        new StateWriter(
+            context,
+            state,
+            definition.isRestarted(),
+            this::createWakeUp,
+            this::updateGates,
+            this::runGuarded);
     actor = Objects.requireNonNull(definition.factory().get(), "the factory returned null");
     session.setClaimChecker(() -> runCallback(this::checkClaim));
   }

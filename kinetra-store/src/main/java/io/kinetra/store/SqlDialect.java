@@ -64,8 +64,8 @@ interface SqlDialect {
    * @param instanceId changes when the server restarts or fails over, or its table is restored
    * @param origin the server's address, the table's object id and the timeline, which a restart
    *     keeps
-   * @param timeline eight hexadecimal digits that rise with each failover, a dot and the table's
-   *     object id; or empty if unknown
+   * @param timeline eight hexadecimal digits that rise with each failover, a dot, and the ids of
+   *     the table and of its database system; or empty if unknown
    * @param isRolledBack whether a node has marked the store as lacking confirmed saves
    */
   record Identity(

@@ -29,6 +29,7 @@ final class StateWriter {
 
   private final ActorContext<?, ?> context;
   private final DurableState<?> state;
+  private final boolean isRestarted;
   private final Supplier<WakeUp> wakeUpSource;
   private final Runnable listener;
   private final Consumer<Runnable> guard;
@@ -57,12 +58,14 @@ final class StateWriter {
   StateWriter(
       ActorContext<?, ?> context,
       DurableState<?> state,
+      boolean isRestarted,
       Supplier<WakeUp> wakeUpSource,
       Runnable listener,
       Consumer<Runnable> guard) {
     this.guard = guard;
     this.context = context;
     this.state = state;
+    this.isRestarted = isRestarted;
     this.wakeUpSource = wakeUpSource;
     this.listener = listener;
     session = CheckpointSession.of(context);
@@ -169,7 +172,12 @@ final class StateWriter {
     if (pending != null && isFrozen) {
       return pending;
     }
-    WakeUp wakeUp = state.getWakeUpVersion() > durableVersion ? wakeUpSource.get() : null;
+    // An unchanged wake-up is repeated, because a rollback of the store may have taken it back.
+    boolean needsWakeUp =
+        state.getWakeUpVersion() > durableVersion
+            || isRestarted
+            || state.reminders.findEarliest() != null;
+    WakeUp wakeUp = needsWakeUp ? wakeUpSource.get() : null;
     if (pending != null && pending.version() == state.getVersion()) {
       return new EncodedVersion(pending.version(), pending.state(), wakeUp);
     }

@@ -59,7 +59,7 @@ final class StoppedWriters {
     try {
       Entry entry = Codecs.fromBytes(CODEC, Files.readAllBytes(file));
       if (ConfirmedSaves.areAllStored(
-          entry.saves(), dialect, connection, /* isSameOrigin= */ false)) {
+          entry.saves(), dialect, connection, /* mayBePurged= */ false)) {
         WriterRegistration.removeRowsOf(dialect, connection, entry.name());
         Files.delete(file);
       }

@@ -40,6 +40,8 @@ final class StoreMonitor {
   synchronized void recordFailure(StoreFailure newFailure) {
     failureCount++;
     failure = newFailure;
+    // The right store has answered, and a rolling restart to its new address must go on.
+    hasSucceeded |= StoreFailure.UNVERIFIED_STATE.equals(newFailure.getSQLState());
     if (tryStartLogInterval()) {
       isFailureLogged = true;
       LOGGER.error(

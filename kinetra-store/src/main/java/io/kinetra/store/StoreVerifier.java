@@ -105,8 +105,7 @@ final class StoreVerifier {
       Verified previous = verified;
       boolean isSameOrigin =
           previous != null && previous.identity().origin().equals(identity.origin());
-      if (ConfirmedSaves.areAllStored(
-          confirmedSaves.listSaves(), dialect, connection, isSameOrigin)) {
+      if (confirmedSaves.checkSaves(dialect, connection, isSameOrigin)) {
         return;
       }
       SqlDialect guarded = dialect.withIdentity(identity);

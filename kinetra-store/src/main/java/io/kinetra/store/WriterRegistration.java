@@ -23,8 +23,7 @@ final class WriterRegistration {
   /** The rows that a restored dump brings along name another table, and do not count. */
   private static final String IS_EARLIER_SQL =
       IS_WRITER_SQL
-          + " AND kind COLLATE \"C\" < ? AND split_part(kind, '.', 4) = "
-          + PostgresDialect.TABLE_ID_SQL;
+          + " AND kind COLLATE \"C\" < ? AND split_part(kind, '.', 4) = split_part(?, '.', 4)";
 
   private static final String TABLE = "kinetra_host_v1";
 
@@ -60,13 +59,14 @@ final class WriterRegistration {
     if (!isActive()) {
       return;
     }
-    deleteRows(dialect, connection, IS_EARLIER_SQL + " AND host = ?", kind, name);
+    deleteRows(dialect, connection, IS_EARLIER_SQL + " AND host = ?", kind, kind, name);
     stoppedWriters.verifyEntries(dialect, connection);
     List<String> names =
         dialect.query(
             connection,
             "SELECT host FROM " + TABLE + " WHERE " + IS_EARLIER_SQL + " LIMIT 3",
             row -> row.getString(1),
+            kind,
             kind);
     if (!names.isEmpty()) {
       throw new SQLException(
@@ -123,20 +123,20 @@ final class WriterRegistration {
   static void removeEarlierRows(SqlDialect dialect, Connection connection, String timeline)
       throws SQLException {
     if (!timeline.isEmpty() && isTableWritable(dialect, connection)) {
-      deleteRows(dialect, connection, IS_EARLIER_SQL, KIND_PREFIX + timeline);
+      String currentKind = KIND_PREFIX + timeline;
+      deleteRows(dialect, connection, IS_EARLIER_SQL, currentKind, currentKind);
     }
   }
 
   /** An application without durable actors need not have the table. */
-  private static boolean isTableWritable(SqlDialect dialect, Connection connection)
-      throws SQLException {
+  static boolean isTableWritable(SqlDialect dialect, Connection connection) throws SQLException {
     String sql =
         "SELECT count(*) FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) AS privilege"
             + " WHERE has_table_privilege(to_regclass(?), privilege) IS NOT TRUE";
     return dialect.queryNumber(connection, sql, TABLE) == 0;
   }
 
-  private static void deleteRows(
+  static void deleteRows(
       SqlDialect dialect, Connection connection, String condition, Object... parameters)
       throws SQLException {
     String rowsSql = dialect.selectUnlockedRows(TABLE, condition);

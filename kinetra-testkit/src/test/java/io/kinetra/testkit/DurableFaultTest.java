@@ -14,10 +14,12 @@ import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
+import io.kinetra.store.InMemoryCheckpointStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -291,5 +293,21 @@ class DurableFaultTest {
     }
 
     assertThat(cluster.getEvents().getActorChanges().toString()).contains("MIGRATED");
+  }
+
+  @SimulationTest(seedCount = 2)
+  void firesAReminderThatALaterSaveRestoresAfterARollbackOfTheStore(SimulationRun run) {
+    ScriptedCluster scripted = new ScriptedCluster();
+    AtomicInteger firedCount = new AtomicInteger();
+    scripted.reminderScript = context -> firedCount.incrementAndGet();
+    scripted.start(run.buildCluster(3));
+    scripted.ask("a", context -> context.setReminder("r", context.getWallTime().plusSeconds(20)));
+
+    scripted.store.rows = new InMemoryCheckpointStore();
+    scripted.ask("a", ScriptedCluster.CREDIT);
+    scripted.ask("a", context -> context.stop());
+    scripted.runSeconds(25);
+
+    assertThat(firedCount).hasValue(1);
   }
 }

@@ -29,6 +29,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The JDBC store against databases that crash, fail over or are set up wrongly. */
 class StoreFaultTest {
+  private static final String MARKED_COUNT_SQL =
+      "SELECT coalesce(max(host::bigint), 0) FROM kinetra_host_v1 WHERE kind LIKE 'kinetra.marker.%'";
+
   private static PostgresServer postgres;
 
   @BeforeAll
@@ -169,14 +172,8 @@ class StoreFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "true, false, false",
-    "false, false, false",
-    "true, true, false",
-    "false, true, true"
-  })
-  void takesAnAbsentRowForALossOnlyIfItHadAStateOnAnotherServer(
-      boolean isDeletion, boolean failsOver, boolean isLossExpected) throws Exception {
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void takesNoPurgedRowForALoss(boolean isDeletion, boolean failsOver) throws Exception {
     try (PostgresServer primary = new PostgresServer();
         PostgresServer standby = new PostgresServer(primary);
         JdbcCheckpointStore store =
@@ -184,6 +181,9 @@ class StoreFaultTest {
                 primary.getUrl().replace("//", "//" + standby.getAddress() + ","))) {
       save(store, "purged", 1);
       store.save(new Write(new Writer("test", "purged", 1), 2, isDeletion ? null : new byte[1]));
+      if (failsOver && !isDeletion) {
+        waitUntil(() -> primary.queryNumber(MARKED_COUNT_SQL) == 2);
+      }
       primary.execute(
           "DELETE FROM kinetra_checkpoint_v1 WHERE name = 'purged'", "CREATE TABLE replicated ()");
       waitUntil(() -> standby.queryNumber("SELECT count(to_regclass('replicated'))") == 1);
@@ -196,8 +196,7 @@ class StoreFaultTest {
       }
 
       waitUntil(() -> trySave(store, "other", 1) || getService(store).findProblem() != null);
-      assertThat(getService(store).findProblem())
-          .isEqualTo(isLossExpected ? "the checkpoint store has lost confirmed saves" : null);
+      assertThat(getService(store).findProblem()).isNull();
     }
   }
 
@@ -210,6 +209,27 @@ class StoreFaultTest {
       server.execute(
           "UPDATE kinetra_checkpoint_v1 SET sequence = 1 WHERE name = 'old'",
           "DELETE FROM kinetra_checkpoint_v1 WHERE name = 'new'");
+
+      server.crash();
+      server.start();
+
+      waitUntil(() -> trySave(store, "other", 1) || getService(store).findProblem() != null);
+      assertThat(getService(store).findProblem()).contains("has lost confirmed saves");
+    }
+  }
+
+  @Test
+  void detectsARollbackAtTheSameAddressBehindManyNewNames() throws Exception {
+    try (PostgresServer server = new PostgresServer();
+        JdbcCheckpointStore store = JdbcCheckpointStore.open(server.getUrl())) {
+      for (int index = 0; index < 100; index++) {
+        save(store, "new" + index, 1);
+      }
+      waitUntil(() -> server.queryNumber(MARKED_COUNT_SQL) == 100);
+      save(store, "last", 1);
+      waitUntil(() -> server.queryNumber(MARKED_COUNT_SQL) == 101);
+      server.execute(
+          "DELETE FROM kinetra_checkpoint_v1 WHERE kind = 'test'", "DELETE FROM kinetra_host_v1");
 
       server.crash();
       server.start();

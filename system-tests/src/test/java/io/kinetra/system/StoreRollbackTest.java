@@ -110,6 +110,7 @@ class StoreRollbackTest {
 
       assertThat(describeLoad(reader)).contains("may lack saves");
       assertThat(describeLoad(restarted)).contains("may lack saves");
+      assertThat(getService(restarted).findProblem()).as("stops no rolling restart").isNull();
 
       standby.execute("DELETE FROM kinetra_host_v1 WHERE kind LIKE 'kinetra.writer.%'");
 
@@ -185,5 +186,34 @@ class StoreRollbackTest {
     primary.start();
 
     assertThat(describeLoad(writer)).isEqualTo("[1]");
+  }
+
+  @Test
+  void detectsTheLostFirstSaveOfANewName() throws Exception {
+    stopStandby();
+    assertThat(save(writer, "new", 1)).isTrue();
+
+    failOver();
+
+    assertThat(describeLoad(writer)).contains("has lost confirmed saves");
+  }
+
+  @Test
+  void usesADumpOnAnUnrelatedServerThatHasFailedOver() throws Exception {
+    assertThat(save(writer, "a", 2)).isTrue();
+    String dump = primary.getDirectory().resolve("backup.dump").toString();
+    primary.runClient("pg_dump", "--format=custom", "--table=kinetra_*", "--file=" + dump);
+    try (PostgresServer first = new PostgresServer();
+        PostgresServer second = new PostgresServer(first);
+        JdbcCheckpointStore restored = JdbcCheckpointStore.open(second.getUrl())) {
+      first.crash();
+      second.promote();
+
+      second.runClient("pg_restore", "--clean", "--if-exists", "--single-transaction", dump);
+
+      String tableIdSql = "SELECT 'kinetra_checkpoint_v1'::regclass::oid::bigint";
+      assertThat(second.queryNumber(tableIdSql)).isEqualTo(primary.queryNumber(tableIdSql));
+      assertThat(describeLoad(restored)).isEqualTo("[2]");
+    }
   }
 }
