@@ -84,7 +84,7 @@ spec:
             - {name: KINETRA_GATEWAY_TLS_CERTIFICATE_FILE, value: /etc/kinetra/tls/tls.crt}
             - {name: KINETRA_GATEWAY_TLS_KEY_FILE, value: /etc/kinetra/tls/tls.key}
             - name: JAVA_OPTS
-              value: -XX:+UseSerialGC -Xms400m -Xmn320m -XX:MaxRAMPercentage=60
+              value: -XX:+UseSerialGC -Xms400m -Xmn128m -XX:MaxRAMPercentage=60
           ports:
             - {name: control, containerPort: 7400, protocol: UDP}
             - {name: data, containerPort: 7401, protocol: UDP}
