@@ -18,3 +18,7 @@ only of the retained period.
 
 **Cost.** The replay also reads each data segment's header, and at least the last data segment of each process; the time was not measured.
 A gap on an unrelated node now gives status 4.
+
+**Follow-up.** If all rings of a live node ended early, its own files showed no gap. `EarlyEndFinder` takes each process whose data ring ends without a stop, over 2 s before
+`--to` or before the others' last segments begin. It aligns the recordings from 10 s before the first such end to 10 s after the last, and reports those that others still heard.
+Recordings with a crash therefore take longer to replay, which was not measured. A collection of that node alone has no such evidence.

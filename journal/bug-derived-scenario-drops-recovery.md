@@ -12,8 +12,8 @@ that instant. The formation was dated from control rings alone, so without them 
 simulator's operator would have changed the stored regression schedules. `Formation` falls back on the starts in the data rings.
 
 A recorded `cluster init` that founded nothing had another cause: one address had been retired, a scenario makes every node a seed, and no
-cluster is founded while a seed is silent. A scenario cannot express that seed list, so the file and a warning say that the command has no
-effect. That warning was checked on the real recording only, since the simulator cannot record such a run.
+cluster is founded while a seed is silent. A warning said so at first. A scenario now has `cluster.seeds`, and a derived one leaves out the nodes that were
+down during a founding and were no seeds of its founder. The test records such a run and derives its scenario; as an expected failure it had run a fixed text.
 
 **Test.** `DerivedRecoveryTest`. In the original case, 5 of 5 seeds recover.
 

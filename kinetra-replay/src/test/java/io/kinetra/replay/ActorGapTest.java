@@ -22,7 +22,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay of actors does not pass if their ring lacks the beginning or the end of the period. */
 class ActorGapTest {
@@ -122,9 +121,6 @@ class ActorGapTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without --output, a replay does not notice that all rings of a live node end early",
-      withExceptions = AssertionError.class)
   void liveNodeWhoseRingsAllEndEarlyIsInconclusive() throws IOException {
     Path input = directory.resolve("three-nodes");
     Recordings.record(
@@ -141,5 +137,17 @@ class ActorGapTest {
                 .run(List.of(input), Period.WHOLE)
                 .getVerdict())
         .isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
+  void crashedNodeWhoseRingsEndEarlyPasses() throws IOException {
+    Path input = directory.resolve("three-nodes");
+    Recordings.record(
+        input,
+        "{duration: 12s, cluster: {nodes: 3}, config: {recording.actor_kinds: divider, recording.segment_duration: 2s}, faults: [{at: 4s, type: crash, nodes: [0]}]}",
+        APPLICATION);
+    ActorReport report =
+        new ActorReplay(List.of(APPLICATION), null).run(List.of(input), Period.WHOLE);
+    assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
   }
 }

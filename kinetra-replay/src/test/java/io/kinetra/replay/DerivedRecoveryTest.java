@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A derived scenario repeats the recorded formation and recoveries, and invents none. */
 class DerivedRecoveryTest {
@@ -89,23 +88,38 @@ class DerivedRecoveryTest {
         .containsExactly("crash", "crash", "crash");
   }
 
-  /** These faults are derived from a real cluster whose retired node 3 was no seed. */
   @Test
-  @ExpectedToFail(
-      value = "A scenario makes every node a seed, so it founds no cluster while one is down",
-      withExceptions = AssertionError.class)
-  void foundingWithoutARetiredNodeTakesEffect() {
-    Scenario derived =
-        ScenarioReader.readText(
-            """
+  void foundingWithoutARetiredNodeTakesEffect() throws IOException {
+    Recordings.record(
+        directory,
+        """
         duration: 60s
-        cluster: {nodes: 4, machines: 4}
+        cluster: {nodes: 4, machines: 4, seeds: [0-2]}
         faults:
           - {at: 1s, type: crash, nodes: [3]}
           - {at: 10s, type: crash, nodes: [0, 1, 2], restart_after: 3s, disk: empty}
           - {at: 15s, for: 10s, every: 1s, type: recover, nodes: [0]}
         """);
-    assertThat(ScenarioRunner.run(derived, SimulationOptions.DEFAULT).inconclusiveReasons())
+    assertThat(
+            ScenarioRunner.run(deriveScenario(), SimulationOptions.DEFAULT).inconclusiveReasons())
         .noneMatch(reason -> reason.contains("quorum"));
+  }
+
+  /** The new cluster's first view has a number that the old one has used. */
+  @Test
+  void foundingWithATokenFloorIsNoViolation(@TempDir Path output) throws IOException {
+    Recordings.record(
+        directory,
+        """
+        duration: 60s
+        cluster: {nodes: 3, machines: 3}
+        faults:
+          - {at: 1s, type: leave, nodes: [2], restart_after: 2s}
+          - {at: 15s, type: crash, nodes: all, restart_after: 1s, disk: empty}
+          - {at: 25s, type: recover, nodes: [0], token_floor: 68719476736}
+        """);
+    assertThat(new Replay(List.of(directory), message -> {}).run(output, List.of()).toText())
+        .contains("founded anew")
+        .doesNotContain("another node installed");
   }
 }

@@ -7,10 +7,19 @@ import java.util.stream.IntStream;
  * The number of nodes and of the machines that they share.
  *
  * @param coreCount the cores of each simulated machine, or 0 for one for each thread
+ * @param seeds the nodes in each node's seed list
  */
-public record ClusterSpec(int nodeCount, int machineCount, int coreCount) {
+public record ClusterSpec(int nodeCount, int machineCount, int coreCount, Selection seeds) {
   public ClusterSpec(int nodeCount, int machineCount) {
-    this(nodeCount, machineCount, 0);
+    this(nodeCount, machineCount, 0, Selection.ALL);
+  }
+
+  public ClusterSpec withSeeds(Selection newSeeds) {
+    return new ClusterSpec(nodeCount, machineCount, coreCount, newSeeds);
+  }
+
+  public IntStream listSeedNodes() {
+    return getFixedNodes(seeds).stream();
   }
 
   /** Returns the machine of {@code node}: consecutive nodes share one, as evenly as possible. */

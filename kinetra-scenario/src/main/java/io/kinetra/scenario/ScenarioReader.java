@@ -139,12 +139,19 @@ public final class ScenarioReader {
   }
 
   private static ClusterSpec readCluster(YamlValue cluster) {
-    cluster.checkKeys(List.of("nodes", "machines", "cores"));
+    cluster.checkKeys(List.of("nodes", "machines", "cores", "seeds"));
     int nodeCount = cluster.getRequired("nodes").parse(createIntegerParser(1, MAX_NODE_COUNT));
-    return new ClusterSpec(
-        nodeCount,
-        cluster.parseOrDefault("machines", createIntegerParser(1, nodeCount), nodeCount),
-        cluster.parseOrDefault("cores", createIntegerParser(0, 1_024), 0));
+    ClusterSpec spec =
+        new ClusterSpec(
+            nodeCount,
+            cluster.parseOrDefault("machines", createIntegerParser(1, nodeCount), nodeCount),
+            cluster.parseOrDefault("cores", createIntegerParser(0, 1_024), 0),
+            Selection.ALL);
+    Selection seeds = new SelectionReader(spec).readOptional(cluster, "seeds");
+    if (seeds instanceof Selection.Random) {
+      throw cluster.getRequired("seeds").createError("must not be random");
+    }
+    return spec.withSeeds(seeds);
   }
 
   private static NetworkSpec readNetwork(YamlValue network) {

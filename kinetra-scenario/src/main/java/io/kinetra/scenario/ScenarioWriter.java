@@ -73,7 +73,11 @@ public final class ScenarioWriter {
                         .addIf(
                             scenario.cluster().coreCount() > 0,
                             "cores",
-                            scenario.cluster().coreCount()),
+                            scenario.cluster().coreCount())
+                        .addIf(
+                            !scenario.cluster().seeds().equals(Selection.ALL),
+                            "seeds",
+                            formatSelection(scenario.cluster().seeds())),
                 "network: " + formatNetwork(scenario.network()),
                 "config: " + config,
                 "workload: " + formatWorkload(scenario.workload())));

@@ -125,7 +125,7 @@ public final class NodeMain {
     List<String> seeds = plan.addresses().stream().map(NodeAddress::toString).toList();
     builder
         .bind(seeds.get(plan.node()))
-        .seeds(seeds)
+        .seeds(scenario.cluster().listSeedNodes().mapToObj(seeds::get).toList())
         .machine("machine-" + scenario.cluster().getMachine(plan.node()))
         .keyFile(plan.files().keyFile())
         .config(scenario.config())

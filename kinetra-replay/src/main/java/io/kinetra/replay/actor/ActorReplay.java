@@ -91,26 +91,38 @@ public final class ActorReplay {
     WallClock clock = new WallClock(WallClock.toInstant(originNanos), 0);
     long fromNanos = period.resolveFrom(clock);
     long toNanos = period.resolveTo(clock);
-    return run(
-        directories,
+    Function<SegmentHeader, Interval> periods =
         header -> {
           long offsetNanos = header.getWallOffsetNanos() - originNanos;
           return new Interval(
               fromNanos == Long.MIN_VALUE ? fromNanos : fromNanos - offsetNanos,
               toNanos == Long.MAX_VALUE ? toNanos : toNanos - offsetNanos);
-        });
+        };
+    List<RecordedProcess> dataRings = RecordingSet.scanDataRings(directories).processes();
+    return replayRecordings(
+        directories,
+        dataRings,
+        periods,
+        EarlyEndFinder.reportEarlyEnds(directories, dataRings, periods, warnings));
   }
 
   /** Replays what {@code periods} selects on the monotonic clock of each segment's process. */
   public ActorReport run(List<Path> directories, Function<SegmentHeader, Interval> periods)
       throws IOException {
-    List<ActivationResult> results = new ArrayList<>();
+    return replayRecordings(
+        directories, RecordingSet.scanDataRings(directories).processes(), periods, false);
+  }
 
-    boolean hasGap = false;
+  private ActorReport replayRecordings(
+      List<Path> directories,
+      List<RecordedProcess> dataRings,
+      Function<SegmentHeader, Interval> periods,
+      boolean hasEarlyEnd)
+      throws IOException {
+    List<ActivationResult> results = new ArrayList<>();
+    boolean hasGap = hasEarlyEnd;
     Map<ProcessKey, RecordedProcess> processesByKey = new LinkedHashMap<>();
-    RecordingSet.scanDataRings(directories)
-        .processes()
-        .forEach(process -> processesByKey.put(ProcessKey.of(process.getHeader()), process));
+    dataRings.forEach(process -> processesByKey.put(ProcessKey.of(process.getHeader()), process));
     List<BooleanSupplier> dataRingChecks = new ArrayList<>();
     for (List<ActorSegment> segments : findSegments(directories)) {
       SegmentHeader first = segments.get(0).header();

@@ -51,7 +51,8 @@ public record InferredScenario(
             "recorded",
             1,
             durationNanos,
-            new ClusterSpec(history.addresses().size(), history.getMachineCount()),
+            new ClusterSpec(history.addresses().size(), history.getMachineCount())
+                .withSeeds(ProcessFaultInference.inferSeeds(history, originNanos)),
             NetworkSpec.DEFAULT,
             history.processes().get(0).process().readConfig(CoreConfigKeys.ALL),
             inferWorkload(history, caveats),

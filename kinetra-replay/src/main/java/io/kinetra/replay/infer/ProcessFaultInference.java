@@ -1,5 +1,6 @@
 package io.kinetra.replay.infer;
 
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.replay.merge.ClusterHistory;
 import io.kinetra.replay.merge.Interval;
 import io.kinetra.replay.merge.ProcessHistory;
@@ -12,6 +13,7 @@ import io.kinetra.scenario.Selection;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the recorded processes' pauses, ends and restarts into faults. */
@@ -105,16 +107,6 @@ final class ProcessFaultInference {
                         + (end.timeNanos() == 0
                             ? " happened before the period"
                             : " is inferred from its peers alone")));
-    if (history.processes().stream()
-        .flatMap(process -> process.recoveries().stream())
-        .anyMatch(
-            recovery ->
-                recovery.isFounding()
-                    && isFault(recovery, history, originNanos)
-                    && hasDownNode(history, recovery.timeNanos()))) {
-      caveats.add(
-          "a recorded cluster init has no effect in the scenario while a node is down, since a scenario makes every node a seed");
-    }
     if (history.processesByNode().stream().anyMatch(ProcessFaultInference::endsInSilence)) {
       caveats.add(
           "a crash without a restart may be a freeze or a cut that outlasted the node's recording");
@@ -147,16 +139,32 @@ final class ProcessFaultInference {
     }
   }
 
-  private static boolean hasDownNode(ClusterHistory history, long timeNanos) {
-    return history.processesByNode().stream()
-        .filter(processes -> !processes.isEmpty())
-        .anyMatch(
-            processes ->
-                processes.stream()
-                    .noneMatch(
-                        process ->
-                            Math.min(process.launchNanos(), process.startNanos()) <= timeNanos
-                                && timeNanos < process.endNanos()));
+  /** No cluster is founded while a seed is down, so the scenario keeps such a node's real role. */
+  static Selection inferSeeds(ClusterHistory history, long originNanos) {
+    int nodeCount = history.addresses().size();
+    List<Integer> seeds = new ArrayList<>(IntStream.range(0, nodeCount).boxed().toList());
+    for (ProcessHistory founder : history.processes()) {
+      List<NodeAddress> recordedSeeds = founder.process().getHeader().process().seeds();
+      for (Recovery recovery : founder.recoveries()) {
+        if (recovery.isFounding() && isFault(recovery, history, originNanos)) {
+          seeds.removeIf(
+              node ->
+                  isDown(history, node, recovery.timeNanos())
+                      && !recordedSeeds.contains(history.addresses().get(node)));
+        }
+      }
+    }
+    return seeds.isEmpty() || seeds.size() == nodeCount
+        ? Selection.ALL
+        : new Selection.Nodes(seeds);
+  }
+
+  private static boolean isDown(ClusterHistory history, int node, long timeNanos) {
+    return history.processesByNode().get(node).stream()
+        .noneMatch(
+            process ->
+                Math.min(process.launchNanos(), process.startNanos()) <= timeNanos
+                    && timeNanos < process.endNanos());
   }
 
   /** The first founding is no fault, since the simulator founds its cluster by itself. */

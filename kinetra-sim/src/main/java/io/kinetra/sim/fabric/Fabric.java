@@ -43,7 +43,7 @@ public final class Fabric {
   private final List<NodeAddress> seeds;
 
   /** Spare nodes are no seeds, because no cluster is founded while a seed is silent. */
-  private int seedCount;
+  private List<NodeAddress> seedAddresses = List.of();
 
   private final NodeAddresses addresses;
 
@@ -115,7 +115,13 @@ public final class Fabric {
 
   /** Schedules the first process of each of the first {@code count} nodes; returns when all run. */
   public long scheduleStarts(int count) {
-    seedCount = count;
+    seedAddresses =
+        scenario
+            .cluster()
+            .listSeedNodes()
+            .filter(node -> node < count)
+            .mapToObj(seeds::get)
+            .toList();
     for (SimulatedNode node : nodes.subList(0, count)) {
       long startNanos =
           RandomStream.START_TIME
@@ -219,7 +225,7 @@ public final class Fabric {
   }
 
   List<NodeAddress> getSeeds() {
-    return List.copyOf(seeds.subList(0, seedCount));
+    return seedAddresses;
   }
 
   int getNodeCount() {

@@ -48,14 +48,20 @@ public final class ViewHistory {
   private Entry latest;
   private boolean hasForked;
   private final IntPredicate hasStoredView;
+  private final IntPredicate hasEmptyDisk;
   private final BitSet installers = new BitSet();
 
   /** The highest number among the first views of the nodes. A replay may lack the earlier ones. */
   private int maxEntryNumber;
 
   /** {@code hasStoredView} accepts the nodes that have restarted with the disk of a member. */
-  public ViewHistory(RunManifest manifest, Violations violations, IntPredicate hasStoredView) {
+  public ViewHistory(
+      RunManifest manifest,
+      Violations violations,
+      IntPredicate hasStoredView,
+      IntPredicate hasEmptyDisk) {
     this.hasStoredView = hasStoredView;
+    this.hasEmptyDisk = hasEmptyDisk;
     this.violations = violations;
     isExclusive = manifest.isExclusive();
     isReplay = manifest.transport().equals(RunManifest.REPLAY);
@@ -166,16 +172,21 @@ public final class ViewHistory {
   }
 
   /**
-   * A trace has no cluster ids, but a recovery follows a stored view, so its number exceeds 1.
-   * Neither the founder nor half of the last view may have come back with their disks.
+   * A trace has no cluster ids, but a recovery follows a stored view, so its number exceeds 1 and
+   * one of its members has a disk. A founding with a token floor begins above 1. Neither the
+   * founder nor half of the last view may have come back with their disks.
    */
   private boolean isNewFounding(int founder, Entry view) {
     int[] members =
         IntStream.range(0, installed.length)
             .filter(node -> latest.generations()[node] != 0)
             .toArray();
-    return view.number() == 1
-        && idsByNumber.containsKey(view.number())
+    boolean hasOnlyEmptyDisks =
+        IntStream.range(0, installed.length)
+            .filter(node -> node == founder || view.generations()[node] != 0)
+            .allMatch(hasEmptyDisk);
+    return (view.number() == 1 || hasOnlyEmptyDisks)
+        && view.number() <= latest.number()
         && Arrays.stream(installed).allMatch(entry -> entry == empty)
         && !hasStoredView.test(founder)
         && 2 * Arrays.stream(members).filter(hasStoredView).count() < members.length;
