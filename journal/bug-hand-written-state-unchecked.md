@@ -24,7 +24,7 @@ Five cases of `HandWrittenStateTest`, four of which were expected failures.
 
 ## Cost
 
-A starting node calls `restoreState` and `saveState` of each throwaway actor up to 18 times instead of once, or 274 if it
+A starting node calls `restoreState` and `saveState` of each throwaway actor up to 18 times instead of once, or 76 if it
 must invent a prefix.
 
 ## Follow-up

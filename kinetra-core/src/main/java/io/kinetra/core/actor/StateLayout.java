@@ -21,6 +21,9 @@ public record StateLayout(Schema schema, byte[] prefix, boolean isExtensible) {
   private static final int MAX_PREFIX_LENGTH = 8;
   private static final int MAX_VERSION = 32;
 
+  /** An actor may take an invented prefix for a length, and allocate that much. */
+  private static final int MAX_INVENTED_LENGTH = 2;
+
   /** Returns null if the actor shows no derived codec. */
   static @Nullable StateLayout probeKind(ActorKind<?, ?> kind) {
     try {
@@ -37,7 +40,7 @@ public record StateLayout(Schema schema, byte[] prefix, boolean isExtensible) {
       if (layout != null) {
         return layout;
       }
-      layout = probePrefixes(actor, new byte[MAX_PREFIX_LENGTH]);
+      layout = probePrefixes(actor, new byte[MAX_INVENTED_LENGTH]);
       return layout == null || layout.dependsOnPrefix(actor) ? null : layout;
     } catch (Throwable failure) {
       return null;
