@@ -48,6 +48,9 @@ A read-only disk does not store a generation. That matters only under `available
 | S7 | A fault of the name's new host; a bystander's fault between rare calls. `countsAnOutageFromTheFaultOfItsOwnHost` asserted the first, and now asserts the violation |
 | S9 | A host that answers little from the start of its slowness; another slow host of the machine; a short handler |
 
+**What then failed.** One of 1,000 seeds with 3 to 16 nodes, 81000001690. A node whose serial handler takes 151 ms, 60% of the time, refuses its own requests as
+`overloaded`, which is more than the bounded delay of S8. `open-failures/handler-host-refuses-own-calls.yaml` shows it on 2 of 16 seeds.
+
 **Failed attempt.** Treating the host of a parallel handler like any other node failed S3 in seed 81000000162: the first 925 ms handler runs on the loop, and a request ended 294 ms late.
 S8 allows that bounded delay, so this host keeps the allowance for its own deadlines, and no other.
 

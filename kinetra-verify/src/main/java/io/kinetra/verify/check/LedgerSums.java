@@ -96,7 +96,7 @@ final class LedgerSums {
    */
   boolean mayHaveOpenMessages(int second, long timeNanos) {
     long openCount = 0;
-    for (int sent = 0; sent <= second; sent++) {
+    for (int sent = second; sent >= 0 && openCount < MIN_BACKLOG_COUNT; sent--) {
       long acceptedCount =
           countersBySecond
               .getOrDefault(sent, new TreeMap<>())
