@@ -429,7 +429,7 @@ final class CheckpointSession implements ActorLocal {
     if (loaded.isOwner()) {
       confirmClaim();
     } else {
-      context.raiseFencingTokenFloor(loaded.fencingToken());
+      context.raiseFencingTokenFloor(Math.max(0, loaded.fencingToken()));
       context.stop();
     }
     return loaded.isOwner();

@@ -122,12 +122,12 @@ public interface CheckpointStore extends Application, FencedStore {
    *
    * @param isOwner false if another activation holds the claim
    * @param state null if there is no checkpoint or the caller is not the owner
-   * @param fencingToken the token of the activation that holds the claim
+   * @param fencingToken the token of the activation that holds the claim, or -1 if it is not named
    */
   record Loaded(boolean isOwner, byte @Nullable [] state, long fencingToken) {
-    /** Creates a result that does not name the claim's token. */
+    /** Creates a result that does not name the claim's token, which the default transfer needs. */
     public Loaded(boolean isOwner, byte @Nullable [] state) {
-      this(isOwner, state, 0);
+      this(isOwner, state, -1);
     }
   }
 
@@ -168,13 +168,18 @@ public interface CheckpointStore extends Application, FencedStore {
    *
    * <p>This default takes two steps, so a node refuses a store that does not override it. An
    * override may call it under a lock or in a transaction that excludes the loads and saves of all
-   * nodes.
+   * nodes, if {@link #load} names the claim's token.
    */
   default List<Boolean> transferAll(List<Transfer> transfers) throws Exception {
     List<Boolean> results = new ArrayList<>();
     for (Transfer transfer : transfers) {
       Writer writer = transfer.writer();
-      long token = load(new Writer(writer.kind(), writer.name(), 0)).fencingToken();
+      Loaded claim = load(new Writer(writer.kind(), writer.name(), 0));
+      long token = claim.isOwner() ? 0 : claim.fencingToken();
+      if (token < 0) {
+        throw new IllegalStateException(
+            "the default transferAll needs a load that returns the claim's fencingToken");
+      }
       results.add(
           (token == 0 || token == transfer.sourceToken() || token == writer.fencingToken())
               && load(writer).isOwner());

@@ -30,7 +30,7 @@ final class FirstSaves {
     boolean hasClaim;
 
     /** Null if the store has failed this row alone. */
-    @Nullable Loaded result = new Loaded(true, null);
+    @Nullable Loaded result = new Loaded(true, null, 0);
 
     Save(MovedWrite request) {
       this.request = request;
@@ -58,7 +58,7 @@ final class FirstSaves {
 
     void handleClaim(boolean isOwner) {
       isFinished = !isOwner;
-      result = isOwner ? result : new Loaded(false, null);
+      result = isOwner ? result : new Loaded(false, null, 0);
     }
 
     void handleLoaded(Loaded loaded) {

@@ -75,4 +75,29 @@ class OwnStoreTest {
                     new CheckpointStore.Transfer(5, successor))))
         .containsExactly(false, true);
   }
+
+  @Test
+  void transfersNoClaimWhoseTokenTheStoreDoesNotName() throws Exception {
+    InMemoryCheckpointStore rows = new InMemoryCheckpointStore();
+    CheckpointStore store =
+        new CheckpointStore() {
+          @Override
+          public Loaded load(Writer writer) {
+            Loaded loaded = rows.load(writer);
+            return new Loaded(loaded.isOwner(), loaded.state());
+          }
+
+          @Override
+          public boolean save(Write write) {
+            return rows.save(write);
+          }
+        };
+    CheckpointStore.Writer holder = new CheckpointStore.Writer("wallet", "a", 7);
+    store.load(holder);
+    CheckpointStore.Writer successor = new CheckpointStore.Writer("wallet", "a", 9);
+
+    assertThatThrownBy(() -> store.transferAll(List.of(new CheckpointStore.Transfer(5, successor))))
+        .hasMessageContaining("fencingToken");
+    assertThat(rows.load(holder).isOwner()).isTrue();
+  }
 }

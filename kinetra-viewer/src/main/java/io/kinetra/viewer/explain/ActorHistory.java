@@ -78,9 +78,12 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
 
   /** Returns the index of the activation that has answered {@code caller}, or -1. */
   int findActivation(ActorCaller caller) {
-    return activations.stream()
-        .filter(activation -> activation.kindName().equals(caller.actor().kindName()))
-        .mapToInt(activation -> findActivation(activation.host(), caller.fencingToken()))
+    String token = Long.toString(caller.fencingToken());
+    return IntStream.range(0, activations.size())
+        .filter(
+            i ->
+                activations.get(i).fencingToken().equals(token)
+                    && activations.get(i).kindName().equals(caller.actor().kindName()))
         .max()
         .orElse(-1);
   }

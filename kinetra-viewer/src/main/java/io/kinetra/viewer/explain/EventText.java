@@ -95,7 +95,8 @@ public final class EventText {
       case BLOCKED_PORT ->
           "a blocked " + (magnitude == 0 ? "control" : "data") + " port" + direction;
       case READ_ONLY_DISK -> "a read-only disk on " + sources;
-      case SLOW_HANDLER, SLOW_PARALLEL_HANDLER -> "a handler that takes " + formatSeconds((long) magnitude);
+      case SLOW_HANDLER, SLOW_PARALLEL_HANDLER ->
+          "a handler that takes " + formatSeconds((long) magnitude);
       case EMPTY_DISK -> "an empty disk on " + sources;
       case STALE_DISK -> "a stale disk on " + sources;
       case LEAVE -> "the start of a graceful stop on " + sources;

@@ -49,7 +49,7 @@ public final class Effects extends DataComponent {
     final String name;
     final boolean isAsync;
     final boolean isBatched;
-    final boolean returnsStates;
+    final boolean mayReturnLongResults;
     final int maxRunningCount;
     final ObjectLinkedOpenHashSet<Invocation> waiting = new ObjectLinkedOpenHashSet<>(0);
 
@@ -70,17 +70,19 @@ public final class Effects extends DataComponent {
       name = effect.name();
       isAsync = catalog.isAsyncEffect(name);
       isBatched = catalog.isBatchEffect(name);
-      returnsStates = name.startsWith(STORE_LOAD_PREFIX) || name.equals(Call.TRANSFER_EFFECT_NAME);
-      maxBatchCount = returnsStates ? 1 : MAX_BATCH_COUNT;
+      boolean returnsStates =
+          name.startsWith(STORE_LOAD_PREFIX) || name.equals(Call.TRANSFER_EFFECT_NAME);
+      mayReturnLongResults = returnsStates || !name.startsWith(Call.STORE_EFFECT_PREFIX);
+      maxBatchCount = mayReturnLongResults ? 1 : MAX_BATCH_COUNT;
       int defaultConcurrency = isAsync ? DEFAULT_ASYNC_CONCURRENCY : threadCount;
       maxRunningCount = effect.maxConcurrency() == 0 ? defaultConcurrency : effect.maxConcurrency();
     }
 
     /**
-     * A load's input does not show the size of its result, so the previous batch stands in for it.
+     * A call's input does not show the size of its result, so the previous batch stands in for it.
      */
     void observeResult(int callCount, EffectResult result) {
-      if (returnsStates) {
+      if (mayReturnLongResults) {
         long fittingCount = (long) callCount * MAX_BATCH_BYTES / Math.max(1, result.bytes().length);
         long count =
             result.isSuccess()
