@@ -8,8 +8,8 @@ matches, which all still ran.
 **Fix.** The host knows which watchers are actors, and a move that nobody asked for does not begin while there is one.
 
 **Rejected.** A watch could follow the move. But a watch is documented as that of one activation, and its watcher would miss the
-updates in between. Watches from outside the actors do not hold an actor: nearly all are the gateways', which renew them unnoticed,
-and they would stop the placement of every watched match.
+updates in between. Watches from outside the actors do not hold an actor: nearly all are the gateways', which would stop the
+placement of every watched match. Those [move with the actor](bug-watch-across-move.md).
 
 **Test.** `DrainStateTest.rebalancesNoActorThatAnotherActorWatches`, which fails without the fix.
 

@@ -80,7 +80,10 @@ public interface ActorSystem {
   /** Asks the name's host for its current owner. A lookup never starts an actor. */
   void lookup(ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback);
 
-  /** Observes the current activation of {@code target} until it ends or the watch is cancelled. */
+  /**
+   * Observes the current activation of {@code target} until it ends or the watch is cancelled.
+   * {@link Watcher} describes the effect of a move.
+   */
   <R> Cancellable watch(ActorRef<?, R> target, Watcher<R> watcher);
 
   /** Runs {@code task} once after {@code delayNanos}. */

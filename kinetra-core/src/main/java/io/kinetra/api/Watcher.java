@@ -1,8 +1,11 @@
 package io.kinetra.api;
 
-/** Receives the updates and the end of one activation. */
+/**
+ * Receives the updates and the end of one activation. A watch from outside the actors continues
+ * with the successor of an activation that moves with its state, unless its reference is pinned.
+ */
 public interface Watcher<R> {
-  /** Runs when the host has accepted the watch. */
+  /** Runs when the host has accepted the watch, and again for each successor. */
   default void onAttached(Owner owner) {}
 
   /** Receives a published update; {@code sequence} increases within one activation. */

@@ -39,6 +39,7 @@ import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
+import io.kinetra.core.wire.WatchMessages;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -290,6 +291,10 @@ public final class DataLoop implements Loop {
           case REFUSED, FAILED, BOUNCE, FLUSH, FLUSHED, SYNC, SYNCED -> {
             inbound.flush();
             router.handleMessage(slot, type.readBody(message));
+          }
+          case UPDATE -> {
+            inbound.flush();
+            actors.handleUpdate(slot, senderRefutation, WatchMessages.Update.read(message));
           }
           default -> {
             inbound.flush();

@@ -73,7 +73,8 @@ class DataMessageTest {
   private static List<Golden> listOtherMessages() {
     return List.of(
         new Golden(new WatchMessages.Update(1, 2, 3, PAYLOAD), false, "0d 01 02 03 5566"),
-        new Golden(new WatchMessages.Terminated(1), false, "0e 01"),
+        new Golden(new WatchMessages.Terminated(1, false), false, "0e 01"),
+        new Golden(new WatchMessages.Terminated(1, true), false, "0e 01 01"),
         new Golden(new WatchMessages.Unwatch(1), false, "0f 01"),
         new Golden(
             new HostingMessages.Migrated(HostingMessages.Answer.FAILED, KEY), true, "10 02 KEY"),

@@ -82,7 +82,7 @@ final class Topic<M, R> {
     }
   }
 
-  private void attachWatch(ActorSystem system) {
+  void attachWatch(ActorSystem system) {
     if (!isStopped) {
       watchOrTimer = system.watch(target.ref(), new Listener(system));
     }
@@ -99,6 +99,9 @@ final class Topic<M, R> {
 
     @Override
     public void onAttached(Owner owner) {
+      if (isAttached) {
+        handleActivationEnd(); // The watch has moved to a successor.
+      }
       retryDelayNanos = MIN_RETRY_DELAY_NANOS;
       isAttached = true;
       requestState(owner, FIRST_REFRESH_DELAY_NANOS);
@@ -129,8 +132,7 @@ final class Topic<M, R> {
       }
     }
 
-    @Override
-    public void onTerminated() {
+    private void handleActivationEnd() {
       refreshTimer.cancel();
       if (!isDetached) {
         isDetached = true;
@@ -141,8 +143,14 @@ final class Topic<M, R> {
                 new AtomicInteger(),
                 caller -> MessageWriter.writeDetached(target.actor())));
       }
+    }
+
+    @Override
+    public void onTerminated() {
+      handleActivationEnd();
       if (isAttached) {
-        // A move awaits the acknowledgement of this end, so the new watch travels with the state.
+        // A successor awaits the acknowledgement of this end, so the new watch can precede its
+        // start.
         attachWatch(system);
         return;
       }

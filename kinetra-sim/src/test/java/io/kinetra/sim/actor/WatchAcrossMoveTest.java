@@ -8,6 +8,7 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
@@ -16,9 +17,11 @@ import io.kinetra.sim.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A watcher outside the actors, such as a gateway, follows an actor that moves. */
 class WatchAcrossMoveTest {
@@ -47,8 +50,38 @@ class WatchAcrossMoveTest {
     }
   }
 
+  /** Publishes each message, and runs {@link #movedStartCallback} when it starts after a move. */
+  private final class Room implements Actor<Long, Long> {
+    @Override
+    public void onStart(ActorContext<Long, Long> context, StartReason reason) {
+      if (reason == StartReason.MIGRATED) {
+        moveCount++;
+        movedStartCallback.accept(context);
+      }
+    }
+
+    @Override
+    public void onMessage(ActorContext<Long, Long> context, Long value, Reply<Long> reply) {
+      context.publish(value);
+      reply.send(value);
+    }
+
+    @Override
+    public byte[] saveState() {
+      return new byte[0];
+    }
+  }
+
+  private final ActorKind<Long, Long> roomKind =
+      ActorKind.of("room", Codecs.LONG, Codecs.LONG, Room::new);
+  private final ActorRef<Long, Long> room = roomKind.getRef("a");
+  private Consumer<ActorContext<Long, Long>> movedStartCallback = context -> {};
+  private int moveCount;
+  private final List<Owner> owners = new ArrayList<>();
   private final SimulatedCluster cluster =
-      SimulatedCluster.builder(1, 3).addApplication(builder -> builder.addKind(MATCH)).start();
+      SimulatedCluster.builder(1, 3)
+          .addApplication(builder -> builder.addKind(MATCH).addKind(roomKind))
+          .start();
   private final List<Long> updates = new ArrayList<>();
   private int terminationCount;
 
@@ -63,20 +96,14 @@ class WatchAcrossMoveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A watch does not move with its actor",
-      withExceptions = AssertionError.class)
   void deliversTheResultToAWatcherThatLags() {
     assertResultArrives(5_000_000);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F39: only an actor's watch prevents a rebalancing move",
-      withExceptions = AssertionError.class)
   void endsNoWatchForARebalancingMove() {
     for (int index = 0; index < 3_000; index++) {
-      ActorRef<Long, Long> match = MATCH.getRef("m" + index);
+      ActorRef<Long, Long> match = roomKind.getRef("m" + index);
       cluster.create(1, match, Placement.LOCAL);
       cluster.execute(0, system -> watchMatch(system, match, Duration.ofHours(1).toNanos()));
     }
@@ -84,6 +111,81 @@ class WatchAcrossMoveTest {
     cluster.runFor(Duration.ofSeconds(90));
 
     assertThat(terminationCount).isZero();
+    assertThat(moveCount).isGreaterThan(1_000);
+    for (int index = 0; index < 3_000; index++) {
+      cluster.ask(2, roomKind.getRef("m" + index), (long) index);
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(updates).hasSize(3_000).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.1})
+  void deliversWhatEachSuccessorPublishesAsItStartsAndStops(double lossRate) {
+    movedStartCallback =
+        context -> {
+          context.publish(RESULT);
+          context.stop();
+        };
+    for (int index = 0; index < 200; index++) {
+      startWatchedRoom(roomKind.getRef("m" + index));
+    }
+
+    cluster.addLoss(lossRate);
+    cluster.leave(1).runFor(Duration.ofSeconds(10));
+
+    assertThat(updates).hasSize(200);
+    assertThat(terminationCount).isEqualTo(200);
+  }
+
+  @Test
+  void reportsASuccessorThatPublishesNothing() {
+    startWatchedRoom(room);
+
+    cluster.leave(1).runFor(Duration.ofSeconds(3));
+
+    assertThat(terminationCount).isZero();
+    assertThat(owners).hasSize(2);
+    assertThat(owners.get(1).fencingToken()).isGreaterThan(owners.get(0).fencingToken());
+  }
+
+  @Test
+  void followsAnActorThatReturnsAfterAFailedStart() {
+    movedStartCallback =
+        context -> {
+          if (moveCount == 1) {
+            throw new IllegalStateException("the first start after a move fails");
+          }
+        };
+    startWatchedRoom(room);
+
+    cluster.leave(1).runFor(Duration.ofSeconds(10)).ask(2, room, RESULT);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(moveCount).isGreaterThan(1);
+    assertThat(updates).containsExactly(RESULT);
+    assertThat(terminationCount).isZero();
+  }
+
+  @Test
+  void endsThePinnedWatchOfAnActorThatMoves() {
+    movedStartCallback = context -> context.publish(RESULT);
+    startWatchedRoom(room);
+    ActorRef<Long, Long> pinned = room.pinTo(owners.get(0).fencingToken());
+    cluster.execute(0, system -> watchMatch(system, pinned, Duration.ofHours(1).toNanos()));
+
+    cluster.runFor(Duration.ofSeconds(1)).leave(1).runFor(Duration.ofSeconds(3));
+
+    assertThat(updates).containsExactly(RESULT);
+    assertThat(terminationCount).isOne();
+  }
+
+  private void startWatchedRoom(ActorRef<Long, Long> target) {
+    int ownerCount = owners.size();
+    cluster.create(1, target, Placement.LOCAL);
+    cluster.execute(0, system -> watchMatch(system, target, Duration.ofHours(1).toNanos()));
+    cluster.runUntil(
+        "the watch is attached", Duration.ofSeconds(1), () -> owners.size() > ownerCount);
   }
 
   private void assertResultArrives(long renewalDelayNanos) {
@@ -99,6 +201,11 @@ class WatchAcrossMoveTest {
     system.watch(
         match,
         new Watcher<>() {
+          @Override
+          public void onAttached(Owner owner) {
+            owners.add(owner);
+          }
+
           @Override
           public void onUpdate(long fencingToken, long sequence, Long value) {
             updates.add(value);

@@ -152,7 +152,6 @@ final class Activations extends DataComponent {
     actor.hostedKind.failureCount += reason == StopReason.FAILED ? 1 : 0;
     emitEvent(
         events, actor, reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED, reason);
-    subscriptions.terminate(actor);
     actor.hasLostName = reason == StopReason.LOST;
     InputSource.cancelAll(
         actor,
@@ -178,9 +177,12 @@ final class Activations extends DataComponent {
       refuseMessages(
           actor, new Outcome.Refused<>(Refusal.START_FAILED, cause == null ? "" : cause));
     }
+    List<BufferedMessage> messages =
+        subscriptions.terminate(actor, /* isMoving= */ nextState != null && actor.isRegistered());
     completeStart(actor, Refusal.START_FAILED);
     notifyStartListeners(actor);
-    departures.handleEnd(actor, nextState, hasFailed ? null : cause, takeMessages(actor));
+    messages.addAll(takeMessages(actor));
+    departures.handleEnd(actor, nextState, hasFailed ? null : cause, messages);
   }
 
   /** Refuses what is left in the mailbox of an actor that has ended. */

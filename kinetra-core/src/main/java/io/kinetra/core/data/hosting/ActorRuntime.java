@@ -152,12 +152,17 @@ public final class ActorRuntime extends DataComponent {
     scheduler.execute(task);
   }
 
-  /** Handles a message for a watch, a move, the quarantine or this host's registrations. */
+  public void handleUpdate(int slot, int refutation, WatchMessages.Update update) {
+    watches.handleUpdate(slot, refutation, update);
+  }
+
+  /**
+   * Handles any other message for a watch, or one for a move, the quarantine or this host's
+   * registrations.
+   */
   public void handleMessage(int slot, DataMessage message) {
     switch (message.type()) {
-      case UPDATE -> watches.handleUpdate(slot, (WatchMessages.Update) message);
-      case TERMINATED ->
-          watches.handleTermination(slot, ((WatchMessages.Terminated) message).watchId());
+      case TERMINATED -> watches.handleTermination(slot, (WatchMessages.Terminated) message);
       case UNWATCH -> subscriptions.remove(slot, ((WatchMessages.Unwatch) message).watchId());
       case GRANT -> registrar.handleGrant(slot, (RegistryMessages.Grant) message);
       case DENY -> registrar.handleDeny(slot, (RegistryMessages.Deny) message);

@@ -1,6 +1,5 @@
 package io.kinetra.core.data.hosting;
 
-import io.kinetra.api.Codecs;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.data.DataComponent;
@@ -17,6 +16,7 @@ import io.kinetra.core.data.registry.Resolution;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.WatchMessages;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +93,9 @@ public final class Deliveries extends DataComponent {
             buffered.hasCaller(cluster.getView()));
     if (isForHandler(actor, message.envelope)) {
       mailboxes.addBuffered(actor, message, buffered.receivedNanos());
+    } else if (message.envelope.id() == WatchMessages.MOVED_WATCH_ENVELOPE_ID) {
+      // Before the start callback, which may publish. At the limit, the renewal is refused too.
+      boolean unused = subscriptions.tryAdd(message.callerSlot, message.envelope);
     } else {
       refuseIfSet(message.callerSlot, message.envelope, answerWithoutHandler(actor, message));
     }
@@ -308,11 +311,7 @@ public final class Deliveries extends DataComponent {
       return Refusal.ALREADY_EXISTS;
     }
     if (envelope.type() == DataMessageType.WATCH
-        && !subscriptions.tryAdd(
-            envelope.key(),
-            message.callerSlot,
-            Codecs.fromBytes(Codecs.LONG, envelope.payload()),
-            envelope.hasFlag(Envelope.FROM_ACTOR))) {
+        && !subscriptions.tryAdd(message.callerSlot, envelope)) {
       return Refusal.OVERLOADED;
     }
     responder.sendOwner(actor, message.callerSlot, envelope);

@@ -1,16 +1,21 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.api.Codecs;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.data.routing.Responder;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.WatchMessages;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The host's side of {@code watch}. It is kept apart so that an unwatched actor pays nothing. */
@@ -34,11 +39,15 @@ final class Subscriptions extends DataComponent {
     /** Those of {@link #subscribers} that are actors. */
     final ObjectLinkedOpenHashSet<Subscriber> actors = new ObjectLinkedOpenHashSet<>(0);
 
+    /** Those of {@link #subscribers} whose references are pinned to this activation. */
+    final ObjectLinkedOpenHashSet<Subscriber> pinned = new ObjectLinkedOpenHashSet<>(0);
+
     long sequence;
   }
 
   private final UpdateSender updates;
   private final int maxSubscriberCount;
+  private final long moveTimeoutNanos;
   private final Object2ObjectOpenHashMap<ActorKey, Topic> topics = new Object2ObjectOpenHashMap<>();
   private final Object2ObjectLinkedOpenHashMap<Subscriber, Topic> topicsBySubscriber =
       new Object2ObjectLinkedOpenHashMap<>();
@@ -47,17 +56,22 @@ final class Subscriptions extends DataComponent {
     super(context);
     updates = new UpdateSender(context, responder);
     maxSubscriberCount = config.get(DataConfig.MAX_PENDING_REQUESTS);
+    moveTimeoutNanos = Watches.MOVE_TIMEOUT_FACTOR * config.get(DataConfig.REQUEST_TIMEOUT);
   }
 
-  boolean tryAdd(ActorKey key, int slot, long watchId, boolean isActor) {
+  /** Adds the watcher that sent {@code watch} from {@code slot}, unless it is present. */
+  boolean tryAdd(int slot, Envelope watch) {
+    Subscriber subscriber = new Subscriber(slot, Codecs.fromBytes(Codecs.LONG, watch.payload()));
     if (topicsBySubscriber.size() >= maxSubscriberCount) {
-      return false;
+      return topicsBySubscriber.containsKey(subscriber);
     }
-    Subscriber subscriber = new Subscriber(slot, watchId);
-    Topic topic = topics.computeIfAbsent(key, unused -> new Topic());
+    Topic topic = topics.computeIfAbsent(watch.key(), unused -> new Topic());
     topic.subscribers.add(subscriber);
-    if (isActor) {
+    if (watch.hasFlag(Envelope.FROM_ACTOR)) {
       topic.actors.add(subscriber);
+    }
+    if (watch.pinnedToken() != 0) {
+      topic.pinned.add(subscriber);
     }
     topicsBySubscriber.put(subscriber, topic);
     return true;
@@ -70,6 +84,7 @@ final class Subscriptions extends DataComponent {
     if (topic != null) {
       topic.subscribers.remove(subscriber);
       topic.actors.remove(subscriber);
+      topic.pinned.remove(subscriber);
     }
   }
 
@@ -95,15 +110,36 @@ final class Subscriptions extends DataComponent {
     }
   }
 
-  /** Tells the watchers of {@code publisher} that it has ended. */
-  void terminate(HostedActor publisher) {
+  /**
+   * Tells the watchers of {@code publisher} that it has ended. If {@code isMoving}, it returns the
+   * messages that subscribe the unpinned watchers outside the actors to the successor.
+   */
+  List<BufferedMessage> terminate(HostedActor publisher, boolean isMoving) {
+    List<BufferedMessage> movedWatches = new ArrayList<>(0);
     Topic topic = topics.isEmpty() ? null : topics.remove(publisher.getKey());
     if (topic != null) {
       for (Subscriber subscriber : topic.subscribers) {
         topicsBySubscriber.remove(subscriber);
-        updates.sendTermination(publisher, subscriber.slot(), subscriber.watchId());
+        boolean isWatchMoving =
+            isMoving && !topic.actors.contains(subscriber) && !topic.pinned.contains(subscriber);
+        updates.sendTermination(publisher, subscriber.slot(), subscriber.watchId(), isWatchMoving);
+        if (isWatchMoving) {
+          movedWatches.add(createMovedWatch(publisher.getKey(), subscriber));
+        }
       }
     }
+    return movedWatches;
+  }
+
+  private BufferedMessage createMovedWatch(ActorKey key, Subscriber subscriber) {
+    long id = WatchMessages.MOVED_WATCH_ENVELOPE_ID;
+    byte[] payload = Codecs.toBytes(Codecs.LONG, subscriber.watchId());
+    int timeoutMillis = (int) (moveTimeoutNanos / 1_000_000);
+    return new BufferedMessage(
+        subscriber.slot(),
+        cluster.getView().getGeneration(subscriber.slot()),
+        new Envelope(DataMessageType.WATCH, id, 0, id, timeoutMillis, 0, 0, key, payload),
+        time.getNowNanos());
   }
 
   /** Removes the watchers on members that {@code previous} had and the current view lacks. */

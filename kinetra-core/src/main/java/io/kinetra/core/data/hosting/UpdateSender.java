@@ -34,6 +34,7 @@ final class UpdateSender extends DataComponent {
     final HostedActor publisher;
     WatchMessages.Update update;
     @Nullable Cancellable endTimer;
+    boolean isMoving;
 
     Unsent(HostedActor publisher, WatchMessages.Update update) {
       this.publisher = publisher;
@@ -83,13 +84,16 @@ final class UpdateSender extends DataComponent {
   }
 
   /** Ends a watch after its last update. */
-  void sendTermination(HostedActor publisher, int slot, long watchId) {
+  void sendTermination(HostedActor publisher, int slot, long watchId, boolean isMoving) {
     Unsent unsent = queues.containsKey(slot) ? queues.get(slot).get(watchId) : null;
     if (unsent == null || !publisher.isRegistered()) {
-      terminateNow(publisher, slot, watchId);
+      terminateNow(publisher, slot, watchId, isMoving);
     } else {
+      unsent.isMoving = isMoving;
       unsent.endTimer =
-          time.scheduleAfter(MAX_END_DELAY_NANOS, () -> terminateNow(publisher, slot, watchId));
+          time.scheduleAfter(
+              MAX_END_DELAY_NANOS,
+              () -> terminateNow(publisher, slot, watchId, /* isMoving= */ false));
     }
   }
 
@@ -115,8 +119,8 @@ final class UpdateSender extends DataComponent {
     }
   }
 
-  private void terminateNow(HostedActor publisher, int slot, long watchId) {
-    responder.sendAnswer(publisher, slot, new WatchMessages.Terminated(watchId));
+  private void terminateNow(HostedActor publisher, int slot, long watchId, boolean isMoving) {
+    responder.sendAnswer(publisher, slot, new WatchMessages.Terminated(watchId, isMoving));
     discardWatch(slot, watchId);
   }
 
@@ -147,7 +151,7 @@ final class UpdateSender extends DataComponent {
       if (unsent.endTimer == null) {
         discardWatch(slot, watchId);
       } else {
-        terminateNow(unsent.publisher, slot, watchId);
+        terminateNow(unsent.publisher, slot, watchId, unsent.isMoving);
       }
     }
     queues.remove(slot);

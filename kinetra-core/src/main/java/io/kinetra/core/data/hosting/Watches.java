@@ -3,6 +3,7 @@ package io.kinetra.core.data.hosting;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
+import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Watch;
@@ -17,8 +18,16 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** The watcher's side of {@code watch}. */
+/**
+ * The watcher's side of {@code watch}. A watch that moves is subscribed to the successor before
+ * that starts. It is attached by the successor's first update, or else by a renewal: a new request
+ * with the same watch id, whose failure ends the watch.
+ */
 final class Watches extends DataComponent {
+  /** The timeout of a moving watch, as a multiple of {@code actor.request_timeout}. */
+  static final int MOVE_TIMEOUT_FACTOR = 5;
+
+  private static final long RENEWAL_RETRY_NANOS = 100_000_000;
   private static final int NOT_ATTACHED = -1;
   private static final long RETRY_NANOS = 10_000_000;
 
@@ -33,6 +42,15 @@ final class Watches extends DataComponent {
 
     final Watch<?> watch;
     int attachedSlot = NOT_ATTACHED;
+
+    /** Whether the watch is between an activation and its successor. */
+    boolean isMoving;
+
+    /** The request whose outcome attaches or ends the watch; earlier ones are obsolete. */
+    @Nullable Call<?> pendingRequest;
+
+    /** Until when a renewal is repeated after a transient refusal. */
+    long retryDeadlineNanos;
 
     /** The newest update, while the watcher's mailbox has no room for it. */
     @Nullable HeldUpdate heldUpdate;
@@ -51,18 +69,53 @@ final class Watches extends DataComponent {
       }
     }
 
+    void sendRequest(long requestTimeoutNanos) {
+      Call<?> request = new Call<>(Call.Type.WATCH, watch.getTarget(), requestTimeoutNanos);
+      request.payload = Codecs.toBytes(Codecs.LONG, watchId);
+      request.caller = owner;
+      request.listener = this::handleOutcome;
+      pendingRequest = request;
+      router.sendRequest(request);
+    }
+
+    void handleMove() {
+      attachedSlot = NOT_ATTACHED;
+      isMoving = true;
+      retryDeadlineNanos = time.getNowNanos() + timeoutNanos;
+      deliverHeldUpdate();
+      sendRequest(MOVE_TIMEOUT_FACTOR * timeoutNanos);
+    }
+
+    void attach(int slot, Owner target) {
+      attachedSlot = slot;
+      isMoving = false;
+      pendingRequest = null;
+      mailboxes.add(owner, new Input.WatchChange(watch, target));
+    }
+
     void handleOutcome(Call<?> request) {
-      if (!(request.outcome instanceof Outcome.Ok<?> ok)) {
+      if (!request.equals(pendingRequest)) {
+        if (request.outcome instanceof Outcome.Ok && !attachments.containsKey(watchId)) {
+          sendUnwatch(request.slot, watchId);
+        }
+      } else if (isMoving && isTransient(request) && time.getNowNanos() < retryDeadlineNanos) {
+        time.scheduleAfter(RENEWAL_RETRY_NANOS, () -> repeatRenewal(request));
+      } else if (!(request.outcome instanceof Outcome.Ok<?> ok)) {
         if (request.outcome instanceof Outcome.Unknown
             && cluster.getView().isOccupied(request.slot)) {
           sendUnwatch(request.slot, watchId); // The host may have attached it.
         }
         terminate();
       } else if (attachments.containsKey(watchId)) {
-        attachedSlot = request.slot;
-        mailboxes.add(owner, new Input.WatchChange(watch, (Owner) ok.value()));
+        attach(request.slot, (Owner) ok.value());
       } else {
         sendUnwatch(request.slot, watchId);
+      }
+    }
+
+    private void repeatRenewal(Call<?> refused) {
+      if (refused.equals(pendingRequest) && attachments.containsKey(watchId)) {
+        sendRequest(MOVE_TIMEOUT_FACTOR * timeoutNanos);
       }
     }
 
@@ -105,6 +158,7 @@ final class Watches extends DataComponent {
     }
 
     void terminate() {
+      pendingRequest = null;
       deliverHeldUpdate();
       removeFromOwner();
       attachments.remove(watchId);
@@ -141,18 +195,22 @@ final class Watches extends DataComponent {
     watch.setRegistration(attachment);
     if (canSend && !watch.isRefused && attachments.size() < maxWatchCount) {
       attachments.put(attachment.watchId, attachment);
-      Call<?> request = new Call<>(Call.Type.WATCH, watch.getTarget(), timeoutNanos);
-      request.payload = Codecs.toBytes(Codecs.LONG, attachment.watchId);
-      request.caller = watcher;
-      request.listener = attachment::handleOutcome;
-      router.sendRequest(request);
+      attachment.sendRequest(timeoutNanos);
     } else {
       attachment.terminate();
     }
   }
 
-  void handleUpdate(int slot, WatchMessages.Update update) {
+  private static boolean isTransient(Call<?> request) {
+    return request.outcome instanceof Outcome.Refused<?> refused
+        && (refused.reason() == Refusal.OVERLOADED || refused.reason() == Refusal.UNAVAILABLE);
+  }
+
+  void handleUpdate(int slot, int refutation, WatchMessages.Update update) {
     Attachment attachment = attachments.get(update.watchId());
+    if (attachment != null && attachment.isMoving) {
+      attachment.attach(slot, cluster.createOwner(slot, refutation, update.token()));
+    }
     if (attachment == null || attachment.attachedSlot != slot) {
       sendUnwatch(slot, update.watchId()); // The host attached after the request had timed out.
     } else {
@@ -160,9 +218,14 @@ final class Watches extends DataComponent {
     }
   }
 
-  void handleTermination(int slot, long watchId) {
-    Attachment attachment = attachments.get(watchId);
-    if (attachment != null && attachment.attachedSlot == slot) {
+  void handleTermination(int slot, WatchMessages.Terminated message) {
+    Attachment attachment = attachments.get(message.watchId());
+    if (attachment == null || !(attachment.isMoving || attachment.attachedSlot == slot)) {
+      return;
+    }
+    if (message.isMoving()) {
+      attachment.handleMove();
+    } else {
       attachment.terminate();
     }
   }
