@@ -69,7 +69,7 @@ async function callUntilConfirmed(client, method, body) {
   }
 }
 
-test("an older message never overwrites a confirmed call (expected to fail; nothing orders a client's connections)", async (context) => {
+test("an older message never overwrites a confirmed call", async (context) => {
   const proxy = await startProxy();
   const client = new KinetraClient({
     urls: [`http://127.0.0.1:${PROXY_PORT}`],
@@ -95,9 +95,5 @@ test("an older message never overwrites a confirmed call (expected to fail; noth
     await sleep(100);
     directionX = await callUntilConfirmed(client, "show");
   }
-  assert.throws(
-    () => assert.notEqual(directionX, -1, "an older message was handled last"),
-    assert.AssertionError,
-    "it passes; make it an ordinary test",
-  );
+  assert.notEqual(directionX, -1, "an older message was handled last");
 });

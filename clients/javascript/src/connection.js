@@ -1,7 +1,7 @@
 import { addJsonForm } from "./fence.js";
 import { parseJson, stringifyJson } from "./json.js";
 
-/** @import { ClosingMessage, GatewaysMessage, Outcome, Refused, ResultMessage, Socket, WatchMessage } from "./types.js" */
+/** @import { ClosingMessage, GatewaysMessage, LateMessage, Outcome, Refused, ResultMessage, Socket, WatchMessage } from "./types.js" */
 
 /**
  * @typedef {object} ConnectionListener
@@ -14,6 +14,12 @@ import { parseJson, stringifyJson } from "./json.js";
 
 const CHECKS_PER_SILENCE_TIMEOUT = 4;
 
+/** The share of the time until the closing check that a deadline uses; timers can be early. */
+const DEADLINE_SHARE = 0.95;
+
+/** How much faster than the gateway's clock the client's may run. */
+const MAX_CLOCK_DRIFT = 0.0002;
+
 /** Before it closes with this code, a gateway answers every request that it has accepted. */
 const UNAVAILABLE_CLOSE_CODE = 4503;
 
@@ -21,7 +27,11 @@ const UNAVAILABLE_CLOSE_CODE = 4503;
 const LAST_PART_FLAG = 1;
 const UPDATE_STREAM_FLAG = 2;
 
-/** One WebSocket: it matches results to requests, and closes itself when the gateway is silent. */
+/**
+ * One WebSocket: it matches results to requests, and closes itself when the gateway is silent. Each
+ * message has a deadline before which that does not happen, so the gateway can tell which messages
+ * may have been overtaken through another connection.
+ */
 export class Connection {
   #socket;
   #listener;
@@ -34,6 +44,12 @@ export class Connection {
   #tellCount = 0;
   #readTellCount = Infinity;
   #silentCheckCount = 0;
+  #checkIntervalMillis;
+  #lastCheckMillis = performance.now();
+  /** The latest deadline that was sent, on the client's clock. */
+  #deadlineMillis = 0;
+  /** @type {{ gatewayMillis: number, clientMillis: number } | undefined} */
+  #clockSample;
   #isOpen = false;
   #isClosed = false;
   #closesWhenIdle = false;
@@ -46,10 +62,8 @@ export class Connection {
   constructor(socket, silenceTimeoutMillis, listener) {
     this.#socket = socket;
     this.#listener = listener;
-    this.#heartbeat = setInterval(
-      () => this.#checkSilence(),
-      silenceTimeoutMillis / CHECKS_PER_SILENCE_TIMEOUT,
-    );
+    this.#checkIntervalMillis = silenceTimeoutMillis / CHECKS_PER_SILENCE_TIMEOUT;
+    this.#heartbeat = setInterval(() => this.#checkSilence(), this.#checkIntervalMillis);
     socket.addEventListener("open", () => {
       this.#isOpen = true;
       this.#silentCheckCount = 0;
@@ -79,7 +93,44 @@ export class Connection {
 
   /** @param {object} message */
   #send(message) {
-    this.#socket.send(stringifyJson(message));
+    const nowMillis = performance.now();
+    const remainingMillis =
+      Math.max(0, this.#lastCheckMillis + this.#checkIntervalMillis - nowMillis) +
+      Math.max(0, CHECKS_PER_SILENCE_TIMEOUT - this.#silentCheckCount) * this.#checkIntervalMillis;
+    const deadlineMillis = nowMillis + DEADLINE_SHARE * remainingMillis;
+    const deadline = this.#toGatewayMillis(deadlineMillis);
+    if (Number.isSafeInteger(deadline)) {
+      this.#deadlineMillis = Math.max(this.#deadlineMillis, deadlineMillis);
+      this.#socket.send(stringifyJson({ ...message, deadline }));
+    } else {
+      this.#socket.send(stringifyJson(message));
+    }
+  }
+
+  /**
+   * Notes that the gateway's clock for this connection has reached `gatewayMillis`.
+   *
+   * @param {number} gatewayMillis
+   */
+  handleClock(gatewayMillis) {
+    const clientMillis = performance.now();
+    if (gatewayMillis > this.#toGatewayMillis(clientMillis)) {
+      this.#clockSample = { gatewayMillis, clientMillis };
+    }
+  }
+
+  /**
+   * Returns a lower bound on the gateway's clock at `clientMillis`.
+   *
+   * @param {number} clientMillis
+   */
+  #toGatewayMillis(clientMillis) {
+    const sample = this.#clockSample;
+    return sample === undefined
+      ? -Infinity
+      : Math.floor(
+          sample.gatewayMillis + (clientMillis - sample.clientMillis) * (1 - MAX_CLOCK_DRIFT),
+        );
   }
 
   /**
@@ -149,7 +200,11 @@ export class Connection {
   /** Counts checks instead of time, so that a paused page does not blame the gateway. */
   #checkSilence() {
     this.#silentCheckCount++;
-    if (this.#silentCheckCount > CHECKS_PER_SILENCE_TIMEOUT) {
+    this.#lastCheckMillis = performance.now();
+    if (
+      this.#silentCheckCount > CHECKS_PER_SILENCE_TIMEOUT &&
+      this.#lastCheckMillis >= this.#deadlineMillis
+    ) {
       this.close("the gateway is silent");
     } else if (this.#silentCheckCount === 2 && this.#isOpen) {
       this.#send({ op: "ping", id: 0 });
@@ -175,12 +230,15 @@ export class Connection {
       return;
     }
     this.#silentCheckCount = 0;
-    /** @type {ResultMessage | WatchMessage | GatewaysMessage | ClosingMessage} */
+    /** @type {ResultMessage | WatchMessage | GatewaysMessage | LateMessage | ClosingMessage} */
     const message = parseJson(text);
     if (message.op === "update" || message.op === "detached" || message.op === "ended") {
       this.#listener.onWatchMessage(message);
     } else if (message.op === "gateways") {
       this.#listener.onGateways(message.other_gateways);
+    } else if (message.op === "late") {
+      this.handleClock(message.clock);
+      this.#send({ op: "ping", id: 0 });
     } else if (message.op === "closing") {
       this.#readTellCount = message.tell_count;
     } else if (message.op === "result") {

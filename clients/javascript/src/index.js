@@ -356,6 +356,7 @@ export class KinetraClient {
       const otherUrls = this.#options.discoversGateways ? hello?.other_gateways : [];
       this.#gateways.handleHello(hello?.gateway);
       this.#gateways.addNamedUrls(otherUrls ?? []);
+      connection.handleClock(0);
       this.#readyConnection = connection;
       this.#failureCount = 0;
       this.#filtersByActor.forEach((filter, actor) => this.#sendWatch(actor, filter));

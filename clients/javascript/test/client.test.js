@@ -6,7 +6,7 @@ import { WebSocket, WebSocketServer } from "ws";
 import { GatewayList } from "../src/gateways.js";
 import { KinetraClient } from "../src/index.js";
 
-/** @typedef {{ op: string, id?: number, token?: string, body?: unknown }} Request */
+/** @typedef {{ op: string, id?: number, token?: string, body?: unknown, deadline?: number }} Request */
 
 /** Above 2^53, where neighbouring integers are equal as JavaScript numbers. */
 const TOKEN = 2n ** 60n;
@@ -129,6 +129,25 @@ test("renews a watch on the next gateway and never goes back", async (context) =
   second.sendUpdate(TOKEN + 1n, 3, "later");
   await waitUntil(() => events.includes("later"));
   assert.deepEqual(events, ["old activation", "successor", "detached", "later"]);
+});
+
+test("sends deadlines on the gateway's clock, and pings when one was missed", async (context) => {
+  const { first, client } = await startFixture(context, { silenceTimeoutMillis: 40_000 });
+  await waitUntil(() => client.isConnected);
+  const [socket] = first.server.clients;
+  assert.ok(socket);
+  client.tell("match/a", "move");
+  const { deadline = NaN } = await first.takeRequest();
+  assert.ok(deadline > 30_000 && deadline < 3_600_000, `deadline=${deadline}`);
+
+  // The second clock was delayed on its way, so the first stays the better bound.
+  for (const clock of [3_600_000, 1]) {
+    const received = once(socket, "message");
+    first.send({ op: "late", clock });
+    const ping = JSON.parse(String((await received)[0]));
+    assert.equal(ping.op, "ping");
+    assert.ok(ping.deadline > 3_630_000, `deadline=${ping.deadline}`);
+  }
 });
 
 test("fences updates by replies, and replies by updates", async (context) => {

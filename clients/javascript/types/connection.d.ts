@@ -12,7 +12,11 @@ export type ConnectionListener = {
      */
     onClose: () => void;
 };
-/** One WebSocket: it matches results to requests, and closes itself when the gateway is silent. */
+/**
+ * One WebSocket: it matches results to requests, and closes itself when the gateway is silent. Each
+ * message has a deadline before which that does not happen, so the gateway can tell which messages
+ * may have been overtaken through another connection.
+ */
 export declare class Connection {
     #private;
     /**
@@ -27,6 +31,12 @@ export declare class Connection {
      * @param {object} message
      */
     sendTell(message: object): void;
+    /**
+     * Notes that the gateway's clock for this connection has reached `gatewayMillis`.
+     *
+     * @param {number} gatewayMillis
+     */
+    handleClock(gatewayMillis: number): void;
     /**
      * Sends a request. `callback` runs once, in the order of the gateway's messages.
      *

@@ -114,6 +114,10 @@ export type GatewaysMessage = {
     op: "gateways";
     other_gateways: string[];
 };
+export type LateMessage = {
+    op: "late";
+    clock: number;
+};
 export type ClosingMessage = {
     op: "closing";
     tell_count: number;
@@ -190,6 +194,7 @@ export type Hello = {
  * @typedef {{ op: "update", actor: string, fencing_token: string, sequence: number, value: unknown }
  *   | { op: "detached", actor: string } | { op: "ended", actor: string } & Refused} WatchMessage
  * @typedef {{ op: "gateways", other_gateways: string[] }} GatewaysMessage
+ * @typedef {{ op: "late", clock: number }} LateMessage
  * @typedef {{ op: "closing", tell_count: number }} ClosingMessage
  * @typedef {{ caller: string, gateway?: string, other_gateways?: string[] }} Hello
  */

@@ -12,6 +12,9 @@ public final class ClientMessage {
   /** The id of a message that wants no result unless it is refused. */
   public static final long NO_ID = -1;
 
+  /** The deadline of a message that has none. */
+  public static final long NO_DEADLINE = -1;
+
   private static final List<String> FIELD_NAMES =
       List.of(
           "id",
@@ -23,10 +26,13 @@ public final class ClientMessage {
           "player",
           "watch_gateways",
           "accept_parts",
-          "count_tells");
+          "count_tells",
+          "deadline");
 
   private int seenFields;
+  private int length;
   private long id = NO_ID;
+  private long deadlineMillis = NO_DEADLINE;
   private String operation = "";
   private String actor = "";
   private String method = "";
@@ -39,6 +45,7 @@ public final class ClientMessage {
 
   /** Reads {@code json}. After a {@link RefusedException}, the fields before the error are set. */
   public void read(byte[] json) {
+    length = json.length;
     // Jackson would decode UTF-16 too, but then it has no byte offsets for the body.
     if (json.length < 2 || json[0] <= 0 || json[1] == 0) {
       throw new RefusedException(Reason.MALFORMED, "a message must be one JSON object in UTF-8");
@@ -69,7 +76,8 @@ public final class ClientMessage {
     }
     parser.nextToken();
     switch (name) {
-      case "id" -> id = readId(parser);
+      case "id" -> id = readNonNegative(parser);
+      case "deadline" -> deadlineMillis = readNonNegative(parser);
       case "op" -> operation = readText(parser);
       case "actor" -> actor = readText(parser);
       case "method" -> method = readText(parser);
@@ -87,9 +95,10 @@ public final class ClientMessage {
     }
   }
 
-  private static long readId(JsonParser parser) throws IOException {
+  private static long readNonNegative(JsonParser parser) throws IOException {
     if (parser.currentToken() != JsonToken.VALUE_NUMBER_INT || parser.getLongValue() < 0) {
-      throw new RefusedException(Reason.MALFORMED, "id must be a non-negative integer");
+      throw new RefusedException(
+          Reason.MALFORMED, parser.currentName() + " must be a non-negative integer");
     }
     return parser.getLongValue();
   }
@@ -110,6 +119,16 @@ public final class ClientMessage {
 
   public long getId() {
     return id;
+  }
+
+  /** Returns the length of the JSON in bytes. */
+  public int getLength() {
+    return length;
+  }
+
+  /** Returns the time on the connection's clock before which the client does not fail over. */
+  public long getDeadlineMillis() {
+    return deadlineMillis;
   }
 
   public String getOperation() {

@@ -91,6 +91,15 @@ public final class MessageWriter {
         });
   }
 
+  /** Returns the message that asks a client for one within its deadline. */
+  public static byte[] writeLate(long clockMillis) {
+    return writeObject(
+        generator -> {
+          generator.writeStringField("op", "late");
+          generator.writeNumberField("clock", clockMillis);
+        });
+  }
+
   /** Returns the last message, with the number of messages without an id that were read. */
   public static byte[] writeClosing(long tellCount) {
     return writeObject(

@@ -36,6 +36,7 @@ final class ClientSession {
   private final Runnable admission;
   private final Grants grants;
   private final Watches watches;
+  private final LateMessages lateMessages;
   private int pendingRequestCount;
   private boolean isClosed;
 
@@ -54,6 +55,8 @@ final class ClientSession {
     admission = gateway.getAdmission(identity);
     grants = new Grants(connection, caller, this::handleDecision);
     watches = new Watches(connection, caller, grants, output::sendUpdate);
+    lateMessages =
+        new LateMessages(output, this::handleReleased, gateway.limits.requestTimeoutNanos());
   }
 
   /** Answers {@code hello} and returns its session, or throws a refusal. */
@@ -90,6 +93,7 @@ final class ClientSession {
    * free, because its start was counted.
    */
   void admitRequest(ClientMessage message) {
+    lateMessages.releaseIfTimely(message); // Those were counted when they were read.
     if (!isUnwatch(message) || !watches.isWatching(message.getActor())) {
       admission.run();
     }
@@ -105,6 +109,21 @@ final class ClientSession {
 
   /** Handles {@code message}, or throws a refusal. */
   void handleMessage(ClientMessage message) {
+    if (!lateMessages.tryHold(message)) {
+      dispatchMessage(message);
+    }
+  }
+
+  private void handleReleased(ClientMessage message) {
+    gateway.failures.runUnlessRefused(
+        null, () -> dispatchMessage(message), cause -> output.sendResult(message.getId(), cause));
+  }
+
+  void refuseLateMessages() {
+    lateMessages.refuseAll();
+  }
+
+  private void dispatchMessage(ClientMessage message) {
     switch (message.getOperation()) {
       case "call", "tell", "create", "lookup", "watch" -> {
         Target<?, ?> target = resolveTarget(message.getActor());
@@ -236,6 +255,7 @@ final class ClientSession {
   /** Runs about once a second. */
   void runPeriodicTasks(long nowNanos) {
     sendGatewaysIfOutdated();
+    lateMessages.refuseIfExpired(nowNanos);
     watches.sendWaitingUpdates();
     watches.renewPresences(nowNanos);
     grants.removeExpiredGrants(nowNanos);
@@ -259,6 +279,7 @@ final class ClientSession {
   void close() {
     if (!isClosed) {
       isClosed = true;
+      lateMessages.refuseAll();
       watches.removeAll();
       if (isPlayer) {
         gateway.removeWebSocket(caller.id());

@@ -185,6 +185,9 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
 
   private void sendClose(int code, String explanation) {
     if (!isClosing) {
+      if (session != null) {
+        session.refuseLateMessages();
+      }
       if (reportsTellCount) {
         sendText(MessageWriter.writeClosing(tellCount));
       }

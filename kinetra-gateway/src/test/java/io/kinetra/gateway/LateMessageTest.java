@@ -1,0 +1,104 @@
+package io.kinetra.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Codecs;
+import io.kinetra.node.EmbeddedCluster;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A message that is read after its deadline is handled only if its client has not failed over. */
+@Timeout(90)
+class LateMessageTest {
+  private static final long DISTANT_DEADLINE_MILLIS = 3_600_000;
+
+  private final List<Long> handledValues = new CopyOnWriteArrayList<>();
+  private final ActorKind<Long, Long> kind =
+      ActorKind.of(
+          "log",
+          Codecs.LONG,
+          Codecs.LONG,
+          () ->
+              (context, value, reply) -> {
+                handledValues.add(value);
+                reply.send(value);
+              });
+
+  private final GatewayApplication application =
+      new GatewayApplication() {
+        @Override
+        public void configure(ApplicationBuilder builder) {
+          builder.addKind(kind);
+        }
+
+        @Override
+        public void configureRoutes(Routes routes) {
+          routes.expose(kind).addMethod("add", Long.class, (caller, value) -> value);
+        }
+      };
+
+  private final EmbeddedCluster cluster = new EmbeddedCluster(1, application);
+  private final TestGateway gateway;
+  private final TestWebSocket socket;
+
+  LateMessageTest() throws Exception {
+    gateway =
+        new TestGateway(
+            cluster.startAll(builder -> builder).get(0),
+            Gateway.builder().addApplication(application));
+    EmbeddedCluster.waitUntil(() -> gateway.send("PUT /v1/actors/log/a", "").status() != 503);
+    socket = gateway.openWebSocket("'player':'ann'");
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void handlesLateMessagesInOrderOnceATimelyOneArrives() throws Exception {
+    socket.send("{" + formatFields("tell", 1, 0) + "}");
+    socket.send("{" + formatFields("tell", 2, 0) + "}");
+
+    JsonNode result = socket.request(formatFields("call", 3, DISTANT_DEADLINE_MILLIS));
+
+    assertThat(result.path("outcome").asText()).isEqualTo("ok");
+    assertThat(handledValues).containsExactly(1L, 2L, 3L);
+    assertThat(socket.takeMessage().path("op").asText()).isEqualTo("late");
+  }
+
+  @Test
+  void refusesALateMessageThatNoTimelyOneFollows() throws Exception {
+    JsonNode result = socket.request(formatFields("call", 1, 0));
+    socket.request(formatFields("call", 2, DISTANT_DEADLINE_MILLIS));
+
+    assertThat(result.path("reason").asText()).isEqualTo("unavailable");
+    assertThat(handledValues).containsExactly(2L);
+  }
+
+  @Test
+  void refusesALateOneWayMessageBeforeItCloses() throws Exception {
+    socket.send("{" + formatFields("tell", 1, 0) + "}");
+    assertThat(socket.takeMessage().path("op").asText()).isEqualTo("late");
+
+    gateway.getNode().drain().join();
+
+    assertThat(socket.takeMessage("result").path("reason").asText()).isEqualTo("unavailable");
+    assertThat(handledValues).isEmpty();
+  }
+
+  private static String formatFields(String operation, long value, long deadlineMillis) {
+    return "'op':'"
+        + operation
+        + "','actor':'log/a','method':'add','body':"
+        + value
+        + ",'deadline':"
+        + deadlineMillis;
+  }
+}
