@@ -12,6 +12,12 @@ public interface Watcher<R> {
   default void onUpdate(long fencingToken, long sequence, R update) {}
 
   /**
+   * Runs in place of {@link #onUpdate} if this node cannot decode the update, as when a newer
+   * release has published it. The previous update is then outdated, and the watch continues.
+   */
+  default void onMalformedUpdate(long fencingToken, long sequence) {}
+
+  /**
    * Runs once, last: the activation stopped, its host or this node left the view, or the watch
    * could not be attached or has exceeded a limit.
    */

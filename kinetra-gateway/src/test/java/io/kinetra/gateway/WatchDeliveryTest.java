@@ -2,9 +2,13 @@ package io.kinetra.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import io.kinetra.node.EmbeddedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(90)
 class WatchDeliveryTest {
   private static final int WATCHER_COUNT = 30;
+  private static final long MALFORMED_LENGTH = 13;
   private static final int LARGE_LENGTH = 3_000_000;
 
   private final AtomicInteger refreshCount = new AtomicInteger();
@@ -29,7 +34,21 @@ class WatchDeliveryTest {
       ActorKind.of(
           "board",
           Codecs.LONG,
-          Codecs.LONG,
+          new Codec<Long>() {
+            @Override
+            public void encode(Long length, WireWriter writer) {
+              writer.writeVarLong(length);
+            }
+
+            @Override
+            public Long decode(WireReader reader) {
+              long length = reader.readVarLong();
+              if (length == MALFORMED_LENGTH) {
+                throw new IllegalArgumentException("length=" + length + " needs a newer release");
+              }
+              return length;
+            }
+          },
           () ->
               (context, length, reply) -> {
                 if (length > 0 || refreshCount.incrementAndGet() > 1) {
@@ -50,6 +69,7 @@ class WatchDeliveryTest {
           routes
               .expose(kind)
               .addMethod("grow", caller -> (long) LARGE_LENGTH)
+              .addMethod("resize", Long.class, (caller, length) -> length)
               .allowWatch(0L)
               .renderForCaller(
                   (caller, length) -> {
@@ -84,6 +104,23 @@ class WatchDeliveryTest {
     Thread.sleep(2_500);
 
     assertThat(refreshCount).hasValue(count);
+  }
+
+  @Test
+  void detachesWatchersWhileItCannotDecodeTheState() throws Exception {
+    refreshCount.set(1);
+    TestWebSocket watcher = startWatcher(0);
+
+    gateway.send("POST /v1/actors/board/a/resize", String.valueOf(MALFORMED_LENGTH));
+    gateway.send("POST /v1/actors/board/a/resize", "2");
+
+    List<String> operations = new ArrayList<>();
+    for (JsonNode message = watcher.takeMessage();
+        !message.path("value").asText().equals("xx");
+        message = watcher.takeMessage()) {
+      operations.add(message.path("op").asText());
+    }
+    assertThat(operations).endsWith("detached");
   }
 
   /** The module's tests run with 256 MiB of direct memory, so the budget is 32 MiB. */

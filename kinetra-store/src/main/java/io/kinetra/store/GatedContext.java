@@ -309,6 +309,11 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
     }
 
     @Override
+    public void onMalformedUpdate(long fencingToken, long sequence) {
+      runCallback(() -> watcher.onMalformedUpdate(fencingToken, sequence));
+    }
+
+    @Override
     public void onTerminated() {
       runCallback(watcher::onTerminated);
     }

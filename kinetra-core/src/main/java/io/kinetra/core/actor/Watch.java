@@ -40,6 +40,8 @@ public final class Watch<R> extends Subscription implements Output {
     R value = isCancelled ? null : scope.tryDecode(target.kind().replyCodec(), update.payload);
     if (value != null) {
       watcher.onUpdate(update.fencingToken, update.sequence, value);
+    } else if (!isCancelled) {
+      watcher.onMalformedUpdate(update.fencingToken, update.sequence);
     }
   }
 }

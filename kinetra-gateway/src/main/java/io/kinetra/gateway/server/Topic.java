@@ -100,7 +100,7 @@ final class Topic<M, R> {
     @Override
     public void onAttached(Owner owner) {
       if (isAttached) {
-        handleActivationEnd(); // The watch has moved to a successor.
+        publishDetached(); // The watch has moved to a successor.
       }
       retryDelayNanos = MIN_RETRY_DELAY_NANOS;
       isAttached = true;
@@ -132,7 +132,12 @@ final class Topic<M, R> {
       }
     }
 
-    private void handleActivationEnd() {
+    @Override
+    public void onMalformedUpdate(long fencingToken, long sequence) {
+      publishDetached();
+    }
+
+    private void publishDetached() {
       refreshTimer.cancel();
       if (!isDetached) {
         isDetached = true;
@@ -147,7 +152,7 @@ final class Topic<M, R> {
 
     @Override
     public void onTerminated() {
-      handleActivationEnd();
+      publishDetached();
       if (isAttached) {
         // A successor awaits the acknowledgement of this end, so the new watch can precede its
         // start.
