@@ -84,6 +84,27 @@ class SlowClientTest {
   }
 
   @Test
+  void completesTheLastUpdateOfAnActivationBeforeItCloses() throws Exception {
+    TestGateway gateway = new TestGateway(node, Gateway.builder());
+    gateway.createRoom("a");
+    TestWebSocket slow = gateway.openWebSocket("'player':'slow','accept_parts':true");
+    TestWebSocket observer = gateway.openWebSocket("'player':'ann'");
+    for (TestWebSocket socket : List.of(slow, observer)) {
+      socket.request("'op':'watch','actor':'room/a'");
+      socket.takeMessage("update");
+    }
+    observer.send("{'op':'tell','actor':'room/a','method':'say','body':'finishLarge'}");
+    observer.takeMessage("detached");
+
+    var drain = node.drain();
+    observer.takeMessage("close");
+
+    assertThat(slow.takeMessage("update").path("value").asText().length()).isEqualTo(3_000_000);
+    assertThat(slow.takeMessage("close").path("code").asInt()).isEqualTo(4503);
+    drain.join();
+  }
+
+  @Test
   void sendsAResultBetweenThePartsOfALongUpdate() throws Exception {
     TestGateway gateway = new TestGateway(node, Gateway.builder());
     gateway.createRoom("a");

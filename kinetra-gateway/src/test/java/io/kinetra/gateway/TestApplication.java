@@ -77,6 +77,7 @@ final class TestApplication implements GatewayApplication {
         .addMethod("count", Long.class, (caller, number) -> ":" + number)
         .addMethod("name", caller -> "name")
         .addMethod("delay", caller -> "delay")
+        .addMethod("finishLater", caller -> "finishLater")
         .addMethod("throw", caller -> "throw")
         .addMethod("refuse", caller -> "refuse")
         .addMethod("unsaved", caller -> "unsaved")
@@ -120,6 +121,14 @@ final class TestApplication implements GatewayApplication {
         case "delay" -> {
           context.publish("delaying");
           context.schedule(1_000_000_000, () -> reply.send("delayed"));
+        }
+        case "finishLater" -> {
+          context.schedule(500_000_000, () -> context.publish("result"));
+          context.schedule(1_000_000_000, context::stop);
+        }
+        case ":finishLarge" -> {
+          context.publish("x".repeat(3_000_000));
+          context.stop();
         }
         case ":finish" -> {
           context.publish("result");

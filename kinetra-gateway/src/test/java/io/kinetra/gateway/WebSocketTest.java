@@ -107,6 +107,20 @@ class WebSocketTest {
   }
 
   @Test
+  void sendsUpdatesWhileADrainWaitsForAPendingRequest() throws Exception {
+    TestWebSocket client = gateway.openWebSocket("'player':'ann'");
+    client.request(WATCH);
+    client.takeMessage("update");
+    client.send("{'id':100,'op':'call','actor':'room/a','method':'finishLater'}");
+    client.request("'op':'ping'");
+
+    var drain = nodes.get(1).drain();
+
+    assertThat(client.takeMessage("update").path("value").asText()).isEqualTo("result");
+    drain.join();
+  }
+
+  @Test
   void watchesTheSuccessorAfterACrash() throws Exception {
     TestWebSocket client = gateway.openWebSocket("'player':'ann'");
     client.request(WATCH);

@@ -245,6 +245,10 @@ final class ClientSession {
     watches.sendWaitingUpdates();
   }
 
+  void sendLastUpdates() {
+    watches.sendLastUpdates();
+  }
+
   void sendGatewaysIfOutdated() {
     if (namedGatewayUrls != null && gateway.otherGateways.isOutdated(namedGatewayUrls)) {
       namedGatewayUrls = gateway.otherGateways.chooseUrls();
@@ -271,9 +275,9 @@ final class ClientSession {
     }
   }
 
-  /** Ends the watches and presences, but lets the pending requests finish. */
-  void endWatches() {
-    watches.removeAll();
+  /** Ends the presences, but lets the watches and the pending requests continue. */
+  void endPresences() {
+    watches.endPresences();
   }
 
   void close() {

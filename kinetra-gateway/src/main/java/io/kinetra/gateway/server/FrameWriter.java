@@ -2,6 +2,7 @@ package io.kinetra.gateway.server;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
@@ -10,6 +11,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The output of one WebSocket. A browser sees only complete messages, so a client may ask for long
@@ -31,6 +33,7 @@ final class FrameWriter {
   private final OutputBudget budget;
   private final UpdateBudget updateBudget;
   private final Runnable flush = this::flushOutput;
+  private final ChannelFutureListener progressListener;
 
   /** Empty whenever the channel is writable. */
   private final Queue<ByteBuffer> unfinishedUpdates = new ArrayDeque<>(0);
@@ -39,6 +42,9 @@ final class FrameWriter {
   private final Queue<byte[]> deferredMessages = new ArrayDeque<>(0);
 
   private long deferredLength;
+
+  /** The close frame, while it waits for the last update of an activation. */
+  private @Nullable WebSocketFrame deferredClose;
 
   /** The bytes written since the channel became unwritable, during which updates wait. */
   private long backlogLength;
@@ -51,6 +57,7 @@ final class FrameWriter {
     this.budget = budget;
     this.channel = channel;
     this.ioThread = ioThread;
+    progressListener = write -> budget.noteProgress(channel);
   }
 
   void setUsesParts(boolean usesParts) {
@@ -71,6 +78,10 @@ final class FrameWriter {
     unfinishedUpdates.forEach(this::releaseUpdate);
     unfinishedUpdates.clear();
     deferredMessages.clear();
+    if (deferredClose != null) {
+      deferredClose.release();
+      deferredClose = null;
+    }
   }
 
   void writeUpdate(byte[] message) {
@@ -102,8 +113,25 @@ final class FrameWriter {
     while (frame instanceof CloseWebSocketFrame && !deferredMessages.isEmpty()) {
       writeUpdatePart();
     }
-    countBacklog(frame.content().readableBytes());
-    writeOutput(frame);
+    // Only the end of an activation, and what follows it, is queued behind an unfinished update.
+    if (frame instanceof CloseWebSocketFrame && unfinishedUpdates.size() > 1) {
+      deferredClose = frame;
+    } else {
+      countBacklog(frame.content().readableBytes());
+      writeOutput(frame);
+    }
+  }
+
+  /** Runs in place of {@link #handleWritable} after the close frame was passed to this writer. */
+  void continueClose() {
+    if (deferredClose != null) {
+      handleWritable();
+    }
+    WebSocketFrame frame = deferredClose;
+    if (frame != null && unfinishedUpdates.isEmpty()) {
+      deferredClose = null;
+      writeOutput(frame);
+    }
   }
 
   private void writeUpdateParts() {
@@ -172,7 +200,12 @@ final class FrameWriter {
     } else {
       frame.writeByte(127).writeLong(message.length);
     }
-    writeOutput(frame.writeBytes(message));
+    frame.writeBytes(message);
+    // In slices, whose completions show that the client reads.
+    while (frame.readableBytes() > 2 * PART_LENGTH) {
+      writeOutput(frame.readRetainedSlice(PART_LENGTH));
+    }
+    writeOutput(frame);
   }
 
   private void countBacklog(int payloadLength) {
@@ -183,7 +216,10 @@ final class FrameWriter {
   }
 
   private void writeOutput(Object output) {
-    var unused = channel.write(output, channel.voidPromise());
+    var unused =
+        channel.isWritable()
+            ? channel.write(output, channel.voidPromise())
+            : channel.write(output).addListener(progressListener);
     reportUnsentLength();
     if (!isFlushDeferred) {
       isFlushDeferred = true;

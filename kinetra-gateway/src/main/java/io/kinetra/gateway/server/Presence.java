@@ -9,6 +9,7 @@ final class Presence<M> {
   private final ActorCalls calls;
   private long sentNanos;
   private long fencingToken = -1;
+  private boolean isEnded;
 
   Presence(Caller caller, Target<M, ?> target, ActorCalls calls) {
     this.caller = caller;
@@ -36,11 +37,16 @@ final class Presence<M> {
   }
 
   void end() {
-    calls.sendEvent(caller, target, target.route().connectionEvents().onDisconnect());
+    if (!isEnded) {
+      isEnded = true;
+      calls.sendEvent(caller, target, target.route().connectionEvents().onDisconnect());
+    }
   }
 
   private void sendConnect() {
-    sentNanos = System.nanoTime();
-    calls.sendEvent(caller, target, target.route().connectionEvents().onConnect());
+    if (!isEnded) {
+      sentNanos = System.nanoTime();
+      calls.sendEvent(caller, target, target.route().connectionEvents().onConnect());
+    }
   }
 }

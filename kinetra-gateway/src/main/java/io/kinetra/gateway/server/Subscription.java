@@ -21,6 +21,10 @@ final class Subscription {
     return isReplacement;
   }
 
+  boolean isEndWaiting() {
+    return waitingUpdates.endsWithDetached();
+  }
+
   int estimateAllocation() {
     return waitingUpdates.estimateAllocation();
   }

@@ -17,6 +17,10 @@ final class UpdateQueue {
     return updates.isEmpty();
   }
 
+  boolean endsWithDetached() {
+    return !updates.isEmpty() && updates.get(updates.size() - 1).isDetached();
+  }
+
   int estimateAllocation() {
     int length = 0;
     for (Update update : updates) {

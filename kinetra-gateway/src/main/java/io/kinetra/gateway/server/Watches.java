@@ -103,6 +103,16 @@ final class Watches {
 
   void removeAll() {
     List.copyOf(watchesByActor.keySet()).forEach(this::removeWatch);
+    endPresences();
+  }
+
+  /** Sends the disconnect messages; updates continue. */
+  void endPresences() {
+    for (Watch watch : watchesByActor.values()) {
+      if (watch.presence() != null) {
+        watch.presence().end();
+      }
+    }
     ownPresencesByActor.values().forEach(Presence::end);
     ownPresencesByActor.clear();
   }
@@ -153,6 +163,23 @@ final class Watches {
         suspendedActors.add(watch.target().actor());
         // After this task, because a refusal would end the watch while its topic iterates.
         connection.ioThread.execute(() -> grants.renewGrant(watch.target()));
+      }
+    }
+  }
+
+  /**
+   * Sends the waiting messages of the activations that have ended, also to a slow client, because
+   * no other gateway has their last updates.
+   */
+  void sendLastUpdates() {
+    for (Watch watch : List.copyOf(watchesByActor.values())) {
+      int length = watch.subscription().estimateAllocation();
+      if (watch.subscription().isEndWaiting()
+          && gateway.node.isLeased()
+          && grants.isGranted(watch.target())
+          && (length <= FrameWriter.PART_LENGTH
+              || gateway.updateBudget.checkCapacity(length, /* isRetry= */ true))) {
+        watch.subscription().takeUpdates().forEach(update -> sendUpdate(watch, update));
       }
     }
   }

@@ -142,6 +142,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
       isSlow = true;
     } else if (isClosing) {
       super.channelWritabilityChanged(context);
+      writer.continueClose();
     } else {
       writer.handleWritable();
       if (session != null) {
@@ -220,7 +221,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   @Override
   void handleDrain() {
     if (session != null) {
-      session.endWatches();
+      session.endPresences();
     }
     handleNodeUnavailable();
   }
@@ -244,6 +245,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
     if (isLeaving && (session == null || !session.hasPendingRequests())) {
       if (session != null) {
         session.sendGatewaysIfOutdated();
+        session.sendLastUpdates();
       }
       sendClose(Reason.UNAVAILABLE);
     }
