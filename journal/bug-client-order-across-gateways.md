@@ -19,7 +19,7 @@ This covers a stalled network, a proxy, and a paused gateway with unread message
 - Having the next gateway close the old connection would wait for the eviction of a paused node.
 
 **Test.** `system-tests/test/order.test.js`: a TCP proxy holds the bytes of the first connection, and releases them once a newer call
-is confirmed through another gateway. `LateMessageTest`, and "sends deadlines on the gateway's clock" in the client's tests.
+is confirmed through another gateway. It now watches the match from then on, which otherwise removes the player within the 20 s that it observes. `LateMessageTest`, and "sends deadlines on the gateway's clock" in the client's tests.
 
 **Cost.** About 18 bytes per message. A message that is over 2 to 3 s late waits for one more round trip. One that arrives after its client has
 left is no longer handled. Failover takes no longer. A 0.2.0 gateway ignores the field.

@@ -88,6 +88,7 @@ test("an older message never overwrites a confirmed call", async (context) => {
   assert.equal((await client.call(ACTOR, "steer", { x: -1, y: 0 })).outcome, "unknown");
   let directionX = await callUntilConfirmed(client, "steer", { x: 1, y: 0 });
   assert.ok(directionX > 0, "the newer call takes effect");
+  client.watch(ACTOR, { onUpdate() {} }); // The match removes a player who is not connected.
   proxy.releaseBytes();
 
   const deadlineMs = Date.now() + OBSERVATION_MS;
