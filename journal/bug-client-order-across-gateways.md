@@ -27,3 +27,4 @@ left is no longer handled. Failover takes no longer. A 0.2.0 gateway ignores the
 **Still open.** A message that the first gateway read in time can wait for an authorization hook, in a process that is paused just then, or on a stalled link to the actor's
 host. A socket error ends a connection before its deadlines. Such a message can still follow a newer one. Only the actor's host could prevent that, with a
 connection number for each client that moves with the actor. That needs a new envelope, whose flag bits are all used, and so a new wire version. It was not tried.
+`LateMessageTest.handlesNoMessageOfALostConnectionAfterANewerOne` is an expected failure.

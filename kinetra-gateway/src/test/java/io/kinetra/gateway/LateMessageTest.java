@@ -8,10 +8,13 @@ import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codecs;
 import io.kinetra.node.EmbeddedCluster;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A message that is read after its deadline is handled only if its client has not failed over. */
 @Timeout(90)
@@ -19,6 +22,8 @@ class LateMessageTest {
   private static final long DISTANT_DEADLINE_MILLIS = 3_600_000;
 
   private final List<Long> handledValues = new CopyOnWriteArrayList<>();
+  private volatile Supplier<CompletableFuture<Boolean>> authorizer =
+      () -> CompletableFuture.completedFuture(true);
   private final ActorKind<Long, Long> kind =
       ActorKind.of(
           "log",
@@ -39,7 +44,10 @@ class LateMessageTest {
 
         @Override
         public void configureRoutes(Routes routes) {
-          routes.expose(kind).addMethod("add", Long.class, (caller, value) -> value);
+          routes
+              .expose(kind)
+              .addMethod("add", Long.class, (caller, value) -> value)
+              .authorizeWith(access -> authorizer.get());
         }
       };
 
@@ -91,6 +99,29 @@ class LateMessageTest {
 
     assertThat(socket.takeMessage("result").path("reason").asText()).isEqualTo("unavailable");
     assertThat(handledValues).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Nothing orders a message that a gateway has read in time with the client's next connection",
+      withExceptions = AssertionError.class)
+  void handlesNoMessageOfALostConnectionAfterANewerOne() throws Exception {
+    TestWebSocket next = gateway.openWebSocket("'player':'ann'");
+    next.request("'op':'lookup','actor':'log/a'");
+    CompletableFuture<Boolean> grant = new CompletableFuture<>();
+    authorizer = () -> grant;
+    socket.send("{" + formatFields("tell", 1, DISTANT_DEADLINE_MILLIS) + "}");
+    socket.request("'op':'ping'");
+    socket.abort();
+
+    next.request(formatFields("call", 2, DISTANT_DEADLINE_MILLIS));
+    grant.complete(true);
+
+    for (int attempt = 0; attempt < 1_000 && !handledValues.contains(1L); attempt++) {
+      Thread.sleep(10);
+    }
+    assertThat(handledValues).isSorted();
   }
 
   private static String formatFields(String operation, long value, long deadlineMillis) {
