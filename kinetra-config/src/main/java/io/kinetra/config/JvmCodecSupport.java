@@ -6,13 +6,11 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The instance that real and simulated nodes share. */
+/** What real and simulated nodes share. It is a service too, and all instances have one state. */
 public final class JvmCodecSupport implements CodecSupport {
   public static final CodecSupport INSTANCE = new JvmCodecSupport();
 
   private static final ThreadLocal<@Nullable CodecInterceptor> INTERCEPTOR = new ThreadLocal<>();
-
-  private JvmCodecSupport() {}
 
   @Override
   public @Nullable CodecInterceptor getInterceptor() {

@@ -10,6 +10,7 @@ import io.kinetra.api.StartFailedException;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.StoreClaim;
+import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
@@ -211,9 +212,9 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
       try {
         restored = new RestoredActor<>(context, definition, decodeState(bytes, rewriter));
         restored.start(reason);
-      } catch (UnreadableStateException e) {
+      } catch (UnreadableStateException | OutOfMemoryError | ThreadAbandonedError e) {
         throw e;
-      } catch (RuntimeException | LinkageError e) {
+      } catch (Throwable e) {
         throw new StartFailedException(e);
       }
     }

@@ -114,6 +114,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
     Consumer<Outcome<U>> bound = bindCallback(callback);
     addOutput(
         target.kind().messageCodec(), message, copy -> context.ask(target, copy, bound), null);
+    gate.markCall();
   }
 
   @Override
@@ -125,12 +126,14 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
         message,
         copy -> context.ask(target, copy, timeout, bound),
         null);
+    gate.markCall();
   }
 
   @Override
   public final <I, O> void runEffect(Effect<I, O> effect, I input, Consumer<Outcome<O>> callback) {
     Consumer<Outcome<O>> bound = bindCallback(callback);
     addOutput(effect.inputCodec(), input, copy -> context.runEffect(effect, copy, bound), null);
+    gate.markCall();
   }
 
   @Override
@@ -138,6 +141,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
       ActorRef<?, ?> target, Placement placement, Consumer<Outcome<Owner>> callback) {
     Consumer<Outcome<Owner>> bound = bindCallback(callback);
     gate.addOutput(() -> context.create(target, placement, bound), null, 0);
+    gate.markCall();
   }
 
   @Override

@@ -22,6 +22,7 @@ final class OutputGate {
     final @Nullable Reply<?> reply;
     final int byteCount;
     long version = UNSEALED;
+    boolean isCall;
     @Nullable Consumer<String> drop;
 
     Output(Runnable release, @Nullable Reply<?> reply, int byteCount) {
@@ -58,6 +59,15 @@ final class OutputGate {
   void addMessage(Runnable release, Consumer<String> drop, int payloadLength) {
     addOutput(release, null, payloadLength);
     outputs.getLast().drop = drop;
+  }
+
+  /** Marks the last output as a call, whose loss neither a caller nor a dead letter would show. */
+  void markCall() {
+    outputs.getLast().isCall = true;
+  }
+
+  boolean hasCall() {
+    return outputs.stream().anyMatch(output -> output.isCall);
   }
 
   /** Makes the outputs of the callback that has just returned wait for {@code version}. */

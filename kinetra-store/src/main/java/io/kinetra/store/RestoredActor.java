@@ -201,6 +201,10 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       throwDeferredFailure();
     } finally {
       if (!isWaiting) {
+        boolean isPlanned = reason == StopReason.MIGRATED || reason == StopReason.SHUTDOWN;
+        if (isPlanned && claim.loss == null && gate.hasCall()) {
+          claim.loss = "its last effects or requests never started, because their write was late";
+        }
         gate.discardOutputs(cause);
       }
     }

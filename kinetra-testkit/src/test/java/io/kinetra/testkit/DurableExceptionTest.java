@@ -118,4 +118,16 @@ class DurableExceptionTest {
 
     assertThat(actors.readBalance("a")).isOne();
   }
+
+  @SimulationTest(seedCount = 2)
+  void failsOneStartIfOnStartThrowsAnError(SimulationRun run) {
+    startCluster(run);
+    actors.startScript =
+        context -> {
+          throw new StackOverflowError("planted");
+        };
+
+    assertThat(actors.tryAsk("b", context -> {}).toString()).contains("START_FAILED");
+    assertThat(actors.cluster.getEvents().getApplicationFailures()).hasSize(1);
+  }
 }

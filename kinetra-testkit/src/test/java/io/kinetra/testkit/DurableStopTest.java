@@ -258,4 +258,26 @@ class DurableStopTest {
 
     assertThat(actors.readBalance("a")).isEqualTo(7);
   }
+
+  @SimulationTest(seedCount = 2)
+  void reportsAnEffectOfOnStopThatALongOutageDrops(SimulationRun run) {
+    Effect<Long, Boolean> export = new Effect<>("export", Codecs.LONG, Codecs.BOOLEAN);
+    actors.start(
+        run.buildCluster(3).addApplication(builder -> builder.addEffect(export, value -> true)));
+    int host = actors.cluster.findNode(actors.ask("a", CREDIT).host());
+    actors.stopScript =
+        context -> {
+          CREDIT.accept(context);
+          context.runEffect(export, 1L, outcome -> {});
+        };
+
+    actors.store.isDown = true;
+    actors.cluster.leave(host).runFor(Duration.ofSeconds(7));
+    actors.store.isDown = false;
+    actors.waitForExit(host);
+    actors.runSeconds(3);
+
+    assertThat(actors.drainLosses).singleElement().asString().contains("effects");
+    assertThat(actors.readBalance("a")).isEqualTo(2);
+  }
 }

@@ -1,5 +1,6 @@
 package io.kinetra.core.codec;
 
+import java.util.ServiceLoader;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -8,14 +9,16 @@ import org.jspecify.annotations.Nullable;
  * wherever the actor puts their bytes.
  */
 public abstract class CodecInterceptor {
-  /** Null until the first move, before which no thread has an interceptor. */
-  private static volatile @Nullable CodecSupport sharedSupport;
+  /** Null if no driver is on the class path; no thread then has an interceptor. */
+  private static final @Nullable CodecSupport SUPPORT =
+      ServiceLoader.load(CodecSupport.class, CodecSupport.class.getClassLoader())
+          .findFirst()
+          .orElse(null);
 
   CodecInterceptor() {}
 
   private static @Nullable CodecInterceptor getCurrent() {
-    CodecSupport support = sharedSupport;
-    return support == null ? null : support.getInterceptor();
+    return SUPPORT == null ? null : SUPPORT.getInterceptor();
   }
 
   /** Encodes {@code value} through this thread's interceptor, if it has one. */
@@ -27,7 +30,7 @@ public abstract class CodecInterceptor {
     }
     // An accessor may use a codec too.
     runWith(
-        sharedSupport,
+        SUPPORT,
         null,
         () -> {
           int start = writer.getLength();
@@ -42,7 +45,7 @@ public abstract class CodecInterceptor {
     CodecInterceptor interceptor = getCurrent();
     return interceptor == null
         ? readValue(codec, reader)
-        : runWith(sharedSupport, null, () -> interceptor.decodeValue(codec, reader));
+        : runWith(SUPPORT, null, () -> interceptor.decodeValue(codec, reader));
   }
 
   static Object readValue(ValueFormats.Provider codec, WireReader reader) {
@@ -53,8 +56,6 @@ public abstract class CodecInterceptor {
       @Nullable CodecSupport support, @Nullable CodecInterceptor interceptor, Supplier<T> task) {
     if (support == null) {
       return task.get();
-    } else if (sharedSupport == null) {
-      sharedSupport = support;
     }
     CodecInterceptor outer = support.getInterceptor();
     support.setInterceptor(interceptor);

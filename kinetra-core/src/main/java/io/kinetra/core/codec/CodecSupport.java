@@ -3,8 +3,8 @@ package io.kinetra.core.codec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a {@link CodecInterceptor} needs from a driver. Codecs are static, so all drivers of a JVM
- * must supply the same instance.
+ * What a {@link CodecInterceptor} needs from a driver. Codecs are static, so they find it as a
+ * service, whose state all drivers of a JVM must share.
  */
 public interface CodecSupport extends IdentityMaps {
   /** Returns the calling thread's interceptor. */
