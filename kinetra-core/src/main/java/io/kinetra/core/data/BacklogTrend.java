@@ -39,11 +39,6 @@ public final class BacklogTrend {
     isOverloaded |= Math.max(consecutiveRiseCount, newHighCount) >= OVERLOAD_SAMPLE_COUNT;
   }
 
-  /** Returns whether the backlog is below its peak, although nothing was dropped. */
-  public boolean isShrinking() {
-    return !isOverloaded && previousCount < highestCount;
-  }
-
   /**
    * Stays true, because drops then shrink the backlog. The caller discards a trend with its
    * backlog.

@@ -121,24 +121,34 @@ class BacklogTest {
 
   @Test
   void answersWithin5SecondsAfterAPauseAt90PercentLoad() {
-    assertAnswersAfterPause(/* periodMillis= */ 10);
+    assertAnswersAfterPause(900, /* periodMillis= */ 10);
+  }
+
+  @Test
+  void answersWithin5SecondsAfterAPauseAt90PercentLoadInBursts() {
+    assertAnswersAfterPause(900, /* periodMillis= */ 100);
+  }
+
+  @Test
+  void answersWithin5SecondsAfterAPauseAt80PercentLoadInLongBursts() {
+    assertAnswersAfterPause(800, /* periodMillis= */ 500);
   }
 
   @Test
   @ExpectedToFail(
       value = "S9: a request cannot overtake a backlog of one-way messages",
       withExceptions = AssertionError.class)
-  void answersWithin5SecondsAfterAPauseAt90PercentLoadInBursts() {
-    assertAnswersAfterPause(/* periodMillis= */ 100);
+  void answersWithin5SecondsAfterAPauseAt95PercentLoad() {
+    assertAnswersAfterPause(950, /* periodMillis= */ 100);
   }
 
-  private void assertAnswersAfterPause(int periodMillis) {
-    startLoad(900, periodMillis);
+  private void assertAnswersAfterPause(int messagesPerSecond, int periodMillis) {
+    startLoad(messagesPerSecond, periodMillis);
 
     cluster.pause(0).runFor(Duration.ofMillis(1_800)).resume(0).runFor(Duration.ofSeconds(5));
     outcomes.clear();
 
-    assertAllHandledAfter(25);
+    assertAllHandledAfter(messagesPerSecond > 900 ? 50 : 25);
     assertThat(outcomes).isNotEmpty().allMatch(Outcome.Ok.class::isInstance);
   }
 

@@ -32,7 +32,10 @@ final class ActorMailbox extends Mailbox {
   /** The turn that holds some of the inputs now. */
   @Nullable Turn turn;
 
-  /** Whether a request was refused for its delay since the actor was last idle. */
+  /**
+   * Whether a request was refused for its delay since the actor was last idle, unless a later one
+   * was admitted to wait for a backlog.
+   */
   boolean isShedding;
 
   /** Whether the actor's start callback has yet to return. */

@@ -130,6 +130,7 @@ final class Admission extends DataComponent {
             || (mailbox != null && mailbox.isShedding && hasStandingQueue(actor)))) {
       if (mailbox != null && canWaitForBacklog(mailbox, request, delayNanos)) {
         request.isBehindBacklog = true;
+        mailbox.isShedding = false;
         return true;
       }
       if (mailbox != null && !mailbox.isGateClosed) {
@@ -142,8 +143,7 @@ final class Admission extends DataComponent {
 
   /** One-way messages that have only waited are not dropped, and a busy actor catches up slowly. */
   private boolean canWaitForBacklog(ActorMailbox mailbox, Delivery request, long delayNanos) {
-    return mailbox.trend != null
-        && mailbox.trend.isShrinking()
+    return (mailbox.trend == null || !mailbox.trend.isOverloaded())
         && !mailbox.isGateClosed
         && mailbox.getAwaitedCount() < mailbox.getCount() / REQUEST_SHARE_DIVISOR
         && Math.max(delayNanos, mailbox.estimateWorkNanos()) <= getMaxBacklogWaitNanos(request);
