@@ -1,7 +1,6 @@
 package io.kinetra.core.data.link;
 
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.transport.Transport;
 import io.kinetra.core.wire.link.AckMode;
 import io.kinetra.core.wire.link.Records;
 import io.kinetra.core.wire.link.StreamHeader;
@@ -28,6 +27,9 @@ final class DatagramAssembler {
 
   private int segmentCount;
   private int freeLength;
+
+  /** A retransmission is not padded, because the padding may be why the original was lost. */
+  private boolean isRetransmission;
 
   /**
    * By how much the first segment may exceed {@link #freeLength}, if it was made for a longer
@@ -118,6 +120,7 @@ final class DatagramAssembler {
     while (index < queue.getSegmentCount() && tryAddSegment(queue, index)) {
       index++;
     }
+    isRetransmission = true;
     table.counters.retransmittedDatagramCount++;
     if (link.isStalled && link.condition != null) {
       link.condition.relaySlot = PathCondition.NO_RELAY;
@@ -133,8 +136,8 @@ final class DatagramAssembler {
    * full length goes with it, so the link stays short only if that gets no answer.
    */
   private void suspectLength(long nowNanos, Link link) {
-    if (link.condition == null
-        && Transport.MAX_DATAGRAM_LENGTH - freeLength > Transport.BASE_DATAGRAM_LENGTH) {
+    // The first transmission of a shorter segment may have been padded to the full length.
+    if (link.condition == null && freeLength <= PADDING.length) {
       link.condition = new PathCondition();
       link.condition.nextProbeNanos = nowNanos;
     }
@@ -151,7 +154,7 @@ final class DatagramAssembler {
       OutgoingStreams.restartTimer(nowNanos, queue);
       link.path.expireEstimate(StreamHeader.toTicks(nowNanos), table.averagePath);
     }
-    boolean isRetransmission = addLostSegments(queue);
+    isRetransmission = addLostSegments(queue);
     int segmentLength = freeLength - Records.SEGMENT_HEADER_LENGTH;
     if (outgoing.canSendNewSegment(link, queue)
         && (queue.tryCutSegment(segmentLength)
@@ -159,8 +162,7 @@ final class DatagramAssembler {
       tryAddSegment(queue, queue.getSegmentCount() - 1);
       outgoing.startHold(link);
     }
-    AckMode ackMode =
-        segmentCount == 0 ? AckMode.LAZY : chooseAckMode(link, queue, isRetransmission);
+    AckMode ackMode = segmentCount == 0 ? AckMode.LAZY : chooseAckMode(link, queue);
     if (ackMode != AckMode.LAZY) {
       OutgoingStreams.markUrgent(nowNanos, queue);
     }
@@ -171,7 +173,7 @@ final class DatagramAssembler {
     sendDatagram(nowNanos, link, ackMode);
   }
 
-  private AckMode chooseAckMode(Link link, SendQueue queue, boolean isRetransmission) {
+  private AckMode chooseAckMode(Link link, SendQueue queue) {
     if (queue.hasBarrier
         || queue.getFlightBytes() >= outgoing.getWindowBytes(link) / 2
         || queue.getSegmentCount() >= StreamHeader.MAX_WINDOW_SEGMENT_COUNT / 2) {
@@ -219,6 +221,7 @@ final class DatagramAssembler {
       }
     }
     segmentCount = 0;
+    isRetransmission = false;
     freeLength = link.getMaxBodyLength() - header.getLength();
     excessLength = Records.MAX_BODY_LENGTH - link.getMaxBodyLength();
   }
@@ -245,6 +248,7 @@ final class DatagramAssembler {
     if (segmentCount == 0) {
       table.counters.ackOnlyDatagramCount++;
     } else if (freeLength > 0
+        && !isRetransmission
         && fullLength > writer.getLength()
         && freeLength <= PADDING.length - 2 * segmentCount
         && hasSendableSegment(link)) {

@@ -156,6 +156,24 @@ class LinkRecoveryTest {
     assertThat(network.getNode(1).messages).hasSize(500);
   }
 
+  /** Messages of 1,000 bytes leave room in a datagram, which a burst fills with padding. */
+  @ParameterizedTest(name = "hasCarriedLongDatagrams={0}")
+  @ValueSource(booleans = {false, true})
+  void deliversABurstWhosePaddingExceedsThePathLimit(boolean hasCarriedLongDatagrams) {
+    LinkNetwork network = new LinkNetwork(1, 2);
+    network.latencyNanos = 20 * MILLISECOND;
+    network.getNode(0).sendMessage(1, new byte[hasCarriedLongDatagrams ? 50_000 : 1]);
+    network.runFor(SECOND);
+    network.dropRule = (from, to, length) -> length > Transport.BASE_DATAGRAM_LENGTH;
+
+    for (int count = 0; count < 40; count++) {
+      network.getNode(0).sendMessage(1, new byte[1_000]);
+    }
+    network.runFor(SECOND);
+
+    assertThat(network.getNode(1).messages.size()).isEqualTo(41);
+  }
+
   @Test
   void reportsOnlyDirectRoundTripsAsProofOfAnOpenPort() {
     LinkNetwork network = new LinkNetwork(1, 3);
