@@ -22,8 +22,8 @@ So the slow handler became a fault with an end, during which its host (at first,
 Seed 72000004325 was a mistake of `AlarmChecker`, which did not count a pause of all nodes as an outage until the next reply.
 
 **Left open.** The refusals are a bug, since S8 allows only a delay. Beside a serial handler of 0.7 s that is busy half of the time, 14 of 5,084 calls to other actors
-were refused and 2 ended as `unknown`. During a deploy, the latter fail S6, as in seed 72000002358. `LocalFaultTest` has both as expected failures. The
-cause was not traced, and no fix was tried. It also has seed 72000004222: under `available`, an evicted node of three is not admitted again, and serves no call, while
+were refused and 2 ended as `unknown`. During a deploy, the latter fail S6, as in seed 72000002358. Both [have since been fixed](bug-slow-handler-fails-other-calls.md).
+`LocalFaultTest` also has seed 72000004222: under `available`, an evicted node of three is not admitted again, and serves no call, while
 one of the other two has a read-only disk. That happened for 3 of 6 seeds, presumably those in which this member decides a tie.
 
 **Cost.** Traces with the new faults have new kinds of condition, which 0.2.0 cannot read.

@@ -14,6 +14,9 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | `dense-731889` | S7 | Under `available`, one of two members is behind a size filter, and stays until a third node has joined. Only its own seed of 261 fails |
 | `idle-minority-behind-size-filter` | S7 | 56 of 140 members receive only small datagrams. Each notices that only once it is called, so a name can move to another of them. 4 of 4 seeds fail |
 | 73000003611 | S7 | Five faults within 14 s, two of them at leaders, each delay the view that the last one needs. 5 of 30 seeds fail |
+| 76000101797 | S3 | A [slow handler](../bug-slow-handler-fails-other-calls.md) runs 11 s after its fault, and delays its node's timeouts. 35 of 40 seeds fail |
+| 74000004448 | S6 | At 162 ms of jitter on each of three routed hops, with a router or host leaving every second, one transit takes up to 1.5 s. A redirected request then times out on its way. 22 of 40 seeds fail |
+| `starved-machines` | S6 | Requests that were admitted in the first second of an overload time out while rebalancing moves their actors. Without rebalancing nearly as many do (316 against 319), so the missing mechanism is an earlier refusal at the senders |
 | 74000004625, 75000004758, 79500000303 | P5, P4 | Restarts beside read-only disks. Not traced |
 | The others that begin with 7400000 | S5, S6, S7, S9 | Found with the stricter checkers and the new faults. Not traced |
 | `split-views-under-jitter` | S7 | The faults of search seed 62000002801, under `available`. Drains, a second partition and a crash leave six connected nodes without a common view, at 380 ms of jitter. In the traced run, five found their own views 8 to 10 s after the crash, and the last merges after 13.7 s; a name is still unanswered at 15 s. 2 of 300 seeds fail, and 23 of 300 on 0.2.0 |

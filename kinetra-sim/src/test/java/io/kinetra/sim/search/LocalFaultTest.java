@@ -7,9 +7,10 @@ import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Verdict;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The open bugs that the faults of {@link LocalFaultGenerator} have shown. */
+/** The bugs that the faults of {@link LocalFaultGenerator} have shown. */
 class LocalFaultTest {
   static final String BUSY_HANDLER_SCENARIO =
       """
@@ -39,9 +40,6 @@ class LocalFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a slow serial handler makes calls to other actors fail (S8)",
-      withExceptions = AssertionError.class)
   void answersEveryCallToOtherActors() {
     Report report =
         runScenario(
@@ -56,9 +54,6 @@ class LocalFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "beside a slow serial handler, requests end as unknown during a deploy (S6)",
-      withExceptions = AssertionError.class)
   void endsNoRequestAsUnknownInADeploy() {
     Report report =
         runScenario(
@@ -75,14 +70,34 @@ class LocalFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a slow serial handler makes calls between other nodes fail (S9)",
-      withExceptions = AssertionError.class)
   void answersCallsBetweenOtherNodes() {
     for (int seed = 1; seed <= 8; seed++) {
       assertThat(runScenario(BUSY_HANDLER_SCENARIO + "seed: " + seed).verdict())
           .isEqualTo(Verdict.PASS);
     }
+  }
+
+  @ParameterizedTest(name = "handlerMillis={0}, routerThreshold={1}")
+  @CsvSource({"79,0", "79,1000000", "400,0", "950,0", "950,1000000"})
+  void answersOtherActorsBesideASaturatedHandler(int handlerMillis, int routerThreshold) {
+    String scenario =
+        """
+        duration: 20s
+        cluster: {nodes: 9, machines: 3}
+        network: {latency: 300us, jitter: 2ms, loss: 0.005}
+        config: {link.router_threshold: THRESHOLD}
+        workload: {actors: 300, lifetime: 20s, rate: 200, local_share: 0.5}
+        faults: [{at: 1s, type: slow_handler, length: LENGTHms, busy_share: 1}]
+        seed: 3
+        """
+            .replace("THRESHOLD", Integer.toString(routerThreshold))
+            .replace("LENGTH", Integer.toString(handlerMillis));
+
+    Report report = runScenario(scenario);
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.requests().refused() + report.requests().unknown())
+        .isLessThan(report.requests().ok() / 500);
   }
 
   private static Report runScenario(String text) {

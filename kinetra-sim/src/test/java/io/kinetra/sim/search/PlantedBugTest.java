@@ -132,12 +132,11 @@ class PlantedBugTest {
     assertThat(listViolationsOfPatch(patchName, scenario)).containsOnly(invariant);
   }
 
-  /** Without the patch this violates only S9, which {@link LocalFaultTest} expects. */
   @Test
   void slowHandlerExposesTheEvictionOfItsHost() throws Exception {
     String scenario = LocalFaultTest.BUSY_HANDLER_SCENARIO;
     assertThat(Trial.run(ScenarioReader.readText(scenario), List.of()).report().violations())
-        .allMatch(violation -> violation.message().contains("neither slow nor returning"));
+        .isEmpty();
     try (PatchedBuild build =
         new PatchedBuild(PATCHES.resolve("slow-handler-blames-node.patch"), directory)) {
       assertThat(build.call("listViolatedInvariants", scenario, 1))

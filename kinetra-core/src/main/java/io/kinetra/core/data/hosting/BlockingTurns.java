@@ -12,12 +12,25 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
  * whose turns make other requests time out get at most half of the loop's time.
  *
  * <p>Each such turn adds its length to a debt, which all other time pays off.
+ *
+ * <p>Every blocking turn is also followed by a gap, in which the actors that have lately blocked
+ * the loop wait. A redirect, a claim or a move takes several round trips, and without the gap each
+ * of them would wait for another turn.
  */
 final class BlockingTurns extends DataComponent {
-  /** Shorter turns are ordinary load. */
-  static final long MIN_TURN_NANOS = 100_000_000;
+  /** Longer turns in a row would look like a queue to the admit shares, whose target is 50 ms. */
+  static final long MIN_TURN_NANOS = 25_000_000;
+
+  /** Shorter turns are ordinary load for the node's progress. */
+  private static final long MIN_EXCUSED_TURN_NANOS = 100_000_000;
 
   private static final int MAX_NAME_COUNT = 1_024;
+
+  /** A turn is this many times as long as the gap after it. */
+  private static final int GAP_DIVISOR = 8;
+
+  /** The time without a blocking turn after which {@link #blockingNames} is cleared. */
+  private static final long NAME_EXPIRY_NANOS = 10_000_000_000L;
 
   private final Mailboxes mailboxes;
   private final long handlerTimeoutNanos;
@@ -34,6 +47,9 @@ final class BlockingTurns extends DataComponent {
   /** Names and not activations, because an actor may stop after each turn. */
   private final ObjectLinkedOpenHashSet<ActorKey> debtors = new ObjectLinkedOpenHashSet<>(0);
 
+  private final ObjectLinkedOpenHashSet<ActorKey> blockingNames = new ObjectLinkedOpenHashSet<>(0);
+
+  private long gapEndNanos = Long.MIN_VALUE / 2;
   private long debtEndNanos = Long.MIN_VALUE / 2;
   private long excusedNanos;
 
@@ -51,7 +67,17 @@ final class BlockingTurns extends DataComponent {
     return Math.max(0, Math.min(handlerTimeoutNanos, maxDebtNanos - (debtEndNanos - startNanos)));
   }
 
-  void recordTurn(HostedActor actor, long startNanos, long blockedNanos) {
+  /** Records a turn; {@code blockedNanos} is {@code handlerNanos} without the process's pauses. */
+  void recordTurn(HostedActor actor, long startNanos, long handlerNanos, long blockedNanos) {
+    links.recordBlockingTurn(startNanos + handlerNanos);
+    if (startNanos - gapEndNanos > NAME_EXPIRY_NANOS) {
+      blockingNames.clear();
+    }
+    gapEndNanos = startNanos + handlerNanos + blockedNanos / GAP_DIVISOR;
+    addName(blockingNames, actor.getKey());
+    if (handlerNanos < MIN_EXCUSED_TURN_NANOS) {
+      return;
+    }
     excusedNanos += Math.min(blockedNanos, getMaxExcusedNanos(startNanos));
     if (blockedNanos < minDebtTurnNanos) {
       return;
@@ -61,9 +87,13 @@ final class BlockingTurns extends DataComponent {
       debtors.clear();
     }
     debtEndNanos = Math.min(debtEndNanos, startNanos + maxDebtNanos) + 2 * blockedNanos;
-    debtors.addAndMoveToLast(actor.getKey());
-    if (debtors.size() > MAX_NAME_COUNT) {
-      debtors.removeFirst();
+    addName(debtors, actor.getKey());
+  }
+
+  private static void addName(ObjectLinkedOpenHashSet<ActorKey> names, ActorKey key) {
+    names.addAndMoveToLast(key);
+    if (names.size() > MAX_NAME_COUNT) {
+      names.removeFirst();
     }
   }
 
@@ -79,10 +109,8 @@ final class BlockingTurns extends DataComponent {
    * there by itself.
    */
   boolean tryDefer(ActorMailbox mailbox) {
-    long resumeNanos = debtEndNanos - deferralDebtNanos;
-    if (resumeNanos <= time.getNowNanos()
-        || mailbox.urgentInput != null
-        || !debtors.contains(mailbox.actor.getKey())) {
+    long resumeNanos = getResumeNanos(mailbox.actor);
+    if (resumeNanos <= time.getNowNanos() || mailbox.urgentInput != null) {
       return false;
     }
     mailbox.isQueued = true;
@@ -93,5 +121,17 @@ final class BlockingTurns extends DataComponent {
           mailboxes.schedule(mailbox);
         });
     return true;
+  }
+
+  /** Returns the time until which {@code actor} must wait, which is usually in the past. */
+  private long getResumeNanos(HostedActor actor) {
+    long nowNanos = time.getNowNanos();
+    long debtResumeNanos = debtEndNanos - deferralDebtNanos;
+    if (debtResumeNanos > nowNanos && debtors.contains(actor.getKey())) {
+      return debtResumeNanos;
+    }
+    return gapEndNanos > nowNanos && blockingNames.contains(actor.getKey())
+        ? gapEndNanos
+        : nowNanos;
   }
 }

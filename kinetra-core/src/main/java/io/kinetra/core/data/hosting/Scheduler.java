@@ -398,7 +398,8 @@ public final class Scheduler extends DataComponent implements DirectPort {
     long handlerNanos = Math.max(1, turn.getHandlerNanos());
 
     if (handlerNanos >= BlockingTurns.MIN_TURN_NANOS) {
-      blockingTurns.recordTurn(actor, turn.inputNanos[0], driver.getBlockedNanos(turn));
+      blockingTurns.recordTurn(
+          actor, turn.inputNanos[0], handlerNanos, driver.getBlockedNanos(turn));
     }
     queue.observeTurn(handlerNanos, turn.handledCount);
     spentNanos += handlerNanos;

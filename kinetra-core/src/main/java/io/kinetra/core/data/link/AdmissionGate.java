@@ -89,7 +89,7 @@ final class AdmissionGate {
     int gateSlot =
         isOneWay && pathLevel > ONE_WAY_LEVEL_OFFSET ? selector.getFirstSlotOfMachine(slot) : slot;
     return !isNodeBacklogged()
-        && (isOneWay || (hop != null && hasCapacity(hop.slot, length) && !routed.isStalled(slot)))
+        && (isOneWay || (hop != null && hasCapacity(hop.slot, length) && !routed.isSilent(slot)))
         && tryAdmitShare(gateSlot, level, length, flow, isOneWay, /* isLinkQueued= */ false);
   }
 

@@ -31,6 +31,9 @@ final class BacklogMonitor {
   /** The further wait of the node's input in the mailboxes. */
   long handlerDelayNanos;
 
+  /** When a handler last stopped blocking the loop. */
+  long blockedEndNanos = Long.MIN_VALUE;
+
   private final LinkCounters counters;
   private boolean hadUnreadInput;
   private long emptyNanos;
@@ -58,8 +61,8 @@ final class BacklogMonitor {
       return;
     }
     remoteRttNanos = rttNanos;
-    if (hasOtherCause) {
-      return; // The peer's own queue, or an earlier one, explains the delay.
+    if (hasOtherCause || nowNanos - rttNanos < blockedEndNanos) {
+      return; // The peer's own queue, an earlier one or a handler explains the delay.
     }
     minSampleNanos = Math.min(minSampleNanos, rttNanos);
     sampleStartNanos = sampleCount++ == 0 ? nowNanos : sampleStartNanos;

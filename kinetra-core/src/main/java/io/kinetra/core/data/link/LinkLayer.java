@@ -173,6 +173,11 @@ public final class LinkLayer implements Loop {
     table.backlog.handlerDelayNanos = delayNanos;
   }
 
+  /** Notes that a handler has blocked the loop until {@code endNanos}. */
+  public void recordBlockingTurn(long endNanos) {
+    table.backlog.blockedEndNanos = endNanos;
+  }
+
   /** Returns how long all of this node's recent input has waited to be read. */
   public long getInputDelayNanos() {
     return table.backlog.node.getDelayNanos();

@@ -33,6 +33,11 @@ final class RoutedStreams {
   /** Covers the replacement of a router that failed just before it would have carried an ack. */
   private static final int STALL_TICK_COUNT = 12;
 
+  /**
+   * Ends 1.2 s after the message, so a peer whose loop is blocked for a second loses no request.
+   */
+  private static final int SILENT_TICK_COUNT = 36;
+
   private static final int MAX_PROBE_TICK_COUNT = 32;
   private static final int TICKS_PER_SECOND = 40;
 
@@ -151,6 +156,13 @@ final class RoutedStreams {
     }
     Link link = table.findLink(slot);
     return link != null && link.isStalled;
+  }
+
+  /** Returns whether that path has been stalled for longer than a slow handler explains. */
+  boolean isSilent(int slot) {
+    RoutedStream stream = findStream(slot);
+    RoutedStream.Recovery recovery = stream == null || stream.isDirect ? null : stream.recovery;
+    return isStalled(slot) && (recovery == null || recovery.tickCount > SILENT_TICK_COUNT);
   }
 
   @Nullable RoutedStream findRetainingStream(int slot) {

@@ -3,8 +3,11 @@ package io.kinetra.core.data.routing;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.ShardTable;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +35,12 @@ final class PendingRequests extends DataComponent {
   private long nextScanNanos = Long.MAX_VALUE;
   private long refusedCount;
   private long unknownCount;
+
+  /** For each slot and shard, the id of its last request up to {@link #indexedId}. */
+  private final Long2LongOpenHashMap lastIdsByTarget = new Long2LongOpenHashMap(0);
+
+  private long indexedId;
+  private long lastId;
 
   PendingRequests(DataContext context) {
     super(context);
@@ -61,6 +70,7 @@ final class PendingRequests extends DataComponent {
       all.forEach(this::store);
     }
     request.id = id;
+    lastId = Math.max(lastId, id);
     store(request);
     nextScanNanos = Math.min(nextScanNanos, getScanNanos(request));
   }
@@ -98,6 +108,33 @@ final class PendingRequests extends DataComponent {
       matches.sort(Comparator.comparingLong(request -> request.id));
     }
     return matches;
+  }
+
+  /**
+   * Returns the last request to {@code slot} for the shard of {@code key}, if it is unanswered.
+   * Only a stall needs the index, so it is updated here and not for each request.
+   */
+  @Nullable Call<?> findLast(int slot, ActorKey key) {
+    if (lastId - indexedId > ring.length || lastIdsByTarget.size() > ring.length + count) {
+      lastIdsByTarget.clear();
+      findAll(any -> true).forEach(this::addToIndex);
+      indexedId = lastId;
+    }
+    while (indexedId < lastId) {
+      addToIndex(find(++indexedId));
+    }
+    Call<?> request = find(lastIdsByTarget.get(getTarget(slot, key)));
+    return request != null && request.slot == slot ? request : null;
+  }
+
+  private void addToIndex(@Nullable Call<?> request) {
+    if (request != null && request.slot >= 0) {
+      lastIdsByTarget.put(getTarget(request.slot, request.getTarget().key()), request.id);
+    }
+  }
+
+  private static long getTarget(int slot, ActorKey key) {
+    return (long) slot * ShardTable.SHARD_COUNT + ShardTable.getShard(key);
   }
 
   /** The reply may come from another node than the request went to, if the actor has migrated. */

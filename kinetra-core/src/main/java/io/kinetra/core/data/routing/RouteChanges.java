@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the messages of names whose route is changing, and sends them again in order. */
@@ -65,6 +64,9 @@ final class RouteChanges extends DataComponent {
     /** How often the oldest message has bounced or waited for a reachable member. */
     int attempt;
 
+    /** When the held messages stop waiting for the requests that a stalled member may return. */
+    long waitEndNanos;
+
     int suggestedSlot = -1;
     int suggestedGeneration;
 
@@ -81,6 +83,7 @@ final class RouteChanges extends DataComponent {
   private final OutputLog outputs;
   private final DeadLetters deadLetters;
   private final long maxHeldBytes;
+  private final long maxBounceWaitNanos;
 
   /**
    * Leaves room for what the links had accepted, because only a new message can still be refused.
@@ -104,6 +107,7 @@ final class RouteChanges extends DataComponent {
     this.outputs = outputs;
     this.deadLetters = deadLetters;
     maxHeldBytes = config.get(DataConfig.MAX_HELD_SIZE);
+    maxBounceWaitNanos = RouteTable.getBounceWaitNanos(config.get(DataConfig.REQUEST_TIMEOUT));
     maxBouncedBytes = maxHeldBytes + config.get(LinkConfig.TOTAL_QUEUE);
   }
 
@@ -118,9 +122,7 @@ final class RouteChanges extends DataComponent {
   /** Starts holding the messages for {@code key} until {@code oldSlot} has answered a flush. */
   void begin(ActorKey key, int oldSlot) {
     RouteChange change = add(key, oldSlot, new ArrayDeque<>(1));
-    if (cluster.isUnresponsive(oldSlot) && canAbandon(change)) {
-      abandon(change);
-    } else {
+    if (!tryAbandon(change)) {
       requestFlush(change);
     }
   }
@@ -131,9 +133,16 @@ final class RouteChanges extends DataComponent {
     if (cluster.isMarkedDead(change.suggestedSlot)) {
       return Refusal.UNAVAILABLE;
     }
-    return tryAdd(change.unsent, new Held(envelope, source), maxHeldBytes)
-        ? null
-        : Refusal.OVERLOADED;
+    if (!tryAdd(change.unsent, new Held(envelope, source), maxHeldBytes)) {
+      return Refusal.OVERLOADED;
+    }
+    long waitEndNanos =
+        time.getNowNanos() + RouteTable.getBounceWaitNanos(envelope.timeoutMillis() * 1_000_000L);
+    if (envelope.timeoutMillis() != 0 && waitEndNanos < change.waitEndNanos) {
+      change.waitEndNanos = waitEndNanos;
+      scheduleAbandonment(change, waitEndNanos);
+    }
+    return null;
   }
 
   void handleBounce(int slot, RoutingMessages.Bounce bounce) {
@@ -174,11 +183,19 @@ final class RouteChanges extends DataComponent {
 
   /** Stops waiting for the flushes of a member that does not acknowledge. */
   void handleStall(int slot) {
-    abandonFlushes(change -> change.oldSlot == slot && canAbandon(change));
+    for (RouteChange change : routeChanges.values()) {
+      if (change.flushId != 0 && change.oldSlot == slot) {
+        tryAbandon(change);
+      }
+    }
   }
 
   void handleView(ShardTable previous) {
-    abandonFlushes(change -> !cluster.getShards().hasSameMember(change.oldSlot, previous));
+    for (RouteChange change : routeChanges.values()) {
+      if (change.flushId != 0 && !cluster.getShards().hasSameMember(change.oldSlot, previous)) {
+        abandon(change);
+      }
+    }
   }
 
   /** Refuses every held message, because its sender may have a successor by the next generation. */
@@ -192,6 +209,7 @@ final class RouteChanges extends DataComponent {
 
   private RouteChange add(ActorKey key, int oldSlot, ArrayDeque<Held> unsent) {
     RouteChange change = new RouteChange(key, oldSlot, time.getNowNanos(), unsent);
+    change.waitEndNanos = change.startNanos + maxBounceWaitNanos;
     routeChanges.put(key, change);
     return change;
   }
@@ -205,12 +223,29 @@ final class RouteChanges extends DataComponent {
         || (isOverdue && change.unsent.stream().anyMatch(held -> !held.isOneWay()));
   }
 
-  private void abandonFlushes(Predicate<RouteChange> filter) {
-    for (RouteChange change : routeChanges.values()) {
-      if (change.flushId != 0 && filter.test(change)) {
-        abandon(change);
-      }
+  /** Stops waiting for an unresponsive member, or schedules that; returns whether it stopped. */
+  private boolean tryAbandon(RouteChange change) {
+    if (!cluster.isUnresponsive(change.oldSlot) || !canAbandon(change)) {
+      return false;
     }
+    long endNanos =
+        Math.min(change.waitEndNanos, routes.getBounceDeadlineNanos(change.oldSlot, change.key));
+    if (endNanos > time.getNowNanos()) {
+      scheduleAbandonment(change, endNanos);
+      return false;
+    }
+    abandon(change);
+    return true;
+  }
+
+  private void scheduleAbandonment(RouteChange change, long timeNanos) {
+    time.scheduleAt(
+        timeNanos,
+        () -> {
+          if (change.flushId != 0 && change.equals(routeChanges.get(change.key))) {
+            tryAbandon(change);
+          }
+        });
   }
 
   private void abandon(RouteChange change) {

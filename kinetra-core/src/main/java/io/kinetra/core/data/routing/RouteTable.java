@@ -1,5 +1,6 @@
 package io.kinetra.core.data.routing;
 
+import io.kinetra.core.actor.Call;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
@@ -26,6 +27,7 @@ final class RouteTable extends DataComponent {
   /** For each shard with a negative target, the id of the first flush. */
   private final Int2LongOpenHashMap shardFlushIds = new Int2LongOpenHashMap();
 
+  private final PendingRequests requests;
   private final OutputLog outputs;
   private final AbandonedRoutes abandoned;
 
@@ -45,6 +47,7 @@ final class RouteTable extends DataComponent {
 
   RouteTable(DataContext context, PendingRequests requests) {
     super(context);
+    this.requests = requests;
     cache = new RouteCache(context);
     defaults = new DefaultRoutes(context);
     outputs = new OutputLog(context, this, requests);
@@ -131,7 +134,9 @@ final class RouteTable extends DataComponent {
     if (previous != target
         && cluster.getView().isOccupied(previous)
         && lastDefaultIds[previous] != 0) {
-      if (!cluster.isUnresponsive(previous) || outputs.hasOneWayMessage(previous, key)) {
+      if (!cluster.isUnresponsive(previous)
+          || outputs.hasOneWayMessage(previous, key)
+          || getBounceDeadlineNanos(previous, key) > time.getNowNanos()) {
         if (shardTargets[shard] > 0) {
           shardTargets[shard] = (short) -shardTargets[shard];
           shardFlushIds.put(shard, id);
@@ -144,6 +149,23 @@ final class RouteTable extends DataComponent {
     shardTargets[shard] = (short) (target + 1);
     lastDefaultIds[target] = id;
     return target;
+  }
+
+  /**
+   * Returns until when to wait for the stalled member in {@code slot} to return the requests for
+   * the shard of {@code key}. They are refused if later messages go around it, and a member whose
+   * loop is blocked for up to a second returns them in time for another attempt.
+   */
+  long getBounceDeadlineNanos(int slot, ActorKey key) {
+    Call<?> request = cluster.isMarkedDead(slot) ? null : requests.findLast(slot, key);
+    return request == null
+        ? Long.MIN_VALUE
+        : request.deadlineNanos - request.timeoutNanos + getBounceWaitNanos(request.timeoutNanos);
+  }
+
+  /** Returns the part of {@code timeoutNanos} for which a request waits for a stalled member. */
+  static long getBounceWaitNanos(long timeoutNanos) {
+    return timeoutNanos / 5 * 3;
   }
 
   /** Returns whether the next message for {@code key} would go to {@code slot}. */

@@ -1,7 +1,7 @@
-# S6: name=session-28 did not answer node=2 (unknown); 1 requests on this path that began in one second ended as unknown during a planned move
+# S6: name=session-200 did not answer node=4 (unknown); 1 requests on this path that began in one second ended as unknown during a planned move
 version: 1
 name: small
-seed: 73000004836
+seed: 73000004859
 duration: 95s
 cluster: {nodes: 5, machines: 5}
 network: {latency: 715us, jitter: 300us, mtu: 1280}
