@@ -20,6 +20,7 @@ The fixes were measured together, except that the first two alone ended the fail
 | `slow-handler-in-deploy` | 40 | 9 | 0 |
 | `slow-handler-stalls-routed-streams` | 20 | 12 | 0 |
 | `slow-handler-on-router` | 20 | 15 | 0 |
+| `handler-host-refuses-own-calls` | 16 before, 200 after | 2 | 0 |
 | `answersOtherActorsBesideASaturatedHandler`, with 40 to 950 ms, direct and routed | 100 | 26 | 0 |
 
 **Tests.** Those of the table, and `slow-handler-beside-slow-nodes`. The names with hyphens are in `scenarios/regressions`.
