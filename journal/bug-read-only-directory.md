@@ -29,3 +29,15 @@ for a quorum of disks, and the node refused all calls (S7).
 a second. Under `exclusive` the node still waits for the disk.
 
 **Test.** `ReadOnlyDiskTest.admitsWithoutAQuorumOfDisksUnderTheAvailablePolicy`. **Cost.** None beyond the policy's own.
+
+## The disk of a former member blocked a recovery
+
+**Found by** the seed search (74000004625 and 75000004758, P5). Graceful stops had shrunk the view to one member, whose disk worked. After all nodes had restarted,
+no view was founded for as long as another node's disk was read-only.
+
+**Cause.** The recovery compared the number of all unsynced seals with the size of the smaller view, here 1. But a disk can only be part of a quorum of a view that lists it.
+
+**Fix.** Each of the two views counts the unsynced disks of its own members. `recovery.pml` has the same rule, and holds with two read-only disks.
+
+**Tests.** `ReadOnlyDiskTest.recoversBesideTheReadOnlyDiskOfAFormerMember`, `waitsForTheReadOnlyDiskOfTheLastMember` for the other side, and both schedules in
+`scenarios/regressions`. Of 60 seeds of 74000004625, all failed before and none does now. **Cost.** None.

@@ -175,8 +175,8 @@ inline tryFound() {
 #endif
 #ifndef MUTATE_UNSYNCED_MAJORITY
   if
-  :: 2 * COUNT(sealed & readOnly) >= COUNT(members[newest]) ||
-       2 * COUNT(sealed & readOnly) >= COUNT(DISKS(founders)) -> answering = 0
+  :: 2 * COUNT(members[newest] & readOnly) >= COUNT(members[newest]) ||
+       2 * COUNT(DISKS(founders) & readOnly) >= COUNT(DISKS(founders)) -> answering = 0
   :: else
   fi;
 #endif

@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -278,8 +279,10 @@ final class RecoveryCoordinator {
                 });
     // A disk that has missed the seal is a stale one, and such disks must be no quorum of either
     // view.
-    int memberCount = Math.min(memory.getStore().listMembers().size(), request.founders().size());
-    if (!isForced && !unsyncedAddresses.isEmpty() && 2 * unsyncedAddresses.size() >= memberCount) {
+    if (!isForced
+        && !unsyncedAddresses.isEmpty()
+        && (isHalfUnsynced(memory.getStore().listMembers(), seal)
+            || isHalfUnsynced(request.founders(), seal))) {
       election.reportUnwritableDisks(unsyncedAddresses);
       nextAutomaticNanos = nowNanos + DISK_RETRY_NANOS;
     } else if (hasSameFounders
@@ -289,6 +292,16 @@ final class RecoveryCoordinator {
       host.foundView(
           nowNanos, request.founders(), seal.getReports(), /* needsFence= */ true, isCommanded);
     }
+  }
+
+  /** Returns whether the disks of at least half of {@code members} have not synced {@code seal}. */
+  private boolean isHalfUnsynced(List<MemberRecord> members, StateQuery seal) {
+    LongSet unsyncedIds = new LongOpenHashSet();
+    for (NodeAddress address : unsyncedAddresses) {
+      unsyncedIds.add(Objects.requireNonNull(seal.getReports().get(address)).sender().memberId());
+    }
+    return 2 * members.stream().filter(member -> unsyncedIds.contains(member.memberId())).count()
+        >= members.size();
   }
 
   /** A cluster that this process has only heard of may have lost every disk since. */

@@ -128,4 +128,36 @@ class ReadOnlyDiskTest {
 
     cluster.waitUntilConverged(15 * SECOND);
   }
+
+  @Test
+  void recoversBesideTheReadOnlyDiskOfAFormerMember() {
+    ControlCluster cluster = startThreeMembers(Config.DEFAULT, 0);
+    for (int index : new int[] {0, 2, 1}) {
+      cluster.get(index).submit(new ControlCommand.Drain());
+      cluster.waitUntil("left", 3 * SECOND, () -> cluster.get(index).hasLeft);
+    }
+    cluster.runFor(SECOND);
+
+    IntStream.range(0, 3).forEach(index -> cluster.start(index, cluster.get(index).hint));
+    cluster.get(0).isDiskReadOnly = true;
+
+    cluster.waitUntilConverged(12 * SECOND);
+  }
+
+  @Test
+  void waitsForTheReadOnlyDiskOfTheLastMember() {
+    ControlCluster cluster = startThreeMembers(Config.DEFAULT, 0);
+    cluster.get(0).isDiskReadOnly = false;
+    for (int index : new int[] {1, 2, 0}) {
+      cluster.get(index).submit(new ControlCommand.Drain());
+      cluster.waitUntil("left", 3 * SECOND, () -> cluster.get(index).hasLeft);
+    }
+    cluster.runFor(SECOND);
+
+    IntStream.range(0, 3).forEach(index -> cluster.start(index, cluster.get(index).hint));
+    cluster.get(0).isDiskReadOnly = true;
+    cluster.runFor(20 * SECOND);
+
+    assertThat(cluster.listRunning()).noneMatch(process -> process.getState().isMember());
+  }
 }

@@ -1,4 +1,4 @@
-# P5: 30.0 s after the last fault at time_ns=16247761538, node=0 has no view
+# The read-only disk of a former member must not block the recovery of a view of one.
 version: 1
 name: small
 seed: 74000004625

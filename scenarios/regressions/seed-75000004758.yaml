@@ -1,4 +1,4 @@
-# P5: name=session-65 did not answer node=4 (unavailable); the last fault had been over 30 s before, at time_ns=22687730688
+# Read-only disks of former members must not block the recovery of a view of one.
 version: 1
 name: small
 seed: 75000004758
