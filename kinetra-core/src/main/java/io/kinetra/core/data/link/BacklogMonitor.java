@@ -47,6 +47,11 @@ final class BacklogMonitor {
   private long emptyReceivedCount;
   private long baseRttNanos = UNKNOWN;
   private long promptNanos;
+
+  /** The longest recent overtaking. A queue keeps the order, so it does not cause this delay. */
+  private long jitterNanos;
+
+  private long jitterEndNanos;
   private long sampleStartNanos;
   private long minSampleNanos = UNKNOWN;
   private int sampleCount;
@@ -66,6 +71,18 @@ final class BacklogMonitor {
     }
     minSampleNanos = Math.min(minSampleNanos, rttNanos);
     sampleStartNanos = sampleCount++ == 0 ? nowNanos : sampleStartNanos;
+  }
+
+  /** Records that a datagram has arrived after one that was sent {@code overtakenNanos} later. */
+  void addReordering(long nowNanos, long overtakenNanos, boolean isRemote) {
+    if (isRemote && 2 * overtakenNanos >= getJitterNanos(nowNanos)) {
+      jitterNanos = Math.max(overtakenNanos, getJitterNanos(nowNanos));
+      jitterEndNanos = nowNanos + MAX_NETWORK_QUEUE_NANOS;
+    }
+  }
+
+  private long getJitterNanos(long nowNanos) {
+    return nowNanos < jitterEndNanos ? jitterNanos : 0;
   }
 
   /** Ends a turn of the data loop. */
@@ -118,7 +135,7 @@ final class BacklogMonitor {
 
   private long computeNetworkDelayNanos(long nowNanos) {
     // The jitter of a long path is of the order of its length.
-    long queueNanos = Math.max(0, minSampleNanos - 2 * baseRttNanos);
+    long queueNanos = Math.max(0, minSampleNanos - 2 * (baseRttNanos + getJitterNanos(nowNanos)));
     promptNanos = queueNanos <= ShareController.TARGET_NANOS ? nowNanos : promptNanos;
     if (baseRttNanos == UNKNOWN || nowNanos - promptNanos > MAX_NETWORK_QUEUE_NANOS) {
       baseRttNanos = minSampleNanos;

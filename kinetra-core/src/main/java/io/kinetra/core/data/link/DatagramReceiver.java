@@ -162,8 +162,11 @@ final class DatagramReceiver {
     incoming.validate(link, streamHeader, reader);
     link.peerRefutation = datagramHeader.getRefutation();
     if (relaySlot == NO_RELAY) {
-      link.hasReordering |=
-          link.hasGap() && link.directTimestamp - streamHeader.timestamp > MIN_REORDERING_TICKS;
+      int overtakenTicks = link.hasGap() ? link.directTimestamp - streamHeader.timestamp : 0;
+      if (overtakenTicks > MIN_REORDERING_TICKS) {
+        link.hasReordering = true;
+        table.backlog.addReordering(nowNanos, StreamHeader.toNanos(overtakenTicks), link.isRemote);
+      }
       link.directTimestamp = streamHeader.timestamp;
     } else {
       datagramSender.handleRelayedStream(link, relaySlot, streamHeader);

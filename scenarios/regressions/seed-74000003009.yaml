@@ -1,4 +1,4 @@
-# P4: name=session-1606 did not answer node=10 (overloaded); all 20 calls since time_ns=64481229734 had failed although activation=6:309192648401092 ran on a healthy host
+# Jitter of 462 ms must not pass for a queue in the network.
 version: 1
 name: small
 seed: 74000003009
