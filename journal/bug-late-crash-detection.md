@@ -34,6 +34,20 @@ Each of 150 such nodes sends 53 datagrams a second on a fast network, 105 at a r
 
 **Not covered by the bound.** A member that keeps its lease although no view is decided still relies on the leader's reports and on gossip.
 
-**Open.** The bound counts the observer's running time, because a probe must not age while its acks may overflow a paused process's buffer. In
-`open-failures/seed-70000002786.yaml`, an observer without a quorum pauses for 1.7 s of every 2.4 s, and needs 20.6 s; it needed 19.8 s before this fix.
-No fix was attempted.
+## An observer that pauses
+
+**Found by** the seed search (70000002786). An observer without a quorum paused for 1.7 s of every 2.4 s, and needed 20.6 s. The bound counted its running time, because a
+probe must not age while its acks may overflow a paused process's buffer.
+
+**Fix.** If fewer than 64 datagrams have arrived in a pause, none was lost. The sweep then makes up the missed visits, and `InterruptedProbe` counts pings and elapsed
+time in place of ticks. The worst of 60 seeds now takes 11.3 s.
+
+**Failed attempts.** Two versions counted every pause. With all nodes pausing and a round trip of 1 s, their extra pings overflowed buffers of 256 datagrams, and 150 nodes gave up to 26,650 false verdicts
+in 90 s. The final version gives none in 72 combinations of size, delay and pauses.
+
+**Tests.** The schedule in `scenarios/regressions`, `DetectionTest.marksCrashDeadWithin11SecondsAtAPausingObserverWithoutAQuorum`, and
+`AccuracyTest.repeatedPausesOfAllNodesCauseNoDeathWithoutAQuorum` for false verdicts.
+
+**Cost.** Up to eight more pings for each such probe.
+
+**Open.** An observer that runs for only about 100 ms between its pauses, or that receives more in each, as beside a hundred live members, still needs over 15 s. `DetectionTest` has an expected failure.

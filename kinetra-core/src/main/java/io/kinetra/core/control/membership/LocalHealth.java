@@ -28,6 +28,7 @@ public final class LocalHealth {
   private final long isolationTimeoutNanos;
   private int score;
   private long lastReceiveNanos;
+  private long datagramCount;
   private final List<Symptom> symptoms = new ArrayList<>(2);
 
   LocalHealth(Config config) {
@@ -71,6 +72,18 @@ public final class LocalHealth {
 
   void lowerScore() {
     score = Math.max(0, score - 1);
+  }
+
+  /** Counts a datagram that was read from the control socket, whatever its content. */
+  public void countDatagram() {
+    datagramCount++;
+  }
+
+  /** Returns the number of datagrams since the last call. */
+  long takeDatagramCount() {
+    long count = datagramCount;
+    datagramCount = 0;
+    return count;
   }
 
   void recordReceive(long nowNanos) {

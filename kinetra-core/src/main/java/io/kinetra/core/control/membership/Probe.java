@@ -1,5 +1,7 @@
 package io.kinetra.core.control.membership;
 
+import org.jspecify.annotations.Nullable;
+
 /** One continuous period during which a member has answered none of this node's pings. */
 final class Probe {
   /** Why a probe was started. */
@@ -27,10 +29,14 @@ final class Probe {
   /** If not 0, no budget delays the probe, and a ping of this tick or a later one needs an ack. */
   long requiredTick;
 
+  long lastPingTick;
   long startNanos;
 
   /** The round number that the first ping carries, or 0. */
   long round;
+
+  /** Present once this process has paused during a required probe, without losing datagrams. */
+  @Nullable InterruptedProbe interruption;
 
   int deferralCount;
   int holdCount;
@@ -53,6 +59,7 @@ final class Probe {
   /** Withdraws the accusation of a refuted incarnation, and goes back to {@code maxAge}. */
   void rewind(int maxAge) {
     age = Math.min(age, maxAge);
+    interruption = null;
     isTimedOut = false;
     isGossipPending = false;
     isConfirmed = false;

@@ -43,6 +43,9 @@ final class Prober {
   /** The limit on extra attempts that one probe makes because this node's timer was late. */
   private static final int MAX_DEFERRAL_COUNT = 4;
 
+  /** A quarter of what Linux's default receive buffer holds, so that such a backlog is complete. */
+  private static final int MAX_LOSSLESS_BACKLOG_COUNT = 64;
+
   private static final int MIN_BUDGET = 8;
 
   /** A lease shows that a leader works, whose view reports a mass failure at far less cost. */
@@ -254,6 +257,11 @@ final class Prober {
       return;
     }
     tick++;
+    boolean isBacklogComplete = health.takeDatagramCount() < MAX_LOSSLESS_BACKLOG_COUNT;
+    int missedTickCount =
+        wasLate && isBacklogComplete
+            ? (int) Math.min((nowNanos - nextTickNanos) / tickNanos, timeline.getTimeoutAge())
+            : 0;
     nextTickNanos = nowNanos + tickNanos;
     expectsView = isLeased && health.isEnabled();
     int budget = Math.max(MIN_BUDGET, table.getMemberCount() / passTickCount);
@@ -261,7 +269,8 @@ final class Prober {
     // No view revives a member, so the probes of dead ones always have the whole budget.
     int recontactBudget = budget;
     budget = expectsView ? LEASED_BUDGET : budget;
-    int requiredCount = requireProbes();
+    int requiredCount = requireProbes(missedTickCount);
+    interruptProbes(isBacklogComplete, missedTickCount);
     for (Iterator<Probe> iterator = probes.values().iterator(); iterator.hasNext(); ) {
       Probe probe = iterator.next();
       boolean mayRun =
@@ -287,9 +296,9 @@ final class Prober {
   }
 
   /** Makes the visits that are due regardless of the budget; returns the number of their probes. */
-  private int requireProbes() {
+  private int requireProbes(int missedTickCount) {
     int slotCount = table.getView().getSlotCount();
-    int visitCount = sweepPacer.takeVisitCount(slotCount);
+    int visitCount = sweepPacer.takeVisitCount(slotCount, missedTickCount);
     sweepVisitCount = Math.max(0, sweepVisitCount - visitCount);
     int probeCount = 0;
     for (int i = 0; i < visitCount; i++) {
@@ -306,8 +315,40 @@ final class Prober {
     return needsProbe;
   }
 
+  /** Lets the required probes count a pause, unless it may have lost their acks. */
+  private void interruptProbes(boolean isBacklogComplete, int missedTickCount) {
+    if (!wasLate) {
+      return;
+    }
+    for (Probe probe : probes.values()) {
+      if (!isBacklogComplete) {
+        probe.interruption = null;
+      } else if (missedTickCount > 0 && probe.isRequired() && probe.interruption == null) {
+        probe.interruption = new InterruptedProbe(timeline, tickNanos);
+      }
+    }
+  }
+
   /** Advances {@code probe} by one tick; returns false if it has ended. */
   private boolean advanceProbe(long nowNanos, Probe probe) {
+    InterruptedProbe interruption = probe.interruption;
+    if (interruption == null) {
+      return advanceAge(nowNanos, probe);
+    }
+    if (!wasLate && interruption.hasExpired(nowNanos, getVerdictAge(probe) * tickNanos)) {
+      probe.age = getVerdictAge(probe);
+      escalate(nowNanos, probe);
+      declareDead(nowNanos, probe);
+      return false;
+    }
+    boolean isRunning = advanceAge(nowNanos, probe);
+    if (isRunning && probe.lastPingTick != tick && interruption.needsPing(nowNanos)) {
+      sendAttempt(nowNanos, probe, /* isIndirect= */ false);
+    }
+    return isRunning;
+  }
+
+  private boolean advanceAge(long nowNanos, Probe probe) {
     if (probe.age == 1
         && probe.trigger == Trigger.SWEEP
         && probe.isRequired()
@@ -386,6 +427,10 @@ final class Prober {
     if (probe.age == 0) {
       probe.firstTick = tick;
       probe.startNanos = nowNanos;
+    }
+    probe.lastPingTick = tick;
+    if (probe.interruption != null) {
+      probe.interruption.recordPing(nowNanos);
     }
     MemberEntry target = createTarget(nowNanos, probe.slot);
     sender.send(probe.slot, new Ping(tick, -1, target, probe.round, table.getDigest()));

@@ -31,11 +31,20 @@ final class SweepPacer {
     isActive = becomesActive;
   }
 
-  /** Returns the number of slots to visit in the next tick. */
-  int takeVisitCount(int slotCount) {
-    if (!isActive) {
-      return 0;
+  /**
+   * Returns the number of slots to visit in the next tick, and for those that a pause has skipped.
+   * The first pass has no time to spare, so it also makes up for the next pause in advance.
+   */
+  int takeVisitCount(int slotCount, int missedTickCount) {
+    int tickCount = 1 + missedTickCount * (passTickCount == firstPassTickCount ? 2 : 1);
+    int visitCount = 0;
+    for (int i = 0; isActive && i < tickCount; i++) {
+      visitCount += takeTickVisitCount(slotCount);
     }
+    return visitCount;
+  }
+
+  private int takeTickVisitCount(int slotCount) {
     if (tickIndex == passTickCount) {
       passTickCount = laterPassTickCount;
       tickIndex = 0;

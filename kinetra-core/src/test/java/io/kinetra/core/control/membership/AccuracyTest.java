@@ -188,4 +188,22 @@ class AccuracyTest {
     network.runFor(30 * SECOND);
     assertThat(network.isConverged()).isTrue();
   }
+
+  @ParameterizedTest(name = "runMillis={0} latencyMillis={1}")
+  @CsvSource({"100,1", "130,500", "300,1", "300,500", "700,1", "700,500"})
+  void repeatedPausesOfAllNodesCauseNoDeathWithoutAQuorum(int runMillis, int latencyMillis) {
+    int nodeCount = 40;
+    TestNetwork network = new TestNetwork(nodeCount, 1);
+    network.lossRate = 0.05;
+    network.latencyNanos = latencyMillis * MILLISECOND;
+    network.nodes.forEach(node -> node.membership.setQuorumLost(true));
+
+    // The nodes pause in turn, so each is probed in every phase of its pauses.
+    for (int step = 0; step < 40 * nodeCount; step++) {
+      network.pause(step % nodeCount, 2 * SECOND);
+      network.runFor((2 * SECOND + runMillis * MILLISECOND) / nodeCount);
+    }
+
+    assertThat(network.findChanges(slot -> true, DEAD)).isEmpty();
+  }
 }

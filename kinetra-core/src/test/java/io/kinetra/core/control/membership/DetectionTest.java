@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Crashes and splits are detected in time, by the detector alone. */
 class DetectionTest {
@@ -137,5 +138,34 @@ class DetectionTest {
           .as("slot=%d", node.slot)
           .isBetween(300L, 1_000L);
     }
+  }
+
+  @ParameterizedTest(name = "nodeCount={0} pauseMillis={1} runMillis={2}")
+  @CsvSource({"20,1700,700", "20,2000,400", "300,2000,700", "300,500,300"})
+  void marksCrashDeadWithin11SecondsAtAPausingObserverWithoutAQuorum(
+      int nodeCount, int pauseMillis, int runMillis) {
+    TestNetwork network = new TestNetwork(nodeCount, 1);
+    network.lossRate = 0.05;
+    IntStream.range(2, nodeCount).forEach(network::crash);
+    // The lease has taken the first 4 of the 15 s.
+    network.nodes.get(0).membership.setQuorumLost(true);
+
+    long endNanos = network.nowNanos + 11 * SECOND;
+    while (network.nowNanos < endNanos) {
+      network.pause(0, pauseMillis * MILLISECOND);
+      network.runFor(
+          Math.min((pauseMillis + runMillis) * MILLISECOND, endNanos - network.nowNanos));
+    }
+
+    assertThat(network.countMismatches(slot -> slot == 0, slot -> slot >= 2, DEAD)).isZero();
+    assertThat(network.findChanges(slot -> slot == 0, DEAD)).allMatch(change -> change.slot() >= 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F86: an observer that runs for 100 ms between pauses of 2 s needs over 15 s",
+      withExceptions = AssertionError.class)
+  void marksCrashDeadWithin15SecondsAtAnObserverThatRarelyRuns() {
+    marksCrashDeadWithin11SecondsAtAPausingObserverWithoutAQuorum(20, 2_000, 100);
   }
 }

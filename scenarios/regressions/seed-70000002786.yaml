@@ -1,4 +1,4 @@
-# P2: observer=6 marked node=0 generation=1 dead 19.757 s after its crash at time_ns=30161184134; expected at most 15 s
+# An observer without a quorum that pauses for 71% of the time must notice a crash within 15 s.
 version: 1
 name: small
 seed: 70000002786
