@@ -26,5 +26,7 @@ after each return. An evicted address that returns to a view of one is now exemp
 snapshot, so 0.2.0 need not know the rule. The second of two nodes gets its shards about 2.5 s later after an eviction.
 `NodeImpairmentTest.givesNoShardsToTheSecondOfTwoNodesWithABlockedDataPort` shows it.
 
-**Left open.** Two or more blocked nodes that are half of the cluster still get shards after each return. A rule for them would change how every
-member applies a delta, which needs a new wire version.
+**Half of a larger cluster.** Two blocked nodes of four, or three of six, also got shards after each return. Changing how every member applies a delta would need a new
+wire version. So the leader defers a node that it has evicted as impaired while that would make the starting members half of the view. The last of them joins once the others
+are evicted again or have their shards, up to about 10 s later. A new leader does not know these nodes, so they can get shards once more.
+`NodeImpairmentTest.givesNoShardsToHalfOfTheNodesWithBlockedDataPorts` shows it.

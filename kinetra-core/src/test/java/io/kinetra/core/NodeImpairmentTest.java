@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The verdicts that need both loops of a node, in an idle cluster with default settings. */
 class NodeImpairmentTest {
@@ -91,6 +92,12 @@ class NodeImpairmentTest {
   @Test
   void givesNoShardsToTheSecondOfTwoNodesWithABlockedDataPort() {
     evictsOnlyTheMachineWithABlockedDataPort(2, 1, true);
+  }
+
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {4, 6})
+  void givesNoShardsToHalfOfTheNodesWithBlockedDataPorts(int nodeCount) {
+    evictsOnlyTheMachineWithABlockedDataPort(nodeCount, nodeCount / 2, true);
   }
 
   @Test

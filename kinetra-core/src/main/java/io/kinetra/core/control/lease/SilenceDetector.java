@@ -104,6 +104,11 @@ public final class SilenceDetector {
     return slot == sender.selfSlot || contacts.arrivalNanos[slot] > nanos;
   }
 
+  /** Returns whether the last report of {@code slot} says that it cannot serve. */
+  public boolean isImpaired(int slot) {
+    return contacts.impairments.containsKey(slot);
+  }
+
   /** Describes the evidence against {@code slot}, for the log. */
   public String explainSilence(long nowNanos, int slot) {
     if (contacts.impairments.containsKey(slot)) {

@@ -115,6 +115,22 @@ final class ChangeQueue {
     defersNewDisks = true;
   }
 
+  /**
+   * Returns whether {@code request} would join other starting members, and make them half of the
+   * view. All would then get their shards before they have shown that their data ports work.
+   */
+  boolean endsSlowStarts(JoinRequest request) {
+    if (!request.needsSlowStart() || joins.containsKey(request.address())) {
+      return false;
+    }
+    int stayingCount = view.listSlots(slot -> !view.isDraining(slot)).size();
+    int startingCount =
+        view.listSlots(slot -> !view.isDraining(slot) && view.isStarting(slot)).size();
+    long otherCount =
+        startingCount + joins.values().stream().filter(PendingJoin::isSlowStart).count();
+    return otherCount > 0 && otherCount + 1 >= stayingCount - startingCount;
+  }
+
   /** Queues an admissible request. */
   void addJoin(long nowNanos, JoinRequest request, boolean hasClusterFormed) {
     PendingJoin previous = joins.get(request.address());

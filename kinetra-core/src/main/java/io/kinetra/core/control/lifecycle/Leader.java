@@ -16,6 +16,8 @@ import io.kinetra.core.wire.Report;
 import io.kinetra.core.wire.ViewRequest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,9 @@ final class Leader implements LeaseManager.ReportListener {
   private final SilenceDetector detector;
   private final ChangeQueue changes;
   private final DuplicateDiskCheck duplicateDisks;
+
+  /** The vacant slots whose members were evicted for an impairment while this member led. */
+  private final IntSet impairedSlots = new IntRBTreeSet();
 
   private View view;
   private Acceptor acceptor;
@@ -91,6 +96,7 @@ final class Leader implements LeaseManager.ReportListener {
   void enterView(long nowNanos, View newView, Acceptor newAcceptor) {
 
     view = newView;
+    impairedSlots.removeIf(newView::isOccupied);
     acceptor = newAcceptor;
     canSettle = true;
     proposer = null;
@@ -124,7 +130,8 @@ final class Leader implements LeaseManager.ReportListener {
         && view.getLastGeneration(lastSlot) > leases.getLease().getSettledViewNumber()) {
       return;
     }
-    if (duplicateDisks.mustDefer(nowNanos, view, request)) {
+    if (duplicateDisks.mustDefer(nowNanos, view, request)
+        || (impairedSlots.contains(lastSlot) && changes.endsSlowStarts(request))) {
       return;
     }
     changes.addJoin(nowNanos, request, hasClusterFormed);
@@ -170,7 +177,12 @@ final class Leader implements LeaseManager.ReportListener {
       return null;
     }
     proposer.poll(nowNanos);
-    return proposer.getState() == Proposer.State.DECIDED ? takeDecision(nowNanos, proposer) : null;
+    ViewDelta decided =
+        proposer.getState() == Proposer.State.DECIDED ? takeDecision(nowNanos, proposer) : null;
+    if (decided != null) {
+      decided.evictedSlots().intStream().filter(detector::isImpaired).forEach(impairedSlots::add);
+    }
+    return decided;
   }
 
   /** Returns why {@code delta}, which this leader has decided, evicts {@code slot}. */
