@@ -54,7 +54,7 @@ The [open failures](open-failures/README.md) have the schedules and their rates.
 
 - Behind 1.4 s of jitter, or 45% bursty loss, a member passes as many trials as the worst healthy one, or nearly. One sum over all peers cannot tell them apart.
 - Slow or filtered hosts that are idle notice their fault only when they get a name, so they fail one after another.
-- Under `available`, a tie between two members evicts neither. A joiner that two sides admit leaves a generation that must be evicted (`split-views-under-jitter`).
+- Under `available`, a path that impairs both of two members evicts neither. A joiner that two sides admit leaves a generation that must be evicted (`split-views-under-jitter`).
 - Each new fault can delay the view that the last one needs.
 - By calculation, a full-size census takes 8 s at 500 members and 19 s at 1,200.
 
@@ -64,4 +64,4 @@ Two regression schedules failed after these fixes were merged with others. In `s
 preemptions that had long ended, so a leader now resets it.
 
 `available-deaf-leader-of-two` fails its own seed and 5 of 60 others, against 1 of 60 before these fixes, so it may be their regression. Repeating a joiner's entry test
-after half of the view was removed made its own seed pass, but left that rate, and was undone. The schedule is now an expected failure in `OpenFailureTest`.
+after half of the view was removed made its own seed pass, but left that rate, and was undone. [A side of two](bug-side-of-two.md) has the causes.

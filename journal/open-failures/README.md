@@ -7,7 +7,6 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 
 | Seeds | Promise | What is known |
 |---|---|---|
-| 70000002786 | P2 | An observer without a quorum is itself paused for 71% of the time, and its probes age only while it runs |
 | Those that begin with 513 | P2, S7, S9 | Found on 70b7ec6e; not examined or rerun since |
 | 11130207743, 51319900303 | S7 | Behind 45% bursty loss, or 1.4 s of jitter, a member passes just enough trials to stay. 12 and 43 of 60 seeds fail. [Unreachable names](../bug-unreachable-names.md) has the causes of all S7 rows |
 | 11100204523 | S7 | A name moves from one very slow host to the next, and each eviction takes 7 to 10 s. 1 of 100 seeds fails |
@@ -17,8 +16,7 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 76000101797 | S3 | A [slow handler](../bug-slow-handler-fails-other-calls.md) runs 11 s after its fault, and delays its node's timeouts. 35 of 40 seeds fail |
 | 74000004448 | S6 | At 162 ms of jitter on each of three routed hops, with a router or host leaving every second, one transit takes up to 1.5 s. A redirected request then times out on its way. 22 of 40 seeds fail |
 | `starved-machines` | S6 | Requests that were admitted in the first second of an overload time out while rebalancing moves their actors. Without rebalancing nearly as many do (316 against 319), so the missing mechanism is an earlier refusal at the senders |
-| 74000004625, 75000004758, 79500000303 | P5, P4 | Restarts beside read-only disks. Not traced |
-| The others that begin with 7400000 | S5, S6, S7, S9 | Found with the stricter checkers and the new faults. Not traced |
+| 74000004621 | S7 | A host's round trip of 900 ms passes its trials, as a healthy one's must. With 3% loss and requests of two datagrams, its links then answer too late. 41 of 60 seeds fail |
 | `split-views-under-jitter` | S7 | The faults of search seed 62000002801, under `available`. Drains, a second partition and a crash leave six connected nodes without a common view, at 380 ms of jitter. In the traced run, five found their own views 8 to 10 s after the crash, and the last merges after 13.7 s; a name is still unanswered at 15 s. 2 of 300 seeds fail, and 23 of 300 on 0.2.0 |
 
 On a machine whose data loops are starved for seconds, a message between two live nodes can take over 10 s. Moves then exceed their bound (S6), and a few one-way messages are dropped as

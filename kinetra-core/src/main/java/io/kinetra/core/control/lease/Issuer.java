@@ -46,6 +46,7 @@ final class Issuer {
   private int contactCount;
   private boolean isOwnVouchFrozen;
   private boolean isDeferring;
+  private boolean isLeaving;
 
   /** Until when a quorum has vouched in the current view, or 0. */
   private long vouchedByQuorumNanos;
@@ -60,6 +61,12 @@ final class Issuer {
 
   /** Whether the members that can serve suffice, so that the others may be evicted. */
   private boolean excludesImpaired;
+
+  /** Since when some member has been impaired. */
+  private long firstImpairmentNanos;
+
+  /** When this member's own trials last left no doubt about its paths. */
+  private long pathProofNanos = Durations.DISTANT_PAST;
 
   private long lastTallyNanos = Durations.DISTANT_PAST;
   private boolean hasUntalliedRenewals;
@@ -130,7 +137,7 @@ final class Issuer {
       polls.acknowledge(sender.getView().getAddress(slot));
       settlement.recordCompletion(slot, renewal.report().completion());
     }
-    recordImpairment(slot, renewal.report());
+    recordImpairment(nowNanos, slot, renewal.report());
     boolean isNew = contacts.recordRenewal(nowNanos, slot, renewal, !isExcluded(slot));
     if (relaySlot == LeaseSender.DIRECT && renewal.isEchoDirect()) {
       contacts.recordDirectContact(nowNanos, slot, renewal);
@@ -164,17 +171,23 @@ final class Issuer {
   }
 
   /** Counts this member's own report, which is all that a quorum of one needs. */
-  void recordOwnReport(Report report) {
+  void recordOwnReport(long nowNanos, Report report) {
     isOwnVouchFrozen = report.hasAccepted();
-    recordImpairment(selfSlot, report);
+    isLeaving = report.intent() == Report.Intent.LEAVE;
+    recordImpairment(nowNanos, selfSlot, report);
     settlement.recordCompletion(selfSlot, report.completion());
   }
 
-  private void recordImpairment(int slot, Report report) {
+  private void recordImpairment(long nowNanos, int slot, Report report) {
     if (report.impairment() == Impairment.NONE) {
       contacts.impairments.remove(slot);
-    } else {
-      contacts.impairments.put(slot, report.impairment());
+    } else if (contacts.impairments.put(slot, report.impairment()) == null
+        && contacts.impairments.size() == 1) {
+      firstImpairmentNanos = nowNanos;
+      // Until the next tally the report counts as a serving contact, which would restart a count.
+      if (slot != selfSlot && nowNanos - contacts.servingNanos[slot] > 2 * renewNanos) {
+        excludesImpaired = canOthersServe(nowNanos);
+      }
     }
 
     hasUntalliedRenewals = true;
@@ -204,17 +217,33 @@ final class Issuer {
         Math.min(polls.getNextDeadlineNanos(), settlement.getNextDeadlineNanos()));
   }
 
+  void setPathProofNanos(long nanos) {
+    pathProofNanos = nanos;
+  }
+
+  /** Returns whether only a new test of this member's paths can let it evict an impaired one. */
+  boolean needsPathProof() {
+    return !config.policy().hasOneHistory()
+        && !contacts.impairments.isEmpty()
+        && !excludesImpaired
+        && pathProofNanos <= firstImpairmentNanos;
+  }
+
   /** Sets whether this member waits for its leader to complete an eviction. */
   void setDeferring(boolean isLeaderEvicting) {
     isDeferring = isLeaderEvicting;
   }
 
-  /** Returns whether this member leaves the role to others: it is impaired, degraded or defers. */
+  /**
+   * Returns whether this member leaves the role to others: it is impaired or degraded, defers, or
+   * waits for its removal, which only another leader can propose.
+   */
   boolean isYielding(long nowNanos) {
     return (config.policy().hasOneHistory()
             ? isExcluded(selfSlot)
             : contacts.impairments.containsKey(selfSlot))
         || isDeferring
+        || isLeaving
         || sender.context.membership().isDegraded(nowNanos);
   }
 
@@ -328,9 +357,14 @@ final class Issuer {
                     slot == selfSlot
                         || nowNanos - contacts.arrivalNanos[slot] < config.getLeaderTimeoutNanos())
             .count();
+    // A bad path between two members impairs both, though not at the same time.
+    boolean winsTie =
+        servingCount > 1
+            || (pathProofNanos > firstImpairmentNanos
+                && !contacts.impairments.containsKey(selfSlot));
     return config.policy().hasOneHistory()
         ? Quorums.remainsQuorum(view, absentSlots)
-        : servingCount > impairedCount || (servingCount == impairedCount && servingCount > 1);
+        : servingCount > impairedCount || (servingCount == impairedCount && winsTie);
   }
 
   private void pollWaitingMembers(long nowNanos) {

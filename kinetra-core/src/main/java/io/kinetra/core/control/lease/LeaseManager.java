@@ -154,7 +154,7 @@ public final class LeaseManager {
   }
 
   /** Changes what renewals report. From an accepted proposal on, they no longer vouch. */
-  public void setReport(Report newReport) {
+  public void setReport(long nowNanos, Report newReport) {
     if (newReport.equals(report)) {
       return;
     }
@@ -166,8 +166,20 @@ public final class LeaseManager {
     isRenewalDue |= !newReport.equals(report.withAccepted(newReport.hasAccepted()));
     report = newReport;
     if (issuer != null) {
-      issuer.recordOwnReport(report);
+      issuer.recordOwnReport(nowNanos, report);
     }
+  }
+
+  /**
+   * Sets when this member's trials last left no doubt about its paths. Returns whether an eviction
+   * waits for a later time.
+   */
+  public boolean updatePathProof(long proofNanos) {
+    if (issuer == null) {
+      return false;
+    }
+    issuer.setPathProofNanos(proofNanos);
+    return issuer.needsPathProof();
   }
 
   /** Returns this member's statement on an accepted proposal, to which it is then bound. */
@@ -278,7 +290,7 @@ public final class LeaseManager {
       isRenewalDue = false;
       renewer.renew(nowNanos, report);
       if (issuer != null) {
-        issuer.recordOwnReport(report);
+        issuer.recordOwnReport(nowNanos, report);
       }
     }
     if (issuer != null) {
@@ -381,7 +393,8 @@ public final class LeaseManager {
     boolean defersToLeader = isYielding || history.getFenceNanos() > nowNanos - config.leaseNanos();
     // Every leader looks stale to a starved loop, and the vouches for it would delay its own fence.
     if (report.impairment() == Impairment.CONTROL_LOOP
-        || !election.isCandidate(leaderSlot, stalenessNanos, defersToLeader)) {
+        || !(election.isCandidate(leaderSlot, stalenessNanos, defersToLeader)
+            || (!isYielding && mustRelieveLeader()))) {
       election.endCandidacy();
       return;
     }
@@ -391,10 +404,24 @@ public final class LeaseManager {
     }
   }
 
+  /**
+   * Returns whether the leader yields but keeps its quorum, so that no other rule starts a
+   * campaign: one that waits for its removal while all members drain, or the impaired one of a side
+   * of two.
+   */
+  private boolean mustRelieveLeader() {
+    View view = sender.getView();
+    return renewer.isLeaderYielding()
+        && (view.isDraining(getLeaderSlot())
+            || (!config.policy().hasOneHistory() && view.getMemberCount() == 2));
+  }
+
   /** Returns whether this member leaves the role to others, which its acks then report too. */
   private boolean updateYielding(long nowNanos) {
     if (issuer == null) {
-      return isLeaderEvicting(nowNanos) || sender.context.membership().isDegraded(nowNanos);
+      return isLeaderEvicting(nowNanos)
+          || report.intent() == Report.Intent.LEAVE
+          || sender.context.membership().isDegraded(nowNanos);
     }
 
     issuer.setDeferring(isLeaderEvicting(nowNanos));
@@ -420,7 +447,7 @@ public final class LeaseManager {
   private Issuer getIssuer(long nowNanos) {
     if (issuer == null) {
       issuer = new Issuer(nowNanos, sender, lease);
-      issuer.recordOwnReport(report);
+      issuer.recordOwnReport(nowNanos, report);
     }
     return issuer;
   }

@@ -258,12 +258,30 @@ final class MemberSession {
   /** A member that connects two sides stays with the larger one, which would otherwise evict it. */
   private boolean mayInstall(long nowNanos, NodeAddress source, ViewDelta delta) {
     if (!policy.isFork(getView(), delta.evictedSlots())) {
-      return true;
+      return !isEvictedOverOnePath(nowNanos, delta);
     }
     int otherSideSize = leases.findLargestSideSize(nowNanos, delta.evictedSlots());
     return otherSideSize == 0
         ? mayFollow(nowNanos, source)
         : otherSideSize <= getView().getMemberCount() - delta.evictedSlots().size();
+  }
+
+  /**
+   * Under {@code available}, the older of two members cannot tell whose fault their path is. So the
+   * younger continues as a side, as it would if the decision were lost, and merges if it can.
+   */
+  private boolean isEvictedOverOnePath(long nowNanos, ViewDelta delta) {
+    boolean wasPaused =
+        nowNanos - lastRolePollNanos > context.config().evictionTimeoutNanos()
+            || nowNanos < earliestForkNanos;
+    Impairment impairment = readiness.getImpairment();
+    return !policy.hasOneHistory()
+        && getView().getMemberCount() == 2
+        && delta.evictedSlots().contains(selfSlot)
+        && !wasPaused
+        && (impairment == Impairment.NONE
+            || impairment == Impairment.PATHS
+            || impairment == Impairment.REACH);
   }
 
   private void handleNotice(long nowNanos, NodeAddress source, ViewNotice notice) {
@@ -422,7 +440,7 @@ final class MemberSession {
     }
     boolean isNew = acceptor.isAcceptable(accept);
     Accepted answer = acceptor.handleAccept(nowNanos, accept);
-    updateReport();
+    updateReport(nowNanos);
     ViewDelta value = acceptor.getAcceptedValue();
     if (value != null && answer.acceptedBallot() == accept.ballot()) {
       answer =
@@ -456,7 +474,10 @@ final class MemberSession {
     if (synced != null) {
       handleAccept(nowNanos, synced);
     }
-    updateReport();
+    updateReport(nowNanos);
+    if (leases.updatePathProof(readiness.getPathProofNanos())) {
+      readiness.requestPathCheck();
+    }
     leases.poll(nowNanos);
     SilenceDetector detector = leases.getDetector();
     // A member that has slept through a split first looks for the side that kept running.
@@ -483,8 +504,9 @@ final class MemberSession {
     lead(nowNanos, leader);
   }
 
-  private void updateReport() {
+  private void updateReport(long nowNanos) {
     leases.setReport(
+        nowNanos,
         new Report(
             completion,
             requestedShardStep,

@@ -75,6 +75,9 @@ public final class EntryTest {
         || (isOtherSide && !isPreferred(notice, tested) && nowNanos < deadlineNanos)) {
       return false;
     }
+    if (hasLostTestedPeers(notice, tested)) {
+      restart(nowNanos);
+    }
     if (notice.members().isEmpty()) {
       if (isOtherSide || nowNanos - timelyAnswerNanos > REQUEST_INTERVAL_NANOS) {
         peers.send(source, new NoticeRequest(nowNanos, /* isPadded= */ true));
@@ -149,6 +152,14 @@ public final class EntryTest {
   long getNextDeadlineNanos() {
     long probeNanos = Math.min(paths.getNextDeadlineNanos(), census.getNextDeadlineNanos());
     return answer == null ? Durations.NEVER : Math.min(nextRequestNanos, probeNanos);
+  }
+
+  /** A side that is left with half of the tested peers may have lost all that passed trials. */
+  private boolean hasLostTestedPeers(ViewNotice notice, ViewNotice tested) {
+    return !context.config().policy().hasOneHistory()
+        && isSameSide(notice, tested)
+        && notice.view().number() > tested.view().number()
+        && 2 * notice.contactCount() <= peers.countPeers();
   }
 
   private boolean hasTimelyContact() {

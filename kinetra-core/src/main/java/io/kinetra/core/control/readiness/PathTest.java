@@ -55,6 +55,7 @@ final class PathTest {
 
   private long lastTrialNanos = Durations.DISTANT_PAST;
   private long lastPassNanos;
+  private long proofNanos = Durations.DISTANT_PAST;
   private long deadlineNanos;
   private boolean isFullSizeLost;
 
@@ -84,6 +85,11 @@ final class PathTest {
     return isFullSizeLost;
   }
 
+  /** Returns the start of the last trial whose pass has brought the sum to 0. */
+  long getProofNanos() {
+    return proofNanos;
+  }
+
   /** Starts a check within a round. */
   void requestCheck() {
     deadlineNanos = Math.min(deadlineNanos, lastTrialNanos + roundNanos);
@@ -109,6 +115,7 @@ final class PathTest {
       isFullSizeLost = ackMask == 1;
       lastPassNanos = ackMask == BOTH_ACKS ? nowNanos : lastPassNanos;
       sum.add(ackMask == BOTH_ACKS ? -(isMember ? MEMBER_CREDIT : JOINER_CREDIT) : 0);
+      proofNanos = ackMask == BOTH_ACKS && sum.getValue() == 0 ? trial.startNanos() : proofNanos;
     }
     scheduleTrials(nowNanos);
   }

@@ -87,6 +87,15 @@ public final class Readiness {
     return impairment;
   }
 
+  /** Returns the start of the last trial that has made up for all failed ones. */
+  public long getPathProofNanos() {
+    return paths.getProofNanos();
+  }
+
+  public void requestPathCheck() {
+    paths.requestCheck();
+  }
+
   public EntryTest getEntryTest() {
     return entryTest;
   }

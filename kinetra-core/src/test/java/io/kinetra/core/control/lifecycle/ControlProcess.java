@@ -29,6 +29,10 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
   boolean isDataLoopStuck;
   boolean isDiskReadOnly;
   boolean completesViews = true;
+
+  /** Whether the data loop stays in its drain, and so does not ask to leave. */
+  boolean hasActors;
+
   byte[] hint;
   boolean hasLeft;
 
@@ -148,7 +152,7 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
             cluster.monitor.recordCompletion(index, next.generation(), viewNumber);
             submit(
                 new ControlCommand.CompleteView(next.generation(), new ViewCompletion(viewNumber)));
-            if (next.view().isDraining(next.selfSlot())) {
+            if (next.view().isDraining(next.selfSlot()) && !hasActors) {
               submit(new ControlCommand.Leave());
             }
           });

@@ -363,4 +363,24 @@ class EvictionTest {
     cluster.waitUntilConverged(0);
     assertThat(cluster.get(0).getState().view().getNumber()).isEqualTo(viewNumber);
   }
+
+  @Test
+  void countsNoContactForTheFirstReportOfAnImpairment() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    cluster.runFor(2 * SECOND);
+    cluster.get(4).isDataLoopStuck = true;
+    // The leader's last renewal before the report is 2 s old, as behind heavy loss.
+    long cutNanos = cluster.getNowNanos() + 1_200 * MILLISECOND;
+    cluster.rules.add(
+        (from, to, datagram) ->
+            from == 4
+                    && cluster.getNowNanos() > cutNanos
+                    && cluster.get(4).impairment == Impairment.NONE
+                ? NetworkRule.DROP
+                : 0);
+
+    cluster.waitUntil(
+        "evicted", 10 * SECOND, () -> cluster.get(0).getState().view().getMemberCount() == 4);
+    assertThat(cluster.getNowNanos() - cutNanos).isLessThan(3_800 * MILLISECOND);
+  }
 }

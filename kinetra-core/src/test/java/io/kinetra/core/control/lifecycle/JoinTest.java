@@ -304,4 +304,21 @@ class JoinTest {
 
     cluster.waitUntilConverged(7 * SECOND);
   }
+
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {2, 5})
+  void removesALeaderThatLeavesWhileAllOtherMembersDrain(int nodeCount) {
+    ControlCluster cluster = ControlCluster.startFormed(1, nodeCount);
+    for (ControlProcess process : cluster.listRunning()) {
+      process.hasActors = true;
+      process.submit(new ControlCommand.Drain());
+    }
+    cluster.runFor(3 * SECOND);
+
+    cluster.get(0).submit(new ControlCommand.Leave());
+
+    cluster.waitUntil("left", 3 * SECOND, () -> cluster.get(0).hasLeft);
+    cluster.waitUntilConverged(SECOND);
+    assertThat(cluster.get(1).getState().fenceNanos()).isEqualTo(ClusterState.NO_FENCE);
+  }
 }

@@ -1,4 +1,4 @@
-# P4: name=session-0 did not answer node=0 (unavailable); all 626 calls of that node since time_ns=29320737375 had failed although activation=1:485179393990563 ran on a healthy host
+# A leader that has stopped routing must be removed although every other member drains.
 version: 1
 name: small
 seed: 79500000303
