@@ -7,6 +7,6 @@ values counted as a queue, and the few low ones restarted the 2 s after which a 
 
 **Fix.** A queue keeps the order of datagrams. So the longest time by which a datagram was lately overtaken is jitter, and is subtracted for each direction.
 
-**Test.** The schedule in `scenarios/regressions`. With its own seed, 74 requests are refused, against 1,143. Of 60 other seeds, 50 failed before, and JITTER now.
+**Test.** The schedule in `scenarios/regressions`. With its own seed, 74 requests are refused, against 1,143. Of 20 other seeds, 15 failed before, and none does now. The jitter is too high for the checkers to judge single calls, so those runs are inconclusive.
 
 **Cost.** For 2 s after a reordering, a real queue shows only once it is longer than twice that reordering. A node sees only the reordering of what it receives.

@@ -39,11 +39,11 @@ Each of 150 such nodes sends 53 datagrams a second on a fast network, 105 at a r
 **Found by** the seed search (70000002786, and later 80000000892). An observer without a quorum paused for 1.7 s of every 2.4 s, and needed 20.6 s. The bound counted its running time, because a
 probe must not age while its acks may overflow a paused process's buffer.
 
-**Fix.** If fewer than 64 datagrams have arrived in a pause, none was lost. The sweep then makes up the missed visits, and `InterruptedProbe` counts pings and elapsed
+**Fix.** If the datagrams of a pause fill under half of Linux's default socket buffer, and fewer than 64 are from members, none was lost. The sweep then makes up the missed visits, and `InterruptedProbe` counts pings and elapsed
 time in place of ticks. The worst of 60 seeds now takes 11.3 s.
 
 **Failed attempts.** Two versions counted every pause. With all nodes pausing and a round trip of 1 s, their extra pings overflowed buffers of 256 datagrams, and 150 nodes gave up to 26,650 false verdicts
-in 90 s. The final version gives none in 72 combinations of size, delay and pauses.
+in 90 s. A limit of 64 datagrams left the schedule at 19.3 s, because the restarted nodes send 100 requests in a pause. A limit in bytes alone still gave up to 4,070 false verdicts. The final version gives none in 72 combinations of size, delay and pauses.
 
 **Tests.** Both schedules in `scenarios/regressions`, `DetectionTest.marksCrashDeadWithin11SecondsAtAPausingObserverWithoutAQuorum`, and
 `AccuracyTest.repeatedPausesOfAllNodesCauseNoDeathWithoutAQuorum` for false verdicts.

@@ -16,7 +16,7 @@ Traces of six failing seeds showed four causes. The test of the second showed a 
 | The first two fixes, without the campaign | 2 of 60 |
 | And the third | 1 of 200 |
 | And the fourth | 1 of 400 |
-| And the campaign | FINAL |
+| And the campaign | 1 of 300, the same seed. It stays in `open-failures` as 83000000217 |
 
 The fourth fix [had changed nothing by itself](bug-unreachable-names.md#follow-up), and its gain here is within chance.
 

@@ -137,7 +137,7 @@ public final class ControlLoop implements Loop {
   @Override
   public void handleDatagram(
       long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
-    membership.getHealth().countDatagram();
+    membership.getHealth().countDatagram(length);
     pauses.recordInput(nowNanos, this);
     router.handleDatagram(nowNanos, source, buffer, offset, length);
   }

@@ -24,11 +24,21 @@ public final class LocalHealth {
   /** The limit on the score, which delays a verdict by 1.5 s with the default retry interval. */
   static final int MAX_SCORE = 12;
 
+  /** Linux's default {@code rmem_max}, which is half of the buffer that a socket then gets. */
+  private static final int MAX_LOSSLESS_BACKLOG_BYTES = 212_992;
+
+  /** What the kernel charges to that buffer beyond a datagram's length. */
+  private static final int DATAGRAM_OVERHEAD_BYTES = 1_024;
+
+  /** Paused members receive as much from each other, and further pings must fit their buffers. */
+  private static final int MAX_MEMBER_BACKLOG_COUNT = 64;
+
   private final boolean isEnabled;
   private final long isolationTimeoutNanos;
   private int score;
   private long lastReceiveNanos;
-  private long datagramCount;
+  private long backlogBytes;
+  private long memberDatagramCount;
   private final List<Symptom> symptoms = new ArrayList<>(2);
 
   LocalHealth(Config config) {
@@ -75,19 +85,22 @@ public final class LocalHealth {
   }
 
   /** Counts a datagram that was read from the control socket, whatever its content. */
-  public void countDatagram() {
-    datagramCount++;
+  public void countDatagram(int length) {
+    backlogBytes += length + DATAGRAM_OVERHEAD_BYTES;
   }
 
-  /** Returns the number of datagrams since the last call. */
-  long takeDatagramCount() {
-    long count = datagramCount;
-    datagramCount = 0;
-    return count;
+  /** Returns whether the datagrams since the last call were too few to fill any socket's buffer. */
+  boolean takeBacklogCompleteness() {
+    boolean isComplete =
+        backlogBytes < MAX_LOSSLESS_BACKLOG_BYTES && memberDatagramCount < MAX_MEMBER_BACKLOG_COUNT;
+    memberDatagramCount = 0;
+    backlogBytes = 0;
+    return isComplete;
   }
 
   void recordReceive(long nowNanos) {
     lastReceiveNanos = nowNanos;
+    memberDatagramCount++;
   }
 
   /** Returns whether this node's silences are worth other nodes' probes. */

@@ -43,9 +43,6 @@ final class Prober {
   /** The limit on extra attempts that one probe makes because this node's timer was late. */
   private static final int MAX_DEFERRAL_COUNT = 4;
 
-  /** A quarter of what Linux's default receive buffer holds, so that such a backlog is complete. */
-  private static final int MAX_LOSSLESS_BACKLOG_COUNT = 64;
-
   private static final int MIN_BUDGET = 8;
 
   /** A lease shows that a leader works, whose view reports a mass failure at far less cost. */
@@ -257,7 +254,7 @@ final class Prober {
       return;
     }
     tick++;
-    boolean isBacklogComplete = health.takeDatagramCount() < MAX_LOSSLESS_BACKLOG_COUNT;
+    boolean isBacklogComplete = health.takeBacklogCompleteness();
     int missedTickCount =
         wasLate && isBacklogComplete
             ? (int) Math.min((nowNanos - nextTickNanos) / tickNanos, timeline.getTimeoutAge())

@@ -67,7 +67,7 @@ final class TestNode implements EventSink {
 
   /** Delivers a datagram as the control loop does. */
   void receive(long nowNanos, int senderSlot, byte[] datagram) {
-    membership.getHealth().countDatagram();
+    membership.getHealth().countDatagram(datagram.length);
     WireReader reader = new WireReader().wrap(datagram);
     DatagramHeader header = new DatagramHeader();
     if (!header.tryRead(reader)) {
