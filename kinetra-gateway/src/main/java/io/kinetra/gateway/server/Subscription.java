@@ -1,11 +1,21 @@
 package io.kinetra.gateway.server;
 
+import io.kinetra.gateway.auth.Caller;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One connection's watch of one actor. */
 final class Subscription {
   private final Runnable onUpdateWaiting;
   private final UpdateQueue waitingUpdates = new UpdateQueue();
+
+  /** The length of the last message that was rendered for this caller alone. */
+  private int callerLength;
+
+  private boolean hasRendered;
+
+  /** Whether this caller's messages have been short while those of others were long. */
+  private boolean isShorterThanOthers;
 
   Subscription(Runnable onUpdateWaiting) {
     this.onUpdateWaiting = onUpdateWaiting;
@@ -26,7 +36,28 @@ final class Subscription {
   }
 
   int estimateAllocation() {
-    return waitingUpdates.estimateAllocation();
+    int topicLength = waitingUpdates.estimateAllocation();
+    if (waitingUpdates.listUpdates().stream().noneMatch(Update::isPerCaller)) {
+      return topicLength;
+    }
+    return isShorterThanOthers || !hasRendered ? callerLength : Math.max(callerLength, topicLength);
+  }
+
+  /** Returns the messages of the waiting updates, which go on waiting until they are taken. */
+  List<byte[]> renderMessages(Caller caller) {
+    List<byte[]> messages = new ArrayList<>(1);
+    boolean areOthersLong = waitingUpdates.estimateAllocation() > FrameWriter.PART_LENGTH;
+    int length = 0;
+    for (Update update : waitingUpdates.listUpdates()) {
+      byte[] message = update.getMessage(caller);
+      messages.add(message);
+      length = update.isPerCaller() ? Math.max(length, message.length) : length;
+    }
+    callerLength = length;
+    hasRendered = true;
+    isShorterThanOthers =
+        length <= FrameWriter.PART_LENGTH && (isShorterThanOthers || areOthersLong);
+    return messages;
   }
 
   List<Update> takeUpdates() {

@@ -38,6 +38,10 @@ final class Update {
     return fencingToken == 0;
   }
 
+  boolean isPerCaller() {
+    return isPerCaller;
+  }
+
   /** Returns about what {@link #getMessage} would allocate. */
   int estimateAllocation() {
     return sharedMessage == null ? expectedLength.get() : 0;

@@ -44,8 +44,12 @@ final class UpdateQueue {
     return isFull;
   }
 
+  List<Update> listUpdates() {
+    return List.copyOf(updates);
+  }
+
   List<Update> takeUpdates() {
-    List<Update> result = List.copyOf(updates);
+    List<Update> result = listUpdates();
     updates.clear();
     return result;
   }

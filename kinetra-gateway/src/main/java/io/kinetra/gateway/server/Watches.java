@@ -152,17 +152,13 @@ final class Watches {
         && connection.channel.isWritable()
         && gateway.node.isLeased()) {
       Watch watch = waitingWatches.remove();
-      int length = watch.subscription().estimateAllocation();
-      if (length > FrameWriter.PART_LENGTH
-          && !gateway.updateBudget.checkCapacity(
-              length, retriedActors.remove(watch.target().actor()))) {
-        scheduleRetry(watch);
-      } else if (grants.isGranted(watch.target())) {
-        watch.subscription().takeUpdates().forEach(update -> sendUpdate(watch, update));
-      } else {
+      boolean isRetry = retriedActors.remove(watch.target().actor());
+      if (!grants.isGranted(watch.target())) {
         suspendedActors.add(watch.target().actor());
         // After this task, because a refusal would end the watch while its topic iterates.
         connection.ioThread.execute(() -> grants.renewGrant(watch.target()));
+      } else if (!trySendUpdates(watch, isRetry)) {
+        scheduleRetry(watch);
       }
     }
   }
@@ -173,15 +169,37 @@ final class Watches {
    */
   void sendLastUpdates() {
     for (Watch watch : List.copyOf(watchesByActor.values())) {
-      int length = watch.subscription().estimateAllocation();
       if (watch.subscription().isEndWaiting()
           && gateway.node.isLeased()
-          && grants.isGranted(watch.target())
-          && (length <= FrameWriter.PART_LENGTH
-              || gateway.updateBudget.checkCapacity(length, /* isRetry= */ true))) {
-        watch.subscription().takeUpdates().forEach(update -> sendUpdate(watch, update));
+          && grants.isGranted(watch.target())) {
+        trySendUpdates(watch, /* isRetry= */ true);
       }
     }
+  }
+
+  /**
+   * A caller's own message that turns out much longer than its last is discarded if it must wait.
+   */
+  private boolean trySendUpdates(Watch watch, boolean isRetry) {
+    Subscription subscription = watch.subscription();
+    int expectedLength = subscription.estimateAllocation();
+    if (!checkCapacity(expectedLength, isRetry)) {
+      return false;
+    }
+    List<byte[]> messages = subscription.renderMessages(caller);
+    int length = subscription.estimateAllocation();
+    if (length / 2 > expectedLength && !checkCapacity(length, isRetry)) {
+      return false;
+    }
+    List<Update> updates = subscription.takeUpdates();
+    for (int index = 0; index < updates.size(); index++) {
+      sendUpdate(watch, updates.get(index), messages.get(index));
+    }
+    return true;
+  }
+
+  private boolean checkCapacity(int length, boolean isRetry) {
+    return length <= FrameWriter.PART_LENGTH || gateway.updateBudget.checkCapacity(length, isRetry);
   }
 
   private void scheduleRetry(Watch watch) {
@@ -203,8 +221,8 @@ final class Watches {
                 TimeUnit.MILLISECONDS);
   }
 
-  private void sendUpdate(Watch watch, Update update) {
-    sender.accept(update.getMessage(caller));
+  private void sendUpdate(Watch watch, Update update, byte[] message) {
+    sender.accept(message);
     gateway.node.noteCaller(watch.target().ref(), update.getFencingToken(), caller.id());
     if (watch.presence() != null) {
       watch.presence().handleActivation(update.getFencingToken());

@@ -2,6 +2,7 @@ package io.kinetra.gateway.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class UpdateBudgetTest {
@@ -16,5 +17,20 @@ class UpdateBudgetTest {
 
     assertThat(budget.checkCapacity(LONG_LENGTH, /* isRetry= */ true)).isFalse();
     assertThat(budget.checkCapacity(20_000, /* isRetry= */ false)).isTrue();
+  }
+
+  @Test
+  void estimatesACallersOwnUpdateByItsOwnLastOne() {
+    AtomicInteger topicLength = new AtomicInteger(LONG_LENGTH);
+    Subscription subscription = new Subscription(() -> {});
+
+    Update update = new Update(1, true, topicLength, caller -> new byte[200]);
+    subscription.offerUpdate(update);
+    assertThat(subscription.estimateAllocation()).isLessThanOrEqualTo(200);
+
+    subscription.renderMessages(null);
+    topicLength.set(LONG_LENGTH);
+
+    assertThat(subscription.estimateAllocation()).isLessThanOrEqualTo(200);
   }
 }
