@@ -9,6 +9,7 @@ import io.kinetra.node.KinetraNode;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -197,18 +198,7 @@ class SlowClientTest {
   void refusesHttpCallsWhoseUnreadRepliesFillTheBudget() throws Exception {
     TestGateway gateway = new TestGateway(node, Gateway.builder());
     gateway.createRoom("a");
-    List<Socket> sockets = new ArrayList<>();
-    for (int index = 0; index < 30; index++) {
-      Socket socket = gateway.connect();
-      sockets.add(socket);
-      socket.setReceiveBufferSize(128 << 10);
-      socket
-          .getOutputStream()
-          .write(
-              "POST /v1/actors/broken/large/name HTTP/1.0\r\n\r\n"
-                  .getBytes(StandardCharsets.UTF_8));
-      assertThat(socket.getInputStream().read()).isEqualTo('H');
-    }
+    List<Socket> sockets = startStalledDownloads(gateway);
 
     int refusalCount = 0;
     List<Boolean> completions = new ArrayList<>();
@@ -221,6 +211,38 @@ class SlowClientTest {
       }
     }
     assertThat(completions).filteredOn(isComplete -> isComplete).hasSizeBetween(1, 16);
-    assertThat(refusalCount).isPositive();
+    assertThat(refusalCount).isEqualTo(Collections.frequency(completions, false));
+  }
+
+  @Test
+  void servesHttpCallsAgainBesideStalledDownloads() throws Exception {
+    TestGateway gateway = new TestGateway(node, Gateway.builder());
+    gateway.createRoom("a");
+    List<Socket> sockets = startStalledDownloads(gateway);
+
+    EmbeddedCluster.waitUntil(
+        () ->
+            gateway.send("POST /v1/actors/broken/large/name", "").body().length()
+                > TestApplication.LARGE_REPLY_LENGTH);
+
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private static List<Socket> startStalledDownloads(TestGateway gateway) throws Exception {
+    List<Socket> sockets = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      Socket socket = gateway.connect();
+      sockets.add(socket);
+      socket.setReceiveBufferSize(128 << 10);
+      socket
+          .getOutputStream()
+          .write(
+              "POST /v1/actors/broken/large/name HTTP/1.0\r\n\r\n"
+                  .getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+    }
+    return sockets;
   }
 }

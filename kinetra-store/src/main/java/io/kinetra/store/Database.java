@@ -87,6 +87,11 @@ final class Database implements Service, AutoCloseable {
     } catch (Exception cause) {
       StoreFailure failure = StoreFailure.classify(cause);
       monitor.recordFailure(failure);
+      // The former server is gone and this one has the node's saves, so a rolling restart goes on.
+      if (StoreFailure.UNVERIFIED_STATE.equals(failure.getSQLState())
+          && verifier.registration.stoppedWriters.hasVerifiedEntry) {
+        monitor.recordAnswer();
+      }
       hasFailed.set(true);
       scheduleProbe();
       throw failure;

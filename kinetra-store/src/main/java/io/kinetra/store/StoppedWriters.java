@@ -27,6 +27,7 @@ final class StoppedWriters {
   private static final Codec<Entry> CODEC = Codecs.forType(Entry.class);
 
   volatile @Nullable Path directory;
+  volatile boolean hasVerifiedEntry;
 
   void addEntry(Entry entry) {
     Path current = directory;
@@ -54,13 +55,14 @@ final class StoppedWriters {
     }
   }
 
-  private static void verifyEntry(Path file, SqlDialect dialect, Connection connection)
+  private void verifyEntry(Path file, SqlDialect dialect, Connection connection)
       throws SQLException {
     try {
       Entry entry = Codecs.fromBytes(CODEC, Files.readAllBytes(file));
       if (ConfirmedSaves.areAllStored(
           entry.saves(), dialect, connection, /* mayBePurged= */ false)) {
         WriterRegistration.removeRowsOf(dialect, connection, entry.name());
+        hasVerifiedEntry = true;
         Files.delete(file);
       }
     } catch (IOException | MalformedMessageException e) {

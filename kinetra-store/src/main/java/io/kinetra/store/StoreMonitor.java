@@ -40,8 +40,6 @@ final class StoreMonitor {
   synchronized void recordFailure(StoreFailure newFailure) {
     failureCount++;
     failure = newFailure;
-    // The right store has answered, and a rolling restart to its new address must go on.
-    hasSucceeded |= StoreFailure.UNVERIFIED_STATE.equals(newFailure.getSQLState());
     if (tryStartLogInterval()) {
       isFailureLogged = true;
       LOGGER.error(
@@ -50,6 +48,11 @@ final class StoreMonitor {
           failureCount,
           String.valueOf(newFailure.getCause()));
     }
+  }
+
+  /** Makes the present failure an outage of a store that has worked. */
+  synchronized void recordAnswer() {
+    hasSucceeded = true;
   }
 
   synchronized void recordPollResult(@Nullable StoreFailure pollFailure) {

@@ -110,7 +110,7 @@ class StoreRollbackTest {
 
       assertThat(describeLoad(reader)).contains("may lack saves");
       assertThat(describeLoad(restarted)).contains("may lack saves");
-      assertThat(getService(restarted).findProblem()).as("stops no rolling restart").isNull();
+      assertThat(getService(restarted).findProblem()).contains("may lack saves");
 
       standby.execute("DELETE FROM kinetra_host_v1 WHERE kind LIKE 'kinetra.writer.%'");
 
@@ -145,6 +145,27 @@ class StoreRollbackTest {
       getService(after).start(node);
 
       assertThat(describeLoad(after)).isEqualTo("[2]");
+    }
+  }
+
+  @Test
+  void isReadyAfterSuchARestartWhileOtherWritersHaveTheOldUrl(@TempDir Path directory)
+      throws Exception {
+    NodeEnvironment node = new NodeEnvironment(directory, true, () -> 1);
+    try (JdbcCheckpointStore other = JdbcCheckpointStore.open(primary.getUrl());
+        JdbcCheckpointStore before = JdbcCheckpointStore.open(primary.getUrl());
+        JdbcCheckpointStore after = JdbcCheckpointStore.open(standby.getUrl())) {
+      getService(before).start(node);
+      assertThat(save(before, "a", 2)).isTrue();
+      assertThat(save(other, "b", 1)).isTrue();
+      stopStandby();
+      failOver();
+
+      getService(before).stop(node);
+      getService(after).start(node);
+
+      assertThat(describeLoad(after)).contains("may lack saves");
+      assertThat(getService(after).findProblem()).isNull();
     }
   }
 
