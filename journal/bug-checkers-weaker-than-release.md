@@ -49,7 +49,7 @@ A read-only disk does not store a generation. That matters only under `available
 | S9 | A host that answers little from the start of its slowness; another slow host of the machine; a short handler |
 
 **What then failed.** One of 1,000 seeds with 3 to 16 nodes, 81000001690. A node whose serial handler takes 151 ms, 60% of the time, refuses its own requests as
-`overloaded`, which is more than the bounded delay of S8. `open-failures/handler-host-refuses-own-calls.yaml` shows it on 2 of 16 seeds.
+`overloaded`, which is more than the bounded delay of S8. `scenarios/regressions/handler-host-refuses-own-calls.yaml` showed it on 2 of 16 seeds, until [it was fixed](bug-slow-handler-fails-other-calls.md).
 
 **Failed attempt.** Treating the host of a parallel handler like any other node failed S3 in seed 81000000162: the first 925 ms handler runs on the loop, and a request ended 294 ms late.
 S8 allows that bounded delay, so this host keeps the allowance for its own deadlines, and no other.

@@ -147,6 +147,24 @@ class DurableActorTest {
   }
 
   @SimulationTest
+  void refusesNoRequestAsOverloadedWhileItWaitsForTheStore(SimulationRun run) {
+    startCluster(run, UnaryOperator.identity());
+    loads.setRequestLossRate(1);
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+
+    for (int count = 0; count < 15; count++) {
+      cluster.execute(0, system -> system.ask(kind.getRef("a"), true, outcomes::add));
+      cluster.runFor(Duration.ofMillis(100));
+    }
+    runSeconds(2);
+
+    assertThat(outcomes)
+        .hasSize(15)
+        .map(outcome -> ((Outcome.Refused<Long>) outcome).reason())
+        .containsOnly(Refusal.UNAVAILABLE);
+  }
+
+  @SimulationTest
   void writesAndSendsNothingOfACallbackThatThrows(SimulationRun run) {
     run.allowApplicationFailures();
     startCluster(run, UnaryOperator.identity());

@@ -126,7 +126,7 @@ final class Admission extends DataComponent {
             ? mailboxes.runQueues.getQueue(actor, true).getDelayNanos(nowNanos)
             : mailbox.getDelayNanos(nowNanos);
     if (delayNanos > request.getTimeoutNanos() / 4
-        && (delayNanos > maxDelayNanos / 2
+        && (delayNanos > getDelayLimitNanos(mailbox, request)
             || (mailbox != null && mailbox.isShedding && hasStandingQueue(actor)))) {
       if (mailbox != null && canWaitForBacklog(mailbox, request, delayNanos)) {
         request.isBehindBacklog = true;
@@ -139,6 +139,15 @@ final class Admission extends DataComponent {
       return false;
     }
     return true;
+  }
+
+  /**
+   * A hold is no overload, so it gets the full delay. Within that, a durable actor that waits for
+   * its store refuses the requests itself, with the store's error.
+   */
+  private long getDelayLimitNanos(@Nullable ActorMailbox mailbox, Delivery request) {
+    boolean canWait = request.getTimeoutNanos() == 0 || request.getTimeoutNanos() > maxDelayNanos;
+    return mailbox != null && mailbox.isGateClosed && canWait ? maxDelayNanos : maxDelayNanos / 2;
   }
 
   /** One-way messages that have only waited are not dropped, and a busy actor catches up slowly. */
