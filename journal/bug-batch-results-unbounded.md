@@ -10,4 +10,7 @@
 
 **Test.** `BatchEffectTest`.
 
-**Cost.** A sudden burst reaches full batches only after five smaller ones, and a failed batch shrinks the next. Results that suddenly grow can still make one batch too long.
+**Failed attempt.** The first fix also took over the store's rule of growing by at most 4, and shrinking after any failure. An independent model-run test then had
+63 of 3,000 short calls succeed in bursts, because each single call erased what had been learned. Only an exhausted heap now shrinks a batch.
+
+**Cost.** An effect's first batch has one call. Results that suddenly grow can still make one batch too long.

@@ -12,4 +12,5 @@ loads tells the source's claim from a later one without taking it.
 
 **Test.** `OwnStoreTest.transfersNoClaimWhoseTokenTheStoreDoesNotName`.
 
-**Cost.** With such a store, an actor that moves with unwritten changes is unavailable until the store names the token.
+**Cost.** With such a store, an actor that moves with unwritten changes is unavailable until the store names the token. The drain exits with 0,
+as an independent model-run test showed. A node cannot refuse the store at its start, because it cannot see whether an override calls the default.

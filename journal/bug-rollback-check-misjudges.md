@@ -15,6 +15,12 @@ commits a row with their count. If the server has that row, it has received the 
 
 The first fix of the restart left every waiting node ready. An independent model-run test then deployed the URL of a promoted copy to all nodes, with status 0.
 
+It found two more gaps. A loss behind 64 deletions passed, since an absent row is right for each: a missing marker that preceded a confirmed save now proves the
+loss by itself. And a restore of only the checkpoint table kept the markers, so its absent rows counted as purged: a marker now names that table.
+`StoreRollbackTest` has both cases.
+
+The repeated wake-up made replays of 0.2.0's actor recordings inconclusive, which `ReleasedOutputTest` showed. A replay of another build now accepts a save that differs only by it.
+
 The test of purged rows had a case that expected the false alarm. It now expects none, and `StoreRollbackTest.detectsTheLostFirstSaveOfANewName` has the real loss that the case stood for.
 
 **Limits.** The earlier rule still decides for the saves of the last second, and without access to `kinetra_host_v1`.

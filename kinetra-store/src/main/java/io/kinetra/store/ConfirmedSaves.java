@@ -35,6 +35,9 @@ final class ConfirmedSaves {
   final SaveMarker marker = new SaveMarker();
   private long confirmedCount;
 
+  /** The count of the last marker that preceded a save. A server without it lacks that save. */
+  private volatile long requiredMarkedCount;
+
   synchronized long getConfirmedCount() {
     return confirmedCount;
   }
@@ -53,7 +56,14 @@ final class ConfirmedSaves {
         new Save(new Write(write.writer(), write.sequence(), null), write.state() == null));
   }
 
+  /** Records that a confirmed save began after the marker with {@code markedCount}. */
+  synchronized void requireMarker(long markedCount) {
+    requiredMarkedCount = Math.max(requiredMarkedCount, markedCount);
+  }
+
   synchronized void clearSaves() {
+    requiredMarkedCount = 0;
+    marker.confirmedCount = 0;
     savesByIndex.clear();
   }
 
@@ -65,12 +75,18 @@ final class ConfirmedSaves {
       throws SQLException {
     long markedCount = marker.readCount(dialect, connection);
     boolean hasAllMarkers = markedCount >= marker.confirmedCount;
-    return areAllStored(listSaves(0, markedCount), dialect, connection, true)
-        && areAllStored(
-            listSaves(markedCount, Long.MAX_VALUE),
-            dialect,
-            connection,
-            isSameOrigin && hasAllMarkers);
+    boolean isComplete =
+        (markedCount == 0 || markedCount >= requiredMarkedCount) // A marker can expire.
+            && areAllStored(listSaves(0, markedCount), dialect, connection, true)
+            && areAllStored(
+                listSaves(markedCount, Long.MAX_VALUE),
+                dialect,
+                connection,
+                isSameOrigin && hasAllMarkers);
+    if (isComplete) {
+      marker.confirmedCount = markedCount; // No later save may require one that was lost.
+    }
+    return isComplete;
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -125,10 +126,18 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
   public List<Boolean> saveAll(List<Write> writes) throws SQLException {
     ConfirmedSaves confirmedSaves = database.verifier.confirmedSaves;
     long startCount = confirmedSaves.getConfirmedCount();
-    List<@Nullable Boolean> results = batches.run(writes, SqlDialect::saveAll);
+    AtomicLong markedCount = new AtomicLong();
+    List<@Nullable Boolean> results =
+        batches.run(
+            writes,
+            (dialect, connection, rows) -> {
+              markedCount.set(confirmedSaves.marker.confirmedCount); // After any verification.
+              return dialect.saveAll(connection, rows);
+            });
     int lastIndex = results.lastIndexOf(true);
     if (lastIndex >= 0) {
       confirmedSaves.addSave(startCount, writes.get(lastIndex));
+      confirmedSaves.requireMarker(markedCount.get());
     }
     database.monitor.recordRows(
         0, Collections.frequency(results, true), Collections.frequency(results, false));

@@ -151,7 +151,7 @@ final class PostgresDialect implements SqlDialect {
   private static final Set<String> UNSUPPORTED_FUNCTION_STATES =
       Set.of("0A000", "55000", "42501", "42883", "XX000");
 
-  private static final String TABLE_ID_SQL = "to_regclass('kinetra_checkpoint_v1')::oid::text";
+  static final String TABLE_ID_SQL = "to_regclass('kinetra_checkpoint_v1')::oid::text";
   static final String NOW_SQL = "(extract(epoch FROM now()) * 1000)::bigint";
 
   private final PostgresDriver driver;

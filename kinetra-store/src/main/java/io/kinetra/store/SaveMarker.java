@@ -18,6 +18,9 @@ final class SaveMarker {
   /** Only a process that crashes leaves its row to expire. */
   private static final long EXPIRY_MILLIS = TimeUnit.DAYS.toMillis(30);
 
+  /** A marker says nothing about a table that was restored without it. */
+  private static final String KIND_SQL = "? || '.' || " + PostgresDialect.TABLE_ID_SQL;
+
   private final String kind = KIND_PREFIX + UUID.randomUUID();
 
   /** The count in the latest row that the server has confirmed. */
@@ -33,10 +36,12 @@ final class SaveMarker {
         "WITH replaced AS (DELETE FROM "
             + TABLE
             + " WHERE "
-            + dialect.selectUnlockedRows(TABLE, "kind = ? AND host <> ?")
+            + dialect.selectUnlockedRows(TABLE, "kind = " + KIND_SQL + " AND host <> ?")
             + ") INSERT INTO "
             + TABLE
-            + " SELECT ?, ?, "
+            + " SELECT "
+            + KIND_SQL
+            + ", ?, "
             + NOW_SQL
             + " + ? WHERE set_config('synchronous_commit', 'local', true) IS NOT NULL"
             + " ON CONFLICT DO NOTHING RETURNING 1",
@@ -55,7 +60,7 @@ final class SaveMarker {
         ? 0
         : dialect.queryNumber(
             connection,
-            "SELECT coalesce(max(host::bigint), 0) FROM " + TABLE + " WHERE kind = ?",
+            "SELECT coalesce(max(host::bigint), 0) FROM " + TABLE + " WHERE kind = " + KIND_SQL,
             kind);
   }
 
@@ -64,7 +69,13 @@ final class SaveMarker {
     WriterRegistration.deleteRows(
         dialect,
         connection,
-        "kind = ? OR (kind LIKE '" + KIND_PREFIX + "%' AND expiry_millis < " + NOW_SQL + ")",
+        "kind = "
+            + KIND_SQL
+            + " OR (kind LIKE '"
+            + KIND_PREFIX
+            + "%' AND expiry_millis < "
+            + NOW_SQL
+            + ")",
         kind);
     confirmedCount = 0;
   }

@@ -57,7 +57,7 @@ class BatchEffectTest {
   }
 
   @SimulationTest(seedCount = 1)
-  void formsLargeBatchesOfShortResults(SimulationRun run) {
-    assertThat(findLargestBatch(run, 10)).isGreaterThan(128);
+  void takesAllWaitingCallsAfterOneShortResult(SimulationRun run) {
+    assertThat(findLargestBatch(run, 10)).isEqualTo(599);
   }
 }

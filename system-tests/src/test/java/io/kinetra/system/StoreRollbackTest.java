@@ -237,4 +237,41 @@ class StoreRollbackTest {
       assertThat(describeLoad(restored)).isEqualTo("[2]");
     }
   }
+
+  private void waitForMarker(PostgresServer server, int saveCount) throws Exception {
+    String sql =
+        "SELECT count(*) FROM kinetra_host_v1 WHERE kind LIKE 'kinetra.marker.%' AND host = '";
+    waitUntil(() -> server.queryNumber(sql + saveCount + "'") == 1);
+  }
+
+  @Test
+  void detectsALostSaveBehindManyDeletions() throws Exception {
+    save(writer, "a", 2);
+    save(writer, "a", 3);
+    waitForMarker(standby, 2);
+    stopStandby();
+    save(writer, "a", 4);
+    waitForMarker(primary, 3);
+    for (int index = 0; index < 70; index++) {
+      writer.save(new CheckpointStore.Write(new Writer("test", "brief" + index, 1), 1, null));
+    }
+
+    failOver();
+
+    assertThat(describeLoad(writer)).contains("has lost confirmed saves");
+  }
+
+  @Test
+  void detectsARestoreOfTheCheckpointTableAlone() throws Exception {
+    String dump = primary.getDirectory().resolve("backup.dump").toString();
+    primary.runClient(
+        "pg_dump", "--format=custom", "--table=kinetra_checkpoint_v1", "--file=" + dump);
+    save(writer, "new", 1);
+    save(writer, "new", 2);
+    waitForMarker(primary, 2);
+
+    primary.runClient("pg_restore", "--clean", "--if-exists", "--single-transaction", dump);
+
+    assertThat(describeLoad(writer)).contains("has lost confirmed saves");
+  }
 }

@@ -16,6 +16,7 @@ import io.kinetra.recording.actor.RecordedOutput;
 import io.kinetra.replay.merge.Interval;
 import io.kinetra.trace.ActorStep;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -30,6 +31,7 @@ final class ActivationReplayer {
   /** A reader finds the whole state within this many steps before any other. */
   private static final int WHOLE_STATE_INTERVAL = 100;
 
+  private static final String SAVE_EFFECT_NAME = "kinetra.checkpoint.save";
   private static final String LIBRARY_PACKAGE = "io.kinetra.store";
 
   /**
@@ -302,7 +304,9 @@ final class ActivationReplayer {
     for (int index = 0; index < count && runner != null; index++) {
       RecordedOutput recorded = index < recordedOutputs.size() ? recordedOutputs.get(index) : null;
       RecordedOutput replayed = index < outputs.size() ? outputs.get(index) : null;
-      if (recorded == null || replayed == null || !recorded.matches(replayed)) {
+      if (recorded == null
+          || replayed == null
+          || !(recorded.matches(replayed) || isRepeatedWakeUp(recorded, replayed))) {
         OutputDifference difference =
             OutputDifference.describe(context.text(), knownKind, recorded, replayed, nowNanos);
         if (!tryExplain(difference.extent())
@@ -343,6 +347,26 @@ final class ActivationReplayer {
     return !context.isSameBuild()
         && (hasLibraryCall
             || (actor != null && actor.getClass().getPackageName().equals(LIBRARY_PACKAGE)));
+  }
+
+  /**
+   * Returns whether two saves differ only in that the recorded one omits the wake-up, its last
+   * component, as releases up to 0.2.0 do while that is unchanged.
+   */
+  private boolean isRepeatedWakeUp(RecordedOutput recorded, RecordedOutput replayed) {
+    if (context.isSameBuild()
+        || !recorded.label().equals(SAVE_EFFECT_NAME)
+        || !recorded.matchesExceptPayload(replayed)) {
+      return false;
+    }
+    byte[] expected = recorded.payload();
+    byte[] actual = replayed.payload();
+    int lastIndex = expected.length - 1;
+    // Each begins with its own length.
+    return Integer.BYTES <= lastIndex
+        && lastIndex < actual.length
+        && expected[lastIndex] == 0
+        && Arrays.equals(expected, Integer.BYTES, lastIndex, actual, Integer.BYTES, lastIndex);
   }
 
   private static boolean isRedundantCancellation(RecordedOutput output) {

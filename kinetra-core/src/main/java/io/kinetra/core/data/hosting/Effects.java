@@ -49,7 +49,11 @@ public final class Effects extends DataComponent {
     final String name;
     final boolean isAsync;
     final boolean isBatched;
-    final boolean mayReturnLongResults;
+    final boolean returnsStates;
+
+    /** Whether it is an effect of the application, and not of the checkpoint store. */
+    final boolean isOwn;
+
     final int maxRunningCount;
     final ObjectLinkedOpenHashSet<Invocation> waiting = new ObjectLinkedOpenHashSet<>(0);
 
@@ -70,10 +74,9 @@ public final class Effects extends DataComponent {
       name = effect.name();
       isAsync = catalog.isAsyncEffect(name);
       isBatched = catalog.isBatchEffect(name);
-      boolean returnsStates =
-          name.startsWith(STORE_LOAD_PREFIX) || name.equals(Call.TRANSFER_EFFECT_NAME);
-      mayReturnLongResults = returnsStates || !name.startsWith(Call.STORE_EFFECT_PREFIX);
-      maxBatchCount = mayReturnLongResults ? 1 : MAX_BATCH_COUNT;
+      returnsStates = name.startsWith(STORE_LOAD_PREFIX) || name.equals(Call.TRANSFER_EFFECT_NAME);
+      isOwn = !name.startsWith(Call.STORE_EFFECT_PREFIX);
+      maxBatchCount = returnsStates || isOwn ? 1 : MAX_BATCH_COUNT;
       int defaultConcurrency = isAsync ? DEFAULT_ASYNC_CONCURRENCY : threadCount;
       maxRunningCount = effect.maxConcurrency() == 0 ? defaultConcurrency : effect.maxConcurrency();
     }
@@ -82,14 +85,25 @@ public final class Effects extends DataComponent {
      * A call's input does not show the size of its result, so the previous batch stands in for it.
      */
     void observeResult(int callCount, EffectResult result) {
-      if (mayReturnLongResults) {
-        long fittingCount = (long) callCount * MAX_BATCH_BYTES / Math.max(1, result.bytes().length);
-        long count =
+      long fittingCount = (long) callCount * MAX_BATCH_BYTES / Math.max(1, result.bytes().length);
+      long count = maxBatchCount;
+      if (returnsStates) {
+        count =
             result.isSuccess()
                 ? Math.min(fittingCount, (long) BATCH_GROWTH_FACTOR * callCount)
                 : callCount / BATCH_GROWTH_FACTOR;
-        maxBatchCount = (int) Math.max(1, Math.min(count, MAX_BATCH_COUNT));
+      } else if (isOwn && isBatched) {
+        count = result.isSuccess() ? fittingCount : computeCountAfterFailure(callCount, result);
       }
+      maxBatchCount = (int) Math.max(1, Math.min(count, MAX_BATCH_COUNT));
+    }
+
+    /** Only an exhausted heap says that a batch was too long; a service's fault says nothing. */
+    private long computeCountAfterFailure(int callCount, EffectResult result) {
+      String cause = new String(result.bytes(), StandardCharsets.UTF_8);
+      return cause.startsWith(OutOfMemoryError.class.getName())
+          ? callCount / BATCH_GROWTH_FACTOR
+          : Math.max(maxBatchCount, (long) BATCH_GROWTH_FACTOR * callCount);
     }
 
     EffectStatus getStatus() {
