@@ -1,4 +1,4 @@
-# A client's short updates waited behind other clients' long ones
+# A client's short updates waited behind other clients' long ones (partly fixed)
 
 **Found by** an independent model-run test of the gateway. It came with the budget for updates; 0.2.0 does not have it.
 
@@ -12,4 +12,5 @@ as expected asks the budget again, and is discarded if it must wait. A caller's 
 
 **Test.** `UpdateBudgetTest.estimatesACallersOwnUpdateByItsOwnLastOne`. Only the original script covers the second check.
 
-**Cost.** Such a message is rendered twice. A client that watched before the others' views grew can wait once.
+**Cost.** Such a message is rendered twice. A client that watched before the others' views grew still waits once: the original script has 45 of 60 updates, with one gap of 8.8 s, and so still fails.
+`keepsACallersEstimateWhenTheUpdatesOfOthersGrow` is the expected failure.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UpdateBudgetTest {
   private static final int LONG_LENGTH = 1 << 20;
@@ -29,6 +30,21 @@ class UpdateBudgetTest {
     assertThat(subscription.estimateAllocation()).isLessThanOrEqualTo(200);
 
     subscription.renderMessages(null);
+    topicLength.set(LONG_LENGTH);
+
+    assertThat(subscription.estimateAllocation()).isLessThanOrEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A short update waits once when the updates of other callers begin to be long",
+      withExceptions = AssertionError.class)
+  void keepsACallersEstimateWhenTheUpdatesOfOthersGrow() {
+    AtomicInteger topicLength = new AtomicInteger();
+    Subscription subscription = new Subscription(() -> {});
+    subscription.offerUpdate(new Update(1, true, topicLength, caller -> new byte[200]));
+    subscription.renderMessages(null);
+
     topicLength.set(LONG_LENGTH);
 
     assertThat(subscription.estimateAllocation()).isLessThanOrEqualTo(200);
