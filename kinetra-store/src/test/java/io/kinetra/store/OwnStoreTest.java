@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OwnStoreTest {
   /** The fixture has only {@code load} and {@code save}, and was compiled against release 0.2.0. */
@@ -76,28 +77,44 @@ class OwnStoreTest {
         .containsExactly(false, true);
   }
 
+  private static CheckpointStore createStoreWithoutTokens() {
+    InMemoryCheckpointStore rows = new InMemoryCheckpointStore();
+    return new CheckpointStore() {
+      @Override
+      public Loaded load(Writer writer) {
+        Loaded loaded = rows.load(writer);
+        return new Loaded(loaded.isOwner(), loaded.state());
+      }
+
+      @Override
+      public boolean save(Write write) {
+        return rows.save(write);
+      }
+    };
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The default transfer cannot move a claim whose token the store does not name",
+      withExceptions = IllegalStateException.class)
+  void transfersTheSourcesClaimAlthoughTheStoreNamesNoToken() throws Exception {
+    CheckpointStore store = createStoreWithoutTokens();
+    store.load(new CheckpointStore.Writer("wallet", "a", 5));
+    CheckpointStore.Writer successor = new CheckpointStore.Writer("wallet", "a", 9);
+
+    assertThat(store.transferAll(List.of(new CheckpointStore.Transfer(5, successor))))
+        .containsExactly(true);
+  }
+
   @Test
   void transfersNoClaimWhoseTokenTheStoreDoesNotName() throws Exception {
-    InMemoryCheckpointStore rows = new InMemoryCheckpointStore();
-    CheckpointStore store =
-        new CheckpointStore() {
-          @Override
-          public Loaded load(Writer writer) {
-            Loaded loaded = rows.load(writer);
-            return new Loaded(loaded.isOwner(), loaded.state());
-          }
-
-          @Override
-          public boolean save(Write write) {
-            return rows.save(write);
-          }
-        };
+    CheckpointStore store = createStoreWithoutTokens();
     CheckpointStore.Writer holder = new CheckpointStore.Writer("wallet", "a", 7);
     store.load(holder);
     CheckpointStore.Writer successor = new CheckpointStore.Writer("wallet", "a", 9);
 
     assertThatThrownBy(() -> store.transferAll(List.of(new CheckpointStore.Transfer(5, successor))))
         .hasMessageContaining("fencingToken");
-    assertThat(rows.load(holder).isOwner()).isTrue();
+    assertThat(store.load(holder).isOwner()).isTrue();
   }
 }
