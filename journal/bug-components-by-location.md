@@ -57,5 +57,5 @@ expects the opposite, and a real swap has its own test. `givesNoComponentsToARec
 
 ## Cost
 
-While a state has unknown components, each write also traverses its objects, and the actor keeps an entry for each record. Refused writes fail the actor, which restarts.
+While a state has unknown components, each write also traverses the objects that can contain them; [bug-tracker-fills-heap.md](bug-tracker-fills-heap.md) has the heap. Refused writes fail the actor, which restarts.
 A replay of a plain actor that saves a moved state shows a difference in that save once a record has moved, because recordings lack the sender's schema.

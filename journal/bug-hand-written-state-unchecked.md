@@ -36,7 +36,7 @@ each release named its current type. An invented prefix now counts only if the v
 
 A `CodecInterceptor` now sees the derived codecs during `saveState` and `restoreState`, wherever their bytes go. The sender adds each type's schema, with a hash of its first
 value, to a field of the move's header that 0.2.0 ignores. The receiver recognizes the value by that hash when a codec decodes it. If the codec would misread it, the actor
-keeps its bytes and refuses messages until it moves on. Unknown components are put back inside the codec, before any compression or checksum, in a second call of `saveState`.
+keeps its bytes and refuses messages until it moves on. Unknown components are put back inside the codec, before any compression or checksum, in a [repeated call](bug-repeated-save-loses-state.md) of `saveState`.
 The first call's result is recorded, so replays stay equal.
 
 Refusing the node by the types that a throwaway actor encodes was rejected: a release that raises its version byte and reads both formats would be refused, as in the follow-up above.

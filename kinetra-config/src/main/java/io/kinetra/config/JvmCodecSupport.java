@@ -24,6 +24,6 @@ public final class JvmCodecSupport implements CodecSupport {
 
   @Override
   public <V> Map<Object, V> createIdentityMap() {
-    return new IdentityHashMap<>();
+    return new IdentityHashMap<>(0); // A state may have a tracker for each of many values.
   }
 }

@@ -112,7 +112,7 @@ final class StateRewriter {
   /** Returns {@code state} with the stored state's unknown components. */
   StoredState rewrite(StoredState state) {
     checkRewritable();
-    if (unknownComponents == null || unknownComponents.isEmpty() || !hasSchema(state.schema())) {
+    if (unknownComponents == null || !hasSchema(state.schema())) {
       return state;
     }
     UnknownComponents located = state.unknownComponents();
@@ -125,7 +125,10 @@ final class StateRewriter {
                 kept.createMergedSchema().toBytes(),
                 state.reminders(),
                 computeOwnHash());
-    keptBytes = located == null ? keptBytes : merged.toBytes();
+    if (located != null) {
+      keptBytes = merged.toBytes();
+      unknownComponents.retainLocations(located); // A move without a tracker inserts these.
+    }
     return merged;
   }
 

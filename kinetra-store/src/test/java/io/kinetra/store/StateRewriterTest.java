@@ -288,6 +288,35 @@ class StateRewriterTest {
   }
 
   @Test
+  void revertsToAStateWhoseComponentsWereAllRemoved() {
+    OldActivation old = new OldActivation();
+    old.state.setValue(new Old.Player(null, null, Optional.empty(), Map.of(), List.of()));
+    StoredState emptied = old.state.encodeValue();
+    old.state.setValue(
+        new Old.Player(null, new Old.Item(9), Optional.empty(), Map.of(), List.of()));
+    assertThat(emptied.unknownComponents().isEmpty()).isTrue();
+    old.state.revertTo(old.state.encodeValue());
+
+    assertThat(old.persist().hand()).isEqualTo(new New.Item(9, 0));
+  }
+
+  @Test
+  void givesAMoveNoComponentsOfARemovedRecord() {
+    OldActivation old = new OldActivation();
+    old.chest.remove("a");
+    old.persist();
+    old.chest.put("a", new Old.Item(9));
+
+    byte[] moved =
+        old.rewriter
+            .findMovableComponents(StoredState.getSchema(old.codec))
+            .insertInto(Codecs.toBytes(old.codec, old.state.getValue()));
+
+    assertThat(Codecs.fromBytes(Codecs.forType(New.Player.class), moved).chest())
+        .isEqualTo(Map.of("a", new New.Item(9, 0), "b", new New.Item(4, 40)));
+  }
+
+  @Test
   void refusesANewRecordAtTheLocationOfOneThatHasJustMoved() {
     OldActivation old = new OldActivation();
     old.chest.put("c", old.chest.put("a", new Old.Item(9)));

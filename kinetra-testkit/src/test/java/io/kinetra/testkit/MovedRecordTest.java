@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old release moves records that have an appended component, and the new release returns. */
 class MovedRecordTest {
@@ -65,6 +66,7 @@ class MovedRecordTest {
         switch (words[0]) {
           case "put" -> slots.put(words[1], itemFactory.apply(words[2]));
           case "move" -> slots.put(words[2], slots.remove(words[1]));
+          case "remove" -> slots.remove(words[1]);
           case "swap" -> slots.put(words[1], slots.put(words[2], slots.get(words[1])));
           default -> {}
         }
@@ -216,6 +218,19 @@ class MovedRecordTest {
     deployRelease(NEW, storage);
 
     assertThat(sendCommand("show")).isEqualTo("{bank=[sword, 5], belt=[knife, 6], hand=[axe, 3]}");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F21: nothing encodes a state in memory between a removal and an addition",
+      withExceptions = AssertionError.class)
+  void recordThatIsAddedAfterARemovalInMemoryGetsNoComponents() {
+    fillAndRollBack(Storage.MEMORY);
+    sendCommand("remove hand");
+    sendCommand("put hand spoon");
+    deployRelease(NEW, Storage.MEMORY);
+
+    assertThat(sendCommand("show")).contains("hand=[spoon, 0]");
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Follows the records of a decoded value through its changes. A decoded object keeps its unknown
  * components wherever it goes. A record that the application has constructed is an update of the
  * previous one at its location, as {@link ValueCopier} defines that.
+ *
+ * <p>Only types that can contain unknown components are visited, and a record whose type has one
+ * possible location is found by that location alone.
  */
 public final class RecordTracker {
   private static final ClassValue<List<Method>> ACCESSORS =
@@ -37,11 +41,12 @@ public final class RecordTracker {
   /**
    * A record in one version of the value.
    *
+   * @param value null if the record is not found by its identity
    * @param storedNode describes {@code tail}
    * @param children the nearest nested records, by their locations within this one
    */
   private record Entry(
-      Object value,
+      @Nullable Object value,
       byte @Nullable [] tail,
       @Nullable Node storedNode,
       Map<String, Entry> children) {}
@@ -49,9 +54,21 @@ public final class RecordTracker {
   /** The nearest enclosing record, whose location ends at {@code offset}. */
   private record Parent(Map<String, Entry> previous, Map<String, Entry> next, int offset) {}
 
+  /** The entry of all decoded records that neither have nor contain a tail. */
+  private static final Entry EMPTY_DECODED = new Entry(null, null, null, Collections.emptyMap());
+
+  /** Like {@link #EMPTY_DECODED}, for constructed records. They are compared by identity. */
+  private static final Entry EMPTY_CONSTRUCTED =
+      new Entry(null, null, null, Collections.emptyMap());
+
   private final UnknownComponents components;
   private final IdentityMaps maps;
+  private final BitSet trackedNodes;
+  private final BitSet singleLocationNodes;
+
+  /** The decoded records that have or contain a tail, including removed ones. */
   private final Map<Object, Entry> decodedEntries;
+
   private Map<Object, Entry> previousEntries = Collections.emptyMap();
   private Map<String, Entry> previousRoot = Collections.emptyMap();
 
@@ -61,18 +78,21 @@ public final class RecordTracker {
     this.maps = maps;
     decodedEntries = maps.createIdentityMap();
     this.components = components;
+    trackedNodes = components.ownSchema.findEnclosingNodes(components.nodesWithTails);
+    singleLocationNodes = components.ownSchema.findSingleLocationNodes();
   }
 
   /**
    * Returns the tracker of {@code value}, which {@code codec} has just decoded from the bytes of
-   * {@code components}, or null if there is nothing to follow.
+   * {@code components}, or null if there is nothing to follow. Empty {@code components} get a
+   * tracker, which reports that none is left.
    */
   public static @Nullable RecordTracker create(
       @Nullable UnknownComponents components,
       Object codec,
       @Nullable Object value,
       IdentityMaps maps) {
-    if (components == null || components.isEmpty() || value == null) {
+    if (components == null || value == null) {
       return null;
     }
     RecordTracker tracker = new RecordTracker(components, maps);
@@ -88,9 +108,16 @@ public final class RecordTracker {
         && provider.getSchema().equals(components.ownSchema);
   }
 
-  /** Returns whether a decoded record has ever been found at another location. */
+  /**
+   * Returns whether a decoded record has ever taken a tail to another location, or displaced one.
+   */
   public boolean hasMovedRecord() {
     return hasMovedRecord;
+  }
+
+  /** Returns whether a record with unknown components has more than one possible location. */
+  boolean hasMovableRecords() {
+    return !previousEntries.isEmpty();
   }
 
   Schema createMergedSchema() {
@@ -129,8 +156,7 @@ public final class RecordTracker {
 
     void visitRoot(Object value) {
       Parent root = new Parent(previousRoot, new TreeMap<>(), 0);
-      visitValue(
-          components.ownSchema.getRoot(), components.storedSchema.getRoot(), value, root, true);
+      visitValue(0, components.storedSchema.getRoot(), value, root, true);
       for (Object record : updatedRecords) {
         if (entries.containsKey(record)) {
           reportConflict(record, "has moved, and a new one at its location may be a copy of it");
@@ -141,10 +167,11 @@ public final class RecordTracker {
     }
 
     private void visitValue(
-        Node own, @Nullable Node stored, Object value, Parent parent, boolean hasIdentity) {
+        int nodeIndex, @Nullable Node stored, Object value, Parent parent, boolean hasIdentity) {
+      Node own = components.ownSchema.nodes().get(nodeIndex);
       int locationLength = location.getLength();
       switch (own.kind()) {
-        case RECORD -> visitRecord(own, stored, value, parent, hasIdentity);
+        case RECORD -> visitRecord(nodeIndex, stored, value, parent, hasIdentity);
         case CHOICE -> {
           if (value instanceof Record) {
             int tag = value.getClass().getSimpleName().hashCode();
@@ -169,12 +196,12 @@ public final class RecordTracker {
         @Nullable Object value,
         Parent parent,
         boolean hasIdentity) {
-      if (own != null && value != null) {
+      if (own != null && value != null && trackedNodes.get(own.nodeIndex())) {
         Node ownNode = components.ownSchema.getNode(own);
         Node storedNode = stored == null ? null : components.storedSchema.getNode(stored);
         boolean isComparable =
             storedNode != null && SchemaComparison.findConflict(storedNode, ownNode, "") == null;
-        visitValue(ownNode, isComparable ? storedNode : null, value, parent, hasIdentity);
+        visitValue(own.nodeIndex(), isComparable ? storedNode : null, value, parent, hasIdentity);
       }
     }
 
@@ -225,70 +252,108 @@ public final class RecordTracker {
     }
 
     private void visitRecord(
-        Node own, @Nullable Node stored, Object value, Parent parent, boolean hasIdentity) {
+        int nodeIndex, @Nullable Node stored, Object value, Parent parent, boolean hasIdentity) {
+      boolean isMovable = !singleLocationNodes.get(nodeIndex);
       String relativeLocation = getLocation(parent.offset());
-      Entry source =
-          isDecoded
-              ? new Entry(
-                  value, components.tails.get(getLocation(0)), stored, Collections.emptyMap())
-              : findSource(value, parent.previous().get(relativeLocation));
-      Entry entry = new Entry(value, source.tail(), source.storedNode(), new TreeMap<>());
-      parent.next().put(relativeLocation, entry);
-      boolean isShared = entries.put(value, entry) != null;
-      if (isDecoded && isShared) {
-        decodedEntries.remove(value); // A constructor has substituted a constant.
-      } else if (isDecoded || decodedEntries.containsKey(value)) {
-        decodedEntries.put(value, entry);
+      Entry source = parent.previous().getOrDefault(relativeLocation, EMPTY_CONSTRUCTED);
+      if (isDecoded) {
+        source =
+            new Entry(value, components.tails.get(getLocation(0)), stored, Collections.emptyMap());
+      } else if (isMovable) {
+        source = findSource(value, source);
       }
-      if (entry.tail() != null && !isDecoded) {
-        addTail(entry, stored, hasIdentity);
+      if (source.tail() != null && !isDecoded) {
+        addTail(value, source, stored, hasIdentity);
       }
-      Parent self = new Parent(source.children(), entry.children(), location.getLength());
-      for (int index = 0; index < own.members().size(); index++) {
-        Member member = own.members().get(index);
-        if (member.isNullable()) {
+      Parent self = new Parent(source.children(), new TreeMap<>(), location.getLength());
+      List<Member> members = components.ownSchema.nodes().get(nodeIndex).members();
+      for (int index = 0; index < members.size(); index++) {
+        Member member = members.get(index);
+        if (trackedNodes.get(member.nodeIndex()) && member.isNullable()) {
           location.writeVarLong(index);
           visitMember(
               member, findMember(stored, index), getComponent(value, index), self, hasIdentity);
           location.truncate(self.offset());
         }
       }
+      Entry entry = null;
+      if (source.tail() != null || !self.next().isEmpty()) {
+        entry =
+            new Entry(
+                isMovable ? value : null,
+                source.tail(),
+                source.storedNode(),
+                self.next().isEmpty() ? Collections.emptyMap() : self.next());
+        parent.next().put(relativeLocation, entry);
+      }
+      if (isMovable) {
+        addIdentity(value, entry);
+      }
+    }
+
+    /** {@code entry} is null if {@code value} neither has nor contains a tail. */
+    private void addIdentity(Object value, @Nullable Entry entry) {
+      // A record that is decoded twice is a constant, which a constructor has substituted.
+      boolean isDecodedRecord =
+          isDecoded ? !entries.containsKey(value) : findDecoded(value) != null;
+      if (isDecodedRecord && entry != null) {
+        decodedEntries.put(value, entry);
+      } else {
+        decodedEntries.remove(value);
+      }
+      Entry other = entries.get(value);
+      if (isDecodedRecord) {
+        entries.put(value, entry == null ? EMPTY_DECODED : entry);
+      } else {
+        // Locations without a tail are not kept, so a constant may have been at any of them.
+        boolean isEmpty = entry == null || (other != null && other.value() == null);
+        entries.put(value, isEmpty ? EMPTY_CONSTRUCTED : entry);
+      }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Both empty entries have equal components.
+    private @Nullable Entry findDecoded(Object value) {
+      Entry decoded = decodedEntries.get(value);
+      if (decoded != null) {
+        return decoded;
+      }
+      return previousEntries.get(value) == EMPTY_DECODED || entries.get(value) == EMPTY_DECODED
+          ? EMPTY_DECODED
+          : null;
     }
 
     /**
      * Returns what {@code value} continues; {@code previous} is the last record at its location.
      */
-    private Entry findSource(Object value, @Nullable Entry previous) {
-      if (previous != null && previous.value() == value) {
+    private Entry findSource(Object value, Entry previous) {
+      if (previous.value() == value) {
         return previous;
       }
-      Entry decoded = decodedEntries.get(value);
+      Entry decoded = findDecoded(value);
       if (decoded != null) {
-        hasMovedRecord = true;
+        hasMovedRecord |= decoded.value() != null || previous.value() != null;
         return decoded;
       }
-      Entry source =
-          previous == null ? new Entry(value, null, null, Collections.emptyMap()) : previous;
       Entry elsewhere = previousEntries.get(value);
-      if (elsewhere != null && !Arrays.equals(elsewhere.tail(), source.tail())) {
+      if (elsewhere != null && !Arrays.equals(elsewhere.tail(), previous.tail())) {
         reportConflict(
             value, "was constructed by this release, and may have moved or be a constant");
       }
-      if (source.tail() != null) {
-        updatedRecords.add(source.value());
+      if (previous.tail() != null) {
+        updatedRecords.add(previous.value());
       }
-      return source;
+      return previous;
     }
 
-    private void addTail(Entry entry, @Nullable Node stored, boolean hasIdentity) {
+    private void addTail(Object value, Entry entry, @Nullable Node stored, boolean hasIdentity) {
       if (stored == null
           || !(hasIdentity || components.tracksElements)
           || !components.storedSchema.hasEqualLayout(stored, entry.storedNode())) {
-        reportConflict(entry.value(), "is at a location whose stored type has other components");
+        reportConflict(value, "is at a location whose stored type has other components");
         return;
       }
       if (!hasIdentity) {
-        reportConflict(entry.value(), "is in a list, a set or a key");
+        reportConflict(value, "is in a list, a set or a key");
       }
       tails.put(getLocation(0), entry.tail());
     }

@@ -57,23 +57,38 @@ public final class SavedState extends CodecInterceptor {
     if (state == null) {
       return saved;
     }
-    if (restorer == null || restorer.layoutComponents != null) {
-      saved.locateComponents(restorer == null ? checkpointTracker : restorer.layoutTracker);
-    } else if (ValueDescription.computeHash(state, 0, state.length) == restorer.stateHash
-        && saved.types.isEmpty()) {
+    saved.locateComponents(
+        restorer == null || restorer.layoutComponents == null
+            ? checkpointTracker
+            : restorer.layoutTracker);
+    if (restorer == null) {
+      return saved;
+    } else if (saved.types.isEmpty()
+        && ValueDescription.computeHash(state, 0, state.length) == restorer.stateHash) {
       saved.descriptions = restorer.encodedDescriptions;
       saved.isForwarded = true;
     } else if (restorer.hasTrackedValues()) {
-      SavedState merged = new SavedState(restorer, saved);
-      try {
-        saved.mergedState = merged.runCallback(callback, support);
-        saved.descriptions = merged.descriptions;
-      } catch (RuntimeException e) {
-        // The actor's format has no room for longer values, so the state moves as it is.
-        saved.mergedState = null;
-      }
+      saved.state = state.clone(); // The callback may reuse its array.
+      saved.repeatWithComponents(callback, support);
     }
     return saved;
+  }
+
+  /** Sets {@link #mergedState}, unless {@code callback} is not repeatable. */
+  private void repeatWithComponents(
+      Supplier<byte @Nullable []> callback, @Nullable CodecSupport support) {
+    try {
+      // A callback that consumes the state, such as a queue, gives all of it only the first time.
+      if (Arrays.equals(state, callback.get())) {
+        SavedState merged = new SavedState(restorer, this);
+        mergedState = merged.runCallback(callback, support);
+        descriptions = mergedState == null ? descriptions : merged.descriptions;
+      }
+    } catch (RuntimeException | AssertionError e) {
+      // The callback refuses a repetition or has no room for longer values, so the first result
+      // moves.
+      mergedState = null;
+    }
   }
 
   /** Returns the actor's own bytes, or null if it cannot move. */
@@ -86,9 +101,16 @@ public final class SavedState extends CodecInterceptor {
     return mergedState;
   }
 
-  /** Returns whether the actor has only kept the bytes of a state that came with descriptions. */
-  public boolean isForwarded() {
-    return isForwarded;
+  /** Returns whether the bytes have components from a state that arrived without a layout. */
+  public boolean isLayoutUnknown() {
+    return (isForwarded || mergedState != null)
+        && restorer != null
+        && restorer.layoutSchema.length == 0;
+  }
+
+  /** Returns {@link #getDescriptions}, or no bytes if a layout covers the state's only type. */
+  public byte[] getDescriptionsBesideLayout() {
+    return isForwarded || types.size() > 1 ? descriptions : new byte[0];
   }
 
   /** Returns the encoded types of the state, or no bytes if it has used no derived codec. */
@@ -123,11 +145,11 @@ public final class SavedState extends CodecInterceptor {
     StateRestorer.DecodedType decoded =
         plainSave == null || restorer == null ? null : restorer.findType(codec);
     RecordTracker anyTracker = decoded == null ? null : decoded.tracker;
-    if (plainSave != null && restorer != null && decoded != null && anyTracker != null) {
+    if (plainSave != null && decoded != null && anyTracker != null) {
       EncodedType plainType = plainSave.types.get(codec.getEncodedSchema());
       boolean isOnlyValue =
           decoded.valueCount == 1 && plainType != null && plainType.valueCount == 1;
-      RecordTracker tracker = isOnlyValue ? anyTracker : restorer.findTracker(value);
+      RecordTracker tracker = isOnlyValue ? anyTracker : decoded.findTracker(value);
       UnknownComponents components =
           tracker == null ? null : tracker.locateComponents(codec, value);
       if (components != null) {

@@ -1,6 +1,7 @@
 package io.kinetra.core.codec;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -102,6 +103,41 @@ public record Schema(List<Node> nodes) {
 
   Node getRoot() {
     return nodes.get(0);
+  }
+
+  /** Returns {@code indexes} and the indexes of all nodes that can contain one of those nodes. */
+  BitSet findEnclosingNodes(BitSet indexes) {
+    BitSet enclosing = (BitSet) indexes.clone();
+    for (int previousCount = 0; enclosing.cardinality() > previousCount; ) {
+      previousCount = enclosing.cardinality();
+      for (int index = nodes.size() - 1; index >= 0; index--) {
+        if (nodes.get(index).members().stream().anyMatch(m -> enclosing.get(m.nodeIndex()))) {
+          enclosing.set(index);
+        }
+      }
+    }
+    return enclosing;
+  }
+
+  /** Returns the indexes of the nodes that have only one possible location in a value. */
+  BitSet findSingleLocationNodes() {
+    int[] referenceCounts = new int[nodes.size()];
+    referenceCounts[0] = 1;
+    nodes.forEach(node -> node.members().forEach(member -> referenceCounts[member.nodeIndex()]++));
+    BitSet indexes = new BitSet(0);
+    addSingleLocationNodes(0, referenceCounts, indexes);
+    return indexes;
+  }
+
+  private void addSingleLocationNodes(int index, int[] referenceCounts, BitSet indexes) {
+    Node node = nodes.get(index);
+    if (referenceCounts[index] == 1) {
+      indexes.set(index);
+      if (node.kind() != Kind.LIST && node.kind() != Kind.SET && node.kind() != Kind.MAP) {
+        node.members()
+            .forEach(m -> addSingleLocationNodes(m.nodeIndex(), referenceCounts, indexes));
+      }
+    }
   }
 
   /** Returns whether two nodes of this schema describe the same encoding. */

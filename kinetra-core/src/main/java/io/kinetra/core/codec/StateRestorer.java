@@ -1,5 +1,6 @@
 package io.kinetra.core.codec;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * sender's schema, and keeps its unknown components for a {@link SavedState}.
  */
 public final class StateRestorer extends CodecInterceptor {
+  /** A tracker takes more heap than the bytes of a value of this length. */
+  private static final int MAX_KEPT_LENGTH = 512;
+
   /** What is known about the values of one codec. */
   static final class DecodedType {
     /** Null until the sender's type is identified. */
@@ -24,14 +29,32 @@ public final class StateRestorer extends CodecInterceptor {
 
     int valueCount;
 
-    /** The tracker of the latest value that has one. */
+    /** The tracker of the first value that has unknown components. */
     @Nullable RecordTracker tracker;
 
+    /** That value, which may be a whole state that the actor has replaced since. */
+    private @Nullable WeakReference<Object> trackedValue;
+
+    /** The further values that have unknown components. */
+    private @Nullable Map<Object, Supplier<RecordTracker>> trackersByValue;
+
     private @Nullable List<ValueDescription> compatibleDescriptions;
+
+    /** Returns the tracker of {@code value} if it was decoded with unknown components. */
+    @Nullable RecordTracker findTracker(Object value) {
+      if (trackedValue != null && trackedValue.refersTo(value)) {
+        return tracker;
+      }
+      Supplier<RecordTracker> source = trackersByValue == null ? null : trackersByValue.get(value);
+      return source == null ? null : source.get();
+    }
   }
 
   /** The components of a state with a known layout, which stay outside the actor's own bytes. */
   final @Nullable UnknownComponents layoutComponents;
+
+  /** The encoded schema of a known layout, whose values need no description; or no bytes. */
+  final byte[] layoutSchema;
 
   final byte[] encodedDescriptions;
   @Nullable RecordTracker layoutTracker;
@@ -39,24 +62,31 @@ public final class StateRestorer extends CodecInterceptor {
   private final List<ValueDescription> descriptions;
   private final Map<byte[], DecodedType> types = new TreeMap<>(Arrays::compare);
   private @Nullable CodecSupport support;
-  private @Nullable Map<Object, RecordTracker> trackersByValue;
   private final List<ValueDescription> misreadValues = new ArrayList<>(0);
   private String conflict = "";
 
-  private StateRestorer(@Nullable UnknownComponents layoutComponents, byte[] encodedDescriptions) {
+  private StateRestorer(
+      byte[] layoutSchema,
+      @Nullable UnknownComponents layoutComponents,
+      byte[] encodedDescriptions) {
+    this.layoutSchema = layoutSchema;
     this.layoutComponents = layoutComponents;
     this.encodedDescriptions = encodedDescriptions;
     descriptions = ValueDescription.decodeAll(encodedDescriptions);
   }
 
-  /** Returns the restorer of a state whose first value has {@code components}. */
-  public static StateRestorer createForLayout(UnknownComponents components) {
-    return new StateRestorer(components, new byte[0]);
+  /**
+   * Returns the restorer of a state whose first value has the encoded {@code schema} and {@code
+   * components}. {@code descriptions} has no bytes unless the state has values of other types.
+   */
+  public static StateRestorer createForLayout(
+      byte[] schema, @Nullable UnknownComponents components, byte[] descriptions) {
+    return new StateRestorer(schema, components, descriptions);
   }
 
   /** Returns the restorer of a state that came with {@link SavedState#getDescriptions}. */
   public static StateRestorer createForDescriptions(byte[] descriptions) {
-    return new StateRestorer(null, descriptions);
+    return new StateRestorer(new byte[0], null, descriptions);
   }
 
   /**
@@ -100,21 +130,17 @@ public final class StateRestorer extends CodecInterceptor {
   }
 
   boolean hasTrackedValues() {
-    return trackersByValue != null;
+    return types.values().stream().anyMatch(type -> type.tracker != null);
   }
 
   @Nullable DecodedType findType(ValueFormats.Provider codec) {
     return types.get(codec.getEncodedSchema());
   }
 
-  @Nullable RecordTracker findTracker(Object value) {
-    return trackersByValue == null ? null : trackersByValue.get(value);
-  }
-
   @Override
   Object decodeValue(ValueFormats.Provider codec, WireReader reader) {
     IdentityMaps maps = Objects.requireNonNull(support);
-    if (layoutComponents != null) {
+    if (descriptions.isEmpty() || Arrays.equals(layoutSchema, codec.getEncodedSchema())) {
       Object value = readValue(codec, reader);
       if (layoutTracker == null) {
         layoutTracker = RecordTracker.create(layoutComponents, codec, value, maps);
@@ -143,14 +169,31 @@ public final class StateRestorer extends CodecInterceptor {
       return readValue(codec, reader); // The codec rejects a value that it cannot hold.
     }
     reader.skip(bytes.length);
-    Object value = readValue(codec, new WireReader().wrap(truncateValue(type, bytes)));
-    RecordTracker tracker = RecordTracker.create(components, codec, value, maps);
-    if (tracker != null) {
+    byte[] readBytes = truncateValue(type, bytes);
+    Object value = readValue(codec, new WireReader().wrap(readBytes));
+    RecordTracker tracker =
+        components.isEmpty() ? null : RecordTracker.create(components, codec, value, maps);
+    if (tracker != null && type.tracker == null) {
       type.tracker = tracker;
-      trackersByValue = trackersByValue == null ? maps.createIdentityMap() : trackersByValue;
-      trackersByValue.put(value, tracker);
+      type.trackedValue = new WeakReference<>(value);
+    } else if (tracker != null) {
+      if (type.trackersByValue == null) {
+        type.trackersByValue = maps.createIdentityMap();
+      }
+      type.trackersByValue.put(
+          value,
+          tracker.hasMovableRecords() || readBytes.length > MAX_KEPT_LENGTH
+              ? () -> tracker
+              : () -> createTracker(readBytes, sentSchema, codec, value));
     }
     return value;
+  }
+
+  private RecordTracker createTracker(
+      byte[] bytes, Schema sentSchema, ValueFormats.Provider codec, Object value) {
+    UnknownComponents components = UnknownComponents.extract(bytes, sentSchema, codec.getSchema());
+    return Objects.requireNonNull(
+        RecordTracker.create(components, codec, value, Objects.requireNonNull(support)));
   }
 
   private static byte[] truncateValue(DecodedType type, byte[] bytes) {

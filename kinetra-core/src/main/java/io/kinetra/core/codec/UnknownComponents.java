@@ -1,5 +1,6 @@
 package io.kinetra.core.codec;
 
+import java.util.BitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,10 @@ public final class UnknownComponents {
   final Schema ownSchema;
   final boolean tracksElements;
   final Map<String, byte[]> tails;
+
+  /** See {@link ValueCopier#nodesWithTails}. */
+  final BitSet nodesWithTails;
+
   private final @Nullable String rewriteConflict;
 
   private UnknownComponents(
@@ -21,16 +26,19 @@ public final class UnknownComponents {
       Schema ownSchema,
       boolean tracksElements,
       Map<String, byte[]> tails,
+      BitSet nodesWithTails,
       @Nullable String rewriteConflict) {
     this.storedSchema = storedSchema;
     this.ownSchema = ownSchema;
     this.tracksElements = tracksElements;
     this.tails = tails;
+    this.nodesWithTails = nodesWithTails;
     this.rewriteConflict = rewriteConflict;
   }
 
   UnknownComponents withTails(Map<String, byte[]> newTails, @Nullable String conflict) {
-    return new UnknownComponents(storedSchema, ownSchema, tracksElements, newTails, conflict);
+    return new UnknownComponents(
+        storedSchema, ownSchema, tracksElements, newTails, nodesWithTails, conflict);
   }
 
   /**
@@ -46,6 +54,7 @@ public final class UnknownComponents {
         ownSchema,
         copier.tracksElements,
         copier.removedTails,
+        copier.nodesWithTails,
         copier.rewriteConflict);
   }
 
@@ -56,6 +65,11 @@ public final class UnknownComponents {
 
   public boolean isEmpty() {
     return tails.isEmpty();
+  }
+
+  /** Removes the components at the locations where {@code later} has none. */
+  public void retainLocations(UnknownComponents later) {
+    tails.keySet().retainAll(later.tails.keySet());
   }
 
   /** Returns why a rewrite may lose components, or null. */

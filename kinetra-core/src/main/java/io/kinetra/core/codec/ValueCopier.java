@@ -6,6 +6,7 @@ import io.kinetra.core.codec.Schema.Node;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,6 +28,10 @@ final class ValueCopier {
   final boolean tracksElements;
   final Map<String, byte[]> pendingTails = new TreeMap<>();
   final Map<String, byte[]> removedTails = new TreeMap<>();
+
+  /** The indexes in {@link #ownSchema} of the nested values that had or contained a tail. */
+  final BitSet nodesWithTails = new BitSet(0);
+
   @Nullable String rewriteConflict;
   private final WireWriter location = new WireWriter(16);
   private final WireWriter output = new WireWriter(16);
@@ -114,7 +119,11 @@ final class ValueCopier {
   }
 
   private void copyMember(Member stored, Member own, WireReader reader, Position position) {
+    int tailCount = removedTails.size();
     copyValue(storedSchema.getNode(stored), ownSchema.getNode(own), reader, position);
+    if (removedTails.size() > tailCount) {
+      nodesWithTails.set(own.nodeIndex());
+    }
   }
 
   private void copyRecord(Node stored, Node own, WireReader reader, Position position) {

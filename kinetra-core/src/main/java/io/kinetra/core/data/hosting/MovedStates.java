@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * appended until the actor moves on. Layout: the {@code StoreClaim}, the state's schema, and the
  * sender's own if that differs (each with a length prefix); then the state. For a state of unknown
  * layout, the first schema is empty, and the second is replaced by {@link
- * SavedState#getDescriptions}, which release 0.2.0 ignores.
+ * SavedState#getDescriptions}, which release 0.2.0 ignores. If a state of known layout also has
+ * values of other types, their descriptions follow the first schema within its field, where 0.2.0
+ * ignores them too.
  */
 final class MovedStates {
   private static final byte[] NO_BYTES = {};
@@ -58,14 +60,17 @@ final class MovedStates {
     if (state == null) {
       return null;
     }
-    if (saved != null && saved.getMergedState() != null) {
-      return addHeader(claim, NO_BYTES, saved.getDescriptions(), saved.getMergedState());
+    byte[] body = saved == null || saved.getMergedState() == null ? state : saved.getMergedState();
+    if (schema == null || !hasPrefix(body) || (saved != null && saved.isLayoutUnknown())) {
+      return addHeader(claim, NO_BYTES, saved == null ? NO_BYTES : saved.getDescriptions(), body);
     }
-    if (schema == null || !hasPrefix(state) || (saved != null && saved.isForwarded())) {
-      return addHeader(claim, NO_BYTES, saved == null ? NO_BYTES : saved.getDescriptions(), state);
-    }
-    if (arrival != null && arrival.stateHash() == computeHash(state)) {
-      return addHeader(claim, arrival.stateSchema(), arrival.senderSchema(), state);
+    byte[] descriptions = saved == null ? NO_BYTES : saved.getDescriptionsBesideLayout();
+    if (arrival != null && arrival.stateHash() == computeHash(body)) {
+      return addHeader(
+          claim,
+          concatenateBytes(arrival.stateSchema(), descriptions),
+          arrival.senderSchema(),
+          body);
     }
     UnknownComponents kept =
         arrival == null || arrival.components() == null ? restored : arrival.components();
@@ -74,12 +79,12 @@ final class MovedStates {
     }
     try {
       return kept == null
-          ? addHeader(claim, encodedSchema, NO_BYTES, state)
+          ? addHeader(claim, concatenateBytes(encodedSchema, descriptions), NO_BYTES, body)
           : addHeader(
               claim,
-              kept.createMergedSchema().toBytes(),
+              concatenateBytes(kept.createMergedSchema().toBytes(), descriptions),
               encodedSchema,
-              addPrefix(kept.insertInto(removePrefix(state))));
+              addPrefix(kept.insertInto(removePrefix(body))));
 
     } catch (MalformedMessageException e) {
       return wrapState(actor, state, claim, null, null); // The actor has saved with another codec.
@@ -92,18 +97,34 @@ final class MovedStates {
     }
     WireReader reader = new WireReader().wrap(bytes);
     byte[] claim = reader.readBytes();
-    byte[] stateSchema = reader.readBytes();
+    byte[] schemaField = reader.readBytes();
+    byte[] stateSchema = Arrays.copyOf(schemaField, getSchemaLength(schemaField));
+    byte[] descriptions = Arrays.copyOfRange(schemaField, stateSchema.length, schemaField.length);
     byte[] senderSchema = reader.readBytes();
     byte[] state =
         adaptState(actor, stateSchema, senderSchema, reader.readRawBytes(reader.getRemaining()));
     Input.Start start = new Input.Start(reason, state, claim.length == 0 ? null : claim);
     Arrival arrival = keptByActor.isEmpty() ? null : keptByActor.get(actor);
-    if (arrival != null && arrival.components() != null) {
-      start.restorer = StateRestorer.createForLayout(arrival.components());
+    UnknownComponents components = arrival == null ? null : arrival.components();
+    if (components != null || descriptions.length > 0) {
+      start.restorer =
+          StateRestorer.createForLayout(
+              hasPrefix(state) ? encodedSchema : NO_BYTES, components, descriptions);
     } else if (stateSchema.length == 0 && senderSchema.length > 0) {
       start.restorer = StateRestorer.createForDescriptions(senderSchema);
     }
     return start;
+  }
+
+  /** Returns the length of the schema at the start of {@code field}. */
+  private int getSchemaLength(byte[] field) {
+    try {
+      return field.length == 0 || Arrays.equals(field, encodedSchema)
+          ? field.length
+          : Schema.fromBytes(field).toBytes().length;
+    } catch (MalformedMessageException e) {
+      return field.length; // A later release has kinds that this one lacks.
+    }
   }
 
   /** Returns the state for {@code actor}. */
@@ -150,9 +171,13 @@ final class MovedStates {
   }
 
   private byte[] addPrefix(byte[] value) {
-    byte[] state = Arrays.copyOf(prefix, prefix.length + value.length);
-    System.arraycopy(value, 0, state, prefix.length, value.length);
-    return state;
+    return concatenateBytes(prefix, value);
+  }
+
+  private static byte[] concatenateBytes(byte[] first, byte[] second) {
+    byte[] bytes = Arrays.copyOf(first, first.length + second.length);
+    System.arraycopy(second, 0, bytes, first.length, second.length);
+    return bytes;
   }
 
   private static long computeHash(byte[] state) {
