@@ -45,6 +45,6 @@ So the long-header test, which allowed only a refused node or a right answer, no
 The core may use neither thread-locals nor identity hashes, so the drivers supply both (`CodecSupport`). No identity map is iterated.
 
 **Cost.** Each call of a derived codec reads a thread-local; this was not measured. Such a move carries its schemas. A replay of a refused start shows a difference,
-because the header is not recorded.
+because the header is not recorded (`RefusedStateReplayTest`, an expected failure).
 
 **Left.** A state that no probe finds and that is decoded only in a later callback is still unchecked (`doesNotMisreadACompressedStateThatIsDecodedLater`, an expected failure).
