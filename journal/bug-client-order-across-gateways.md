@@ -22,7 +22,7 @@ This covers a stalled network, a proxy, and a paused gateway with unread message
 is confirmed through another gateway. It now watches the match from then on, which otherwise removes the player within the 20 s that it observes. `LateMessageTest`, and "sends deadlines on the gateway's clock" in the client's tests.
 
 **Cost.** About 18 bytes per message. A message that is over 2 to 3 s late waits for one more round trip. One that arrives after its client has
-left is no longer handled. Failover takes no longer. A 0.2.0 gateway ignores the field.
+left is no longer handled. Failover takes longer only after a message was held (`bug-slow-uplink-refused.md`). A 0.2.0 gateway ignores the field.
 
 **Still open.** A message that the first gateway read in time can wait for an authorization hook, in a process that is paused just then, or on a stalled link to the actor's
 host. A socket error ends a connection before its deadlines. Such a message can still follow a newer one. Only the actor's host could prevent that, with a

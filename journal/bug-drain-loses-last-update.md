@@ -23,4 +23,4 @@ The unfinished update of a running actor is still abandoned: the next gateway ha
 
 ## Cost
 
-Such a client fails over later, by at most `gateway.request_timeout`. An actor that ends while a client is between two gateways still gives it no last update.
+The first version delayed such a client's failover; see `bug-deferred-close-unknown.md`. An actor that ends while a client is between two gateways still gives it no last update.

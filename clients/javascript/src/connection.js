@@ -9,7 +9,9 @@ import { parseJson, stringifyJson } from "./json.js";
  * @property {(message: WatchMessage) => void} onWatchMessage
  * @property {(otherUrls: string[]) => void} onGateways
  * @property {(refusal: Refused) => void} onRefused A refusal that belongs to no pending request.
- * @property {() => void} onClose Runs once, after the outcomes of all requests.
+ * @property {(doUpdatesFollow: boolean) => void} onClose Runs once, after the outcomes of all
+ *   requests. If `doUpdatesFollow`, watch messages continue until `onSocketClose`.
+ * @property {() => void} onSocketClose
  */
 
 const CHECKS_PER_SILENCE_TIMEOUT = 4;
@@ -51,6 +53,7 @@ export class Connection {
   /** @type {{ gatewayMillis: number, clientMillis: number } | undefined} */
   #clockSample;
   #isOpen = false;
+  #areRequestsEnded = false;
   #isClosed = false;
   #closesWhenIdle = false;
 
@@ -91,16 +94,22 @@ export class Connection {
     this.#tellCount++;
   }
 
-  /** @param {object} message */
-  #send(message) {
+  /**
+   * @param {object} message
+   * @param {number} [extensionMillis] How much longer than usual the client stays with a silent gateway.
+   */
+  #send(message, extensionMillis = 0) {
     const nowMillis = performance.now();
     const remainingMillis =
       Math.max(0, this.#lastCheckMillis + this.#checkIntervalMillis - nowMillis) +
       Math.max(0, CHECKS_PER_SILENCE_TIMEOUT - this.#silentCheckCount) * this.#checkIntervalMillis;
-    const deadlineMillis = nowMillis + DEADLINE_SHARE * remainingMillis;
+    const deadlineMillis = Math.max(
+      this.#deadlineMillis,
+      nowMillis + DEADLINE_SHARE * remainingMillis + extensionMillis,
+    );
     const deadline = this.#toGatewayMillis(deadlineMillis);
     if (Number.isSafeInteger(deadline)) {
-      this.#deadlineMillis = Math.max(this.#deadlineMillis, deadlineMillis);
+      this.#deadlineMillis = deadlineMillis;
       this.#socket.send(stringifyJson({ ...message, deadline }));
     } else {
       this.#socket.send(stringifyJson(message));
@@ -182,6 +191,19 @@ export class Connection {
     } else {
       this.#socket.close();
     }
+    this.#endRequests(cause, areRequestsRefused);
+    this.#listener.onSocketClose();
+  }
+
+  /**
+   * @param {string} cause
+   * @param {boolean} areRequestsRefused
+   */
+  #endRequests(cause, areRequestsRefused) {
+    if (this.#areRequestsEnded) {
+      return;
+    }
+    this.#areRequestsEnded = true;
     for (const resolve of [...this.#resolversById.values()]) {
       const message = `the connection ended: ${cause}`;
       resolve(
@@ -190,7 +212,7 @@ export class Connection {
           : { outcome: "unknown", message },
       );
     }
-    this.#listener.onClose();
+    this.#listener.onClose(!this.#isClosed);
     for (let index = this.#readTellCount; index < this.#tellCount; index++) {
       const message = "the gateway closed before it read this one-way message";
       this.#listener.onRefused({ outcome: "refused", reason: "unavailable", message });
@@ -238,9 +260,13 @@ export class Connection {
       this.#listener.onGateways(message.other_gateways);
     } else if (message.op === "late") {
       this.handleClock(message.clock);
-      this.#send({ op: "ping", id: 0 });
+      // The ping takes as long as the held messages did, so the usual deadline may never suffice.
+      this.#send({ op: "ping", id: 0 }, message.held);
     } else if (message.op === "closing") {
       this.#readTellCount = message.tell_count;
+      if (message.updates_follow) {
+        this.#endRequests("the gateway is unavailable", true);
+      }
     } else if (message.op === "result") {
       const outcome = toOutcome(message);
       if (message.id !== undefined) {

@@ -39,6 +39,12 @@ export class KinetraClient {
   #connection;
   /** @type {Connection | undefined} The same connection, once the gateway has accepted its hello. */
   #readyConnection;
+  /**
+   * The connections that only complete ended activations' last updates, each with its watches.
+   *
+   * @type {Map<Connection, Set<UpdateFilter<unknown>>>}
+   */
+  #closingConnections = new Map();
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #reconnectTimer;
   /** @type {Set<() => void>} */
@@ -160,6 +166,7 @@ export class KinetraClient {
     this.#filtersByActor.clear();
     clearTimeout(this.#reconnectTimer);
     this.#connection?.close("the client was closed");
+    this.#closingConnections.forEach((_, connection) => connection.close("the client was closed"));
     this.#releaseWaitingRequests();
   }
 
@@ -330,13 +337,26 @@ export class KinetraClient {
             this.#handleHelloResult(connection, outcome),
           ),
         onWatchMessage: (message) => {
-          if (this.isConnected) {
+          if (this.#admitWatchMessage(connection, message)) {
             this.#handleWatchMessage(message);
           }
         },
         onGateways: (otherUrls) => this.#gateways.addNamedUrls(otherUrls),
         onRefused: (refusal) => this.#options.onRefused?.(refusal),
-        onClose: () => this.#handleClose(),
+        onClose: (doUpdatesFollow) => {
+          if (doUpdatesFollow) {
+            const filters = this.isConnected ? [...this.#filtersByActor.values()] : [];
+            this.#closingConnections.set(connection, new Set(filters));
+          }
+          this.#handleClose();
+        },
+        onSocketClose: () => {
+          const filters = this.#closingConnections.get(connection);
+          this.#closingConnections.delete(connection);
+          if (filters !== undefined) {
+            this.#detachFilters((filter) => filters.has(filter));
+          }
+        },
       });
       this.#connection = connection;
     } catch (error) {
@@ -368,6 +388,28 @@ export class KinetraClient {
         this.#options.onRefused?.(outcome);
       }
     }
+  }
+
+  /**
+   * Returns whether `message` applies. A watch stays with a closing connection until that closes or
+   * the current one has an update for it.
+   *
+   * @param {Connection} connection
+   * @param {import("./types.js").WatchMessage} message
+   */
+  #admitWatchMessage(connection, message) {
+    const filter = this.#filtersByActor.get(message.actor);
+    if (connection !== this.#readyConnection) {
+      return filter !== undefined && this.#closingConnections.get(connection)?.has(filter) === true;
+    }
+    if (filter === undefined || !this.#isAwaitingLastUpdate(filter)) {
+      return true;
+    }
+    if (message.op === "update") {
+      this.#closingConnections.forEach((filters) => filters.delete(filter));
+      filter.detach();
+    }
+    return message.op !== "detached";
   }
 
   /** @param {import("./types.js").WatchMessage} message */
@@ -446,8 +488,26 @@ export class KinetraClient {
   #leaveConnection() {
     if (this.isConnected) {
       this.#readyConnection = undefined;
-      this.#filtersByActor.forEach((filter) => filter.detach());
+      this.#detachFilters(() => true);
       this.#options.onConnectionChange?.(false);
     }
+  }
+
+  /**
+   * Detaches the selected watches, except those whose last update may still arrive.
+   *
+   * @param {(filter: UpdateFilter<unknown>) => boolean} isSelected
+   */
+  #detachFilters(isSelected) {
+    for (const filter of this.#filtersByActor.values()) {
+      if (isSelected(filter) && !this.#isAwaitingLastUpdate(filter)) {
+        filter.detach();
+      }
+    }
+  }
+
+  /** @param {UpdateFilter<unknown>} filter */
+  #isAwaitingLastUpdate(filter) {
+    return [...this.#closingConnections.values()].some((filters) => filters.has(filter));
   }
 }

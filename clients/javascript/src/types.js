@@ -80,8 +80,8 @@
  * @typedef {{ op: "update", actor: string, fencing_token: string, sequence: number, value: unknown }
  *   | { op: "detached", actor: string } | { op: "ended", actor: string } & Refused} WatchMessage
  * @typedef {{ op: "gateways", other_gateways: string[] }} GatewaysMessage
- * @typedef {{ op: "late", clock: number }} LateMessage
- * @typedef {{ op: "closing", tell_count: number }} ClosingMessage
+ * @typedef {{ op: "late", clock: number, held?: number }} LateMessage
+ * @typedef {{ op: "closing", tell_count: number, updates_follow?: boolean }} ClosingMessage
  * @typedef {{ caller: string, gateway?: string, other_gateways?: string[] }} Hello
  */
 

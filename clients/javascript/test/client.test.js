@@ -150,6 +150,75 @@ test("sends deadlines on the gateway's clock, and pings when one was missed", as
   }
 });
 
+test("extends its deadline by the time for which its messages were held", async (context) => {
+  const { first, second, client } = await startFixture(context, { silenceTimeoutMillis: 1_000 });
+  await waitUntil(() => client.isConnected);
+  const [socket] = first.server.clients;
+  assert.ok(socket);
+  const startMillis = performance.now();
+  first.isSilent = true;
+  let deadline = 0;
+  socket.on("message", (data) => (deadline = JSON.parse(String(data)).deadline));
+  first.send({ op: "late", clock: 3_600_000, held: 3_000 });
+
+  await waitUntil(() => second.server.clients.size > 0);
+  assert.ok(deadline > 3_603_000, `deadline=${deadline}`);
+  assert.ok(performance.now() - startMillis > 3_000);
+});
+
+/**
+ * Returns a client that has a watch on both gateways, because the first is completing an update.
+ *
+ * @param {import("node:test").TestContext} context
+ */
+async function startClosingFixture(context) {
+  const { first, second, client } = await startFixture(context, { silenceTimeoutMillis: 60_000 });
+  const events = recordWatch(client);
+  first.sendResult(await first.takeRequest(), { outcome: "ok" });
+  first.sendUpdate(TOKEN, 1, "running");
+  const call = client.call("match/b", "move");
+  first.send({ op: "closing", tell_count: 0, updates_follow: true });
+  assert.equal((await call).outcome, "refused");
+  second.sendResult(await second.takeRequest(), { outcome: "ok" });
+  return { first, second, client, events };
+}
+
+test("fails over while a closing gateway completes a last update", async (context) => {
+  const { first, second, client, events } = await startClosingFixture(context);
+  second.send({ op: "detached", actor: "match/a" });
+  const call = client.call("match/b", "move");
+  second.sendResult(await second.takeRequest(), { outcome: "ok" });
+  assert.equal((await call).outcome, "ok");
+
+  first.sendUpdate(TOKEN, 2, "finished");
+  first.server.clients.forEach((socket) => socket.close(4503));
+
+  await waitUntil(() => events.includes("detached"));
+  assert.deepEqual(events, ["running", "finished", "detached"]);
+  assert.ok(client.isConnected);
+});
+
+test("ignores a closing gateway once the next one has sent an update", async (context) => {
+  const { first, second, events } = await startClosingFixture(context);
+  second.sendUpdate(TOKEN + 1n, 1, "successor");
+  await waitUntil(() => events.includes("successor"));
+
+  first.sendUpdate(TOKEN, 2, "finished");
+  first.send({ op: "detached", actor: "match/a" });
+  first.server.clients.forEach((socket) => socket.close(4503));
+  await waitUntil(() => first.server.clients.size === 0);
+  second.sendUpdate(TOKEN + 1n, 2, "later");
+
+  await waitUntil(() => events.includes("later"));
+  assert.deepEqual(events, ["running", "detached", "successor", "later"]);
+});
+
+test("closes the socket of a closing gateway too", async (context) => {
+  const { first, client } = await startClosingFixture(context);
+  client.close();
+  await waitUntil(() => first.server.clients.size === 0);
+});
+
 test("fences updates by replies, and replies by updates", async (context) => {
   const { first, client } = await startFixture(context);
   const events = recordWatch(client);

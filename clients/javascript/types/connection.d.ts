@@ -8,9 +8,11 @@ export type ConnectionListener = {
      */
     onRefused: (refusal: Refused) => void;
     /**
-     * Runs once, after the outcomes of all requests.
+     * Runs once, after the outcomes of all
+     * requests. If `doUpdatesFollow`, watch messages continue until `onSocketClose`.
      */
-    onClose: () => void;
+    onClose: (doUpdatesFollow: boolean) => void;
+    onSocketClose: () => void;
 };
 /**
  * One WebSocket: it matches results to requests, and closes itself when the gateway is silent. Each

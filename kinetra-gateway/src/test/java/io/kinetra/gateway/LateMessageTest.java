@@ -82,6 +82,29 @@ class LateMessageTest {
   }
 
   @Test
+  void holdsMessagesForAsLongAsFurtherOnesArrive() throws Exception {
+    for (long value = 1; value <= 13; value++) {
+      socket.send("{" + formatFields("tell", value, 0) + "}");
+      Thread.sleep(1_000);
+    }
+
+    socket.request(formatFields("call", 14, DISTANT_DEADLINE_MILLIS));
+
+    assertThat(handledValues).hasSize(14).isSorted();
+  }
+
+  @Test
+  void reportsForHowLongMessagesHaveBeenHeld() throws Exception {
+    socket.send("{" + formatFields("tell", 1, 0) + "}");
+    socket.takeMessage("late");
+    Thread.sleep(1_100);
+
+    socket.send("{" + formatFields("tell", 2, 0) + "}");
+
+    assertThat(socket.takeMessage().path("held").asLong()).isGreaterThan(1_000);
+  }
+
+  @Test
   void refusesALateMessageThatNoTimelyOneFollows() throws Exception {
     JsonNode result = socket.request(formatFields("call", 1, 0));
     socket.request(formatFields("call", 2, DISTANT_DEADLINE_MILLIS));

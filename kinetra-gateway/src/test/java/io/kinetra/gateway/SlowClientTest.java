@@ -86,9 +86,28 @@ class SlowClientTest {
 
   @Test
   void completesTheLastUpdateOfAnActivationBeforeItCloses() throws Exception {
+    TestWebSocket slow = drainDuringLastUpdate("'accept_parts':true,'count_tells':true");
+
+    assertThat(slow.takeMessage("closing").path("updates_follow").asBoolean()).isTrue();
+    assertThat(slow.takeMessage("update").path("value").asText().length()).isEqualTo(3_000_000);
+    assertThat(slow.takeMessage("close").path("code").asInt()).isEqualTo(4503);
+    node.drain().join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'accept_parts':true", "'accept_parts':false"})
+  void closesAtOnceIfTheClientWouldKeepSendingRequests(String options) throws Exception {
+    TestWebSocket slow = drainDuringLastUpdate(options);
+
+    assertThat(slow.takeMessage("update").path("code").asInt()).isEqualTo(4503);
+    node.drain().join();
+  }
+
+  /** Returns a client with the hello fields {@code options} that has not read a last update. */
+  private TestWebSocket drainDuringLastUpdate(String options) throws Exception {
     TestGateway gateway = new TestGateway(node, Gateway.builder());
     gateway.createRoom("a");
-    TestWebSocket slow = gateway.openWebSocket("'player':'slow','accept_parts':true");
+    TestWebSocket slow = gateway.openWebSocket("'player':'slow'," + options);
     TestWebSocket observer = gateway.openWebSocket("'player':'ann'");
     for (TestWebSocket socket : List.of(slow, observer)) {
       socket.request("'op':'watch','actor':'room/a'");
@@ -97,12 +116,9 @@ class SlowClientTest {
     observer.send("{'op':'tell','actor':'room/a','method':'say','body':'finishLarge'}");
     observer.takeMessage("detached");
 
-    var drain = node.drain();
+    var unused = node.drain();
     observer.takeMessage("close");
-
-    assertThat(slow.takeMessage("update").path("value").asText().length()).isEqualTo(3_000_000);
-    assertThat(slow.takeMessage("close").path("code").asInt()).isEqualTo(4503);
-    drain.join();
+    return slow;
   }
 
   @Test

@@ -92,20 +92,27 @@ public final class MessageWriter {
   }
 
   /** Returns the message that asks a client for one within its deadline. */
-  public static byte[] writeLate(long clockMillis) {
+  public static byte[] writeLate(long clockMillis, long heldMillis) {
     return writeObject(
         generator -> {
           generator.writeStringField("op", "late");
           generator.writeNumberField("clock", clockMillis);
+          generator.writeNumberField("held", heldMillis);
         });
   }
 
-  /** Returns the last message, with the number of messages without an id that were read. */
-  public static byte[] writeClosing(long tellCount) {
+  /**
+   * Returns the message after the last result, with the number of messages without an id that were
+   * read.
+   */
+  public static byte[] writeClosing(long tellCount, boolean doUpdatesFollow) {
     return writeObject(
         generator -> {
           generator.writeStringField("op", "closing");
           generator.writeNumberField("tell_count", tellCount);
+          if (doUpdatesFollow) {
+            generator.writeBooleanField("updates_follow", true);
+          }
         });
   }
 

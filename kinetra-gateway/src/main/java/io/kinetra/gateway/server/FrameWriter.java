@@ -113,13 +113,19 @@ final class FrameWriter {
     while (frame instanceof CloseWebSocketFrame && !deferredMessages.isEmpty()) {
       writeUpdatePart();
     }
+    countBacklog(frame.content().readableBytes());
+    writeOutput(frame);
+  }
+
+  /** Returns whether an ended activation's messages are unfinished, and others can pass them. */
+  boolean isSendingLastUpdateInParts() {
     // Only the end of an activation, and what follows it, is queued behind an unfinished update.
-    if (frame instanceof CloseWebSocketFrame && unfinishedUpdates.size() > 1) {
-      deferredClose = frame;
-    } else {
-      countBacklog(frame.content().readableBytes());
-      writeOutput(frame);
-    }
+    return usesParts && unfinishedUpdates.size() > 1;
+  }
+
+  /** Writes {@code frame} after the unfinished updates, of which there must be at least one. */
+  void deferClose(CloseWebSocketFrame frame) {
+    deferredClose = frame;
   }
 
   /** Runs in place of {@link #handleWritable} after the close frame was passed to this writer. */

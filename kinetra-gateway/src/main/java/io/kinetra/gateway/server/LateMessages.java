@@ -13,13 +13,17 @@ import java.util.function.Consumer;
 /**
  * Holds the messages of one WebSocket that are read after their deadline. Their client may have
  * sent newer ones through another gateway since, so they are handled only once a message within its
- * deadline shows that the client still uses this connection.
+ * deadline shows that the client still uses this connection. The client is told how long they have
+ * been held and extends its deadline by that time, so the deadline comes to exceed any constant
+ * delay of its uplink.
  */
 final class LateMessages {
   private static final int MAX_HELD_BYTES = 1 << 20;
 
   /** Roughly the memory of a message beyond its JSON. */
   private static final int OVERHEAD_BYTES = 256;
+
+  private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final Result.Refused EXPIRED =
       new Result.Refused(Reason.UNAVAILABLE, "the message arrived after its deadline");
@@ -34,6 +38,8 @@ final class LateMessages {
   private final Queue<ClientMessage> messages = new ArrayDeque<>(0);
   private long heldBytes;
   private long holdStartNanos;
+  private long lastHoldNanos;
+  private long lastReportNanos;
 
   /** {@code handler} gets the released messages, and must not throw. */
   LateMessages(ClientSession.Output output, Consumer<ClientMessage> handler, long timeoutNanos) {
@@ -58,19 +64,26 @@ final class LateMessages {
       }
       holdStartNanos = System.nanoTime();
     }
-    if (messages.isEmpty() || message.getOperation().equals("ping")) {
-      output.sendText(MessageWriter.writeLate(getClockMillis()));
+    long nowNanos = System.nanoTime();
+    if (messages.isEmpty()
+        || message.getOperation().equals("ping")
+        || nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS) {
+      lastReportNanos = nowNanos;
+      long heldMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - holdStartNanos);
+      output.sendText(MessageWriter.writeLate(getClockMillis(), heldMillis));
     }
     if (heldBytes >= MAX_HELD_BYTES) {
       throw new RefusedException(EXPIRED.reason(), EXPIRED.message());
     }
     messages.add(message);
+    lastHoldNanos = nowNanos;
     heldBytes += message.getLength() + OVERHEAD_BYTES;
     return true;
   }
 
+  /** The timeout runs from the latest held message, because the timely one is behind them all. */
   void refuseIfExpired(long nowNanos) {
-    if (nowNanos - holdStartNanos > timeoutNanos) {
+    if (nowNanos - lastHoldNanos > timeoutNanos) {
       refuseAll();
     }
   }

@@ -189,10 +189,21 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
       if (session != null) {
         session.refuseLateMessages();
       }
+      // Requests get no result from now on, so the close frame waits only if `closing` can tell the
+      // client to send them to another gateway.
+      boolean doUpdatesFollow =
+          reportsTellCount
+              && code == CLOSE_CODE_BASE + Reason.UNAVAILABLE.getHttpStatus()
+              && writer.isSendingLastUpdateInParts();
       if (reportsTellCount) {
-        sendText(MessageWriter.writeClosing(tellCount));
+        sendText(MessageWriter.writeClosing(tellCount, doUpdatesFollow));
       }
-      sendFrame(new CloseWebSocketFrame(code, explanation));
+      CloseWebSocketFrame frame = new CloseWebSocketFrame(code, explanation);
+      if (doUpdatesFollow) {
+        writer.deferClose(frame);
+      } else {
+        sendFrame(frame);
+      }
       isClosing = true;
       closeStartNanos = System.nanoTime();
       setCloseTimeout();
