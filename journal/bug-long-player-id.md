@@ -1,13 +1,14 @@
-# A player id of over 255 UTF-8 bytes could not connect (part of F73)
+# A player id of over 255 UTF-8 bytes cannot connect (part of F73, open)
 
-**Found by** an independent model-run test of the JavaScript client. With `connectEachPlayer`, the hello of a player whose id had 100 CJK
-characters was refused as `malformed`.
+**Found by** an independent model-run test of the JavaScript client. With `connectEachPlayer`, the hello of a player whose id has 100 CJK
+characters is refused as `malformed`.
 
-**Cause.** An id has up to 255 characters, and was used as an actor name, which has up to 255 bytes.
+**Cause.** An id has up to 255 characters, and is used as an actor name, which has up to 255 bytes. A name's length is one byte on the wire.
 
-**Fix.** `Caller.getActorName` gives the id if it fits, and otherwise `~player-sha256-` and the id's SHA-256. An id that begins with that prefix is
-hashed too, so that no player can choose the name of another's actor. Longer names were no option: their length is one byte on the wire.
+**Failed attempt.** A longer id was mapped to `~player-sha256-` and its SHA-256. An independent model-run test of that change then chose this name as another
+player's id. A token that names `player/` and the id reached the first player's actor, and a 0.2.0 gateway sent it the second player's connect messages.
 
-**Test.** `PlayerIdTest`.
+Refusing ids with that prefix would close the first case only. Every valid name is also a valid id on a 0.2.0 gateway, so no derived name is safe during
+an upgrade or after a rollback. Access to another player's actor is worse than a refused hello, so the change was undone.
 
-**Cost.** Such an actor cannot read the id from its name; the connect message can carry it. Tokens and clients must use the derived name.
+**Test.** `PlayerIdTest.acceptsAnIdOf100CjkCharacters` is an expected failure. `givesNoPlayerTheActorOfAnother` fails with the attempt.

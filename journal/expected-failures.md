@@ -70,5 +70,5 @@ look for a kind of fault. That CI runs one schedule of the independent check, an
 `HandWrittenStateTest` confirms F25, which had only been read from the code. If `restoreState` defers the decoding or skips a prefix, a release with reordered components joins and reads 9 coins for 5,
 and a rollback sets an appended component to 0. Decoded directly, the state survives both.
 
-A player id has up to 255 characters, and `connectEachPlayer` makes it an actor name, which has 255 bytes. `PlayerIdTest` showed the refusal. It was [fixed later](bug-long-player-id.md), but not then: 0.2.0 nodes accept no longer name,
+A player id has up to 255 characters, and `connectEachPlayer` makes it an actor name, which has 255 bytes. `PlayerIdTest` shows the refusal. It was not fixed: 0.2.0 nodes accept no longer name,
 a shortened name would no longer equal the id, and a connection without the player's actor would lose its messages silently.

@@ -96,5 +96,5 @@ test("an older message never overwrites a confirmed call", async (context) => {
     await sleep(100);
     directionX = await callUntilConfirmed(client, "show");
   }
-  assert.notEqual(directionX, -1, "an older message was handled last");
+  assert.equal(directionX, 1, "an older message was handled last");
 });

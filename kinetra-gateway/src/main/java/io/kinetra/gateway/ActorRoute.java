@@ -123,8 +123,7 @@ public final class ActorRoute<M, R> {
 
   /**
    * Also sends the connect and disconnect messages of each player's WebSocket to the actor whose
-   * name is the player's id, without a watch. {@link Caller#getActorName} gives the name for an id
-   * that is too long for one.
+   * name is the player's id, without a watch.
    */
   public ActorRoute<M, R> connectEachPlayer() {
     connectsEachPlayer = true;

@@ -13,31 +13,33 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every valid player id can open a WebSocket that is connected to the player's own actor. */
 @Timeout(90)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class PlayerIdTest {
-  private final Map<String, String> namesByPlayer = new ConcurrentHashMap<>();
+  private static final Map<String, String> NAMES_BY_PLAYER = new ConcurrentHashMap<>();
 
-  private final ActorKind<String, String> profileKind =
+  private static final ActorKind<String, String> PROFILE =
       ActorKind.<String, String>of(
               "profile",
               Codecs.STRING,
               Codecs.STRING,
-              () -> (context, text, reply) -> namesByPlayer.put(text, context.getSelf().getName()))
+              () ->
+                  (context, text, reply) -> NAMES_BY_PLAYER.put(text, context.getSelf().getName()))
           .withActivationOnDemand();
 
   private final GatewayApplication application =
       new GatewayApplication() {
         @Override
         public void configure(ApplicationBuilder builder) {
-          builder.addKind(profileKind);
+          builder.addKind(PROFILE);
         }
 
         @Override
         public void configureRoutes(Routes routes) {
-          routes.expose(profileKind).sendOnConnect(caller -> caller.id()).connectEachPlayer();
+          routes.expose(PROFILE).sendOnConnect(caller -> caller.id()).connectEachPlayer();
         }
       };
 
@@ -58,29 +60,32 @@ class PlayerIdTest {
 
   @Test
   void acceptsAnIdOf255Bytes() throws Exception {
-    assertThat(connectPlayer("語".repeat(85))).isEqualTo("語".repeat(85));
+    assertAccepted("語".repeat(85));
   }
 
   @Test
+  @ExpectedToFail(
+      value = "F73: a player id has up to 255 characters, but an actor name only 255 bytes",
+      withExceptions = AssertionError.class)
   void acceptsAnIdOf100CjkCharacters() throws Exception {
-    assertThat(connectPlayer("語".repeat(100)))
-        .isEqualTo(
-            "~player-sha256-4abd02af5179e32b524846314f6ddef7cd8b3fa3b7922059c8eb06bb36aecd0b");
+    assertAccepted("語".repeat(100));
   }
 
+  /**
+   * A token issuer, and a gateway of an earlier release, take a player's id for its actor's name.
+   */
   @Test
   void givesNoPlayerTheActorOfAnother() throws Exception {
-    String name = connectPlayer("語".repeat(101));
-
-    assertThat(connectPlayer("語".repeat(102))).isNotEqualTo(name);
-    assertThat(connectPlayer(name)).isNotEqualTo(name);
+    String playerId = "語".repeat(101);
+    JsonNode result = gateway.openWebSocket().request("'op':'hello','player':'" + playerId + "'");
+    if (result.path("outcome").asText().equals("ok")) {
+      EmbeddedCluster.waitUntil(() -> NAMES_BY_PLAYER.containsKey(playerId));
+      assertThat(NAMES_BY_PLAYER).containsEntry(playerId, playerId);
+    }
   }
 
-  /** Returns the name of the actor that gets the connect message. */
-  private String connectPlayer(String playerId) throws Exception {
+  private void assertAccepted(String playerId) throws Exception {
     JsonNode result = gateway.openWebSocket().request("'op':'hello','player':'" + playerId + "'");
     assertThat(result.path("outcome").asText()).as("%s", result).isEqualTo("ok");
-    EmbeddedCluster.waitUntil(() -> namesByPlayer.containsKey(playerId));
-    return namesByPlayer.get(playerId);
   }
 }

@@ -1,11 +1,6 @@
 package io.kinetra.gateway.auth;
 
-import io.kinetra.core.codec.ActorKey;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
-import java.util.HexFormat;
 import java.util.Set;
 
 /**
@@ -26,7 +21,6 @@ public record Caller(
   public static final String ALL_KINDS = "*";
 
   private static final int MAX_ID_LENGTH = 255;
-  private static final String DIGEST_PREFIX = "~player-sha256-";
 
   /** What a caller is trusted with. */
   public enum Role {
@@ -55,26 +49,6 @@ public record Caller(
 
   public Caller withConnectionId(String newConnectionId) {
     return new Caller(id, role, actors, kinds, expiry, newConnectionId);
-  }
-
-  /**
-   * Returns the name of this player's own actors, which is the id if that fits in a name. A longer
-   * id gives {@code ~player-sha256-} and the hexadecimal SHA-256 of its UTF-8. So does an id with
-   * that prefix, so that no two players share a name.
-   */
-  public String getActorName() {
-    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
-    // An id with an unpaired surrogate has no UTF-8 of its own, and stays an invalid name.
-    if ((bytes.length <= ActorKey.MAX_NAME_LENGTH && !id.startsWith(DIGEST_PREFIX))
-        || !StandardCharsets.UTF_8.newEncoder().canEncode(id)) {
-      return id;
-    }
-    try {
-      return DIGEST_PREFIX
-          + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
-    } catch (NoSuchAlgorithmException e) {
-      throw new LinkageError("every JDK has SHA-256", e);
-    }
   }
 
   /** Returns whether this caller may reach {@code actor}, which is {@code kindName/name}. */

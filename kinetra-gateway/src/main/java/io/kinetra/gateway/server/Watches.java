@@ -48,7 +48,7 @@ final class Watches {
   void connectPlayer() {
     for (Route<?, ?> route : gateway.routes.routesByKind().values()) {
       if (route.connectionEvents().connectsEachPlayer()) {
-        Target<?, ?> target = Target.of(route, caller.getActorName());
+        Target<?, ?> target = Target.of(route, caller.id());
         ownPresencesByActor.put(target.actor(), new Presence<>(caller, target, connection.calls));
       }
     }
