@@ -77,7 +77,6 @@ final class TestApplication implements GatewayApplication {
         .addMethod("count", Long.class, (caller, number) -> ":" + number)
         .addMethod("name", caller -> "name")
         .addMethod("delay", caller -> "delay")
-        .addMethod("finishLater", caller -> "finishLater")
         .addMethod("throw", caller -> "throw")
         .addMethod("refuse", caller -> "refuse")
         .addMethod("unsaved", caller -> "unsaved")
@@ -122,7 +121,7 @@ final class TestApplication implements GatewayApplication {
           context.publish("delaying");
           context.schedule(1_000_000_000, () -> reply.send("delayed"));
         }
-        case "finishLater" -> {
+        case ":finishLater" -> {
           context.schedule(500_000_000, () -> context.publish("result"));
           context.schedule(1_000_000_000, context::stop);
         }

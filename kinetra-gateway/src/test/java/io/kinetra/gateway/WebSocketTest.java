@@ -111,7 +111,7 @@ class WebSocketTest {
     TestWebSocket client = gateway.openWebSocket("'player':'ann'");
     client.request(WATCH);
     client.takeMessage("update");
-    client.send("{'id':100,'op':'call','actor':'room/a','method':'finishLater'}");
+    client.send("{'id':100,'op':'call','actor':'room/a','method':'say','body':'finishLater'}");
     client.request("'op':'ping'");
 
     var drain = nodes.get(1).drain();
