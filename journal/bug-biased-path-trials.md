@@ -24,4 +24,4 @@ pass. So the trials could get the same eight peers again and again, mostly unrea
 In 51320305589 every disk is lost, so the cluster must wait for `cluster init`. The simulator runs a pass at one instant and releases its datagrams as
 their CPU time elapses, even after a crash. A process that was 9,879 times slower thus kept answering for its old cluster for 20 s after its crash.
 When the simulated operator looked, once, the nodes were trying to join that cluster and asked for no command. `late-datagrams-delay-init` has a higher floor and a second
-`recover` step, after which the cluster converges. The simulator is unchanged, because other schedules rely on such late datagrams.
+`recover` step, after which the cluster converges. The original is `regressions/seed-51320305589.yaml`. The simulator is unchanged, because other schedules rely on such late datagrams.

@@ -7,7 +7,8 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 
 | Seeds | Promise | What is known |
 |---|---|---|
-| Those that begin with 513 | P2, S7, S9 | Found on 70b7ec6e; not examined or rerun since |
+| Others that begin with 513 | P2, S7, S9 | Found on 70b7ec6e; not examined or rerun since |
+| 51320004179 | S9 | [Probably a false report](../bug-checkers-weaker-than-release.md#two-schedules): a slow reply during a later fault of the name's primary |
 | 11130207743, 51319900303 | S7 | Behind 45% bursty loss, or 1.4 s of jitter, a member passes just enough trials to stay. 12 and 43 of 60 seeds fail. [Unreachable names](../bug-unreachable-names.md) has the causes of all S7 rows |
 | 11100204523 | S7 | A name moves from one very slow host to the next, and each eviction takes 7 to 10 s. 1 of 100 seeds fails |
 | `dense-731889` | S7 | Under `available`, one of two members is behind a size filter, and stays until a third node has joined. Only its own seed of 261 fails |

@@ -44,7 +44,7 @@ final class WorkloadDriver implements NodeSoftware {
   private final ViewObserver observer;
   private final Function<SimulatedProcess, ProcessObserver> processObservers;
   private final SlotSampler sampler;
-  private final AlarmChecker alarmChecker = new AlarmChecker();
+  private final AlarmChecker alarmChecker;
   private final List<Fault> storeStalls;
   private final CheckpointStore store = new InMemoryCheckpointStore();
 
@@ -70,6 +70,7 @@ final class WorkloadDriver implements NodeSoftware {
     this.scenario = scenario;
     this.options = options;
     sampler = SlotSampler.of(scenario.workload());
+    alarmChecker = new AlarmChecker(scenario);
     storeStalls =
         scenario.faults().stream()
             .filter(fault -> fault.effect() instanceof FaultEffect.StoreStall)

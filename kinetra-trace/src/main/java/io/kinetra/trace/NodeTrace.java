@@ -398,8 +398,15 @@ public final class NodeTrace implements EventSink {
     if (view.getMemberCount() > 0) {
       ActorKey key = ActorKey.of(WorkloadNames.KIND_NAME, WorkloadNames.format(nameId));
       shards = shards.advanceTo(view);
-      int slot = shards.getPrimary(ShardTable.getShard(key));
+      int shard = ShardTable.getShard(key);
+      int slot = shards.getPrimary(shard);
       writeAddress(body, slot < 0 ? NodeAddress.NONE : view.getAddress(slot));
+      for (int rank = 0; slot >= 0 && rank < ShardTable.BACKUP_COUNT; rank++) {
+        int backupSlot = shards.findBackup(shard, rank);
+        if (backupSlot >= 0) {
+          writeAddress(body, view.getAddress(backupSlot));
+        }
+      }
     }
   }
 

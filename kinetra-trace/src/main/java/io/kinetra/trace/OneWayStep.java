@@ -39,7 +39,8 @@ public record OneWayStep(Records.Name target, int sender, long id, Detail detail
     return LedgerIds.formatId(sender, id);
   }
 
-  private static List<Integer> readBackups(WireReader body) {
+  /** Reads the nodes with which {@code body} ends. */
+  static List<Integer> readBackups(WireReader body) {
     List<Integer> backups = new ArrayList<>();
     while (body.getRemaining() > 0) {
       backups.add(body.readVarInt() - 1);

@@ -246,7 +246,8 @@ public final class Records {
       long fencingToken,
       int generation,
       int refutation,
-      int primary) {
+      int primary,
+      List<Integer> backups) {
     public static Lookup read(TraceEvent event) {
       WireReader body = event.openBody();
       long nameId = body.readVarLong() - 1;
@@ -262,11 +263,21 @@ public final class Records {
             body.readLong(),
             body.readVarInt(),
             body.readVarInt(),
-            NodeAddresses.NO_NODE);
+            NodeAddresses.NO_NODE,
+            List.of());
       }
       Refusal refusal = result == RequestResult.REFUSED ? body.readChoice(REFUSALS) : null;
       return new Lookup(
-          nameId, startNanos, result, refusal, NodeAddresses.NO_NODE, 0, 0, 0, readPrimary(body));
+          nameId,
+          startNanos,
+          result,
+          refusal,
+          NodeAddresses.NO_NODE,
+          0,
+          0,
+          0,
+          readPrimary(body),
+          OneWayStep.readBackups(body));
     }
   }
 
@@ -294,7 +305,8 @@ public final class Records {
       int host,
       long fencingToken,
       long counter,
-      int primary) {
+      int primary,
+      List<Integer> backups) {
     public static Request read(TraceEvent event) {
       WireReader body = event.openBody();
       long sequence = body.readVarLong();
@@ -322,7 +334,8 @@ public final class Records {
           host,
           fencingToken,
           counter,
-          readPrimary(body));
+          readPrimary(body),
+          OneWayStep.readBackups(body));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.kinetra.workload;
 
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.OwnershipPolicy;
+import io.kinetra.scenario.Scenario;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -44,9 +47,19 @@ public final class AlarmChecker {
   private final Map<String, Long> firedTokensByName = new TreeMap<>();
 
   private final Set<String> failedReminderNames = new TreeSet<>();
+  private final boolean allowsDuplicates;
   private long reminderCount;
   private Instant lastAnswerTime = Instant.EPOCH;
   private Instant lastOutageTime = Instant.EPOCH;
+
+  /** Creates a checker for the ownership policy of {@code scenario}. */
+  public AlarmChecker(Scenario scenario) {
+    this(scenario.config().get(ControlConfig.POLICY) == OwnershipPolicy.AVAILABLE);
+  }
+
+  AlarmChecker(boolean allowsDuplicates) {
+    this.allowsDuplicates = allowsDuplicates;
+  }
 
   String createReminderName() {
     return "r" + reminderCount++;
@@ -108,7 +121,7 @@ public final class AlarmChecker {
     if (now.isBefore(dueTime)
         || (isOverdue(dueTime, now)
             && !failedReminderNames.contains(name)
-            && !hasFiredInSuccessor)) {
+            && !(allowsDuplicates && hasFiredInSuccessor))) {
       reporter.accept("reminder=" + name + " fired " + describeLateness(dueTime, now));
     }
   }

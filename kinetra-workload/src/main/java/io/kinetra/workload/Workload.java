@@ -62,7 +62,7 @@ public final class Workload implements Application {
         processIndex,
         instruments,
         SlotSampler.of(scenario.workload()),
-        new AlarmChecker(),
+        new AlarmChecker(scenario),
         nanos -> {});
   }
 

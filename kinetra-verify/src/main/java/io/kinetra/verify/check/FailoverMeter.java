@@ -8,10 +8,14 @@ import io.kinetra.verify.model.HostChanges;
 import io.kinetra.verify.model.HostChanges.Loss;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Measurement;
+import io.kinetra.verify.model.Situation;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures, for one shard of names, the time from each loss of hosts until their names answer. */
@@ -75,10 +79,12 @@ final class FailoverMeter {
       return;
     }
     Outage outage = findOutage(call.nameId(), call.timeNanos());
-    if ((outage != null && outage.loss().equals(loss))
-        || isCausedBy(loss, hosts.getRemovalNanos(hostKey), call)) {
+    Outage ongoing = outage != null && outage.loss().equals(loss) ? outage : null;
+    if (ongoing != null || isCausedBy(loss, hosts.getRemovalNanos(hostKey), call)) {
+      // A later fault does not explain an outage that began without it.
+      boolean hasOtherCause =
+          (ongoing == null || ongoing.hasOtherCause()) && hasLaterFaultOnPath(loss, hostKey, call);
       // A request that timed out shows only that the name did not answer when it was sent.
-      boolean hasOtherCause = hasLaterFaultOnPath(loss, hostKey, call);
       noteUnanswered(
           loss,
           call.result() == RequestResult.UNKNOWN ? call.startNanos() : call.timeNanos(),
@@ -137,21 +143,28 @@ final class FailoverMeter {
 
   /**
    * Returns whether a view evicted the host within S9's limit, and a fault after that limit hit the
-   * caller or the name's primary during {@code call}, or one retransmission before it.
+   * path of {@code call} during it, or one retransmission before it. The path is the caller, the
+   * name's primary, and the primary's links to the caller and to the name's backups.
    */
   private boolean hasLaterFaultOnPath(Loss loss, long hostKey, NameEvent.Call call) {
     long dueNanos = loss.timeNanos + limitNanos;
     if (call.startNanos() <= dueNanos || failures.findFirstRemovalNanos(hostKey) > dueNanos) {
       return false;
     }
-    return IntStream.of(call.node(), call.primary())
-        .filter(node -> node >= 0 && truth.getSituation(dueNanos).isFullyConnected(node))
-        .anyMatch(
-            node ->
-                !truth.holdsThroughout(
-                    Math.max(dueNanos, call.startNanos() - RETRY_NANOS),
-                    call.timeNanos(),
-                    situation -> situation.isFullyConnected(node)));
+    List<Predicate<Situation>> conditions = new ArrayList<>();
+    conditions.add(situation -> situation.isRunning(call.node()));
+    int primary = call.primary();
+    if (primary >= 0) {
+      conditions.add(situation -> situation.isRunning(primary));
+      Stream.concat(Stream.of(call.node()), call.backups().stream())
+          .filter(peer -> peer >= 0)
+          .forEach(
+              peer -> conditions.add(situation -> situation.network().canReach(primary, peer)));
+    }
+    long startNanos = Math.max(dueNanos, call.startNanos() - RETRY_NANOS);
+    return conditions.stream()
+        .filter(condition -> condition.test(truth.getSituation(dueNanos)))
+        .anyMatch(condition -> !truth.holdsThroughout(startNanos, call.timeNanos(), condition));
   }
 
   /**

@@ -5,6 +5,7 @@ import io.kinetra.verify.model.FailureHistory;
 import io.kinetra.verify.model.Limits;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,11 @@ final class MessagePaths {
   /** Returns whether the failed generation may have held the message by {@code lastNanos}. */
   boolean mayBeOnPath(FailureHistory.Failure failure, Start start, long lastNanos) {
     return mayPassGeneration(failure.node, failure.generation, start, lastNanos)
+        || hadRoute(
+            failure.node,
+            start.route(),
+            lastNanos,
+            routeNanos -> failures.mayBeRouteTarget(failure, routeNanos, limits.clockErrorNanos()))
         || failures.mayHaveOtherShards(
             failure, start.shard().viewNumber(), start.acceptance().timeNanos(), lastNanos);
   }
@@ -95,6 +101,7 @@ final class MessagePaths {
   boolean mayBeOnPath(int node, Start start, long lastNanos) {
     long sentNanos = start.acceptance().timeNanos();
     return mayPassGeneration(node, 0, start, lastNanos)
+        || hadRoute(node, start.route(), lastNanos, routeNanos -> true)
         || failures.mayHaveOtherShards(node, start.shard().viewNumber(), sentNanos, lastNanos);
   }
 
@@ -108,7 +115,6 @@ final class MessagePaths {
     if (node == acceptance.node()
         || node == start.shard().primary()
         || start.shard().backups().contains(node)
-        || hadRoute(node, generation, start.route(), lastNanos)
         || hadRole(generation, hashPrimary(acceptance, node), lastNanos)
         || hadRole(generation, hashHost(nameId, node), lastNanos)) {
       return true;
@@ -129,11 +135,11 @@ final class MessagePaths {
     return owner == null;
   }
 
-  /** A route names a generation, which a view had admitted when the route was set. */
-  private boolean hadRoute(int node, int generation, Route first, long lastNanos) {
+  /** Returns whether a route to {@code node} was set at a time that {@code isRouteTime} accepts. */
+  private static boolean hadRoute(
+      int node, Route first, long lastNanos, LongPredicate isRouteTime) {
     for (Route route = first; route != null && route.startNanos <= lastNanos; route = route.next) {
-      if (route.node == node
-          && failures.hasReachedView(generation, route.startNanos + limits.clockErrorNanos())) {
+      if (route.node == node && isRouteTime.test(route.startNanos)) {
         return true;
       }
     }

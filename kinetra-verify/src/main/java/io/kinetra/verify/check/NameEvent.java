@@ -9,6 +9,7 @@ import io.kinetra.trace.RequestResult;
 import io.kinetra.trace.StateChange;
 import io.kinetra.trace.WorkloadNames;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An input of the name stage, which sees the events of each name in time order. */
@@ -39,6 +40,7 @@ sealed interface NameEvent {
    * A call that failed, or a request whose reply was slow.
    *
    * @param primary the name's primary in the caller's view, or -1 if the trace lacks it
+   * @param backups the name's backups in that view; empty if the trace lacks them
    * @param isLeased whether the caller held a lease when the call began and when it ended
    */
   record Call(
@@ -50,7 +52,8 @@ sealed interface NameEvent {
       @Nullable Refusal refusal,
       boolean isLookup,
       boolean isLeased,
-      int primary)
+      int primary,
+      List<Integer> backups)
       implements NameEvent {
     String describeFailure() {
       return "name="

@@ -307,7 +307,8 @@ final class NodeStage {
             request.refusal(),
             /* isLookup= */ false,
             state.process.isLeasedAtBoth(request.startNanos(), nowNanos),
-            request.primary()));
+            request.primary(),
+            request.backups()));
     long slackNanos = context.getLimits().timerSlackNanos();
     if (state.process.hasRunFor(
         slackNanos, request.startNanos() + Limits.REQUEST_TIMEOUT_NANOS, nowNanos)) {
@@ -333,7 +334,8 @@ final class NodeStage {
               lookup.refusal(),
               /* isLookup= */ true,
               state.process.isLeasedAtBoth(lookup.startNanos(), nowNanos),
-              lookup.primary()));
+              lookup.primary(),
+              lookup.backups()));
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,6 +53,7 @@ public final class FailureHistory {
       new Long2ObjectOpenHashMap<>();
   private final Map<Integer, Failure> openGapsByNode = new TreeMap<>();
   private final Map<Long, FirstInstallation> installationsByViewId = new TreeMap<>();
+  private final NavigableMap<Long, Long> admissionNanosByGeneration = new TreeMap<>();
   private final Map<Integer, Long> pauseStartNanosByNode = new TreeMap<>();
   private final Map<Integer, Failure> lastExitsByNode = new TreeMap<>();
   private final BitSet startedNodes = new BitSet();
@@ -70,9 +72,14 @@ public final class FailureHistory {
     if (isExclusive && view.isFirst() && exit != null) {
       exit.endNanos = Math.min(exit.endNanos, nowNanos);
     }
-    installationsByViewId.computeIfAbsent(
-        view.id(),
-        unused -> new FirstInstallation(view.number(), nowNanos, findRemovedNodes(view)));
+    if (!installationsByViewId.containsKey(view.id())) {
+      installationsByViewId.put(
+          view.id(), new FirstInstallation(view.number(), nowNanos, findRemovedNodes(view)));
+      for (int i = 0; i < view.added().size(); i += 2) {
+        admissionNanosByGeneration.putIfAbsent(
+            ViewHistory.toKey(view.added().getInt(i), view.added().getInt(i + 1)), nowNanos);
+      }
+    }
     for (int i = 0; i < view.removed().size(); i += 2) {
       Failure failure =
           getFailure(nowNanos, view.removed().getInt(i), view.removed().getInt(i + 1));
@@ -201,10 +208,24 @@ public final class FailureHistory {
                     || view.timeNanos() > startNanos - VIEW_SPREAD_NANOS);
   }
 
-  /** Returns whether any node had installed a view of at least {@code viewNumber} by that time. */
-  public boolean hasReachedView(int viewNumber, long timeNanos) {
-    return installationsByViewId.values().stream()
-        .anyMatch(view -> view.viewNumber() >= viewNumber && view.timeNanos() <= timeNanos);
+  /**
+   * Returns whether a route to the failed node that was set at {@code routeNanos} may lead to the
+   * failed generation: a view had admitted it, and none had admitted a later one. No route leads to
+   * a process that never joined, and a gap hides only the generations before its end.
+   */
+  public boolean mayBeRouteTarget(Failure failure, long routeNanos, long clockErrorNanos) {
+    long earliestNanos = routeNanos - clockErrorNanos;
+    if (failure.generation == 0) {
+      return !failure.hasCrashed && earliestNanos <= failure.endNanos;
+    }
+    long key = ViewHistory.toKey(failure.node, failure.generation);
+    return admissionNanosByGeneration.getOrDefault(key, Limits.NEVER)
+            <= routeNanos + clockErrorNanos
+        && admissionNanosByGeneration
+            .subMap(key + 1, ViewHistory.toKey(failure.node + 1, 0))
+            .values()
+            .stream()
+            .allMatch(admissionNanos -> admissionNanos > earliestNanos);
   }
 
   /** Returns the nodes that {@code view} removes without admitting another generation. */

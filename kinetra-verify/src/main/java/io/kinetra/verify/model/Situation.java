@@ -55,10 +55,9 @@ public record Situation(
     return frozen.get(node) || (!healthy.get(node) && 2 * cutCount >= responsive.cardinality());
   }
 
-  /** Returns whether the node runs, however slowly, with good links to all responsive nodes. */
-  public boolean isFullyConnected(int node) {
-    return (responsive.get(node) || (network.isStarved(node) && !frozen.get(node)))
-        && responsive.stream().allMatch(other -> network.canReach(node, other));
+  /** Returns whether the node runs, however slowly. */
+  public boolean isRunning(int node) {
+    return responsive.get(node) || (network.isStarved(node) && !frozen.get(node));
   }
 
   /** Adds the nodes that are frozen, starved or behind a bad link; without a quorum, all. */

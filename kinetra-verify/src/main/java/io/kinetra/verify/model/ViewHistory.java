@@ -51,7 +51,10 @@ public final class ViewHistory {
   private final IntPredicate hasEmptyDisk;
   private final BitSet installers = new BitSet();
 
-  /** The highest number among the first views of the nodes. A replay may lack the earlier ones. */
+  /**
+   * The highest number among the views with which the nodes' recordings begin. A replay may lack
+   * the earlier ones. A view that admits its installer may be a recovery, and does not count.
+   */
   private int maxEntryNumber;
 
   /** {@code hasStoredView} accepts the nodes that have restarted with the disk of a member. */
@@ -82,10 +85,7 @@ public final class ViewHistory {
       long nowNanos, int node, Records.ViewChange change, boolean isOnLargerSide) {
     Entry previous = change.isFirst() ? null : viewsById.get(change.previousId());
     Entry replaced = installed[node];
-    if (!installers.get(node)) {
-      installers.set(node);
-      maxEntryNumber = Math.max(maxEntryNumber, change.number());
-    }
+    boolean isEntry = noteInstaller(node, change);
     installed[node] = viewsById.getOrDefault(change.id(), empty);
     if (viewsById.containsKey(change.id()) || (previous == null && !change.isFirst())) {
       return false;
@@ -120,7 +120,9 @@ public final class ViewHistory {
           replaced == latest || Arrays.stream(installed).anyMatch(entry -> entry == latest));
     }
     if (view.number() <= latest.number()) {
-      noteEarlierRemovals(nowNanos, view);
+      if (isEntry) {
+        noteEarlierRemovals(nowNanos, view);
+      }
       return false;
     }
     latest = view;
@@ -223,6 +225,27 @@ public final class ViewHistory {
         removalTimes.putIfAbsent(toKey(node, generation), nowNanos);
       }
     }
+  }
+
+  /** Returns whether {@code change} is the node's first recorded view, and has no parent. */
+  private boolean noteInstaller(int node, Records.ViewChange change) {
+    if (installers.get(node)) {
+      return false;
+    }
+    installers.set(node);
+    if (!isAdmittedBy(node, change)) {
+      maxEntryNumber = Math.max(maxEntryNumber, change.number());
+    }
+    return change.isFirst();
+  }
+
+  /** A generation is the number of the view that admits it. */
+  private static boolean isAdmittedBy(int node, Records.ViewChange change) {
+    return IntStream.range(0, change.added().size() / 2)
+        .anyMatch(
+            i ->
+                change.added().getInt(2 * i) == node
+                    && change.added().getInt(2 * i + 1) == change.number());
   }
 
   private int[] applyChange(@Nullable Entry previous, Records.ViewChange change) {

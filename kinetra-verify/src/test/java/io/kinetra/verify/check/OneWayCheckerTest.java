@@ -216,6 +216,22 @@ class OneWayCheckerTest {
   }
 
   @Test
+  void rejectsALossIfTheRouteLedToALaterGenerationOfTheFailedNode() {
+    accept(3, 1);
+    history.process(2, 4, ProcessEvent.CRASH).evictLastNode(6);
+    history.process(6.5, 4, ProcessEvent.START);
+    history.changeView(7, List.of(0, 1, 2, 3, 4), List.of(0, 1, 2, 3, 4)).renewLease(7, 4);
+
+    history.assertRejectedDespite(
+        60,
+        "S10",
+        "no node on its path had failed",
+        () ->
+            history.atNode(
+                8, 0, trace -> trace.onRoute(toNanos(8), KEY, ScriptedHistory.getAddress(4))));
+  }
+
+  @Test
   void rejectsALossBesideAnotherNodesSlowHandler() {
     accept(2, 1);
 

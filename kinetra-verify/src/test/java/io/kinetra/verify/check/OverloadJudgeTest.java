@@ -191,24 +191,77 @@ class OverloadJudgeTest {
     callHost(4, 17, 18, 0, Refusal.UNAVAILABLE).assertRejected(30, "S9", "beside slow nodes");
   }
 
-  /** Node 1 cannot reach node 2 from 19 s on, and no call is made between 14 s and then. */
+  /** A link is lost from 19 s on, and node 0 makes no call between 14 s and then. */
   @ParameterizedTest
-  @CsvSource({"2, 16, 0", "0, 16, 1", "2, 18, 1"})
+  @CsvSource({
+    "0, 2, 2, 16, 0",
+    "1, 2, 0, 16, 1",
+    "0, 2, 2, 18, 1",
+    "0, 1, 2, 16, 1",
+    "1, 2, 2, 16, 1"
+  })
   void acceptsALateFailureOnlyBehindALaterFaultOnItsOwnPath(
-      int primary, double evictionSeconds, int expectedViolationCount) {
-    slowNode(3, 40, 100).actor(1, 4, 1, ActorEvent.STARTED);
-    history.process(10, 4, ProcessEvent.CRASH).evictLastNode(evictionSeconds);
-    history.impair(
-        19,
-        21,
-        Impairment.of(
-            Impairment.Kind.LOSS, ScriptedHistory.range(1, 2), ScriptedHistory.range(2, 3), 1));
+      int linkSource,
+      int linkTarget,
+      int primary,
+      double evictionSeconds,
+      int expectedViolationCount) {
+    crashHostBesideSlowNode(evictionSeconds);
+    loseLink(19, linkSource, linkTarget);
     callHost(4, 10, 14, 0, Refusal.UNAVAILABLE);
-    history.endRequestThroughPrimary(
-        19.5, 19.5, sequence++, new Outcome.Refused<>(Refusal.UNAVAILABLE), primary);
+    refuseThroughPrimary(19.5, primary);
 
     assertThat(history.check(30).violationCount()).isEqualTo(expectedViolationCount);
     callHost(4, 17, 18, 0, Refusal.UNAVAILABLE).assertRejected(30, "S9", "beside slow nodes");
+  }
+
+  /** In the caller's view, nodes 1 and 2 are the name's primary and backup, in either order. */
+  @ParameterizedTest
+  @CsvSource({"1, 2, 0", "1, 3, 1", "2, 3, 1"})
+  void acceptsALateFailureBehindALinkOfThePrimaryOnlyIfItLeadsToABackup(
+      int linkSource, int linkTarget, int expectedViolationCount) {
+    crashHostBesideSlowNode(16);
+    loseLink(19, linkSource, linkTarget);
+    callHost(4, 10, 14, 0, Refusal.UNAVAILABLE);
+    history.endRequestThroughReplicas(
+        19.5, 19.5, sequence++, new Outcome.Refused<>(Refusal.UNAVAILABLE), List.of(1, 2));
+
+    assertThat(history.check(30).violationCount()).isEqualTo(expectedViolationCount);
+  }
+
+  /** The limit ends at 17 s, and the link is lost before the first call after it. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 2", "0, 2"})
+  void rejectsFailuresThatContinueAcrossTheLimitDespiteALaterFault(int linkSource, int linkTarget) {
+    crashHostBesideSlowNode(14);
+    for (int index = 0; index < 140; index++) {
+      refuseThroughPrimary(10.05 + index / 10.0, 2);
+    }
+    history.actor(24.1, 2, 2, ActorEvent.STARTED);
+
+    history.assertRejectedDespite(
+        40, "S9", "beside slow nodes", () -> loseLink(17.02, linkSource, linkTarget));
+  }
+
+  private void crashHostBesideSlowNode(double evictionSeconds) {
+    slowNode(3, 40, 10).actor(1, 4, 1, ActorEvent.STARTED);
+    history.process(10, 4, ProcessEvent.CRASH).evictLastNode(evictionSeconds);
+  }
+
+  private void loseLink(double startSeconds, int source, int target) {
+    history.impair(
+        startSeconds,
+        24,
+        Impairment.of(
+            Impairment.Kind.LOSS,
+            ScriptedHistory.range(source, source + 1),
+            ScriptedHistory.range(target, target + 1),
+            1));
+  }
+
+  private void refuseThroughPrimary(double seconds, int primary) {
+    history.endRequestThroughPrimary(
+        seconds, seconds, sequence++, new Outcome.Refused<>(Refusal.UNAVAILABLE), primary);
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.kinetra.trace.WorkloadNames;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What violates a promise in a run is undecided in a replay that lacks the evidence. */
@@ -63,12 +64,16 @@ class ReplayStrictnessTest {
   /**
    * The view with the lower number is new, so the one with the higher number evicted nobody of it.
    */
-  @Test
-  void rejectsAMoveFromAMemberOfAForkedView() {
-    View first = history.getView();
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, true", "true, false"})
+  void rejectsAMoveFromAMemberOfAForkedView(boolean entersByRecovery, boolean hasForkParent) {
+    if (entersByRecovery) {
+      history.removeEvents(0).process(0, 0, ProcessEvent.START).renewLease(5, 0);
+    }
+    View parent = hasForkParent ? history.getView() : View.EMPTY;
     Member joiner = new Member(4, ScriptedHistory.getAddress(4), 2, 4, false);
     View fork = new View(2, 2_002, 5, List.of(joiner));
-    history.recover(5, 0).atNode(6, 4, trace -> trace.onView(toNanos(6), first, fork));
+    history.recover(5, 0).atNode(6, 4, trace -> trace.onView(toNanos(6), parent, fork));
     ActorKey key =
         ActorKey.of(WorkloadNames.KIND_NAME, WorkloadNames.format(ScriptedHistory.NAME_ID));
     history.atNode(

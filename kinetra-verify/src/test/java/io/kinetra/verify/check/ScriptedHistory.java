@@ -362,12 +362,24 @@ public final class ScriptedHistory {
   /** Ends a request of node 0, in whose view {@code primary} has the name's shard. */
   public ScriptedHistory endRequestThroughPrimary(
       double startSeconds, double seconds, long sequence, Outcome<?> outcome, int primary) {
+    return endRequestThroughReplicas(startSeconds, seconds, sequence, outcome, List.of(primary));
+  }
+
+  /** Ends a request of node 0, whose view has only {@code replicas}. */
+  public ScriptedHistory endRequestThroughReplicas(
+      double startSeconds,
+      double seconds,
+      long sequence,
+      Outcome<?> outcome,
+      List<Integer> replicas) {
     View routing =
         new View(
             1,
             2_000,
             NODE_COUNT,
-            List.of(new Member(primary, getAddress(primary), 1, primary, false)));
+            replicas.stream()
+                .map(node -> new Member(node, getAddress(node), 1, node, false))
+                .toList());
     long startNanos = toNanos(startSeconds);
     return atNode(
         seconds,
