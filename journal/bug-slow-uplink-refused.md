@@ -19,4 +19,4 @@ it releases older messages after newer ones. Releasing the messages when 1 MiB i
 so a call that took between 3.5 and 5 s can now end as `unknown`.
 
 **Remaining.** Late messages beyond 1 MiB are refused, as are held ones that nothing follows for `gateway.request_timeout`. The client is told of each. 0.2.0 handles them,
-without any order across gateways.
+without any order across gateways. `LateMessageTest.handlesOverOneMebibyteOfLateMessagesOfAConnectedClient` is an expected failure.

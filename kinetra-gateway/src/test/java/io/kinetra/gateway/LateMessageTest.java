@@ -94,6 +94,20 @@ class LateMessageTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A gateway holds only 1 MiB of late messages, and the timely one is behind them all",
+      withExceptions = AssertionError.class)
+  void handlesOverOneMebibyteOfLateMessagesOfAConnectedClient() throws Exception {
+    for (long value = 1; value <= 40; value++) {
+      socket.send("{" + formatFields("tell", value, 0) + " ".repeat(32 << 10) + "}");
+    }
+
+    socket.request(formatFields("call", 41, DISTANT_DEADLINE_MILLIS));
+
+    assertThat(handledValues).hasSize(41);
+  }
+
+  @Test
   void reportsForHowLongMessagesHaveBeenHeld() throws Exception {
     socket.send("{" + formatFields("tell", 1, 0) + "}");
     socket.takeMessage("late");
