@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The verdicts that need both loops of a node, in an idle cluster with default settings. */
 class NodeImpairmentTest {
@@ -98,6 +99,42 @@ class NodeImpairmentTest {
   @ValueSource(ints = {4, 6})
   void givesNoShardsToHalfOfTheNodesWithBlockedDataPorts(int nodeCount) {
     evictsOnlyTheMachineWithABlockedDataPort(nodeCount, nodeCount / 2, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S7: the answer of any one peer passes the test of the data port",
+      withExceptions = AssertionError.class)
+  void evictsAMinorityWhoseDataPortsReachOnlyEachOther() {
+    startCluster(5, 1);
+    isDataDropped = (from, to) -> from < 3 && to >= 3;
+
+    runFor(15 * SECOND);
+
+    assertThat(nodes.get(0).state.view().getMemberCount()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "P5: the leader defers the evicted node for as long as the other member is starting",
+      withExceptions = AssertionError.class)
+  void readmitsAnImpairedNodeBesideAMemberThatStaysStarting() {
+    startCluster(3, 1);
+    Node joiner = new Node(3, 3);
+    joiner.maxShardStep = 1; // An overloaded member requests no further step.
+    nodes.add(joiner);
+    runFor(15 * SECOND);
+    assertThat(joiner.state.view().isStarting(joiner.state.selfSlot())).isTrue();
+    isDataDropped = (from, to) -> to == 2;
+    for (int i = 0; i < 120 && nodes.get(0).state.view().getMemberCount() == 4; i++) {
+      runFor(100 * MILLISECOND);
+    }
+    assertThat(nodes.get(0).state.view().getMemberCount()).isEqualTo(3);
+
+    isDataDropped = (from, to) -> false;
+    runFor(30 * SECOND);
+
+    assertThat(nodes).allMatch(Node::hasShards);
   }
 
   @Test
@@ -188,6 +225,7 @@ class NodeImpairmentTest {
     long controlResumeNanos;
     long dataResumeNanos;
     long hintCount;
+    int maxShardStep = Integer.MAX_VALUE;
 
     Node(int index, int machineId) {
       NodeIdentity identity =
@@ -249,6 +287,10 @@ class NodeImpairmentTest {
 
     @Override
     public void sendCommand(ControlCommand command) {
+      if (command instanceof ControlCommand.RequestShards request
+          && request.shardStep() > maxShardStep) {
+        return;
+      }
       controlInputs.add(() -> control.handleCommand(nowNanos, command));
     }
 
