@@ -106,6 +106,23 @@ class FinalWriteTest {
   }
 
   @SimulationTest(seedCount = 2)
+  void namesTheStoreIfADrainEndsBeforeAPersistedChangeIsDurable(SimulationRun run) {
+    SimulatedCluster cluster = actors.start(run.buildCluster(3));
+    cluster.create(1, actors.kind.getRef("a"), Placement.LOCAL);
+    actors.readBalance("a");
+
+    actors.store.isDown = true;
+    actors.tell("a", ScriptedCluster.CREDIT);
+    cluster.runFor(Duration.ofMillis(100)).leave(1);
+    actors.waitForExit(1);
+    actors.store.isDown = false;
+    actors.runSeconds(5);
+
+    assertThat(actors.drainLosses).singleElement().asString().endsWith("the checkpoint store");
+    assertThat(actors.readBalance("a")).isOne();
+  }
+
+  @SimulationTest(seedCount = 2)
   void releasesTheNameInALongOutageAndReportsAFencedWrite(SimulationRun run) {
     SimulatedCluster cluster =
         actors.start(run.buildCluster(3).addApplication(builder -> builder.addKind(sessionKind)));

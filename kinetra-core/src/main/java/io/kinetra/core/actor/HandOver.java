@@ -170,16 +170,23 @@ public final class HandOver extends Input {
     if (isIdle) {
       stop(activation, null);
     } else if (request.urgency() == Urgency.FORCED) {
-      stop(
-          activation,
-          activation.isOwingReply()
-              ? "it was stopped while callers waited for its replies"
-              : OUTCOME_LOSS);
+      stop(activation, describeForcedStop(activation));
     } else {
       activation.emit(new Output.Declined(true));
       isBetweenAttempts = isRefusingRequest();
     }
     return !isBetweenAttempts;
+  }
+
+  private static String describeForcedStop(Activation<?, ?> activation) {
+    if (activation.hasWaitingCaller()) {
+      return "it was stopped while callers waited for its replies";
+    } else if (!activation.isOwingReply()) {
+      return OUTCOME_LOSS;
+    }
+    return activation.mayNeedTimers()
+        ? "it was stopped while it held back its move"
+        : "it was stopped while a persisted change waited for the checkpoint store";
   }
 
   private void stop(Activation<?, ?> activation, @Nullable String loss) {
