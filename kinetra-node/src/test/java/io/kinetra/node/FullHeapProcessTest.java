@@ -32,6 +32,7 @@ class FullHeapProcessTest {
   private final JvmLauncher launcher = new JvmLauncher();
   private final List<Process> hosts = new ArrayList<>();
   @TempDir private Path directory;
+  private List<String> jvmOptions = JVM_OPTIONS;
   private KinetraNode client;
 
   private void startCluster(int hostCount) throws Exception {
@@ -41,7 +42,7 @@ class FullHeapProcessTest {
       List<String> arguments = List.of(address, String.join(",", addresses));
       hosts.add(
           launcher.start(
-              HarmfulNode.class, JVM_OPTIONS, arguments, directory.resolve(hosts.size() + ".log")));
+              HarmfulNode.class, jvmOptions, arguments, directory.resolve(hosts.size() + ".log")));
     }
     client = KinetraNode.builder().bind(addresses.get(hostCount)).seeds(addresses).start();
     client.initialize();
@@ -77,6 +78,28 @@ class FullHeapProcessTest {
     assertThat(ask("late", "hold")).isEqualTo(new Outcome.Refused<>(Refusal.OVERLOADED));
     waitUntil(
         () -> ask("match", "ping") instanceof Outcome.Ok<String> ok && ok.fencingToken() == token);
+    assertThat(hosts).allMatch(Process::isAlive);
+  }
+
+  @ParameterizedTest(name = "collector={0}")
+  @ValueSource(strings = {"-XX:+UseSerialGC", "-XX:+UseG1GC"})
+  void restoresOnlyTheStatesThatFitTheHeap(String collector) throws Exception {
+    jvmOptions = List.of(collector, "-Xmx307m", "-XX:ActiveProcessorCount=4");
+    startCluster(1);
+    long token = ((Outcome.Ok<String>) ask("match", "ping")).fencingToken();
+    for (int index = 0; index < HarmfulNode.RESTORE_COUNT; index++) {
+      var ref = HarmfulNode.SERIAL.getRef("saved-" + index);
+      waitUntil(() -> client.ask(ref, "ping", TIMEOUT).join() instanceof Outcome.Ok);
+    }
+
+    ask("match", "restore all"); // The states of these running actors exceed the heap.
+    Outcome<String> refusal = new Outcome.Refused<>(Refusal.OVERLOADED);
+    waitUntil(() -> ask("late-" + System.nanoTime(), "ping").equals(refusal));
+    Thread.sleep(3_000); // A node leaves only after a second measurement.
+
+    waitUntil(
+        () -> ask("match", "ping") instanceof Outcome.Ok<String> ok && ok.fencingToken() == token);
+    waitUntil(() -> ask("late-" + System.nanoTime(), "ping").equals(refusal));
     assertThat(hosts).allMatch(Process::isAlive);
   }
 

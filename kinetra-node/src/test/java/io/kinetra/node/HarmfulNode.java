@@ -6,10 +6,12 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Reply;
 import io.kinetra.node.process.JvmLauncher;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
@@ -28,6 +30,12 @@ final class HarmfulNode {
   private static final Effect<byte[], Long> HANG = new Effect<>("hang", Codecs.BYTES, Codecs.LONG);
   private static final Effect<byte[], Long> MEASURE =
       new Effect<>("measure", Codecs.BYTES, Codecs.LONG);
+
+  /** Has the name and the concurrency of the checkpoint store's load. */
+  private static final Effect<Long, byte[]> LOAD =
+      new Effect<>("kinetra.checkpoint.load", Codecs.LONG, Codecs.BYTES).withMaxConcurrency(2);
+
+  static final int RESTORE_COUNT = 2_000;
 
   private HarmfulNode() {}
 
@@ -64,6 +72,10 @@ final class HarmfulNode {
           }
         }
         case "hold" -> leaked.add(new byte[32 << 10]);
+        case "restore all" ->
+            IntStream.range(0, RESTORE_COUNT)
+                .forEach(index -> context.tell(SERIAL.getRef("saved-" + index), "restore"));
+        case "restore" -> restoreState(context);
         case "churn" ->
             context.scheduleAtFixedRate(
                 Duration.ofMillis(10),
@@ -102,6 +114,19 @@ final class HarmfulNode {
       reply.send(Thread.currentThread().getName());
     }
 
+    private void restoreState(ActorSystem system) {
+      system.runEffect(
+          LOAD,
+          0L,
+          outcome -> {
+            if (outcome instanceof Outcome.Ok<byte[]> ok) {
+              leaked.add(ok.value());
+            } else {
+              system.schedule(Duration.ofMillis(500), () -> restoreState(system));
+            }
+          });
+    }
+
     private static void tellRecursively(ActorSystem system) {
       system.tell(SERIAL.getRef("sink"), "ping");
       tellRecursively(system);
@@ -136,6 +161,8 @@ final class HarmfulNode {
                     builder
                         .addKind(SERIAL)
                         .addKind(PARALLEL)
+                        .addBatchEffect(
+                            LOAD, inputs -> Collections.nCopies(inputs.size(), new byte[200_000]))
                         .addEffect(HANG, input -> sleepForever())
                         .addEffect(MEASURE, input -> (long) input.length))
             .start();

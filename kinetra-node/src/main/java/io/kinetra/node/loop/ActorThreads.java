@@ -199,6 +199,12 @@ final class ActorThreads implements ExecutorDriver {
   }
 
   @Override
+  public boolean tryStartHeapCheck() {
+    noteActivity();
+    return heap.tryRequestCollection();
+  }
+
+  @Override
   public ActivationObserver.Factory getObservers() {
     return observers;
   }

@@ -26,6 +26,9 @@ final class HeapMonitor {
   /** From this share, a collection finds out how much of it is live. */
   static final double COLLECTION_SHARE = 0.85;
 
+  /** From this share, restores wait for such a collection, because they can outrun the checks. */
+  private static final double RESTORE_SHARE = 0.8;
+
   // Shares of live objects.
   private static final double LOW_SHARE = 0.75;
   private static final double DRAIN_SHARE = 0.9;
@@ -55,7 +58,8 @@ final class HeapMonitor {
   private final Listener listener;
   private final IntSupplier actorCount;
   private volatile @Nullable AllocationTracker tracker;
-  private @Nullable MemoryPoolMXBean pool;
+  private volatile boolean isCollectionRequested;
+  private volatile @Nullable MemoryPoolMXBean pool;
   private long trackedSinceBytes;
   private long liveBytes;
   private long firstLowBytes;
@@ -110,14 +114,37 @@ final class HeapMonitor {
         && actorCount.getAsInt() > measuredActorCount + measuredActorCount / ACTOR_GROWTH_DIVISOR;
   }
 
+  /**
+   * Makes the next check collect, unless the space has room for restores; any thread may call it.
+   */
+  boolean tryRequestCollection() {
+    if (isMostlyFree()) {
+      return false;
+    }
+    MemoryUsage usage = getPool().getUsage();
+    boolean isNeeded = usage.getUsed() >= RESTORE_SHARE * getMaxBytes(usage);
+    if (isNeeded) {
+      isCollectionRequested = true;
+    }
+    return isNeeded;
+  }
+
+  private static long getMaxBytes(MemoryUsage usage) {
+    return usage.getMax() > 0 ? usage.getMax() : Runtime.getRuntime().maxMemory();
+  }
+
   /** Runs on one thread, several times a second. */
   void checkHeap() {
-    Runtime runtime = Runtime.getRuntime();
+    if (isCollectionRequested) {
+      isCollectionRequested = false;
+      collect(getMaxBytes(getPool().getUsage()));
+      return;
+    }
     if (tracker == null && isMostlyFree()) {
       return;
     }
     MemoryUsage usage = getPool().getUsage();
-    long maxBytes = usage.getMax() > 0 ? usage.getMax() : runtime.maxMemory();
+    long maxBytes = getMaxBytes(usage);
     long usedBytes = mayOverflow(maxBytes) ? readHeapBytes() : usage.getUsed();
 
     boolean isFillingSoon = predictUsedBytes(usedBytes) >= COLLECTION_SHARE * maxBytes;

@@ -99,7 +99,7 @@ public final class ActorRuntime extends DataComponent {
     quarantine = new Quarantine(context);
     admission = new Admission(context, mailboxes, quarantine);
     prefetcher = new ActorPrefetcher(cluster, router, registrar);
-    effects = new Effects(context, catalog, environment.nodeAddress());
+    effects = new Effects(context, catalog, driver, environment.nodeAddress());
     watches = new Watches(context, router, mailboxes, admission);
     subscriptions = new Subscriptions(context, router.getResponder());
 
@@ -205,6 +205,7 @@ public final class ActorRuntime extends DataComponent {
 
   public void setHeapLow(boolean isHeapLow) {
     admission.setHeapLow(isHeapLow);
+    effects.setHeapLow(isHeapLow);
     drain.setHeapLow(isHeapLow);
   }
 

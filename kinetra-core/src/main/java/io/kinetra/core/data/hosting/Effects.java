@@ -39,8 +39,13 @@ public final class Effects extends DataComponent {
 
   private static final int BATCH_GROWTH_FACTOR = 4;
 
+  /** Restores fill this part of the heap between two checks of it, and at most this in a batch. */
+  private static final int RESTORE_HEAP_DIVISOR = 128;
+
   private static final String STORE_LOAD_PREFIX = Call.STORE_EFFECT_PREFIX + "load";
   private static final String STORE_WRITE_SUFFIX = "save";
+  private static final String HEAP_LOW_CAUSE =
+      "the node has too little free heap to restore the actor's checkpoint";
   private static final long SLOW_STORE_NANOS = 250_000_000;
   private static final long STORE_RECOVERY_NANOS = 5_000_000_000L;
 
@@ -49,6 +54,7 @@ public final class Effects extends DataComponent {
     final String name;
     final boolean isAsync;
     final boolean isBatched;
+    final boolean isRestore;
     final boolean returnsStates;
 
     /** Whether it is an effect of the application, and not of the checkpoint store. */
@@ -74,6 +80,7 @@ public final class Effects extends DataComponent {
       name = effect.name();
       isAsync = catalog.isAsyncEffect(name);
       isBatched = catalog.isBatchEffect(name);
+      isRestore = name.equals(STORE_LOAD_PREFIX);
       returnsStates = name.startsWith(STORE_LOAD_PREFIX) || name.equals(Call.TRANSFER_EFFECT_NAME);
       isOwn = !name.startsWith(Call.STORE_EFFECT_PREFIX);
       maxBatchCount = returnsStates || isOwn ? 1 : MAX_BATCH_COUNT;
@@ -84,8 +91,9 @@ public final class Effects extends DataComponent {
     /**
      * A call's input does not show the size of its result, so the previous batch stands in for it.
      */
-    void observeResult(int callCount, EffectResult result) {
-      long fittingCount = (long) callCount * MAX_BATCH_BYTES / Math.max(1, result.bytes().length);
+    void observeResult(int callCount, EffectResult result, long maxRestoreBytes) {
+      long batchBytes = isRestore ? Math.min(MAX_BATCH_BYTES, maxRestoreBytes) : MAX_BATCH_BYTES;
+      long fittingCount = callCount * batchBytes / Math.max(1, result.bytes().length);
       long count = maxBatchCount;
       if (returnsStates) {
         count =
@@ -133,13 +141,38 @@ public final class Effects extends DataComponent {
     }
 
     void complete(Outcome<?> outcome) {
+      if (call.outcome == null
+          && !(outcome instanceof Outcome.Ok)
+          && queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
+        storeRecoveryEndNanos = time.getNowNanos() + STORE_RECOVERY_NANOS;
+      }
+      finishCall(outcome);
+    }
+
+    /** Returns whether the result needs memory that the admission of its actor did not count. */
+    boolean isFirstRestore() {
+      return queue.isRestore && call.caller instanceof HostedActor actor && !actor.hasRestored;
+    }
+
+    /** Fails a first restore while the heap is low. The actor repeats it. */
+    boolean tryRejectRestore() {
+      boolean isRejected = isHeapLow && isFirstRestore();
+      if (isRejected) {
+        finishCall(new Outcome.Unknown<>(HEAP_LOW_CAUSE, true));
+      }
+      return isRejected;
+    }
+
+    private void finishCall(Outcome<?> outcome) {
       if (call.outcome == null) {
         timeout.cancel();
         pendingCount--;
         queue.pendingCount--;
         queue.failedCount += outcome instanceof Outcome.Ok ? 0 : 1;
-        if (!(outcome instanceof Outcome.Ok) && queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
-          storeRecoveryEndNanos = time.getNowNanos() + STORE_RECOVERY_NANOS;
+        if (queue.isRestore
+            && outcome instanceof Outcome.Ok
+            && call.caller instanceof HostedActor actor) {
+          actor.hasRestored = true;
         }
         call.finish(outcome);
       }
@@ -147,6 +180,8 @@ public final class Effects extends DataComponent {
   }
 
   final FinalWrites finalWrites;
+  private final ExecutorDriver driver;
+  private final long maxRestoreBytes;
   private final String nodeAddress;
   private final int maxPendingCount;
   private final int maxWaitingCount;
@@ -157,10 +192,16 @@ public final class Effects extends DataComponent {
   private long nextId = 1;
   private int pendingCount;
   private boolean isClosed;
+  private boolean isHeapLow;
+  private boolean isAwaitingHeapCheck;
+  private long uncheckedRestoreBytes;
   private long storeRecoveryEndNanos = Long.MIN_VALUE;
 
-  Effects(DataContext context, ApplicationCatalog catalog, String nodeAddress) {
+  Effects(
+      DataContext context, ApplicationCatalog catalog, ExecutorDriver driver, String nodeAddress) {
     super(context);
+    this.driver = driver;
+    maxRestoreBytes = driver.getMaxHeapBytes() / RESTORE_HEAP_DIVISOR;
     this.nodeAddress = nodeAddress;
     finalWrites = new FinalWrites(context, this);
     maxPendingCount = config.get(DataConfig.MAX_PENDING_EFFECTS);
@@ -187,6 +228,15 @@ public final class Effects extends DataComponent {
                 call ->
                     nowNanos - call.startNanos > SLOW_STORE_NANOS
                         && call.queue.name.startsWith(Call.STORE_EFFECT_PREFIX));
+  }
+
+  /** Takes the result of a measurement of the heap, for which restores may have waited. */
+  void setHeapLow(boolean isHeapLow) {
+    this.isHeapLow = isHeapLow;
+    if (isAwaitingHeapCheck) {
+      isAwaitingHeapCheck = false;
+      startWaiting(Objects.requireNonNull(queues.get(STORE_LOAD_PREFIX)));
+    }
   }
 
   /** Refuses all further calls, other than those to the checkpoint store. */
@@ -291,7 +341,7 @@ public final class Effects extends DataComponent {
     if (batch == null) {
       return;
     }
-    batch.get(0).queue.observeResult(batch.size(), result);
+    batch.get(0).queue.observeResult(batch.size(), result, maxRestoreBytes);
     List<EffectResult> results =
         result.isSuccess() && batch.get(0).queue.isBatched
             ? Codecs.fromBytes(ApplicationCatalog.BATCH_CODEC, result.bytes()).stream()
@@ -304,7 +354,15 @@ public final class Effects extends DataComponent {
           results.get(index).isSuccess()
               ? new Outcome.Ok<>(bytes, nodeAddress, 0)
               : new Outcome.Unknown<>(new String(bytes, StandardCharsets.UTF_8), true);
-      batch.get(index).complete(outcome);
+      Invocation invocation = batch.get(index);
+      if (!invocation.tryRejectRestore()) {
+        uncheckedRestoreBytes += invocation.isFirstRestore() ? bytes.length : 0;
+        invocation.complete(outcome);
+      }
+    }
+    if (uncheckedRestoreBytes >= maxRestoreBytes && !isAwaitingHeapCheck) {
+      uncheckedRestoreBytes = 0;
+      isAwaitingHeapCheck = driver.tryStartHeapCheck();
     }
     finish(effectId);
   }
@@ -382,6 +440,7 @@ public final class Effects extends DataComponent {
     // A call whose deadline has come is about to be refused, which is better than an unknown
     // outcome.
     while (queue.runningCount < queue.maxRunningCount
+        && !(queue.isRestore && isAwaitingHeapCheck)
         && !queue.waiting.isEmpty()
         && queue.waiting.first().deadlineNanos > time.getNowNanos()) {
       List<Invocation> batch = new ArrayList<>(1);
@@ -389,7 +448,9 @@ public final class Effects extends DataComponent {
       long byteCount = 0;
       do {
         Invocation invocation = queue.waiting.removeFirst();
-        if (!tryWithhold(invocation)) {
+        if (invocation.tryRejectRestore()) {
+          queue.byteCount -= invocation.size;
+        } else if (!tryWithhold(invocation)) {
           invocation.startNanos = time.getNowNanos();
           byteCount += invocation.size;
           batch.add(invocation);

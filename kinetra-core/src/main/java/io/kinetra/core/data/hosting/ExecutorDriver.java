@@ -31,6 +31,14 @@ public interface ExecutorDriver extends NodeClock, ThreadSupport {
     return getMaxHeapBytes();
   }
 
+  /**
+   * Returns false if the heap has room for further restored states. Otherwise the driver measures
+   * the live objects, and then calls {@code DataLoop.setHeapLow}.
+   */
+  default boolean tryStartHeapCheck() {
+    return false;
+  }
+
   default ActivationObserver.Factory getObservers() {
     return ActivationObserver.Factory.NONE;
   }

@@ -41,6 +41,7 @@ public final class Arrivals extends DataComponent {
 
     private final Consumer<@Nullable Refusal> listener;
     private @Nullable Predecessor origin;
+    private boolean hasPredecessorRestored;
 
     Arrival(
         byte @Nullable [] state,
@@ -78,6 +79,7 @@ public final class Arrivals extends DataComponent {
       if (creation != null) {
         messages.remove();
       }
+      actor.hasRestored = hasPredecessorRestored;
       watermarks.forEach(actor::addWatermark);
       deliverAll(actor, messages);
     }
@@ -200,11 +202,14 @@ public final class Arrivals extends DataComponent {
   void restart(Departure departure, int offerViewNumber, Consumer<@Nullable Refusal> listener) {
     MovableActor actor = departure.actor;
     int generation = cluster.getState().generation();
+    Arrival arrival =
+        new Arrival(departure.state, actor.listWatermarks(), departure.messages, listener);
+    arrival.hasPredecessorRestored = actor.hasRestored;
     claim(
         actor.getKey(),
         new Predecessor(
             cluster.getSelfSlot(), generation, actor.getFencingToken(), offerViewNumber),
-        new Arrival(departure.state, actor.listWatermarks(), departure.messages, listener));
+        arrival);
   }
 
   private void claim(ActorKey key, @Nullable Predecessor predecessor, Arrival arrival) {

@@ -16,6 +16,12 @@ public abstract class MovableActor extends Registration {
   @Nullable Departure departure;
 
   /**
+   * Whether the heap has made room for this name's checkpoint: this activation has restored it, or
+   * the one that it directly replaces on this node has.
+   */
+  public boolean hasRestored;
+
+  /**
    * By slot, the callers whose last message was {@link Envelope#OVERTAKING}. Only faults cause such
    * messages, so this is null for most actors. It moves with the actor.
    */
