@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Durable actors that a node has admitted, and whose restores then find its heap low. */
 class LowHeapRestoreTest {
@@ -126,5 +130,25 @@ class LowHeapRestoreTest {
 
     assertThat(startCount).isGreaterThanOrEqualTo(NAMES.size());
     assertThat(actors.readBalance("a0")).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An admitted actor stays on a low heap although another member has room",
+      withExceptions = AssertionError.class)
+  void passesAWaitingActorToAMemberWithRoom(@TempDir Path directory) {
+    SimulationRun run = new SimulationRun(1, directory, false);
+    actors.definition = actors.definition.withRestartAfterHostLoss();
+    createActorsOnSource(run, CREDIT);
+    drainBeforeHeapIsLow();
+
+    actors.cluster.restart(SOURCE);
+    actors.runSeconds(20);
+
+    try {
+      assertThat(NAMES).allMatch(name -> actors.tryAsk(name, CREDIT) instanceof Outcome.Ok);
+    } finally {
+      actors.cluster.close();
+    }
   }
 }
