@@ -19,3 +19,7 @@ After each 1/128 of the heap that was restored, the node looks at the long-lived
 
 **Cost.** A burst of restores on a nearly full heap pauses for up to 125 ms and a full collection. Heaps below 1 GiB restore in smaller batches. An admitted actor is not passed on to a member that has room:
 its requests are refused until the heap has room or it stops after 30 s, and one of a restarting kind waits on that node without that limit.
+
+An independent model-run test of this fix confirmed its cost. With one small heap among large ones, about 200 names were still refused after 45 s. Before the fix they
+answered within 15 s, mostly because that node had exited and lost its other actors. The fix stays, since that loss is worse. A node with a low heap could pass its starts to
+another member, as one without a store does; that was not tried. `LowHeapRestoreTest.passesAWaitingActorToAMemberWithRoom` is the expected failure.
