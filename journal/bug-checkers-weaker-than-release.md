@@ -65,3 +65,15 @@ A read-only disk does not store a generation. That matters only under `available
 S8 allows that bounded delay, so this host keeps the allowance for its own deadlines, and no other.
 
 **Cost.** A failed call's event has three more nodes. The trace has a new kind of condition for parallel handlers, and the manifest says which kinds use the store. Older manifests keep the excuse of a stalled store.
+
+## A further reading
+
+A second model read the repairs above, and ran three more histories that 0.2.0 rejects.
+
+| History | Result |
+|---|---|
+| A link is lost in the last 10 ms of a call that had waited for 2 s | Rejected again: the fault must come within the call's usual hold (`OverloadJudgeTest`) |
+| A route is set 2 s after its target's eviction | Rejected again (`OneWayCheckerTest`) |
+| In a replay, one recording begins after a recovery, and a node of a forked view enters by the view that admits it | Not repaired. The same trace can be a legitimate late join, but the replay should call it undecided |
+
+It also found that `padded-burst-exceeds-mtu` passed without its fix, after its seed had been changed. The original seed, which fails without the fix, is back beside it.

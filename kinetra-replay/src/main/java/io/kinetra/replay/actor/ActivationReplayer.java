@@ -363,10 +363,15 @@ final class ActivationReplayer {
     byte[] actual = replayed.payload();
     int lastIndex = expected.length - 1;
     // Each begins with its own length.
-    return Integer.BYTES <= lastIndex
-        && lastIndex < actual.length
-        && expected[lastIndex] == 0
-        && Arrays.equals(expected, Integer.BYTES, lastIndex, actual, Integer.BYTES, lastIndex);
+    boolean isRepeated =
+        Integer.BYTES <= lastIndex
+            && lastIndex < actual.length
+            && expected[lastIndex] == 0
+            && Arrays.equals(expected, Integer.BYTES, lastIndex, actual, Integer.BYTES, lastIndex);
+    if (isRepeated) {
+      result.notes.add("Some saves repeat a wake-up that the recorded build of Kinetra omitted.");
+    }
+    return isRepeated;
   }
 
   private static boolean isRedundantCancellation(RecordedOutput output) {

@@ -162,9 +162,11 @@ final class FailoverMeter {
               peer -> conditions.add(situation -> situation.network().canReach(primary, peer)));
     }
     long startNanos = Math.max(dueNanos, call.startNanos() - RETRY_NANOS);
+    // A call that had already waited for that long was late before the fault.
+    long endNanos = Math.min(call.timeNanos(), call.startNanos() + HOLD_NANOS);
     return conditions.stream()
         .filter(condition -> condition.test(truth.getSituation(dueNanos)))
-        .anyMatch(condition -> !truth.holdsThroughout(startNanos, call.timeNanos(), condition));
+        .anyMatch(condition -> !truth.holdsThroughout(startNanos, endNanos, condition));
   }
 
   /**

@@ -210,8 +210,9 @@ public final class FailureHistory {
 
   /**
    * Returns whether a route to the failed node that was set at {@code routeNanos} may lead to the
-   * failed generation: a view had admitted it, and none had admitted a later one. No route leads to
-   * a process that never joined, and a gap hides only the generations before its end.
+   * failed generation: a view had admitted it, and none had long removed it or admitted a later
+   * one. No route leads to a process that never joined, and a gap hides only the generations before
+   * its end.
    */
   public boolean mayBeRouteTarget(Failure failure, long routeNanos, long clockErrorNanos) {
     long earliestNanos = routeNanos - clockErrorNanos;
@@ -219,7 +220,8 @@ public final class FailureHistory {
       return !failure.hasCrashed && earliestNanos <= failure.endNanos;
     }
     long key = ViewHistory.toKey(failure.node, failure.generation);
-    return admissionNanosByGeneration.getOrDefault(key, Limits.NEVER)
+    return earliestNanos - VIEW_SPREAD_NANOS <= failure.endNanos
+        && admissionNanosByGeneration.getOrDefault(key, Limits.NEVER)
             <= routeNanos + clockErrorNanos
         && admissionNanosByGeneration
             .subMap(key + 1, ViewHistory.toKey(failure.node + 1, 0))

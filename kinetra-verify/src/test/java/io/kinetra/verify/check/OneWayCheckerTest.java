@@ -504,4 +504,18 @@ class OneWayCheckerTest {
     }
     history.atNode(3.2, node, trace -> trace.recordSample(EventType.LEDGER, toNanos(3.2), sample));
   }
+
+  @Test
+  void rejectsALossIfTheRouteWasSetAfterTheEviction() {
+    accept(3, 1);
+    history.process(2, 4, ProcessEvent.CRASH).evictLastNode(6);
+
+    history.assertRejectedDespite(
+        60,
+        "S10",
+        "no node on its path had failed",
+        () ->
+            history.atNode(
+                8, 0, trace -> trace.onRoute(toNanos(8), KEY, ScriptedHistory.getAddress(4))));
+  }
 }

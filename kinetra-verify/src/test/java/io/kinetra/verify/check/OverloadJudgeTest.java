@@ -338,4 +338,17 @@ class OverloadJudgeTest {
 
     assertThat(history.assertAccepted(90).faults().returns().get(0).startSeconds()).isEqualTo(10);
   }
+
+  @Test
+  void rejectsALateTimeoutDespiteAFaultInItsLastInstant() {
+    crashHostBesideSlowNode(14);
+    for (int index = 0; index < 60; index++) {
+      refuseThroughPrimary(10.05 + index / 10.0, 2);
+    }
+    history.endRequestThroughReplicas(
+        17.05, 19.05, sequence++, new Outcome.Unknown<>("timeout", false), List.of(2));
+    history.actor(24.1, 2, 2, ActorEvent.STARTED);
+
+    history.assertRejectedDespite(40, "S9", "beside slow nodes", () -> loseLink(19.04, 0, 2));
+  }
 }
