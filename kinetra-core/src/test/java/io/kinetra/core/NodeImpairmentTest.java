@@ -115,9 +115,6 @@ class NodeImpairmentTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "P5: the leader defers the evicted node for as long as the other member is starting",
-      withExceptions = AssertionError.class)
   void readmitsAnImpairedNodeBesideAMemberThatStaysStarting() {
     startCluster(3, 1);
     Node joiner = new Node(3, 3);

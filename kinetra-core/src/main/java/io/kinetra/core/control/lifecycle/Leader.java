@@ -14,10 +14,10 @@ import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.core.wire.JoinMessages.JoinRequest;
 import io.kinetra.core.wire.Report;
 import io.kinetra.core.wire.ViewRequest;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongRBTreeMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +45,9 @@ final class Leader implements LeaseManager.ReportListener {
   /** How long a ballot's wait for disks may delay other changes. */
   private static final long SYNC_TIMEOUT_NANOS = Durations.SECOND;
 
+  /** What a starting member's data port test and its eviction take beyond two eviction timeouts. */
+  private static final long DEFERRAL_MARGIN_NANOS = 4 * Durations.SECOND;
+
   private final ControlContext context;
   private final ViewHistory history;
   private final int selfSlot;
@@ -54,8 +57,11 @@ final class Leader implements LeaseManager.ReportListener {
   private final ChangeQueue changes;
   private final DuplicateDiskCheck duplicateDisks;
 
-  /** The vacant slots whose members were evicted for an impairment while this member led. */
-  private final IntSet impairedSlots = new IntRBTreeSet();
+  /**
+   * For each vacant slot whose member was evicted for an impairment while this member led, the end
+   * of its readmission's deferral, or {@code NEVER} before that begins.
+   */
+  private final Int2LongMap deferralEndNanosBySlot = new Int2LongRBTreeMap();
 
   private View view;
   private Acceptor acceptor;
@@ -96,7 +102,7 @@ final class Leader implements LeaseManager.ReportListener {
   void enterView(long nowNanos, View newView, Acceptor newAcceptor) {
 
     view = newView;
-    impairedSlots.removeIf(newView::isOccupied);
+    deferralEndNanosBySlot.keySet().removeIf(newView::isOccupied);
     acceptor = newAcceptor;
     canSettle = true;
     proposer = null;
@@ -131,7 +137,7 @@ final class Leader implements LeaseManager.ReportListener {
       return;
     }
     if (duplicateDisks.mustDefer(nowNanos, view, request)
-        || (impairedSlots.contains(lastSlot) && changes.endsSlowStarts(request))) {
+        || mustDeferReadmission(nowNanos, lastSlot, request)) {
       return;
     }
     changes.addJoin(nowNanos, request, hasClusterFormed);
@@ -139,6 +145,18 @@ final class Leader implements LeaseManager.ReportListener {
     // A view cannot settle without the report of a member that has restarted since.
     int slot = view.findSlot(request.address());
     canSettle &= slot < 0 || leases.hasReported(slot);
+  }
+
+  /**
+   * Returns whether the impaired former member of {@code slot} must wait for the starting members.
+   * The wait has a timeout, because an overloaded member can be starting indefinitely.
+   */
+  private boolean mustDeferReadmission(long nowNanos, int slot, JoinRequest request) {
+    if (!deferralEndNanosBySlot.containsKey(slot) || !changes.endsSlowStarts(request)) {
+      return false;
+    }
+    long timeoutNanos = 2 * context.config().evictionTimeoutNanos() + DEFERRAL_MARGIN_NANOS;
+    return nowNanos < deferralEndNanosBySlot.mergeLong(slot, nowNanos + timeoutNanos, Math::min);
   }
 
   void handleViewRequest(long nowNanos, ViewRequest request) {
@@ -180,7 +198,11 @@ final class Leader implements LeaseManager.ReportListener {
     ViewDelta decided =
         proposer.getState() == Proposer.State.DECIDED ? takeDecision(nowNanos, proposer) : null;
     if (decided != null) {
-      decided.evictedSlots().intStream().filter(detector::isImpaired).forEach(impairedSlots::add);
+      for (int slot : decided.evictedSlots()) {
+        if (detector.isImpaired(slot)) {
+          deferralEndNanosBySlot.put(slot, Durations.NEVER);
+        }
+      }
     }
     return decided;
   }
