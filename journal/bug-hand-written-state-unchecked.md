@@ -48,3 +48,7 @@ The core may use neither thread-locals nor identity hashes, so the drivers suppl
 because the header is not recorded (`RefusedStateReplayTest`, an expected failure).
 
 **Left.** A state that no probe finds and that is decoded only in a later callback is still unchecked (`doesNotMisreadACompressedStateThatIsDecodedLater`, an expected failure).
+
+**Two false refusals.** An independent model-run test moved states within one release. A value of another type with the same bytes, and a `restoreState` that tries one
+type and falls back to the right one, were both refused for good. The refusal is now decided after the restore, and only if no compatible codec has run for the value
+(`CompositeStateTest.restoresAValueWhoseBytesAnotherCodecReadsToo`). The actor's method thus sees the misread value before its instance is discarded.

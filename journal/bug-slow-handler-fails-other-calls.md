@@ -31,3 +31,7 @@ request there wait for up to 1.2 s in place of 0.2 s before they use the backup.
 **Open.** A callback cannot run while a serial handler has its thread, so a request of the blocked node itself can end up to one turn after its deadline (S3). The checkers excuse that
 during the fault. In `seed-76000101797` a blocked port delays two requests to the slow actor until 11 s after the fault, and 35 of 40 seeds still fail. The host cannot tell that their callers have given up,
 because a message does not carry its time in the link.
+
+**A regression of this fix.** The seed search (80000011442, now `scenarios/regressions/gap-after-endless-turn.yaml`) found 637 one-way messages unhandled. On a node that was 235 times
+slower, one turn counted as 94 s, and the gap after it deferred another actor for 75 s. Most of that came from the simulator, which reports the whole turn although the
+slowness ended during it; a real node would have waited for 12 s. A turn beyond the handler timeout now has no gap.

@@ -1,6 +1,7 @@
 package io.kinetra.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A moved state that consists of more than one value visits another release. */
@@ -205,5 +207,63 @@ class CompositeStateTest {
       withExceptions = AssertionError.class)
   void keepsTheAppendedComponentsOfASecondValueOfOneType() {
     assertThat(readAfterRollback(Layout.REPEATED_TYPE)).isEqualTo(WHOLE_STATE);
+  }
+
+  /** Its second purse is encoded before the save, and has the same bytes as the first. */
+  private static final class Collector implements Actor<String, String> {
+    private static final Codec<NewPurse> PURSE = Codecs.forType(NewPurse.class);
+    private static final Codec<SwappedPurse> SWAPPED = Codecs.forType(SwappedPurse.class);
+    private static final byte[] LOG = Codecs.toBytes(SWAPPED, new SwappedPurse(1, 1));
+
+    private final boolean isFallback;
+    private NewPurse purse = new NewPurse(0, 0);
+
+    Collector(boolean isFallback) {
+      this.isFallback = isFallback;
+    }
+
+    @Override
+    public void onMessage(
+        ActorContext<String, String> context, String command, Reply<String> reply) {
+      purse = command.equals("fill") ? new NewPurse(1, 1) : purse;
+      reply.send(purse.toString());
+    }
+
+    @Override
+    public byte[] saveState() {
+      WireWriter writer = new WireWriter();
+      PURSE.encode(purse, writer);
+      return Base64.getEncoder().encode(writer.writeRawBytes(LOG, 0, LOG.length).toByteArray());
+    }
+
+    @Override
+    public void restoreState(byte[] text) {
+      byte[] bytes = Base64.getDecoder().decode(text);
+      if (isFallback) {
+        catchThrowable(() -> Codecs.forType(NewHeader.class).decode(new WireReader().wrap(bytes)));
+      }
+      WireReader reader = new WireReader().wrap(bytes);
+      purse = PURSE.decode(reader);
+      if (!isFallback) {
+        SWAPPED.decode(reader);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresAValueWhoseBytesAnotherCodecReadsToo(boolean isFallback) {
+    kind =
+        ActorKind.of("player", Codecs.STRING, Codecs.STRING, () -> new Collector(isFallback))
+            .withActivationOnDemand();
+    cluster = SimulatedCluster.builder(1, 2).addApplication(app -> app.addKind(kind)).start();
+    cluster.runUntilConverged(Duration.ofSeconds(10));
+    sendCommand("fill");
+
+    for (int node : new int[] {1, 0}) {
+      cluster.leave(node).runFor(Duration.ofSeconds(5)).restart(node).runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(sendCommand("get")).isEqualTo("NewPurse[coins=1, gems=1]");
   }
 }

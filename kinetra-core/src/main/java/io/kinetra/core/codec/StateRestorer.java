@@ -1,8 +1,8 @@
 package io.kinetra.core.codec;
 
 import java.lang.ref.WeakReference;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,8 +62,12 @@ public final class StateRestorer extends CodecInterceptor {
   private final List<ValueDescription> descriptions;
   private final Map<byte[], DecodedType> types = new TreeMap<>(Arrays::compare);
   private @Nullable CodecSupport support;
-  private final List<ValueDescription> misreadValues = new ArrayList<>(0);
-  private String conflict = "";
+
+  /** The conflict of each described value whose bytes a codec of an incompatible type has read. */
+  private final Map<Integer, String> conflictsByIndex = new TreeMap<>();
+
+  /** The described values for which a codec of a compatible type has run. */
+  private final BitSet matchedIndexes = new BitSet(0);
 
   private StateRestorer(
       byte[] layoutSchema,
@@ -108,13 +112,20 @@ public final class StateRestorer extends CodecInterceptor {
             return state;
           });
     } catch (RuntimeException e) {
-      if (misreadValues.isEmpty()) {
-        throw e;
-      }
+      requireNoMisreadValue();
+      throw e;
     }
-    if (!misreadValues.isEmpty()) {
-      throw new UnsupportedValueException(conflict);
-    }
+    requireNoMisreadValue();
+  }
+
+  /** Only the whole restore can tell, because values of two types can have equal bytes. */
+  private void requireNoMisreadValue() {
+    conflictsByIndex.forEach(
+        (index, conflict) -> {
+          if (!matchedIndexes.get(index)) {
+            throw new UnsupportedValueException("the moved state would be misread: " + conflict);
+          }
+        });
   }
 
   /** Returns whether a completed restore has left anything for the next save. */
@@ -205,10 +216,12 @@ public final class StateRestorer extends CodecInterceptor {
   private void identifyType(DecodedType type, ValueFormats.Provider codec, WireReader reader) {
     Schema ownSchema = codec.getSchema();
     if (type.compatibleDescriptions == null) {
-      if (descriptions.stream()
-          .anyMatch(sent -> Arrays.equals(sent.schema(), codec.getEncodedSchema()))) {
-        type.sentSchema = ownSchema;
-        return;
+      for (int index = 0; index < descriptions.size(); index++) {
+        if (Arrays.equals(descriptions.get(index).schema(), codec.getEncodedSchema())) {
+          matchedIndexes.set(index);
+          type.sentSchema = ownSchema;
+          return;
+        }
       }
       type.compatibleDescriptions =
           descriptions.stream()
@@ -221,16 +234,15 @@ public final class StateRestorer extends CodecInterceptor {
         type.isTruncated = findConflict(sent.schema(), ownSchema) != null;
         type.sentSchema =
             Schema.fromBytes(type.isTruncated ? getSenderSchema(sent) : sent.schema());
-        misreadValues.remove(sent);
+        matchedIndexes.set(descriptions.indexOf(sent));
         return;
       }
     }
     // Values of two types can have equal bytes, so a match proves nothing beside a compatible type.
     for (ValueDescription sent : descriptions) {
       if (type.compatibleDescriptions.isEmpty() && sent.isNextIn(reader)) {
-        misreadValues.add(sent);
-        conflict = "the moved state would be misread: " + findConflict(sent.schema(), ownSchema);
-        throw new UnsupportedValueException(conflict);
+        conflictsByIndex.computeIfAbsent(
+            descriptions.indexOf(sent), unused -> findConflict(sent.schema(), ownSchema));
       }
     }
   }

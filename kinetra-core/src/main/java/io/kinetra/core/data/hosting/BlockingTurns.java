@@ -73,7 +73,11 @@ final class BlockingTurns extends DataComponent {
     if (startNanos - gapEndNanos > NAME_EXPIRY_NANOS) {
       blockingNames.clear();
     }
-    gapEndNanos = startNanos + handlerNanos + blockedNanos / GAP_DIVISOR;
+    // A turn beyond the timeout is a fault of its own, for which no other actor must wait.
+    gapEndNanos =
+        blockedNanos > handlerTimeoutNanos
+            ? startNanos
+            : startNanos + handlerNanos + blockedNanos / GAP_DIVISOR;
     addName(blockingNames, actor.getKey());
     if (handlerNanos < MIN_EXCUSED_TURN_NANOS) {
       return;
