@@ -52,3 +52,6 @@ because the header is not recorded (`RefusedStateReplayTest`, an expected failur
 **Two false refusals.** An independent model-run test moved states within one release. A value of another type with the same bytes, and a `restoreState` that tries one
 type and falls back to the right one, were both refused for good. The refusal is now decided after the restore, and only if no compatible codec has run for the value
 (`CompositeStateTest.restoresAValueWhoseBytesAnotherCodecReadsToo`). The actor's method thus sees the misread value before its instance is discarded.
+
+**Unbounded tracking.** The same test rolled back states of a million separately encoded values. Their moves exceeded the handler timeout, so nodes exited and states were lost.
+Beyond 4,096 values of a type, none is tracked now, and their appended components are reset as in 0.2.0 (`RestoredValuesTest`, with an expected failure for that).

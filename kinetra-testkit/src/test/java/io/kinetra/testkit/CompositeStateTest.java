@@ -238,6 +238,9 @@ class CompositeStateTest {
 
     @Override
     public void restoreState(byte[] text) {
+      if (text.length < 16) { // So that no probe finds a layout.
+        throw new IllegalArgumentException("the state has length=" + text.length);
+      }
       byte[] bytes = Base64.getDecoder().decode(text);
       if (isFallback) {
         catchThrowable(() -> Codecs.forType(NewHeader.class).decode(new WireReader().wrap(bytes)));

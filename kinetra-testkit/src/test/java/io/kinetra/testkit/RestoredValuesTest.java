@@ -66,10 +66,7 @@ class RestoredValuesTest {
   }
 
   private List<NewTile> saveTiles() {
-    SavedState saved =
-        SavedState.saveState(
-            () -> encodeAll(OLD_CODEC, tiles), restorer, null, JvmCodecSupport.INSTANCE);
-    return decodeAll(NEW_CODEC, saved.getMergedState());
+    return decodeAll(NEW_CODEC, saveState().getMergedState());
   }
 
   /** Returns the objects that the restorer references strongly, through maps and codec classes. */
@@ -108,6 +105,29 @@ class RestoredValuesTest {
     List<NewTile> saved = saveTiles();
     Collections.reverse(saved);
     assertThat(saved).isEqualTo(sent);
+  }
+
+  @Test
+  void tracksNothingAmongTooManyValues() throws IllegalAccessException {
+    restoreTiles(5_000);
+
+    assertThat(findRetainedObjects()).hasSizeLessThan(1_000);
+    assertThat(decodeAll(OLD_CODEC, saveState().getState())).isEqualTo(tiles);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F25: over 4,096 separately encoded values lose their appended components",
+      withExceptions = AssertionError.class)
+  void keepsTheComponentsOfAnyNumberOfValues() {
+    restoreTiles(5_000);
+
+    assertThat(saveState().getMergedState()).isNotNull();
+  }
+
+  private SavedState saveState() {
+    return SavedState.saveState(
+        () -> encodeAll(OLD_CODEC, tiles), restorer, null, JvmCodecSupport.INSTANCE);
   }
 
   @Test

@@ -19,6 +19,9 @@ public final class StateRestorer extends CodecInterceptor {
   /** A tracker takes more heap than the bytes of a value of this length. */
   private static final int MAX_KEPT_LENGTH = 512;
 
+  /** Each tracked value costs heap, and time within one turn of a move. */
+  private static final int MAX_TRACKED_VALUE_COUNT = 4_096;
+
   /** What is known about the values of one codec. */
   static final class DecodedType {
     /** Null until the sender's type is identified. */
@@ -164,7 +167,14 @@ public final class StateRestorer extends CodecInterceptor {
       identifyType(type, codec, reader);
     }
     Schema sentSchema = type.sentSchema;
-    if (sentSchema == null || (sentSchema == codec.getSchema() && !type.isTruncated)) {
+    boolean isTracked = type.valueCount <= MAX_TRACKED_VALUE_COUNT;
+    if (!isTracked) {
+      type.tracker = null;
+      type.trackedValue = null;
+      type.trackersByValue = null;
+    }
+    if (sentSchema == null
+        || ((sentSchema == codec.getSchema() || !isTracked) && !type.isTruncated)) {
       return readValue(codec, reader);
     }
     int start = reader.getPosition();
@@ -183,7 +193,9 @@ public final class StateRestorer extends CodecInterceptor {
     byte[] readBytes = truncateValue(type, bytes);
     Object value = readValue(codec, new WireReader().wrap(readBytes));
     RecordTracker tracker =
-        components.isEmpty() ? null : RecordTracker.create(components, codec, value, maps);
+        components.isEmpty() || !isTracked
+            ? null
+            : RecordTracker.create(components, codec, value, maps);
     if (tracker != null && type.tracker == null) {
       type.tracker = tracker;
       type.trackedValue = new WeakReference<>(value);
