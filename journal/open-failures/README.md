@@ -31,3 +31,11 @@ All 15 schedules of the independent check held on 70b7ec6e. These results of sli
 - `calls-succeed` failed in four of six runs of `routers`, and once in `moves`, with up to 2.8% of the calls. Nearly all were in the first 15 s, when cold JVMs and the streams saturate the machine.
 - `bystanders-serve` failed in four runs, with one to six calls. In one, a caller kept its route to a move's source although the target had answered, and the source then froze. In another, callers
   had just changed to a new primary, which paused. Two were single refusals as `overloaded`.
+
+## Results without a schedule here
+
+Searches of `small.yaml` with 3 to 50 nodes: 4 of 2,000 seeds failed on 090627f6, and 1 of 1,500 on 73010e26. Seed 80000011442 (S10) is fixed. Not traced are
+80000010401 and 80000010779 (S7), 80000010407 (S9), 80000020196 (S3), and 86000000027 (S2) of an earlier search.
+
+On 73010e26 the independent check's `processes` held. In `routers`, 41 of 9,693 calls failed `calls-succeed`, and in `overload` the first of three overloads
+missed `overload-answers`, with 56,022 answers. Each ran once, on ten cores beside other work, and was not traced.
