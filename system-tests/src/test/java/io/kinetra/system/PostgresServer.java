@@ -1,8 +1,7 @@
 package io.kinetra.system;
 
+import io.kinetra.node.process.FreePorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -21,7 +20,9 @@ final class PostgresServer implements AutoCloseable {
   static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
   private final Path directory = Files.createTempDirectory("kinetra-postgres");
-  private final int port;
+
+  /** Not an ephemeral port, which the kernel could assign to another socket before a start. */
+  private final int port = FreePorts.findNodePorts(1).get(0);
 
   PostgresServer() throws IOException, InterruptedException {
     this(null);
@@ -29,9 +30,6 @@ final class PostgresServer implements AutoCloseable {
 
   /** Starts a streaming standby of {@code primary}, or an empty server if that is null. */
   PostgresServer(PostgresServer primary) throws IOException, InterruptedException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
     if (IS_ROOT) {
       Files.setOwner(
           directory,
@@ -138,7 +136,12 @@ final class PostgresServer implements AutoCloseable {
             .redirectOutput(log.toFile())
             .start();
     if (process.waitFor() != 0) {
-      throw new IOException(command + " failed: " + Files.readString(log));
+      Path serverLog = directory.resolve("server.log");
+      throw new IOException(
+          command
+              + " failed: "
+              + Files.readString(log)
+              + (Files.exists(serverLog) ? Files.readString(serverLog) : ""));
     }
   }
 
