@@ -3,17 +3,21 @@ package io.kinetra.node;
 import io.kinetra.api.Application;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.node.process.FreePorts;
+import io.kinetra.node.support.ResourceUnavailableException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 
 /** Real nodes in this JVM, on free loopback ports, for integration tests and benchmarks. */
 public final class EmbeddedCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration BIND_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration BIND_RETRY_DELAY = Duration.ofMillis(50);
 
   private final List<String> addresses;
   private final Application application;
@@ -50,9 +54,28 @@ public final class EmbeddedCluster implements AutoCloseable {
             .bind(addresses.get(index))
             .seeds(addresses)
             .addApplication(application);
-    KinetraNode node = customizer.apply(builder).start();
+    KinetraNode node = startWithRetries(customizer.apply(builder));
     nodes.add(node);
     return node;
+  }
+
+  /**
+   * A process that another thread is starting holds copies of this JVM's sockets until it runs its
+   * program, so a port can stay bound briefly after {@link FreePorts} or a node has closed it.
+   */
+  private static KinetraNode startWithRetries(NodeBuilder builder) throws IOException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return builder.start();
+      } catch (ResourceUnavailableException e) {
+        boolean isBindFailure = String.valueOf(e.getMessage()).startsWith("cannot bind");
+        if (!isBindFailure || System.nanoTime() - startNanos > BIND_TIMEOUT.toNanos()) {
+          throw e;
+        }
+        LockSupport.parkNanos(BIND_RETRY_DELAY.toNanos());
+      }
+    }
   }
 
   /** Starts every node, founds the cluster and waits until all are ready members of one view. */

@@ -199,12 +199,15 @@ class KinetraNodeTest {
       CompletableFuture<Outcome<String>> pending =
           node.ask(TARGET, "ignore", Duration.ofMinutes(5));
       getValue(node.ask(TARGET, "increment").join()); // So the first request has been handled.
-      assertThatThrownBy(() -> cluster.startNode(0, builder -> builder))
-          .hasMessageContaining("cannot bind");
+      // Not the cluster's startNode, which would wait for the ports.
+      NodeBuilder successorBuilder =
+          KinetraNode.builder().bind(cluster.getAddress(0)).seeds(List.of(cluster.getAddress(0)));
+      assertThatThrownBy(successorBuilder::start).hasMessageContaining("cannot bind");
       node.close();
       assertThat(pending.join()).isInstanceOf(Outcome.Unknown.class);
-      KinetraNode successor = cluster.startNode(0, builder -> builder);
-      assertThat(successor.getStatus().phase()).isEqualTo(NodePhase.JOINING);
+      try (KinetraNode successor = successorBuilder.start()) {
+        assertThat(successor.getStatus().phase()).isEqualTo(NodePhase.JOINING);
+      }
     }
   }
 
