@@ -45,6 +45,18 @@ final class PostgresServer implements AutoCloseable {
       runTool("pg_basebackup", "--no-sync", "-R", "-c", "fast", "-d", source, "-D", "data");
     }
     start();
+    if (primary == null) {
+      loadDriver();
+    }
+  }
+
+  /** On a busy machine, a JVM's first connection takes longer than a store's pool waits. */
+  private void loadDriver() throws IOException {
+    try {
+      execute();
+    } catch (SQLException e) {
+      throw new IOException("cannot connect to address=" + getAddress(), e);
+    }
   }
 
   Path getDirectory() {

@@ -282,11 +282,15 @@ class PostgresStoreTest {
     try (JdbcCheckpointStore store = JdbcCheckpointStore.open(postgres.getUrl())) {
       saveUntilNamed(store);
       try (Connection unused = beginTransaction("LOCK kinetra_checkpoint_v1")) {
-        assertThatThrownBy(() -> save(store, "a", 2))
-            .cause()
-            .hasMessageContaining("statement timeout");
+        Future<Boolean> blocked = executor.submit(() -> save(store, "a", 2));
+        waitUntil(() -> postgres.queryNumber("SELECT count(*)" + WAITING_SQL) > 0);
+        // The store's periodic probe can begin a wait of its own at any later time.
+        String startSql = "SELECT (extract(epoch FROM min(query_start)) * 1000000)::bigint";
+        long saveStartMicros = postgres.queryNumber(startSql + WAITING_SQL);
 
-        assertThat(postgres.queryNumber("SELECT count(*)" + WAITING_SQL)).isZero();
+        assertThatThrownBy(blocked::get).cause().cause().hasMessageContaining("statement timeout");
+
+        assertThat(postgres.queryNumber(startSql + WAITING_SQL)).isNotEqualTo(saveStartMicros);
       }
     }
   }
