@@ -74,6 +74,9 @@ A second model read the repairs above, and ran three more histories that 0.2.0 r
 |---|---|
 | A link is lost in the last 10 ms of a call that had waited for 2 s | Rejected again: the fault must come within the call's usual hold (`OverloadJudgeTest`) |
 | A route is set 2 s after its target's eviction | Rejected again (`OneWayCheckerTest`) |
-| In a replay, one recording begins after a recovery, and a node of a forked view enters by the view that admits it | Not repaired. The same trace can be a legitimate late join, but the replay should call it undecided |
+| In a replay, one recording begins after a recovery, and a node of a forked view enters by the view that admits it | Undecided, because the same trace can be a legitimate late join (`ReplayStrictnessTest`) |
+
+If that node's recording begins in the middle of the forked view, its generation still counts as evicted. Every period that begins while an evicted node is paused looks like that.
+Two owners that run at once are reported either way.
 
 It also found that `padded-burst-exceeds-mtu` passed without its fix, after its seed had been changed. The original seed, which fails without the fix, is back beside it.

@@ -121,7 +121,7 @@ public final class ViewHistory {
     }
     if (view.number() <= latest.number()) {
       if (isEntry) {
-        noteEarlierRemovals(nowNanos, view);
+        noteEarlierRemovals(nowNanos, node, view);
       }
       return false;
     }
@@ -211,9 +211,10 @@ public final class ViewHistory {
 
   /**
    * A replay's nodes enter with different views, in any order. A later view has removed what it
-   * lacks.
+   * lacks, unless the two are a fork. The recordings cannot exclude that for an {@code installer}
+   * that {@code older} admits, and whose removal they do not show.
    */
-  private void noteEarlierRemovals(long nowNanos, Entry older) {
+  private void noteEarlierRemovals(long nowNanos, int installer, Entry older) {
     for (int node = 0;
         isReplay
             && isExclusive
@@ -221,8 +222,16 @@ public final class ViewHistory {
             && node < installed.length;
         node++) {
       int generation = older.generations()[node];
-      if (generation != 0 && generation != latest.generations()[node]) {
-        removalTimes.putIfAbsent(toKey(node, generation), nowNanos);
+      if (generation != 0
+          && generation != latest.generations()[node]
+          && getRemovalNanos(node, generation) == Limits.NEVER) {
+        removalTimes.put(toKey(node, generation), nowNanos);
+        if (node == installer && generation == older.number()) {
+          violations.addUndecidedCheck(
+              ("node=" + node + " was admitted by view number=" + generation)
+                  + ", and the recordings do not show whether the later views descend from it;"
+                  + " replay from an earlier time");
+        }
       }
     }
   }

@@ -83,6 +83,28 @@ class ReplayStrictnessTest {
     history.assertRejectedDespite(10, "P4", "had not been evicted", history::useReplay);
   }
 
+  /** Node 4 has joined either a fork, or a view before the recovery that it installs late. */
+  @Test
+  void leavesAnAdmissionByAViewBelowTheRecordedOnesUndecided() {
+    List.of(1, 4).forEach(node -> history.removeEvents(node).process(0, node, ProcessEvent.START));
+    Member founder = history.recover(5, 0).getView().getMember(0);
+    Member peer = new Member(1, ScriptedHistory.getAddress(1), 4_098, 1, false);
+    View later = new View(4_099, 3_000, 5, List.of(founder, peer));
+    Member joiner = new Member(4, ScriptedHistory.getAddress(4), 2, 4, false);
+    View earlier = new View(2, 2_002, 5, List.of(joiner));
+    history.atNode(5.5, 1, trace -> trace.onView(toNanos(5.5), View.EMPTY, later));
+    history.atNode(6, 4, trace -> trace.onView(toNanos(6), View.EMPTY, earlier));
+    history.atNode(6, 4, trace -> trace.onLease(toNanos(6), 1, toNanos(8)));
+    ActorKey key =
+        ActorKey.of(WorkloadNames.KIND_NAME, WorkloadNames.format(ScriptedHistory.NAME_ID));
+    history.atNode(
+        7, 4, trace -> trace.onActor(toNanos(7), "kind", key, 1, 2, ActorEvent.STARTED, null));
+    history.actor(9, 0, 2, ActorEvent.STARTED).assertRejected(10, "P4", "had not been evicted");
+
+    assertThat(history.useReplay().assertAccepted(10).inconclusiveReasons())
+        .anyMatch(reason -> reason.contains("node=4 was admitted by view number=2"));
+  }
+
   @Test
   void rejectsARecoveryThatRepeatsAViewNumber() {
     View previous = history.changeView(5, ALL_NODES, ALL_NODES).getView();
