@@ -122,6 +122,15 @@ class PartialRecordingTest {
         .anyMatch(warning -> warning.contains("control loop of node 2"));
   }
 
+  /** Only its control ring has a node's verdicts on its peers, which S2 and P2 judge. */
+  @ParameterizedTest
+  @CsvSource({"75s, INCONCLUSIVE", "95s, PASS"})
+  void passesOnlyAPeriodThatAWrappedControlRingCovers(String from, Verdict expected)
+      throws IOException {
+    replayWithoutViolation(
+        copyWithoutSegments(2, "control", 0, 17), new Period(from, null), expected);
+  }
+
   @Test
   void restartBetweenTwoCollectionsIsNamedAndNotDated() throws IOException {
     Replay replay =
