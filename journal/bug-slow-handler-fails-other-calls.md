@@ -30,7 +30,11 @@ request there wait for up to 1.2 s in place of 0.2 s before they use the backup.
 
 **Open.** A callback cannot run while a serial handler has its thread, so a request of the blocked node itself can end up to one turn after its deadline (S3). The checkers excuse that
 during the fault. In `seed-76000101797` a blocked port delays two requests to the slow actor until 11 s after the fault, and 35 of 40 seeds still fail. The host cannot tell that their callers have given up,
-because a message does not carry its time in the link.
+because a message does not carry its time in the link. `seed-80000020196` has the same cause, with two turns of 343 ms.
+
+Large requests are still refused. `AdmissionGate.isSilent` admits no request to a direct link that has over 16 KiB queued and has been silent for 250 ms, because a silent peer cannot report its overload.
+A serial handler's turn looks the same. In `seed-80000010407`, each caller reaches that bound after seven or eight requests of 2,755 bytes, and refuses the rest for the remainder of a 731 ms turn.
+`slow-handler-large-requests` fails S9 in 16 of 20 seeds, and in none with 200 bytes. No fix was tried: a larger bound would queue more at an overloaded host, so the caller would have to learn which of the two it faces.
 
 **A regression of this fix.** The seed search (80000011442, now `scenarios/regressions/gap-after-endless-turn.yaml`) found 637 one-way messages unhandled. On a node that was 235 times
 slower, one turn counted as 94 s, and the gap after it deferred another actor for 75 s. Most of that came from the simulator, which reports the whole turn although the

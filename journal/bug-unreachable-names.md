@@ -65,3 +65,11 @@ preemptions that had long ended, so a leader now resets it.
 
 `available-deaf-leader-of-two` fails its own seed and 5 of 60 others, against 1 of 60 before these fixes, so it may be their regression. Repeating a joiner's entry test
 after half of the view was removed made its own seed pass, but left that rate, and was undone. [A side of two](bug-side-of-two.md) has the causes.
+
+## Pauses beside blocked data ports
+
+In search seed 80000010779, five members report their blocked data port after 6 s. The leader pauses in the middle of their eviction, and three of the five pause for 1.6 s themselves.
+After such a pause a member has no fresh quorum, so its next failed round of probes counts as a success and withdraws the report. It needs 4 s to repeat it. The first view
+evicts only two, and their names start again only once the ports are open.
+
+**Failed attempt.** Keeping the report through such a round removed the withdrawals, and lowered the failures from 8 to 3 of 20 seeds. The schedule's own seed still failed, with 11 violations in place of 2, so it was undone.
