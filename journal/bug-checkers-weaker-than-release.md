@@ -80,3 +80,11 @@ If that node's recording begins in the middle of the forked view, its generation
 Two owners that run at once are reported either way.
 
 It also found that `padded-burst-exceeds-mtu` passed without its fix, after its seed had been changed. The original seed, which fails without the fix, is back beside it.
+
+A third model-run reading found that the first two repairs only narrow their excuses, and ran two histories that 0.2.0 still rejects alone. Both are expected failures. Neither was repaired,
+because a narrower excuse could give false reports, and was not searched for those.
+
+| History | Test |
+|---|---|
+| A call begins after S9's limit, and has waited for 0.95 s when its link is lost. Any such fault in a call's first second excuses it | `OverloadJudgeTest` |
+| A route is set 2 s after its sender has installed the target's eviction, but only 0.5 s after a bystander has. The excuse ends with the last node's installation | `OneWayCheckerTest` |

@@ -518,4 +518,25 @@ class OneWayCheckerTest {
             history.atNode(
                 8, 0, trace -> trace.onRoute(toNanos(8), KEY, ScriptedHistory.getAddress(4))));
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "A route counts until the last node, not its sender, has installed the eviction",
+      withExceptions = AssertionError.class)
+  void rejectsALossIfTheRouteWasSetAfterItsSenderInstalledTheEviction() {
+    accept(3, 1);
+    View first = history.getView();
+    history.process(2, 4, ProcessEvent.CRASH).changeView(6, List.of(0, 1, 2, 3), List.of(0, 1, 2));
+    View next = history.getView();
+    history.atNode(7.5, 3, trace -> trace.onView(toNanos(7.5), first, next));
+    history.member(7.5, 3, 4, 1, 0, MemberStatus.DEAD, MemberCause.VIEW);
+
+    history.assertRejectedDespite(
+        60,
+        "S10",
+        "no node on its path had failed",
+        () ->
+            history.atNode(
+                8, 0, trace -> trace.onRoute(toNanos(8), KEY, ScriptedHistory.getAddress(4))));
+  }
 }

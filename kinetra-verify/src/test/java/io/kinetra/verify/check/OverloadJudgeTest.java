@@ -19,6 +19,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 calls one name, and node 3 or 4 is slow. */
 class OverloadJudgeTest {
@@ -350,5 +351,21 @@ class OverloadJudgeTest {
     history.actor(24.1, 2, 2, ActorEvent.STARTED);
 
     history.assertRejectedDespite(40, "S9", "beside slow nodes", () -> loseLink(19.04, 0, 2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A fault within the first second of a call excuses the wait before that fault",
+      withExceptions = AssertionError.class)
+  void rejectsALateTimeoutThatHadWaitedForAlmostASecondBeforeAFault() {
+    crashHostBesideSlowNode(14);
+    for (int index = 0; index < 60; index++) {
+      refuseThroughPrimary(10.05 + index / 10.0, 2);
+    }
+    history.endRequestThroughReplicas(
+        17.05, 19.05, sequence++, new Outcome.Unknown<>("timeout", false), List.of(2));
+    history.actor(24.1, 2, 2, ActorEvent.STARTED);
+
+    history.assertRejectedDespite(40, "S9", "beside slow nodes", () -> loseLink(18, 0, 2));
   }
 }
