@@ -8,9 +8,11 @@ import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -207,6 +209,26 @@ class SlowClientTest {
 
       assertThat(socket.getInputStream().readAllBytes().length)
           .isGreaterThan(TestApplication.LARGE_REPLY_LENGTH);
+    }
+  }
+
+  @Test
+  void stopsWithoutWaitingForAnHttpCallThatHasNoOutcome() throws Exception {
+    Config config =
+        Config.DEFAULT
+            .with(GatewayConfig.REQUEST_TIMEOUT, "10m")
+            .with(GatewayConfig.IDLE_TIMEOUT, "10m");
+    TestGateway gateway = new TestGateway(node, Gateway.builder().config(config));
+    gateway.createRoom("a");
+    try (Socket socket = gateway.connect()) {
+      // The response to the first request shows that the gateway has read the second.
+      String requests =
+          "GET /health/live HTTP/1.1\r\n\r\nPOST /v1/actors/room/a/ignore HTTP/1.1\r\n\r\n";
+      socket.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+
+      assertThat(CompletableFuture.runAsync(node::abort, task -> new Thread(task).start()))
+          .succeedsWithin(Duration.ofSeconds(40));
     }
   }
 

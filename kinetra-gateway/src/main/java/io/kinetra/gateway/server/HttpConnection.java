@@ -50,6 +50,9 @@ final class HttpConnection extends Connection<FullHttpRequest> {
   /** The path of the current request, without the actor's name. */
   private String operation = "";
 
+  /** Whether the response to the current request has begun. */
+  private boolean hasResponse;
+
   private boolean isBusy;
   private boolean isClosing;
 
@@ -137,6 +140,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
         HttpUtil.isKeepAlive(request) && request.decoderResult().isSuccess() && !isOverLimit;
     boolean needsKeepAliveHeader = !request.protocolVersion().isKeepAliveDefault();
     isBusy = true;
+    hasResponse = false;
     setTimeout(gateway.limits.idleTimeoutNanos());
     try {
       Consumer<FullHttpResponse> responder =
@@ -228,6 +232,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
 
   private void sendResponse(
       FullHttpResponse response, boolean isKeptAlive, boolean needsKeepAliveHeader) {
+    hasResponse = true;
     if (!isKeptAlive) {
       isClosing = true;
       HttpUtil.setKeepAlive(response, false);
@@ -289,6 +294,9 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     isClosing = true;
     if (!isBusy) {
       closeChannel();
+    } else if (!hasResponse && !gateway.node.isLive()) {
+      // A stopped data loop produces no outcome. One that is already queued extends the timeout.
+      setTimeout(WebSocketConnection.CLOSE_TIMEOUT_NANOS);
     }
   }
 

@@ -26,7 +26,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   /** A refusal closes a WebSocket with this number plus the refusal's HTTP status. */
   private static final int CLOSE_CODE_BASE = 4_000;
 
-  private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A client that ignores this many refusals for its rate within a second is disconnected. */
   private static final int MAX_RATE_REFUSAL_COUNT = 1_000;
