@@ -1,5 +1,6 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.api.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,11 @@ public interface DirectPort {
    * @param source the activation that made {@code output}, or null for the node
    */
   boolean releaseNow(@Nullable ActivationRecord source, Output output);
+
+  /** Returns why {@link #releaseNow} last refused a one-way message whose source was the node. */
+  default Refusal getLastNodeRefusal() {
+    return Refusal.UNAVAILABLE;
+  }
 
   /** Returns whether the node is a leased member that is not draining. */
   boolean isReady();

@@ -1,10 +1,13 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Refusal;
 import io.kinetra.core.random.SeededRandom;
 import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The scope of code that belongs to no actor, such as a gateway. It runs on the data loop's thread,
@@ -40,6 +43,18 @@ public final class NodeScope extends Scope {
     } catch (Throwable failure) {
       reportFailure(SUBJECT, failure);
     }
+  }
+
+  /** Like {@link #tell}, but returns null if {@code message} is accepted, or else the reason. */
+  public <M> @Nullable Refusal sendOneWay(ActorRef<M, ?> target, M message) {
+    checkAccess();
+    Refusal refusal = encode(target.kind().messageCodec(), message);
+    if (refusal != null) {
+      return refusal;
+    }
+    return emit(new Output.Tell(target, executor.takeEncoded(), false))
+        ? null
+        : port.getLastNodeRefusal();
   }
 
   /** Reads the clock only when asked, because no lease check precedes the node's callbacks. */

@@ -5,6 +5,8 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.NodeScope;
 import io.kinetra.gateway.auth.AccessRequest;
 import io.kinetra.gateway.auth.Authenticator;
 import io.kinetra.gateway.auth.Caller;
@@ -79,8 +81,10 @@ final class ActorCalls {
     submitTask(
         callback,
         system -> {
-          if (!system.tell(target.ref(), message)) {
-            ioThread.execute(() -> callback.accept(new Result.Refused(Reason.UNAVAILABLE)));
+          // Each task of a node runs in its NodeScope.
+          Refusal refusal = ((NodeScope) system).sendOneWay(target.ref(), message);
+          if (refusal != null) {
+            ioThread.execute(() -> callback.accept(new Result.Refused(Reason.of(refusal))));
           } else if (reportsAcceptance) {
             ioThread.execute(() -> callback.accept(Result.DONE));
           }

@@ -80,6 +80,10 @@ final class OutputDispatcher extends DataComponent {
   }
 
   final DurationHistogram requestLatencies = new DurationHistogram();
+
+  /** Why the router last refused a one-way message whose source was the node. */
+  Refusal lastNodeRefusal = Refusal.UNAVAILABLE;
+
   private final Router router;
   private final Responder responder;
   private final HostedKinds kinds;
@@ -162,8 +166,13 @@ final class OutputDispatcher extends DataComponent {
             ? router.sendOneWay(tell.target(), tell.payload(), getKey(source))
             : Refusal.UNAVAILABLE;
     observe(source, tell.target());
-    // The tell of a parallel kind has already returned true.
-    if (refusal != null && source != null && (tell.isAccepted() || source.hostedKind.isParallel)) {
+    if (refusal == null) {
+      return true;
+    }
+    if (source == null) {
+      lastNodeRefusal = refusal;
+    } else if (tell.isAccepted() || source.hostedKind.isParallel) {
+      // The tell of a parallel kind has already returned true.
       router
           .getDeadLetters()
           .drop(
@@ -171,7 +180,7 @@ final class OutputDispatcher extends DataComponent {
               tell.payload(),
               canSend ? new Outcome.Refused<>(refusal) : DeadLetters.LEASE_LOST);
     }
-    return refusal == null;
+    return false;
   }
 
   private void releaseRareOutput(@Nullable HostedActor source, Output output, boolean canSend) {

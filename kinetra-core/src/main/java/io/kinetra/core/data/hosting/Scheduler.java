@@ -253,6 +253,11 @@ public final class Scheduler extends DataComponent implements DirectPort {
   }
 
   @Override
+  public Refusal getLastNodeRefusal() {
+    return outputs.lastNodeRefusal;
+  }
+
+  @Override
   public boolean isReady() {
     return cluster.isLeased() && !cluster.isDraining();
   }
