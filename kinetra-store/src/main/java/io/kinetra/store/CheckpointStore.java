@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Each operation is atomic and thread-safe.
  *
  * <p>A store is an {@link Application}: add it to every node beside the application whose actors
- * use it.
+ * use it. The node calls the object on which {@link #configure} runs, so it bypasses a proxy that
+ * forwards that method, such as the one for Spring's {@code @Transactional}.
  */
 public interface CheckpointStore extends Application, FencedStore {
   Effect<Writer, Loaded> LOAD =

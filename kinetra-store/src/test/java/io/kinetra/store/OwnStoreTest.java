@@ -8,13 +8,43 @@ import io.kinetra.api.FencedStore;
 import io.kinetra.core.actor.ApplicationCatalog;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OwnStoreTest {
+  /** Like a proxy of Spring, it forwards each method, including the default ones. */
+  private static CheckpointStore createProxy(CheckpointStore target, List<String> methodNames) {
+    return (CheckpointStore)
+        Proxy.newProxyInstance(
+            CheckpointStore.class.getClassLoader(),
+            new Class<?>[] {CheckpointStore.class},
+            (proxy, method, arguments) -> {
+              methodNames.add(method.getName());
+              try {
+                return method.invoke(target, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+
+  @Test
+  @ExpectedToFail("The node calls the target to which the proxy has forwarded configure")
+  void callsAStoreThroughItsProxy() throws Exception {
+    List<String> methodNames = new ArrayList<>();
+    CheckpointStore proxy = createProxy(new InMemoryCheckpointStore(), methodNames);
+
+    ApplicationCatalog.of(List.of(proxy)).findStore().getStoreId();
+
+    assertThat(methodNames).contains("getStoreId");
+  }
+
   /** The fixture has only {@code load} and {@code save}, and was compiled against release 0.2.0. */
   @Test
   void refusesAStoreThatCannotTransferAClaimAtomically() throws Exception {
@@ -23,6 +53,9 @@ class OwnStoreTest {
       CheckpointStore store = (CheckpointStore) type.getConstructor().newInstance();
 
       assertThatThrownBy(() -> ApplicationCatalog.of(List.of(store)))
+          .hasMessageContaining("TwoMethodStore must implement CheckpointStore.transferAll");
+      CheckpointStore proxy = createProxy(store, new ArrayList<>());
+      assertThatThrownBy(() -> ApplicationCatalog.of(List.of(proxy)))
           .hasMessageContaining("TwoMethodStore must implement CheckpointStore.transferAll");
     }
   }
