@@ -8,6 +8,7 @@ import io.kinetra.gateway.protocol.Json;
 import io.kinetra.gateway.protocol.Payload;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.route.Route;
+import java.lang.invoke.MethodType;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -44,13 +45,19 @@ public final class ActorRoute<M, R> {
   public <B> ActorRoute<M, R> addMethod(
       String name, Class<B> bodyType, BiFunction<Caller, B, ? extends M> toMessage) {
     ObjectReader reader = Json.MAPPER.readerFor(bodyType);
+    Class<B> boxedType = toBoxedType(bodyType);
     return putMethod(
-        name, (caller, body) -> toMessage.apply(caller, bodyType.cast(body.read(reader))));
+        name, (caller, body) -> toMessage.apply(caller, boxedType.cast(body.read(reader))));
   }
 
   /** Adds a method that ignores its body. */
   public ActorRoute<M, R> addMethod(String name, Function<Caller, ? extends M> toMessage) {
     return putMethod(name, (caller, body) -> toMessage.apply(caller));
+  }
+
+  @SuppressWarnings("unchecked") // Both long.class and Long.class have the type Class<Long>.
+  private static <B> Class<B> toBoxedType(Class<B> type) {
+    return (Class<B>) MethodType.methodType(type).wrap().returnType();
   }
 
   private ActorRoute<M, R> putMethod(String name, BiFunction<Caller, Payload, M> method) {
