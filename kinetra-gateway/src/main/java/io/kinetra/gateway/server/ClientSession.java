@@ -245,8 +245,8 @@ final class ClientSession {
     watches.sendWaitingUpdates();
   }
 
-  void sendLastUpdates() {
-    watches.sendLastUpdates();
+  List<FrameWriter.UnrenderedUpdates> sendLastUpdates() {
+    return watches.sendLastUpdates();
   }
 
   void sendGatewaysIfOutdated() {

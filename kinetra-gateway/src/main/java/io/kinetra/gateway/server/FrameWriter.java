@@ -10,7 +10,10 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * long update in WebSocket fragments, so that none holds a whole copy.
  */
 final class FrameWriter {
+  /** The last messages of one watch, which take about {@code expectedLength} bytes to render. */
+  record UnrenderedUpdates(int expectedLength, Supplier<List<byte[]>> renderer) {}
+
   private static final int FINAL_TEXT_FRAME = 0x81;
   private static final int MAX_FRAME_HEADER_LENGTH = 10;
   static final int PART_LENGTH = 16 << 10;
@@ -42,6 +48,9 @@ final class FrameWriter {
   private final Queue<byte[]> deferredMessages = new ArrayDeque<>(0);
 
   private long deferredLength;
+
+  /** They wait for the {@link UpdateBudget}, and the close frame waits for them. */
+  private final Queue<UnrenderedUpdates> unrenderedUpdates = new ArrayDeque<>(0);
 
   /** The close frame, while it waits for the last update of an activation. */
   private @Nullable WebSocketFrame deferredClose;
@@ -77,6 +86,7 @@ final class FrameWriter {
     budget.releaseChannel(channel);
     unfinishedUpdates.forEach(this::releaseUpdate);
     unfinishedUpdates.clear();
+    unrenderedUpdates.clear();
     deferredMessages.clear();
     if (deferredClose != null) {
       deferredClose.release();
@@ -117,15 +127,58 @@ final class FrameWriter {
     writeOutput(frame);
   }
 
+  /**
+   * Keeps {@code updates} for the {@link #deferClose} that must follow, if the client takes parts.
+   */
+  void addLastUpdates(List<UnrenderedUpdates> updates) {
+    if (usesParts) {
+      unrenderedUpdates.addAll(updates);
+    }
+  }
+
   /** Returns whether an ended activation's messages are unfinished, and others can pass them. */
   boolean isSendingLastUpdateInParts() {
     // Only the end of an activation, and what follows it, is queued behind an unfinished update.
-    return usesParts && unfinishedUpdates.size() > 1;
+    return usesParts && (unfinishedUpdates.size() > 1 || !unrenderedUpdates.isEmpty());
   }
 
-  /** Writes {@code frame} after the unfinished updates, of which there must be at least one. */
+  /**
+   * Writes {@code frame} after the unfinished and unrendered updates, of which there must be at
+   * least one.
+   */
   void deferClose(CloseWebSocketFrame frame) {
     deferredClose = frame;
+    if (!unrenderedUpdates.isEmpty()) {
+      scheduleRendering();
+    }
+  }
+
+  private void scheduleRendering() {
+    var unused =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> ioThread.execute(this::renderLastUpdates),
+                UpdateBudget.RETRY_DELAY_MILLIS,
+                TimeUnit.MILLISECONDS);
+  }
+
+  private void renderLastUpdates() {
+    while (!unrenderedUpdates.isEmpty() && channel.isWritable()) {
+      int length = Math.max(PART_LENGTH, unrenderedUpdates.element().expectedLength());
+      if (!updateBudget.checkCapacity(length, /* isRetry= */ true)) {
+        // An empty part, because a client closes a socket that is silent.
+        writeOutput(
+            new BinaryWebSocketFrame(channel.alloc().ioBuffer(1).writeByte(UPDATE_STREAM_FLAG)));
+        break;
+      }
+      unrenderedUpdates.remove().renderer().get().forEach(this::writeUpdate);
+    }
+    if (!unrenderedUpdates.isEmpty()) {
+      scheduleRendering();
+    } else if (channel.isWritable()) {
+      continueClose();
+    }
   }
 
   /** Runs in place of {@link #handleWritable} after the close frame was passed to this writer. */
@@ -134,7 +187,7 @@ final class FrameWriter {
       handleWritable();
     }
     WebSocketFrame frame = deferredClose;
-    if (frame != null && unfinishedUpdates.isEmpty()) {
+    if (frame != null && unfinishedUpdates.isEmpty() && unrenderedUpdates.isEmpty()) {
       deferredClose = null;
       writeOutput(frame);
     }

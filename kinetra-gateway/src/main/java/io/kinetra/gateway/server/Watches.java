@@ -5,6 +5,7 @@ import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.route.Route;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -165,16 +166,33 @@ final class Watches {
 
   /**
    * Sends the waiting messages of the activations that have ended, also to a slow client, because
-   * no other gateway has their last updates.
+   * no other gateway has their last updates. Returns those that must wait for the {@link
+   * UpdateBudget}. They have passed the checks of the lease and the grant, and outlive the watches.
    */
-  void sendLastUpdates() {
+  List<FrameWriter.UnrenderedUpdates> sendLastUpdates() {
+    List<FrameWriter.UnrenderedUpdates> unsentUpdates = new ArrayList<>();
     for (Watch watch : List.copyOf(watchesByActor.values())) {
       if (watch.subscription().isEndWaiting()
           && gateway.node.isLeased()
-          && grants.isGranted(watch.target())) {
-        trySendUpdates(watch, /* isRetry= */ true);
+          && grants.isGranted(watch.target())
+          && !trySendUpdates(watch, /* isRetry= */ true)) {
+        int expectedLength = watch.subscription().estimateAllocation();
+        List<Update> updates = watch.subscription().takeUpdates();
+        unsentUpdates.add(
+            new FrameWriter.UnrenderedUpdates(
+                expectedLength, () -> renderLastUpdates(watch.target(), updates)));
       }
     }
+    return unsentUpdates;
+  }
+
+  private List<byte[]> renderLastUpdates(Target<?, ?> target, List<Update> updates) {
+    List<byte[]> messages = new ArrayList<>();
+    for (Update update : updates) {
+      messages.add(update.getMessage(caller));
+      gateway.node.noteCaller(target.ref(), update.getFencingToken(), caller.id());
+    }
+    return messages;
   }
 
   /**

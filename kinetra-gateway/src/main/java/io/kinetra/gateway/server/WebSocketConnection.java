@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,10 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   private boolean reportsTellCount;
   private long tellCount;
 
-  /** Whether the client has ever been seen to read more slowly than the gateway writes. */
+  /**
+   * Whether the client has ever read more slowly than the gateway writes, or awaits updates at the
+   * close.
+   */
   private boolean isSlow;
 
   private long closeStartNanos;
@@ -200,6 +204,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
       }
       CloseWebSocketFrame frame = new CloseWebSocketFrame(code, explanation);
       if (doUpdatesFollow) {
+        isSlow = true; // Also if it is the update budget that delays the close frame.
         writer.deferClose(frame);
       } else {
         sendFrame(frame);
@@ -256,7 +261,10 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
     if (isLeaving && (session == null || !session.hasPendingRequests())) {
       if (session != null) {
         session.sendGatewaysIfOutdated();
-        session.sendLastUpdates();
+        List<FrameWriter.UnrenderedUpdates> unsentUpdates = session.sendLastUpdates();
+        if (reportsTellCount && !isClosing) {
+          writer.addLastUpdates(unsentUpdates);
+        }
       }
       sendClose(Reason.UNAVAILABLE);
     }
