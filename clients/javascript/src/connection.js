@@ -56,6 +56,7 @@ export class Connection {
   #areRequestsEnded = false;
   #isClosed = false;
   #closesWhenIdle = false;
+  #usesCloseHandshake = false;
 
   /**
    * @param {Socket} socket
@@ -177,6 +178,16 @@ export class Connection {
   }
 
   /**
+   * Closes after the gateway has read the one-way messages, which a reset would discard.
+   *
+   * @param {string} cause
+   */
+  closeGracefully(cause) {
+    this.#usesCloseHandshake = this.#tellCount > 0;
+    this.close(cause);
+  }
+
+  /**
    * @param {string} cause
    * @param {boolean} [areRequestsRefused] Whether the pending requests were certainly not handled.
    */
@@ -186,13 +197,23 @@ export class Connection {
     }
     this.#isClosed = true;
     clearInterval(this.#heartbeat);
-    if (this.#socket.terminate) {
-      this.#socket.terminate();
-    } else {
-      this.#socket.close();
-    }
+    this.#closeSocket();
     this.#endRequests(cause, areRequestsRefused);
     this.#listener.onSocketClose();
+  }
+
+  #closeSocket() {
+    const socket = this.#socket;
+    if (!socket.terminate) {
+      socket.close();
+    } else if (this.#usesCloseHandshake) {
+      const timeoutMillis = CHECKS_PER_SILENCE_TIMEOUT * this.#checkIntervalMillis;
+      const timer = setTimeout(() => socket.terminate?.(), timeoutMillis);
+      socket.addEventListener("close", () => clearTimeout(timer));
+      socket.close();
+    } else {
+      socket.terminate();
+    }
   }
 
   /**

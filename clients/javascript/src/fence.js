@@ -69,6 +69,7 @@ export class UpdateFilter {
   /** @type {import("./types.js").Update<T> | undefined} The latest update, if it was fenced. */
   fencedUpdate;
   isLookupPending = false;
+  wasAccepted = false;
 
   /** @param {import("./types.js").WatchListener<T>} listener */
   constructor(listener) {

@@ -154,7 +154,8 @@ export class KinetraClient {
       cancel: () => {
         if (this.#filtersByActor.get(actor) === filter) {
           this.#filtersByActor.delete(actor);
-          this.#sendUntilAccepted({ op: "unwatch", actor }, () => !this.#filtersByActor.has(actor));
+          const isRequired = () => !this.#filtersByActor.has(actor);
+          this.#sendUntilAccepted({ op: "unwatch", actor }, isRequired, { wasAccepted: false });
         }
       },
     };
@@ -165,7 +166,7 @@ export class KinetraClient {
     this.#isClosed = true;
     this.#filtersByActor.clear();
     clearTimeout(this.#reconnectTimer);
-    this.#connection?.close("the client was closed");
+    this.#connection?.closeGracefully("the client was closed");
     this.#closingConnections.forEach((_, connection) => connection.close("the client was closed"));
     this.#releaseWaitingRequests();
   }
@@ -256,7 +257,7 @@ export class KinetraClient {
    */
   #sendWatch(actor, filter) {
     const isRequired = () => this.#filtersByActor.get(actor) === filter;
-    this.#sendUntilAccepted({ op: "watch", actor }, isRequired, (refusal) =>
+    this.#sendUntilAccepted({ op: "watch", actor }, isRequired, filter, (refusal) =>
       this.#endWatch(actor, refusal),
     );
   }
@@ -275,24 +276,31 @@ export class KinetraClient {
 
   /**
    * Repeats an idempotent request after transient failures, for as long as this connection lasts.
+   * For a renewal, a failure of the authorization hook is transient too, as it is for a running watch.
    *
    * @param {object} message
    * @param {() => boolean} isRequired
+   * @param {{ wasAccepted: boolean }} progress Whether any gateway has accepted the request.
    * @param {(refusal: Refused) => void} [onRefused]
    */
-  #sendUntilAccepted(message, isRequired, onRefused) {
+  #sendUntilAccepted(message, isRequired, progress, onRefused) {
     const connection = this.#readyConnection;
     connection?.sendRequest(message, this.#options.requestTimeoutMillis, (outcome) => {
+      progress.wasAccepted ||= outcome.outcome === "ok";
       if (outcome.outcome === "ok" || !isRequired()) {
         return;
       }
-      if (outcome.outcome === "refused" && !TRANSIENT_REASONS.includes(outcome.reason)) {
+      if (
+        outcome.outcome === "refused" &&
+        !TRANSIENT_REASONS.includes(outcome.reason) &&
+        !(progress.wasAccepted && outcome.reason === "internal_error")
+      ) {
         onRefused?.(outcome);
         return;
       }
       setTimeout(() => {
         if (connection === this.#readyConnection && isRequired()) {
-          this.#sendUntilAccepted(message, isRequired, onRefused);
+          this.#sendUntilAccepted(message, isRequired, progress, onRefused);
         }
       }, WATCH_RETRY_DELAY_MILLIS);
     });

@@ -483,3 +483,36 @@ test("sends and receives integers beyond 2^53 exactly", async (context) => {
     assert.deepEqual(result.outcome === "ok" && result.value, body);
   }
 });
+
+test("repeats only the renewal of a watch whose authorization hook has failed", async (context) => {
+  const { first, second, client } = await startFixture(context);
+  const failure = { outcome: "refused", reason: "internal_error", message: "" };
+  /** @type {string[]} */
+  const endedActors = [];
+  for (const actor of ["match/a", "match/b"]) {
+    client.watch(actor, { onUpdate: () => {}, onRefused: () => endedActors.push(actor) });
+  }
+  first.sendResult(await first.takeRequest(), { outcome: "ok" });
+  first.sendResult(await first.takeRequest(), failure);
+  await waitUntil(() => endedActors.length > 0);
+
+  first.stop();
+  second.sendResult(await second.takeRequest(), failure);
+  await waitUntil(() => second.requests.length > 0 || endedActors.length > 1);
+
+  assert.deepEqual(endedActors, ["match/b"]);
+});
+
+test("closes with a handshake, so that no reset discards its one-way messages", async (context) => {
+  const { first, client } = await startFixture(context);
+  await waitUntil(() => client.isConnected);
+  const [socket] = first.server.clients;
+  const closing = once(/** @type {WebSocket} */ (socket), "close");
+
+  client.tell("match/a", "steer", 1);
+  client.close();
+
+  const [code] = await closing;
+  assert.equal(code, 1005, "the code of a close frame without a status");
+  assert.equal(first.requests.length, 1);
+});

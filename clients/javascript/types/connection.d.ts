@@ -50,6 +50,12 @@ export declare class Connection {
     /** Closes once every pending request has its result. */
     closeWhenIdle(): void;
     /**
+     * Closes after the gateway has read the one-way messages, which a reset would discard.
+     *
+     * @param {string} cause
+     */
+    closeGracefully(cause: string): void;
+    /**
      * @param {string} cause
      * @param {boolean} [areRequestsRefused] Whether the pending requests were certainly not handled.
      */

@@ -40,6 +40,7 @@ export declare class UpdateFilter<T> {
     /** @type {import("./types.js").Update<T> | undefined} The latest update, if it was fenced. */
     fencedUpdate: import("./types.js").Update<T> | undefined;
     isLookupPending: boolean;
+    wasAccepted: boolean;
     /** @param {import("./types.js").WatchListener<T>} listener */
     constructor(listener: import("./types.js").WatchListener<T>);
     /**

@@ -249,4 +249,18 @@ class HttpApiTest {
                     + "GET /health/live HTTP/1.0\r\n\r\n"))
         .endsWith("ok\n");
   }
+
+  @Test
+  void answersAClientThatHasShutDownItsOutput() throws Exception {
+    try (Socket socket = gateway.connect()) {
+      String call = "POST /v1/actors/room/a/name HTTP/1.1\r\n\r\n";
+      String requests =
+          "POST /v1/actors/room/a/delay HTTP/1.1\r\n\r\n" + call + call.substring(0, 9);
+      socket.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
+      socket.shutdownOutput();
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 200", "\"value\":\"a\"");
+    }
+  }
 }

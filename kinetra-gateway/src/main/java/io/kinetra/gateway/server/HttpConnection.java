@@ -4,9 +4,14 @@ import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -61,6 +66,28 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     api = new HttpApi(gateway, calls, ioThread);
     this.isMonitoringPort = isMonitoringPort;
     isOverLimit = ConnectionLimit.isOverLimit(channel);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    super.handlerAdded(context);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+  }
+
+  /** A client that has shut down its output still gets the responses to its complete requests. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof ChannelInputShutdownEvent)) {
+      context.fireUserEventTriggered(event);
+    } else if (isBusy) {
+      waitingRequests.add(this::closeAfterResponses);
+    } else {
+      closeAfterResponses();
+    }
+  }
+
+  private void closeAfterResponses() {
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
   }
 
   /** Returns the handler that precedes this one, and answers an oversized body in JSON. */
@@ -228,6 +255,10 @@ final class HttpConnection extends Connection<FullHttpRequest> {
             new WebSocketFrameAggregator(gateway.limits.maxRequestSize()),
             new WebSocketConnection(gateway, channel))
         .remove(this);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+    if (channel instanceof DuplexChannel duplex && duplex.isInputShutdown()) {
+      closeChannel();
+    }
   }
 
   private void sendResponse(
