@@ -168,6 +168,38 @@ class ActorComparisonTest {
         .isEqualTo(expected);
   }
 
+  private static Application createThrower(String text) {
+    ActorKind<Long, Tiles> kind =
+        ActorKind.<Long, Tiles>of(
+                "world",
+                Codecs.LONG,
+                CODEC,
+                () ->
+                    (context, amount, reply) -> {
+                      throw new IllegalStateException(text + " of " + new Object());
+                    })
+            .withActivationOnDemand();
+    return builder ->
+        builder
+            .addKind(kind)
+            .addStartTask(
+                system ->
+                    system.schedule(
+                        Duration.ofSeconds(1), () -> system.tell(kind.getRef("w"), 1L)));
+  }
+
+  @Test
+  void anotherExceptionOfTheRecordedClassIsInconclusive() throws IOException {
+    Recordings.record(directory, SCENARIO, createThrower("negative stock"));
+    assertThat(replay(directory, createThrower("negative stock"), Period.WHOLE).getVerdict())
+        .isEqualTo(Verdict.PASS);
+
+    ActorReport report = replay(directory, createThrower("missing price"), Period.WHOLE);
+
+    assertThat(report.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(report.toText()).contains("negative stock", "missing price");
+  }
+
   private void deleteBuildIds() throws IOException {
     for (Path path : FileTrees.listFiles(directory)) {
       if (path.toString().endsWith(".krec")) {

@@ -3,6 +3,7 @@ package io.kinetra.recording.actor;
 import io.kinetra.core.actor.FailureText;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The text of an exception from application code, for a recording or a log. */
 public final class StackTraces {
@@ -24,5 +25,20 @@ public final class StackTraces {
       FailureText.listFrames(failure).forEach(frame -> text.append("\n\tat " + frame));
     }
     return text.getBuffer().substring(0, Math.min(MAX_LENGTH, text.getBuffer().length()));
+  }
+
+  /**
+   * Returns the message and the throwing method in a result of {@link #format}, or null if it has
+   * no frame. Identity hashes and the numbers of lambdas, which vary, are left out.
+   */
+  public static @Nullable String findOrigin(String trace) {
+    int frameStart = trace.indexOf("\n\tat ");
+    int frameEnd = frameStart < 0 ? -1 : trace.indexOf('(', frameStart);
+    return frameEnd < 0
+        ? null
+        : trace
+            .substring(0, frameEnd)
+            .replaceAll("@\\p{XDigit}+|\\$\\d+", "")
+            .replaceAll("\\s+at (\\S*/)?", " at ");
   }
 }

@@ -13,6 +13,7 @@ import io.kinetra.recording.actor.Handles;
 import io.kinetra.recording.actor.RecordType;
 import io.kinetra.recording.actor.RecordedInput;
 import io.kinetra.recording.actor.RecordedOutput;
+import io.kinetra.recording.actor.StackTraces;
 import io.kinetra.replay.merge.Interval;
 import io.kinetra.trace.ActorStep;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ final class ActivationReplayer {
   private long wallOffsetNanos;
   private long shownCount;
   private boolean hasBuildDifference;
+  private boolean hasExceptionDifference;
   private boolean hasLibraryCall;
 
   ActivationReplayer(Context context, @Nullable ActorKind<?, ?> kind, ActivationHeader header) {
@@ -313,9 +315,25 @@ final class ActivationReplayer {
             && !tryExplainByBuild(recorded, replayed, difference)) {
           return difference.text();
         }
+      } else if (recorded.type() == RecordedOutput.Type.EXCEPTION && isInPeriod()) {
+        compareExceptions(recorded.detail(), replayed.detail());
       }
     }
     return "";
+  }
+
+  /** Exceptions of one class have the same effect on the node, but may have different causes. */
+  private void compareExceptions(String recordedTrace, String replayedTrace) {
+    String recorded = StackTraces.findOrigin(recordedTrace);
+    // The JVM omits the message and the frames of an exception that compiled code throws often.
+    if (recorded != null && !recorded.equals(StackTraces.findOrigin(replayedTrace))) {
+      result.addUncompared(
+          "An exception has the recorded class, but another message or method, so it may not be the recorded one.");
+      if (!hasExceptionDifference) {
+        hasExceptionDifference = true;
+        result.notes.add("Step #" + (inputCount - 1) + ", the recorded exception: " + recorded);
+      }
+    }
   }
 
   /** The store library runs inside the actor, so that another build of it may make other calls. */

@@ -1,0 +1,23 @@
+# `replay --app` passed another exception of the same class
+
+**Found by** an independent model-run test of the operator's tools.
+
+## Symptom
+
+The recorded exception was "stock is negative", and the replayed jar threw "price is missing" from another method. The replay printed PASS, and showed only the latter.
+
+## Cause
+
+Only the classes were compared.
+
+## Fix
+
+Another message or throwing method is inconclusive, and a note shows the recorded one. Identity hashes and the numbers of lambdas are ignored. The texts of `reply.fail` and `reply.refuse` are not recorded, and so not compared.
+
+## Test
+
+`ActorComparisonTest.anotherExceptionOfTheRecordedClassIsInconclusive`.
+
+## Cost
+
+A message with a time or a random value from outside the context makes its replay inconclusive.
