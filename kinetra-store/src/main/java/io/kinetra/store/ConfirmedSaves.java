@@ -76,7 +76,9 @@ final class ConfirmedSaves {
     long markedCount = marker.readCount(dialect, connection);
     boolean hasAllMarkers = markedCount >= marker.confirmedCount;
     boolean isComplete =
-        (markedCount == 0 || markedCount >= requiredMarkedCount) // A marker can expire.
+        (markedCount >= requiredMarkedCount
+                || (markedCount == 0
+                    && (isSameOrigin || !marker.isRowExpected(dialect, connection))))
             && areAllStored(listSaves(0, markedCount), dialect, connection, true)
             && areAllStored(
                 listSaves(markedCount, Long.MAX_VALUE),
@@ -116,8 +118,10 @@ final class ConfirmedSaves {
     return true;
   }
 
-  synchronized List<Save> listSaves() {
-    return List.copyOf(savesByIndex.values());
+  /** Returns what a successor of this process, {@code name}, must check. */
+  synchronized StoppedWriters.Entry createEntry(String name) {
+    return new StoppedWriters.Entry(
+        name, List.copyOf(savesByIndex.values()), requiredMarkedCount, marker.getConfirmedKind());
   }
 
   private synchronized List<Save> listSaves(long fromIndex, long toIndex) {

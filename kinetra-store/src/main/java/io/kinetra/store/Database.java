@@ -214,8 +214,7 @@ final class Database implements Service, AutoCloseable {
     WriterRegistration registration = verifier.registration;
     // An outage may have discarded the pool.
     if (registration.isActive() && (dataSource == null || !tryRemoveRegistration(dataSource))) {
-      registration.stoppedWriters.addEntry(
-          new StoppedWriters.Entry(registration.name, verifier.confirmedSaves.listSaves()));
+      registration.stoppedWriters.addEntry(verifier.confirmedSaves.createEntry(registration.name));
     }
     registration.stoppedWriters.directory = null;
     if (dataSource instanceof SqlitePool pool) {

@@ -22,7 +22,10 @@ final class StoppedWriters {
   private static final Logger LOGGER = LoggerFactory.getLogger(JdbcCheckpointStore.class);
   private static final String FILE_PREFIX = "store_writer_";
 
-  record Entry(String name, List<ConfirmedSaves.Save> saves) {}
+  /**
+   * The {@link SaveMarker} of {@code markerKind} must have {@code markedCount}, unless that is 0.
+   */
+  record Entry(String name, List<ConfirmedSaves.Save> saves, long markedCount, String markerKind) {}
 
   private static final Codec<Entry> CODEC = Codecs.forType(Entry.class);
 
@@ -59,8 +62,11 @@ final class StoppedWriters {
       throws SQLException {
     try {
       Entry entry = Codecs.fromBytes(CODEC, Files.readAllBytes(file));
-      if (ConfirmedSaves.areAllStored(
-          entry.saves(), dialect, connection, /* mayBePurged= */ false)) {
+      if ((entry.markedCount() == 0
+              || SaveMarker.readCountOf(dialect, connection, entry.markerKind())
+                  >= entry.markedCount())
+          && ConfirmedSaves.areAllStored(
+              entry.saves(), dialect, connection, /* mayBePurged= */ false)) {
         WriterRegistration.removeRowsOf(dialect, connection, entry.name());
         hasVerifiedEntry = true;
         Files.delete(file);

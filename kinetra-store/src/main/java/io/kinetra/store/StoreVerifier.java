@@ -4,7 +4,9 @@ import io.kinetra.store.SqlDialect.Identity;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,10 @@ final class StoreVerifier {
 
   final ConfirmedSaves confirmedSaves = new ConfirmedSaves();
   final WriterRegistration registration = new WriterRegistration();
+
+  /** The servers that had the mark since the last verification. Any other must have the saves. */
+  private final Set<String> markedOrigins = new HashSet<>();
+
   private volatile @Nullable Verified verified;
   private volatile long clusterStoreId;
 
@@ -102,18 +108,22 @@ final class StoreVerifier {
   private void checkRollback(SqlDialect dialect, Connection connection, Identity identity)
       throws SQLException {
     if (!identity.isRolledBack()) {
+      if (markedOrigins.contains(identity.origin())) {
+        // The operator who removed the mark has accepted the loss.
+        confirmedSaves.clearSaves();
+      }
       Verified previous = verified;
       boolean isSameOrigin =
           previous != null && previous.identity().origin().equals(identity.origin());
       if (confirmedSaves.checkSaves(dialect, connection, isSameOrigin)) {
+        markedOrigins.clear();
         return;
       }
       SqlDialect guarded = dialect.withIdentity(identity);
       guarded.executeDurably(connection, MARK_ROLLBACK_SQL);
       WriterRegistration.removeEarlierRows(guarded, connection, identity.timeline());
     }
-    // The mark now stands for these saves, and the operator who removes it accepts their loss.
-    confirmedSaves.clearSaves();
+    markedOrigins.add(identity.origin());
     throw new SQLException(
         "the database failed over to an asynchronous standby, or was restored while nodes ran;"
             + " bring back the server that has the saves, or accept their loss with:"

@@ -274,4 +274,56 @@ class StoreRollbackTest {
 
     assertThat(describeLoad(writer)).contains("has lost confirmed saves");
   }
+
+  @Test
+  void detectsTheLossAgainOnASecondStandby() throws Exception {
+    try (PostgresServer second = new PostgresServer(primary);
+        JdbcCheckpointStore store =
+            JdbcCheckpointStore.open(url.replace("//", "//" + second.getAddress() + ","))) {
+      store.getHighestToken();
+      second.crash();
+      loseTheSecondSave(store);
+      assertThat(describeLoad(store)).contains("has lost confirmed saves");
+
+      standby.crash();
+      second.start();
+      second.promote();
+
+      assertThat(describeLoad(store)).contains("has lost confirmed saves");
+    }
+  }
+
+  private void loseASaveBehindDeletions(JdbcCheckpointStore store) throws Exception {
+    store.getHighestToken();
+    stopStandby();
+    save(store, "a", 2);
+    save(store, "a", 3);
+    waitForMarker(primary, 2);
+    for (int index = 0; index < 70; index++) {
+      store.save(new CheckpointStore.Write(new Writer("test", "brief" + index, 1), 1, null));
+    }
+    failOver();
+  }
+
+  @Test
+  void detectsALostSaveBehindDeletionsOnAStandbyWithoutAMarker() throws Exception {
+    loseASaveBehindDeletions(writer);
+
+    assertThat(describeLoad(writer)).contains("has lost confirmed saves");
+  }
+
+  @Test
+  void detectsSuchALossOfAStoppedWriter(@TempDir Path directory) throws Exception {
+    NodeEnvironment node = new NodeEnvironment(directory, true, () -> 1);
+    try (JdbcCheckpointStore before = JdbcCheckpointStore.open(primary.getUrl());
+        JdbcCheckpointStore after = JdbcCheckpointStore.open(standby.getUrl())) {
+      getService(before).start(node);
+      loseASaveBehindDeletions(before);
+
+      getService(before).stop(node);
+      getService(after).start(node);
+
+      assertThat(describeLoad(after)).contains("may lack saves");
+    }
+  }
 }

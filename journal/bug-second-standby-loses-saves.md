@@ -1,0 +1,23 @@
+# A second server without the lost saves was accepted
+
+**Found by** an independent model-run test of the operator's tools.
+
+## Symptom
+
+After a detected loss, the operator promoted a second standby that also lacked the saves. All nodes became ready, and 30 of 30 wallets answered with older states.
+
+## Cause
+
+A node forgot its saves as soon as it saw the mark, which is on one server only.
+
+## Fix
+
+It forgets them only when it sees a marked server without the mark, which is the operator's acceptance.
+
+## Test
+
+`StoreRollbackTest.detectsTheLossAgainOnASecondStandby`.
+
+## Cost
+
+If the database fails over again before a node has seen the acceptance, the operator must repeat it.
