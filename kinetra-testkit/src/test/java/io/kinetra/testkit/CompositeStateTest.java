@@ -18,8 +18,8 @@ import java.util.Base64;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A moved state that consists of more than one value visits another release. */
@@ -216,9 +216,11 @@ class CompositeStateTest {
     private static final byte[] LOG = Codecs.toBytes(SWAPPED, new SwappedPurse(1, 1));
 
     private final boolean isFallback;
+    private final boolean hasKnownLayout;
     private NewPurse purse = new NewPurse(0, 0);
 
-    Collector(boolean isFallback) {
+    Collector(boolean isFallback, boolean hasKnownLayout) {
+      this.hasKnownLayout = hasKnownLayout;
       this.isFallback = isFallback;
     }
 
@@ -233,7 +235,12 @@ class CompositeStateTest {
     public byte[] saveState() {
       WireWriter writer = new WireWriter();
       PURSE.encode(purse, writer);
-      return Base64.getEncoder().encode(writer.writeRawBytes(LOG, 0, LOG.length).toByteArray());
+      writer.writeRawBytes(LOG, 0, LOG.length);
+      if (!hasKnownLayout) {
+        return Base64.getEncoder().encode(writer.toByteArray());
+      }
+      Codecs.forType(NewHeader.class).encode(new NewHeader(new byte[0], "", 0), writer);
+      return writer.toByteArray();
     }
 
     @Override
@@ -241,7 +248,7 @@ class CompositeStateTest {
       if (text.length < 16) { // So that no probe finds a layout.
         throw new IllegalArgumentException("the state has length=" + text.length);
       }
-      byte[] bytes = Base64.getDecoder().decode(text);
+      byte[] bytes = hasKnownLayout ? text : Base64.getDecoder().decode(text);
       if (isFallback) {
         catchThrowable(() -> Codecs.forType(NewHeader.class).decode(new WireReader().wrap(bytes)));
       }
@@ -254,10 +261,14 @@ class CompositeStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restoresAValueWhoseBytesAnotherCodecReadsToo(boolean isFallback) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void restoresAValueWhoseBytesAnotherCodecReadsToo(boolean isFallback, boolean hasKnownLayout) {
     kind =
-        ActorKind.of("player", Codecs.STRING, Codecs.STRING, () -> new Collector(isFallback))
+        ActorKind.of(
+                "player",
+                Codecs.STRING,
+                Codecs.STRING,
+                () -> new Collector(isFallback, hasKnownLayout))
             .withActivationOnDemand();
     cluster = SimulatedCluster.builder(1, 2).addApplication(app -> app.addKind(kind)).start();
     cluster.runUntilConverged(Duration.ofSeconds(10));

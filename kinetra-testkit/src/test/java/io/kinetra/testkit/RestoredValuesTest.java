@@ -2,14 +2,20 @@ package io.kinetra.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.config.JvmCodecSupport;
 import io.kinetra.core.codec.RecordTracker;
 import io.kinetra.core.codec.SavedState;
+import io.kinetra.core.codec.Schema;
+import io.kinetra.core.codec.SchemaComparison;
+import io.kinetra.core.codec.SchemaPool;
 import io.kinetra.core.codec.StateRestorer;
+import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -21,6 +27,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -35,6 +43,7 @@ class RestoredValuesTest {
   private static final Codec<NewTile> NEW_CODEC = Codecs.forType(NewTile.class);
 
   private final List<OldTile> tiles = new ArrayList<>();
+  private final SchemaPool schemaPool = new SchemaPool();
   private StateRestorer restorer;
 
   private static <T> byte[] encodeAll(Codec<T> codec, List<T> values) {
@@ -57,7 +66,7 @@ class RestoredValuesTest {
     SavedState saved =
         SavedState.saveState(
             () -> encodeAll(NEW_CODEC, sent), null, null, JvmCodecSupport.INSTANCE);
-    restorer = StateRestorer.createForDescriptions(saved.getDescriptions());
+    restorer = StateRestorer.createForDescriptions(saved.getDescriptions(), schemaPool);
     restorer.restoreState(
         saved.getState(),
         bytes -> tiles.addAll(decodeAll(OLD_CODEC, bytes)),
@@ -85,6 +94,10 @@ class RestoredValuesTest {
       for (Map.Entry<?, ?> entry : map.entrySet()) {
         addReachableObjects(entry.getKey(), objects);
         addReachableObjects(entry.getValue(), objects);
+      }
+    } else if (object instanceof List<?> list) {
+      for (Object element : list) {
+        addReachableObjects(element, objects);
       }
     } else if (object.getClass().getPackage() == StateRestorer.class.getPackage()) {
       for (Field field : object.getClass().getDeclaredFields()) {
@@ -148,5 +161,103 @@ class RestoredValuesTest {
     tiles.set(1, new OldTile(1));
 
     assertThat(saveTiles()).isEqualTo(sent);
+  }
+
+  @Test
+  void sharesTheSchemasOfAnUndecodedStateBetweenActors() throws IllegalAccessException {
+    SavedState saved =
+        SavedState.saveState(
+            () -> Codecs.toBytes(NEW_CODEC, new NewTile(1, 2)),
+            null,
+            null,
+            JvmCodecSupport.INSTANCE);
+    List<Set<Object>> retainedObjects = new ArrayList<>();
+    for (int actorIndex = 0; actorIndex < 2; actorIndex++) {
+      restorer = StateRestorer.createForDescriptions(saved.getDescriptions(), schemaPool);
+      restorer.restoreState(saved.getState(), bytes -> {}, JvmCodecSupport.INSTANCE);
+      retainedObjects.add(findRetainedObjects());
+    }
+
+    retainedObjects.get(1).removeIf(retainedObjects.get(0)::contains);
+    assertThat(retainedObjects.get(1).stream().filter(byte[].class::isInstance))
+        .allMatch(bytes -> ((byte[]) bytes).length == 0);
+  }
+
+  record OldBoard(List<OldTile> tiles) {}
+
+  record NewBoard(List<NewTile> tiles) {}
+
+  /** Returns the bytes that this thread allocates in a restore of {@code value} as {@code type}. */
+  private <T> long measureRestore(Class<T> sentType, T value, Class<?> type) {
+    Codec<T> sentCodec = Codecs.forType(sentType);
+    Codec<?> codec = Codecs.forType(type);
+    SavedState saved =
+        SavedState.saveState(
+            () -> Codecs.toBytes(sentCodec, value), null, null, JvmCodecSupport.INSTANCE);
+    restorer = StateRestorer.createForDescriptions(saved.getDescriptions(), schemaPool);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startByteCount = threads.getCurrentThreadAllocatedBytes();
+    restorer.restoreState(
+        saved.getState(), bytes -> Codecs.fromBytes(codec, bytes), JvmCodecSupport.INSTANCE);
+    return threads.getCurrentThreadAllocatedBytes() - startByteCount;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresALongListOfAnotherReleaseWithoutACostForEachElement(boolean isRollback) {
+    int tileCount = 200_000;
+    IntStream indexes = IntStream.range(0, tileCount);
+    long byteCount =
+        isRollback
+            ? measureRestore(
+                NewBoard.class,
+                new NewBoard(indexes.mapToObj(x -> new NewTile(x, 1)).toList()),
+                OldBoard.class)
+            : measureRestore(
+                OldBoard.class,
+                new OldBoard(indexes.mapToObj(OldTile::new).toList()),
+                NewBoard.class);
+
+    assertThat(byteCount / tileCount).as("allocated bytes per tile").isLessThan(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F25: the elements of a wrapped value of over 256 KiB lose their appended components",
+      withExceptions = AssertionError.class)
+  void keepsTheComponentsOfAnyNumberOfElements() {
+    List<NewTile> sent = IntStream.range(0, 50_000).mapToObj(x -> new NewTile(x, 1)).toList();
+    measureRestore(NewBoard.class, new NewBoard(sent), OldBoard.class);
+
+    assertThat(restorer.isNeededForSave()).isTrue();
+  }
+
+  @Test
+  void tracksNoLongListOfAKnownLayout() throws IllegalAccessException {
+    Codec<NewBoard> sentCodec = Codecs.forType(NewBoard.class);
+    Codec<OldBoard> codec = Codecs.forType(OldBoard.class);
+    List<NewTile> sent = IntStream.range(0, 1_000).mapToObj(x -> new NewTile(x, 1)).toList();
+    byte[] state = Codecs.toBytes(sentCodec, new NewBoard(sent));
+    Schema schema = ((Schema.Provider) codec).getSchema();
+    UnknownComponents components =
+        UnknownComponents.extract(state, ((Schema.Provider) sentCodec).getSchema(), schema);
+    restorer = StateRestorer.createForLayout(schema.toBytes(), components, new byte[0], schemaPool);
+
+    restorer.restoreState(state, bytes -> Codecs.fromBytes(codec, bytes), JvmCodecSupport.INSTANCE);
+
+    assertThat(findRetainedObjects().stream().anyMatch(RecordTracker.class::isInstance)).isFalse();
+  }
+
+  @Test
+  void comparesTwoSchemasOnceForAllActors() throws IllegalAccessException {
+    List<Object> comparisons = new ArrayList<>();
+    for (int actorIndex = 0; actorIndex < 2; actorIndex++) {
+      restoreTiles(1);
+      findRetainedObjects().stream()
+          .filter(SchemaComparison.class::isInstance)
+          .forEach(comparisons::add);
+    }
+
+    assertThat(comparisons).hasSize(2).containsOnly(comparisons.get(0));
   }
 }

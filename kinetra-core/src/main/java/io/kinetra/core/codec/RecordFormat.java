@@ -39,7 +39,8 @@ final class RecordFormat implements ValueFormat {
     } catch (MalformedMessageException | OutOfMemoryError failure) {
       throw failure;
     } catch (Throwable failure) {
-      throw new MalformedMessageException(TYPE_NAME + " rejected its components: " + failure);
+      throw new MalformedMessageException(
+          TYPE_NAME + " rejected its components: " + failure, failure);
     } finally {
       reader.leave(outerLimit);
     }

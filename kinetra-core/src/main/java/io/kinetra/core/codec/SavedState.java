@@ -65,7 +65,7 @@ public final class SavedState extends CodecInterceptor {
       return saved;
     } else if (saved.types.isEmpty()
         && ValueDescription.computeHash(state, 0, state.length) == restorer.stateHash) {
-      saved.descriptions = restorer.encodedDescriptions;
+      saved.descriptions = restorer.encodeDescriptions();
       saved.isForwarded = true;
     } else if (restorer.hasTrackedValues()) {
       saved.state = state.clone(); // The callback may reuse its array.

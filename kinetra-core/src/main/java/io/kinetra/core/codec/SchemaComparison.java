@@ -3,18 +3,27 @@ package io.kinetra.core.codec;
 import io.kinetra.core.codec.Schema.Kind;
 import io.kinetra.core.codec.Schema.Member;
 import io.kinetra.core.codec.Schema.Node;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the schema that wrote values with the one that reads them, type by type. */
 public final class SchemaComparison {
   private static final int NO_NODE = -1;
 
+  /** Whether a record of the writer has components that the reader lacks. */
+  boolean hasUnknownComponents;
+
+  /** Whether such a record is within a key, or an element of a list or set. */
+  boolean hasUnknownElementComponents;
+
   private final Schema writer;
-  private final Schema reader;
+  final Schema reader;
   private final List<Node> mergedNodes = new ArrayList<>();
   private final Long2IntOpenHashMap mergedIndexes = new Long2IntOpenHashMap();
   private final List<String> conflicts = new ArrayList<>();
@@ -96,12 +105,16 @@ public final class SchemaComparison {
 
   private void mergeMembers(
       Node written, Node read, List<Member> members, String path, boolean isElement) {
-    List<Member> unknownMembers = new ArrayList<>(written.members());
+    Set<Member> unknownMembers = new ObjectLinkedOpenHashSet<>(written.members());
+    Int2ObjectOpenHashMap<Member> alternativesByTag = new Int2ObjectOpenHashMap<>(0);
+    if (read.kind() == Kind.CHOICE) {
+      written.members().forEach(member -> alternativesByTag.putIfAbsent(member.getTag(), member));
+    }
     for (Member member : read.members()) {
       int position = members.size();
       Member counterpart =
           read.kind() == Kind.CHOICE
-              ? written.findAlternative(member.getTag())
+              ? alternativesByTag.get(member.getTag())
               : position < written.members().size() ? written.members().get(position) : null;
       unknownMembers.remove(counterpart);
       members.add(
@@ -121,6 +134,8 @@ public final class SchemaComparison {
         continue;
       }
       members.add(copyMember(member, true));
+      hasUnknownComponents = true;
+      hasUnknownElementComponents |= isElement;
       if (isElement) {
         restrictions.add(extendPath(path, member) + " cannot be kept by the reader's rewrite");
       }

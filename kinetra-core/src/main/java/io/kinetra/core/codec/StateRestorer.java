@@ -1,6 +1,7 @@
 package io.kinetra.core.codec;
 
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -22,6 +23,12 @@ public final class StateRestorer extends CodecInterceptor {
   /** Each tracked value costs heap, and time within one turn of a move. */
   private static final int MAX_TRACKED_VALUE_COUNT = 4_096;
 
+  /** The limit for a value whose elements are tracked one by one. */
+  private static final int MAX_ELEMENT_TRACKING_LENGTH = 256 << 10;
+
+  /** Beyond this, the elements of a known layout are found by their content, at half the heap. */
+  private static final int MAX_TRACKED_ELEMENT_COUNT = 256;
+
   /** What is known about the values of one codec. */
   static final class DecodedType {
     /** Null until the sender's type is identified. */
@@ -30,6 +37,10 @@ public final class StateRestorer extends CodecInterceptor {
     /** Whether {@link #sentSchema} leaves out the components of a conflicting release. */
     boolean isTruncated;
 
+    /** See {@link SchemaComparison#hasUnknownComponents}. */
+    boolean hasUnknownComponents;
+
+    boolean hasUnknownElementComponents;
     int valueCount;
 
     /** The tracker of the first value that has unknown components. */
@@ -59,10 +70,13 @@ public final class StateRestorer extends CodecInterceptor {
   /** The encoded schema of a known layout, whose values need no description; or no bytes. */
   final byte[] layoutSchema;
 
-  final byte[] encodedDescriptions;
   @Nullable RecordTracker layoutTracker;
   long stateHash;
-  private final List<ValueDescription> descriptions;
+  private final List<ValueDescription> descriptions = new ArrayList<>(1);
+
+  /** The schemas of {@link #descriptions}. An actor can keep its restorer for life. */
+  private final List<SchemaPool.Entry> sharedSchemas = new ArrayList<>(2);
+
   private final Map<byte[], DecodedType> types = new TreeMap<>(Arrays::compare);
   private @Nullable CodecSupport support;
 
@@ -72,14 +86,41 @@ public final class StateRestorer extends CodecInterceptor {
   /** The described values for which a codec of a compatible type has run. */
   private final BitSet matchedIndexes = new BitSet(0);
 
+  private boolean isLayoutMatched;
+
   private StateRestorer(
       byte[] layoutSchema,
       @Nullable UnknownComponents layoutComponents,
-      byte[] encodedDescriptions) {
+      byte[] encodedDescriptions,
+      SchemaPool pool) {
     this.layoutSchema = layoutSchema;
     this.layoutComponents = layoutComponents;
-    this.encodedDescriptions = encodedDescriptions;
-    descriptions = ValueDescription.decodeAll(encodedDescriptions);
+    for (ValueDescription sent : ValueDescription.decodeAll(encodedDescriptions)) {
+      descriptions.add(
+          new ValueDescription(
+              sent.length(),
+              sent.headHash(),
+              sent.hash(),
+              shareSchema(sent.schema(), pool),
+              shareSchema(sent.senderSchema(), pool)));
+    }
+  }
+
+  private byte[] shareSchema(byte[] bytes, SchemaPool pool) {
+    SchemaPool.Entry entry = pool.intern(bytes);
+    sharedSchemas.add(entry);
+    return entry.bytes;
+  }
+
+  private SchemaPool.Entry findSchema(byte[] bytes) {
+    return sharedSchemas.stream()
+        .filter(entry -> Arrays.equals(entry.bytes, bytes))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  byte[] encodeDescriptions() {
+    return ValueDescription.encodeAll(descriptions);
   }
 
   /**
@@ -87,13 +128,13 @@ public final class StateRestorer extends CodecInterceptor {
    * components}. {@code descriptions} has no bytes unless the state has values of other types.
    */
   public static StateRestorer createForLayout(
-      byte[] schema, @Nullable UnknownComponents components, byte[] descriptions) {
-    return new StateRestorer(schema, components, descriptions);
+      byte[] schema, @Nullable UnknownComponents components, byte[] descriptions, SchemaPool pool) {
+    return new StateRestorer(schema, components, descriptions, pool);
   }
 
   /** Returns the restorer of a state that came with {@link SavedState#getDescriptions}. */
-  public static StateRestorer createForDescriptions(byte[] descriptions) {
-    return new StateRestorer(new byte[0], null, descriptions);
+  public static StateRestorer createForDescriptions(byte[] descriptions, SchemaPool pool) {
+    return new StateRestorer(new byte[0], null, descriptions, pool);
   }
 
   /**
@@ -156,7 +197,8 @@ public final class StateRestorer extends CodecInterceptor {
     IdentityMaps maps = Objects.requireNonNull(support);
     if (descriptions.isEmpty() || Arrays.equals(layoutSchema, codec.getEncodedSchema())) {
       Object value = readValue(codec, reader);
-      if (layoutTracker == null) {
+      matchLayout(codec);
+      if (layoutTracker == null && !hasManyElementTails(layoutComponents)) {
         layoutTracker = RecordTracker.create(layoutComponents, codec, value, maps);
       }
       return value;
@@ -167,25 +209,26 @@ public final class StateRestorer extends CodecInterceptor {
       identifyType(type, codec, reader);
     }
     Schema sentSchema = type.sentSchema;
-    boolean isTracked = type.valueCount <= MAX_TRACKED_VALUE_COUNT;
+    boolean isTracked = type.hasUnknownComponents && type.valueCount <= MAX_TRACKED_VALUE_COUNT;
     if (!isTracked) {
       type.tracker = null;
       type.trackedValue = null;
       type.trackersByValue = null;
     }
-    if (sentSchema == null
-        || ((sentSchema == codec.getSchema() || !isTracked) && !type.isTruncated)) {
+    if (sentSchema == null || !(isTracked || type.isTruncated)) {
       return readValue(codec, reader);
     }
     int start = reader.getPosition();
     byte[] bytes;
-    UnknownComponents components;
+    UnknownComponents components = null;
     try {
       WireReader ahead = new WireReader().wrap(reader.getBuffer(), start, reader.getRemaining());
       ValueSkipper.skipValue(sentSchema, sentSchema.getRoot(), ahead);
       bytes = Arrays.copyOfRange(reader.getBuffer(), start, ahead.getPosition());
-      components =
-          UnknownComponents.extract(truncateValue(type, bytes), sentSchema, codec.getSchema());
+      if (isTracked
+          && !(type.hasUnknownElementComponents && bytes.length > MAX_ELEMENT_TRACKING_LENGTH)) {
+        components = extractComponents(type, truncateValue(type, bytes), codec);
+      }
     } catch (IncompatibleSchemaException | MalformedMessageException e) {
       return readValue(codec, reader); // The codec rejects a value that it cannot hold.
     }
@@ -193,30 +236,70 @@ public final class StateRestorer extends CodecInterceptor {
     byte[] readBytes = truncateValue(type, bytes);
     Object value = readValue(codec, new WireReader().wrap(readBytes));
     RecordTracker tracker =
-        components.isEmpty() || !isTracked
+        components == null || components.isEmpty()
             ? null
             : RecordTracker.create(components, codec, value, maps);
-    if (tracker != null && type.tracker == null) {
-      type.tracker = tracker;
-      type.trackedValue = new WeakReference<>(value);
-    } else if (tracker != null) {
-      if (type.trackersByValue == null) {
-        type.trackersByValue = maps.createIdentityMap();
-      }
-      type.trackersByValue.put(
-          value,
-          tracker.hasMovableRecords() || readBytes.length > MAX_KEPT_LENGTH
-              ? () -> tracker
-              : () -> createTracker(readBytes, sentSchema, codec, value));
+    if (tracker != null) {
+      addTracker(type, tracker, readBytes, codec, value);
     }
     return value;
   }
 
+  private void addTracker(
+      DecodedType type,
+      RecordTracker tracker,
+      byte[] bytes,
+      ValueFormats.Provider codec,
+      Object value) {
+    if (type.tracker == null) {
+      type.tracker = tracker;
+      type.trackedValue = new WeakReference<>(value);
+      return;
+    }
+    if (type.trackersByValue == null) {
+      type.trackersByValue = Objects.requireNonNull(support).createIdentityMap();
+    }
+    type.trackersByValue.put(
+        value,
+        tracker.hasMovableRecords() || bytes.length > MAX_KEPT_LENGTH
+            ? () -> tracker
+            : () -> createTracker(type, bytes, codec, value));
+  }
+
+  private static boolean hasManyElementTails(@Nullable UnknownComponents components) {
+    return components != null
+        && components.getRewriteConflict() != null
+        && components.tails.size() > MAX_TRACKED_ELEMENT_COUNT;
+  }
+
+  /** The first value of a known layout has a description too, if the state has further types. */
+  private void matchLayout(ValueFormats.Provider codec) {
+    if (!isLayoutMatched) {
+      isLayoutMatched = true;
+      for (int index = 0; index < descriptions.size(); index++) {
+        byte[] sentSchema = getSenderSchema(descriptions.get(index));
+        if (Arrays.equals(sentSchema, layoutSchema)
+            || findConflict(sentSchema, codec.getSchema()) == null) {
+          matchedIndexes.set(index);
+        }
+      }
+    }
+  }
+
   private RecordTracker createTracker(
-      byte[] bytes, Schema sentSchema, ValueFormats.Provider codec, Object value) {
-    UnknownComponents components = UnknownComponents.extract(bytes, sentSchema, codec.getSchema());
+      DecodedType type, byte[] bytes, ValueFormats.Provider codec, Object value) {
+    UnknownComponents components = extractComponents(type, bytes, codec);
     return Objects.requireNonNull(
         RecordTracker.create(components, codec, value, Objects.requireNonNull(support)));
+  }
+
+  private static UnknownComponents extractComponents(
+      DecodedType type, byte[] bytes, ValueFormats.Provider codec) {
+    return UnknownComponents.extract(
+        bytes,
+        Objects.requireNonNull(type.sentSchema),
+        codec.getSchema(),
+        type.hasUnknownElementComponents);
   }
 
   private static byte[] truncateValue(DecodedType type, byte[] bytes) {
@@ -244,8 +327,12 @@ public final class StateRestorer extends CodecInterceptor {
       if (sent.isNextIn(reader)) {
         // The sender may have kept components for a release that was rolled back.
         type.isTruncated = findConflict(sent.schema(), ownSchema) != null;
-        type.sentSchema =
-            Schema.fromBytes(type.isTruncated ? getSenderSchema(sent) : sent.schema());
+        SchemaPool.Entry entry =
+            findSchema(type.isTruncated ? getSenderSchema(sent) : sent.schema());
+        type.sentSchema = entry.getSchema();
+        SchemaComparison comparison = entry.compareWith(ownSchema);
+        type.hasUnknownComponents = comparison.hasUnknownComponents;
+        type.hasUnknownElementComponents = comparison.hasUnknownElementComponents;
         matchedIndexes.set(descriptions.indexOf(sent));
         return;
       }
@@ -263,9 +350,8 @@ public final class StateRestorer extends CodecInterceptor {
     return sent.senderSchema().length == 0 ? sent.schema() : sent.senderSchema();
   }
 
-  private static @Nullable String findConflict(byte[] sentSchema, Schema ownSchema) {
-    List<String> conflicts =
-        new SchemaComparison(Schema.fromBytes(sentSchema), ownSchema).getConflicts();
+  private @Nullable String findConflict(byte[] sentSchema, Schema ownSchema) {
+    List<String> conflicts = findSchema(sentSchema).compareWith(ownSchema).getConflicts();
     return conflicts.isEmpty() ? null : conflicts.get(0);
   }
 }

@@ -47,7 +47,13 @@ public final class UnknownComponents {
    * @throws IncompatibleSchemaException if {@code ownSchema} would misread or reject it
    */
   public static UnknownComponents extract(byte[] value, Schema storedSchema, Schema ownSchema) {
-    ValueCopier copier = new ValueCopier(storedSchema, ownSchema, !storedSchema.equals(ownSchema));
+    return extract(value, storedSchema, ownSchema, !storedSchema.equals(ownSchema));
+  }
+
+  /** {@code tracksElements} gives each element of a list or set a location, at a cost for each. */
+  static UnknownComponents extract(
+      byte[] value, Schema storedSchema, Schema ownSchema, boolean tracksElements) {
+    ValueCopier copier = new ValueCopier(storedSchema, ownSchema, tracksElements);
     byte[] unused = copier.copy(new WireReader().wrap(value));
     return new UnknownComponents(
         storedSchema,

@@ -8,6 +8,7 @@ import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.SavedState;
 import io.kinetra.core.codec.Schema;
+import io.kinetra.core.codec.SchemaPool;
 import io.kinetra.core.codec.StateRestorer;
 import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.codec.WireReader;
@@ -37,6 +38,7 @@ final class MovedStates {
 
   private final @Nullable Schema schema;
   private final byte[] prefix;
+  private final SchemaPool schemaPool = new SchemaPool();
   final byte[] encodedSchema;
   private final Object2ObjectOpenHashMap<Object, Arrival> keptByActor =
       new Object2ObjectOpenHashMap<>(0);
@@ -109,9 +111,9 @@ final class MovedStates {
     if (components != null || descriptions.length > 0) {
       start.restorer =
           StateRestorer.createForLayout(
-              hasPrefix(state) ? encodedSchema : NO_BYTES, components, descriptions);
+              hasPrefix(state) ? encodedSchema : NO_BYTES, components, descriptions, schemaPool);
     } else if (stateSchema.length == 0 && senderSchema.length > 0) {
-      start.restorer = StateRestorer.createForDescriptions(senderSchema);
+      start.restorer = StateRestorer.createForDescriptions(senderSchema, schemaPool);
     }
     return start;
   }
