@@ -2,6 +2,7 @@ package io.kinetra.api;
 
 import io.kinetra.core.codec.ActorKey;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, thread-safe reference to a name, obtained from {@link ActorKind#getRef}.
@@ -22,6 +23,19 @@ public record ActorRef<M, R>(ActorKind<M, R> kind, ActorKey key, long pinnedToke
   /** Returns a reference whose messages are refused instead of reaching a successor. */
   public ActorRef<M, R> pinTo(long fencingToken) {
     return new ActorRef<>(kind, key, fencingToken);
+  }
+
+  /** Compares kinds by the id in {@link #key}, since a node may run a decorated copy of a kind. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ActorRef<?, ?> ref
+        && key.equals(ref.key)
+        && pinnedToken == ref.pinnedToken;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * key.hashCode() + Long.hashCode(pinnedToken);
   }
 
   @Override

@@ -11,14 +11,19 @@ import io.kinetra.store.JdbcCheckpointStore;
 import io.kinetra.store.SimulatedStoreScope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a test's applications on each process, and fails the test at the moment of a fault in them.
  */
 final class TestSoftware implements NodeSoftware {
+  /** A chain of causes can be cyclic. */
+  private static final int MAX_CAUSE_COUNT = 32;
+
   private record Invariant(String description, BooleanSupplier condition) {}
 
   private final long seed;
@@ -77,9 +82,19 @@ final class TestSoftware implements NodeSoftware {
 
   @Override
   public void onEffectFailure(Throwable failure) {
-    if (effectAssertion == null && failure instanceof AssertionError assertion) {
-      effectAssertion = assertion;
+    if (effectAssertion == null) {
+      effectAssertion = findAssertion(failure);
     }
+  }
+
+  /** Returns {@code failure} or its first cause that is a failed assertion, or null. */
+  private static @Nullable AssertionError findAssertion(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .limit(MAX_CAUSE_COUNT)
+        .filter(AssertionError.class::isInstance)
+        .map(AssertionError.class::cast)
+        .findFirst()
+        .orElse(null);
   }
 
   @Override
@@ -94,7 +109,8 @@ final class TestSoftware implements NodeSoftware {
     List<EventLog.ApplicationFailure> failures = events.getApplicationFailures();
     while (inspectedFailureCount < failures.size()) {
       EventLog.ApplicationFailure failure = failures.get(inspectedFailureCount++);
-      if (failure.failure() instanceof AssertionError cause) {
+      AssertionError cause = findAssertion(failure.failure());
+      if (cause != null) {
         throw createFailure(
             node, failure.subject() + " failed an assertion: " + cause.getMessage(), cause);
       }

@@ -65,6 +65,9 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   private boolean hasRunStopCallback;
   private boolean isStopPostponed;
 
+  /** Whether the callbacks that wait behind a failed write run, as part of the stop callback. */
+  private boolean isEndingBackgroundSaves;
+
   /** Throws the exception that fails this actor, once what was persisted before it is durable. */
   private @Nullable Runnable deferredFailure;
 
@@ -184,11 +187,17 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       writer.freeze(); // The state may be half changed.
     }
     boolean isWaiting = false;
+    boolean isPlanned = reason == StopReason.MIGRATED || reason == StopReason.SHUTDOWN;
+    List<Runnable> backgroundCallbacks =
+        isPlanned && !isEnding() ? writer.takeBackgroundCallbacks() : List.of();
     try {
       if (reason != StopReason.MIGRATED || isStopPostponed) {
         saveFinalState(reason); // Before the callback too, which may throw.
       }
       long savedVersion = state.getVersion();
+      isEndingBackgroundSaves = true;
+      backgroundCallbacks.forEach(Runnable::run);
+      isEndingBackgroundSaves = false;
       runStopCallback(reason);
       if (state.getVersion() != savedVersion && !isFailing) {
         saveFinalState(reason);
@@ -201,7 +210,6 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       throwDeferredFailure();
     } finally {
       if (!isWaiting) {
-        boolean isPlanned = reason == StopReason.MIGRATED || reason == StopReason.SHUTDOWN;
         if (isPlanned && claim.loss == null && gate.hasCall()) {
           claim.loss = "its last effects or requests never started, because their write was late";
         }
@@ -321,6 +329,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
         throw failure;
       }
       writer.freeze();
+      claim.reportDeferredFailure(context, failure);
       gate.discardUnsealedOutputs("the callback threw " + failure.getClass().getName());
       if (!isFailing) {
         isFailing = true;
@@ -365,7 +374,14 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   public void saveInBackground(Consumer<Optional<String>> callback) {
     beginChange();
     writer.addBackgroundCallback(
-        failure -> runCallback(() -> callback.accept(Optional.ofNullable(failure))));
+        failure -> {
+          Runnable completion = () -> callback.accept(Optional.ofNullable(failure));
+          if (isEndingBackgroundSaves) {
+            completion.run();
+          } else {
+            runCallback(completion);
+          }
+        });
   }
 
   @Override

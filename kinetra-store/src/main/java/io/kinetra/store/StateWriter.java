@@ -136,6 +136,13 @@ final class StateWriter {
     backgroundCallbacks.add(callback);
   }
 
+  /** Removes the callbacks for which no write has started. Each task passes one the last fault. */
+  List<Runnable> takeBackgroundCallbacks() {
+    List<CheckpointSession.WriteCallback> callbacks = backgroundCallbacks;
+    backgroundCallbacks = List.of();
+    return callbacks.stream().<Runnable>map(callback -> () -> callback.complete(failure)).toList();
+  }
+
   /**
    * Starts the next write if one is needed; it must not run inside a callback that may yet throw.
    */

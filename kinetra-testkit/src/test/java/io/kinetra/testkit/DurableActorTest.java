@@ -1,8 +1,10 @@
 package io.kinetra.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
@@ -33,6 +35,7 @@ class DurableActorTest {
   private final List<String> events = new ArrayList<>();
   private Consumer<DurableContext<Long, Boolean, Long>> script;
   private int reminderFailureCount;
+  private boolean isStartAssertionFalse;
   private ActorKind<Boolean, Long> kind;
   private FakeEffect<CheckpointStore.Write, Boolean> saves;
   private FakeEffect<CheckpointStore.Writer, CheckpointStore.Loaded> loads;
@@ -41,6 +44,7 @@ class DurableActorTest {
   private final class ScriptedActor implements DurableActor<Long, Boolean, Long> {
     @Override
     public void onStart(DurableContext<Long, Boolean, Long> context, StartReason reason) {
+      assertThat(isStartAssertionFalse).isFalse();
       events.add(reason + " " + context.getState());
     }
 
@@ -220,6 +224,84 @@ class DurableActorTest {
 
     assertThat(results).extracting(Optional::isPresent).containsExactly(true, false);
     assertThat(read().value()).isEqualTo(5);
+  }
+
+  @SimulationTest
+  void endsABackgroundSaveThatWaitsBehindARetryBeforeAMove(SimulationRun run) {
+    startCluster(run, UnaryOperator.identity());
+    runScript(context -> context.persist(0L));
+    int host = findHost();
+    List<Optional<String>> results = new ArrayList<>();
+    saves.setRequestLossRate(1);
+    // The delay before a retry doubles with each failure.
+    for (int saveCount = 0; saveCount < 8; saveCount++) {
+      int expectedCount = saveCount;
+      cluster.runUntil("a failure", Duration.ofSeconds(10), () -> results.size() == expectedCount);
+      runScript(context -> saveAndCount(context, results));
+    }
+
+    cluster.leave(host).runFor(Duration.ofSeconds(1));
+    saves.setRequestLossRate(0);
+    runSeconds(10);
+
+    assertThat(results).hasSize(8).allMatch(Optional::isPresent);
+    assertThat(read().value()).isEqualTo(8);
+  }
+
+  private static void saveAndCount(
+      DurableContext<Long, Boolean, Long> context, List<Optional<String>> results) {
+    context.saveInBackground(
+        failure -> {
+          results.add(failure);
+          context.setState(context.getState() + 1);
+        });
+  }
+
+  @SimulationTest
+  void reportsAFailureOnceAndBeforeAnEarlierWriteIsDurable(SimulationRun run) {
+    run.allowApplicationFailures();
+    startCluster(run, UnaryOperator.identity());
+    runScript(context -> context.persist(1L));
+    saves.setRequestLossRate(1);
+
+    runScript(
+        context -> {
+          context.persist(2L);
+          context.schedule(
+              Duration.ZERO,
+              () -> {
+                throw new IllegalStateException("planted");
+              });
+        });
+
+    assertThat(cluster.getEvents().getApplicationFailures()).hasSize(1);
+    saves.setRequestLossRate(0);
+    runSeconds(5);
+    assertThat(events).contains("FAILED");
+    assertThat(cluster.getEvents().getApplicationFailures()).hasSize(1);
+    assertThat(read().value()).isEqualTo(2);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void failsOnAnAssertionInOnStartAlthoughFailuresAreAllowed(SimulationRun run) {
+    run.allowApplicationFailures();
+    startCluster(run, UnaryOperator.identity());
+    isStartAssertionFalse = true;
+
+    assertThatThrownBy(this::read).hasMessageContaining("failed an assertion");
+  }
+
+  /** The first seed runs twice, with a decorated kind. */
+  @SimulationTest(seedCount = 2)
+  void givesAnActorAReferenceThatEqualsItsCallers(SimulationRun run) {
+    startCluster(run, UnaryOperator.identity());
+
+    runScript(
+        context -> {
+          ActorRef<Boolean, Long> ref = kind.getRef(context.getSelf().getName());
+          assertThat(context.getSelf()).isEqualTo(ref).hasSameHashCodeAs(ref);
+          assertThat(context.getSelf()).isNotEqualTo(ref.pinTo(1));
+        });
   }
 
   @SimulationTest

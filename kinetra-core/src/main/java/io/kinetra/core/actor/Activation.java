@@ -432,6 +432,12 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     }
   }
 
+  @Override
+  @SuppressWarnings("ReferenceEquality") // The application's equals may throw.
+  boolean isReported(Throwable failure) {
+    return extras != null && extras.claim != null && extras.claim.deferredFailure == failure;
+  }
+
   private void attachObserver() {
     ActivationObserver observer = executor.environment.observers().createObserver(this);
     if (observer != null) {

@@ -101,8 +101,7 @@ public final class HandOver extends Input {
 
   boolean tryDeferInput(Activation<?, ?> activation, Input input) {
     boolean isDeferred =
-        ((input instanceof Input.Expiry expiry
-                    && !StoreClaim.Task.class.isAssignableFrom(expiry.timer.getCallbackClass()))
+        ((input instanceof Input.Expiry && !input.isForStore())
                 || input instanceof Input.Update
                 || input instanceof Input.WatchChange
                 || retriedCalls.contains(input))

@@ -37,4 +37,9 @@ public record HandOverRequest(
 
   /** The length of a drain's last attempt, in which the actor gets no message at all. */
   public static final long FORCED_WAIT_NANOS = 4_000_000_000L;
+
+  /** Returns the request of a drain's last attempt. */
+  public static HandOverRequest createForced(Mode mode) {
+    return new HandOverRequest(mode, Urgency.FORCED, FORCED_WAIT_NANOS, false);
+  }
 }

@@ -37,6 +37,14 @@ public abstract class Input {
         || (this instanceof Stop stop && stop.reason == StopReason.LOST);
   }
 
+  /** Returns whether a write to the checkpoint store, or a restore, waits for this input. */
+  public final boolean isForStore() {
+    return this instanceof Call<?> call
+        ? call.isStoreCall()
+        : this instanceof Expiry expiry
+            && StoreClaim.Task.class.isAssignableFrom(expiry.timer.getCallbackClass());
+  }
+
   /** Returns whether this input waits while the actor holds its messages. */
   final boolean isGated() {
     return this instanceof Message || this instanceof HandOver;

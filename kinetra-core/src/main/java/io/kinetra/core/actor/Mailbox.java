@@ -15,6 +15,7 @@ public class Mailbox {
   private int ungatedCount;
 
   private int awaitedCount;
+  private int storeInputCount;
 
   /** Returns the number of inputs for which {@link Input#isAwaited} is true. */
   public final int getAwaitedCount() {
@@ -42,6 +43,29 @@ public class Mailbox {
   public final void add(Input input) {
     inputs.addLast(input);
     updateCounts(input, 1);
+  }
+
+  /** Returns whether a message or a request to move waits. */
+  public final boolean hasGatedInput() {
+    return inputs.size() > ungatedCount;
+  }
+
+  /**
+   * Adds an input for which {@link Input#isForStore} is true. It follows only the earlier ones of
+   * that sort, a start and a stop, because each write would otherwise wait for the whole backlog.
+   */
+  public final void addStoreInput(Input input) {
+    ArrayDeque<Input> earlier = new ArrayDeque<>(0);
+    while (storeInputCount > 0
+        || inputs.peekFirst() instanceof Input.Start
+        || inputs.peekFirst() instanceof Input.Stop) {
+      earlier.push(Objects.requireNonNull(poll(false)));
+    }
+    if (!inputs.isEmpty()) {
+      input.queuedNanos = inputs.getFirst().queuedNanos; // The backlog's delay stays visible.
+    }
+    addFirst(input);
+    earlier.forEach(this::addFirst);
   }
 
   public final boolean isFirstAwaited() {
@@ -86,6 +110,9 @@ public class Mailbox {
 
     byteCount += (long) sign * input.size;
     awaitedCount += input.isAwaited() ? sign : 0;
-    ungatedCount += input.isGated() ? 0 : sign;
+    if (!input.isGated()) {
+      ungatedCount += sign;
+      storeInputCount += input.isForStore() ? sign : 0;
+    }
   }
 }

@@ -56,6 +56,11 @@ abstract class Scope implements ActorSystem {
     return false;
   }
 
+  /** Returns whether {@code failure} was reported before it reached the runtime. */
+  boolean isReported(Throwable failure) {
+    return false;
+  }
+
   /** Counts the timers and watches that a move would end for good. */
   void addUnmovableSubscriptions(int delta) {}
 
@@ -207,7 +212,9 @@ abstract class Scope implements ActorSystem {
     if (failure instanceof OutOfMemoryError) {
       executor.environment.threads().releaseHeapReserve();
     }
-    emit(new Output.Failure(subject, failure));
+    if (!isReported(failure)) {
+      emit(new Output.Failure(subject, failure));
+    }
     return truncateCause(
         FailureText.describe(
             failure instanceof StartFailedException ? failure.getCause() : failure));

@@ -46,6 +46,9 @@ public final class StoreClaim implements ActorLocal {
 
   private long creationDeadlineNanos;
 
+  /** The first exception of {@link #reportDeferredFailure}. */
+  @Nullable Throwable deferredFailure;
+
   /** Set by {@link #postponeStop} until the stop callback has returned. */
   @Nullable Consumer<Runnable> stopWaiter;
 
@@ -70,6 +73,14 @@ public final class StoreClaim implements ActorLocal {
     stopWaiter = null;
     waiter.accept(() -> dueStop = () -> activation.end(reason, null, null, cause));
     activation.emit(new Output.Stopping(reason, state));
+  }
+
+  /** Reports a callback's exception that fails the actor only after a write, if at all. */
+  public void reportDeferredFailure(ActorContext<?, ?> context, Throwable failure) {
+    if (context instanceof Activation<?, ?> activation) {
+      activation.reportFailure(activation.toString(), failure);
+      deferredFailure = deferredFailure == null ? failure : deferredFailure;
+    }
   }
 
   /** Makes the creator wait for {@link #confirmStart}. A move waits for it as for any caller. */

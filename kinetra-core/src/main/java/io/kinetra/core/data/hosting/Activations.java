@@ -128,6 +128,21 @@ final class Activations extends DataComponent {
     };
   }
 
+  /** See {@link HostedActor#takeBacklog}. */
+  List<BufferedMessage> takeBacklog(HostedActor actor) {
+    List<BufferedMessage> messages = new ArrayList<>(0);
+    ActorMailbox mailbox = actor.mailbox;
+    if (mailbox != null && !mailbox.isGateClosed) {
+      mailbox.removeMessages(
+          message -> true,
+          message -> {
+            mailboxes.release(actor, message);
+            messages.add(((Delivery) message).toBuffered(cluster.getState(), message.queuedNanos));
+          });
+    }
+    return messages;
+  }
+
   void handleStarted(HostedActor actor) {
     mailboxes.getMailbox(actor).isStarting = false;
     completeStart(actor, null);

@@ -92,7 +92,9 @@ public final class Deliveries extends DataComponent {
             buffered.envelope(),
             buffered.hasCaller(cluster.getView()));
     if (isForHandler(actor, message.envelope)) {
-      mailboxes.addBuffered(actor, message, buffered.receivedNanos());
+      if (!tryRejectRequest(actor, message)) {
+        mailboxes.addBuffered(actor, message, buffered.receivedNanos());
+      }
     } else if (message.envelope.id() == WatchMessages.MOVED_WATCH_ENVELOPE_ID) {
       // Before the start callback, which may publish. At the limit, the renewal is refused too.
       boolean unused = subscriptions.tryAdd(message.callerSlot, message.envelope);
@@ -254,8 +256,7 @@ public final class Deliveries extends DataComponent {
     if (!isForHandler(actor, message.envelope)) {
       return answerWithoutHandler(actor, message);
     }
-    if (actor.mailbox != null && actor.mailbox.requestRefusal != null && message.isRequest()) {
-      responder.reject(message.callerSlot, message.envelope, actor.mailbox.requestRefusal);
+    if (tryRejectRequest(actor, message)) {
       return null;
     }
     if (!admission.tryAdmit(actor, message)) {
@@ -263,6 +264,15 @@ public final class Deliveries extends DataComponent {
     }
     mailboxes.add(actor, message);
     return null;
+  }
+
+  /** Rejects {@code message} if it is a request, and the actor holds only one-way messages. */
+  private boolean tryRejectRequest(HostedActor actor, Delivery message) {
+    if (actor.mailbox == null || actor.mailbox.requestRefusal == null || !message.isRequest()) {
+      return false;
+    }
+    responder.reject(message.callerSlot, message.envelope, actor.mailbox.requestRefusal);
+    return true;
   }
 
   private static boolean isForHandler(HostedActor actor, Envelope envelope) {

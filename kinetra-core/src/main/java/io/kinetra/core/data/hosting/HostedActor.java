@@ -9,6 +9,7 @@ import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.data.placement.PlacedActor;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,6 +146,11 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   @Override
   protected Cancellable requestHandOver(HandOverRequest request) {
     return hostedKind.runtime.activations.requestHandOver(this, request);
+  }
+
+  @Override
+  protected List<BufferedMessage> takeBacklog() {
+    return hostedKind.runtime.activations.takeBacklog(this);
   }
 
   @Override

@@ -62,7 +62,11 @@ final class Mailboxes extends DataComponent {
       batch.add(actor, input);
     } else {
       ActorMailbox mailbox = getMailbox(actor);
-      mailbox.add(input);
+      if (input.isForStore() && mailbox.hasGatedInput()) {
+        mailbox.addStoreInput(input);
+      } else {
+        mailbox.add(input);
+      }
       schedule(mailbox);
     }
   }

@@ -42,7 +42,7 @@ final class Departure {
 
   final MovableActor actor;
   final MoveCause cause;
-  final HandOverRequest request;
+  HandOverRequest request;
   final Consumer<MoveResult> listener;
   final ArrayDeque<BufferedMessage> messages = new ArrayDeque<>(0);
   final IntSet rejectingSlots = new IntArraySet(0);

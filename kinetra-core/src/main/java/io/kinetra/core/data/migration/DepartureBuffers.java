@@ -146,6 +146,22 @@ public final class DepartureBuffers extends DataComponent {
   }
 
   /**
+   * Makes {@code departure} the last attempt if its request waits behind messages. They then move
+   * with the actor.
+   */
+  void bypassBacklog(Departure departure) {
+    List<BufferedMessage> backlog =
+        departure.phase == Phase.STOPPING ? departure.actor.takeBacklog() : List.of();
+    if (!backlog.isEmpty()) {
+      addUnhandled(departure, backlog);
+      refuseExpiredRequests(departure);
+      departure.handOver.cancel();
+      departure.request = HandOverRequest.createForced(departure.request.mode());
+      departure.handOver = departure.actor.requestHandOver(departure.request);
+    }
+  }
+
+  /**
    * Refuses the oldest messages of an actor that needs more restarts than it has time for.
    * Admission cannot see that overload, because each activation is fast.
    */

@@ -54,7 +54,7 @@ public final class Departures extends DataComponent {
   private final Registrar<? extends MovableActor> registrar;
   private final HostSelector hosts;
   private final Arrivals arrivals;
-  private final DepartureBuffers buffers;
+  final DepartureBuffers buffers;
   private final StateSender stateSender;
   private final StateReceiver stateReceiver;
 

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.migration;
 
+import io.kinetra.api.Cancellable;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.HandOverRequest.Mode;
 import io.kinetra.core.actor.HandOverRequest.Urgency;
@@ -68,6 +69,9 @@ public final class Drain extends DataComponent {
   /** From this time, its new calls are refused. */
   private static final long REFUSAL_DELAY_NANOS = MOVE_TIMEOUT_NANOS / 2;
 
+  /** How much longer than its own wait an attempt may take before that counts as a backlog. */
+  private static final long BACKLOG_NANOS = 1_000_000_000;
+
   /** How long a node without actors may start effects, which a loop would do without end. */
   private static final long NODE_EFFECT_NANOS = 1_000_000_000;
 
@@ -79,6 +83,11 @@ public final class Drain extends DataComponent {
     int postponedCount;
     long retryNanos = Long.MIN_VALUE;
     boolean wasRejected;
+
+    /** The latest attempt, and the timer that ends its wait behind a backlog. */
+    @Nullable Departure departure;
+
+    Cancellable backlogTimer = () -> {};
 
     void add(long timeoutStartNanos, MoveResult result) {
       count += result == MoveResult.POSTPONED ? 0 : 1;
@@ -263,24 +272,57 @@ public final class Drain extends DataComponent {
         request,
         FIRST_PREPARATION_NANOS << Math.min(attempts.postponedCount, MAX_PREPARATION_SHIFT),
         result -> {
+          attempts.backlogTimer.cancel();
           if (result == MoveResult.MOVED || result == MoveResult.ENDED) {
             attemptsByName.remove(key);
           } else {
             // The wait for effects is part of the timeout; their sum would exceed the drain's.
             long dueNanos = Math.max(0, time.getNowNanos() - startNanos - candidate.graceNanos());
-            attempts.add(
-                time.getNowNanos() - Math.min(dueNanos, departures.getEffectWaitNanos()), result);
+            long waitNanos =
+                departures.getEffectWaitNanos() + getBacklogWaitNanos(attempts, result);
+            attempts.add(time.getNowNanos() - Math.min(dueNanos, waitNanos), result);
             attempts.retryNanos =
                 time.getNowNanos() + Math.min(maxWaitNanos, request.maxWaitNanos());
             attemptsByName.put(key, attempts);
           }
         });
+    attempts.departure = candidate.actor().departure;
+    long busyNanos =
+        attempts.firstBusyNanos == NOT_STARTED ? 0 : time.getNowNanos() - attempts.firstBusyNanos;
+    scheduleBacklogCheck(attempts, Math.max(BACKLOG_NANOS, MOVE_TIMEOUT_NANOS - busyNanos));
+  }
+
+  /** A request to stop waits behind the actor's messages, so no stage of the drain would begin. */
+  private void scheduleBacklogCheck(Attempts attempts, long delayNanos) {
+    Departure departure = attempts.departure;
+    if (departure != null && departure.phase != Departure.Phase.FINISHED) {
+      attempts.backlogTimer =
+          time.scheduleAfter(
+              delayNanos,
+              () -> {
+                departures.buffers.bypassBacklog(departure);
+                scheduleBacklogCheck(attempts, BACKLOG_NANOS);
+              });
+    }
+  }
+
+  /** Returns how long the attempt that has just ended waited behind the actor's messages. */
+  private long getBacklogWaitNanos(Attempts attempts, MoveResult result) {
+    Departure departure = attempts.departure;
+    return departure == null || result != MoveResult.BUSY
+        ? 0
+        : Math.max(
+            0,
+            time.getNowNanos()
+                - departure.stopNanos
+                - departure.request.maxWaitNanos()
+                - BACKLOG_NANOS);
   }
 
   private HandOverRequest createRequest(ActorKey key, Attempts attempts) {
     Mode mode = selectMode(key, attempts);
     if (hasElapsed(attempts.firstBusyNanos, MOVE_TIMEOUT_NANOS)) {
-      return new HandOverRequest(mode, Urgency.FORCED, HandOverRequest.FORCED_WAIT_NANOS, false);
+      return HandOverRequest.createForced(mode);
     }
     boolean admitsActorMessages = attempts.count % 2 == 1;
     long waitNanos =

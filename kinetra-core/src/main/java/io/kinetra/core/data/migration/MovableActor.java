@@ -41,6 +41,9 @@ public abstract class MovableActor extends Registration {
    */
   protected abstract Cancellable requestHandOver(HandOverRequest request);
 
+  /** Removes and returns the messages in the mailbox, unless the actor itself holds them back. */
+  protected abstract List<BufferedMessage> takeBacklog();
+
   /** Passes a message that was buffered to the actor, which has not ended. */
   protected abstract void deliverBuffered(BufferedMessage message);
 

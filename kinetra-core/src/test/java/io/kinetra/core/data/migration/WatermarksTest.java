@@ -41,6 +41,11 @@ class WatermarksTest {
     }
 
     @Override
+    protected List<BufferedMessage> takeBacklog() {
+      return List.of();
+    }
+
+    @Override
     protected void deliverBuffered(BufferedMessage message) {}
 
     @Override

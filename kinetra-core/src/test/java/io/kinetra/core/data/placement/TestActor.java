@@ -5,6 +5,7 @@ import io.kinetra.api.Owner;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.migration.BufferedMessage;
+import java.util.List;
 
 /** A running actor that handles no message. */
 final class TestActor extends PlacedActor {
@@ -50,4 +51,9 @@ final class TestActor extends PlacedActor {
 
   @Override
   protected void onDenied(Owner winner) {}
+
+  @Override
+  protected List<BufferedMessage> takeBacklog() {
+    return List.of();
+  }
 }

@@ -1,0 +1,93 @@
+package io.kinetra.testkit;
+
+import static io.kinetra.testkit.ScriptedCluster.CREDIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Placement;
+import io.kinetra.testkit.ScriptedCluster.Script;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Writes and drains do not wait for all the messages in an actor's mailbox. */
+class DurableBacklogTest {
+  private static final long HANDLER_NANOS = 10_000_000;
+
+  private final ScriptedCluster actors = new ScriptedCluster();
+  private final List<Integer> handledIndexes = new ArrayList<>();
+
+  /** Returns the host of an actor that node 0 does not run. */
+  private int startActor(SimulationRun run) {
+    actors.start(run.buildCluster(3));
+    actors.cluster.create(1, actors.kind.getRef("a"), Placement.LOCAL);
+    return actors.findHost("a");
+  }
+
+  private void sendBacklog(int messageCount) {
+    Script[] messages = new Script[messageCount];
+    for (int index = 0; index < messageCount; index++) {
+      int messageIndex = index;
+      messages[index] =
+          context -> {
+            actors
+                .cluster
+                .getProcess(actors.cluster.findNode(context.getNodeAddress()))
+                .spendCpu(HANDLER_NANOS);
+            handledIndexes.add(messageIndex);
+            CREDIT.accept(context);
+          };
+    }
+    actors.tell("a", messages);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void writesWhileItWorksOffABacklog(SimulationRun run) {
+    int host = startActor(run);
+    sendBacklog(2_000);
+    actors.runSeconds(10);
+    int persistedCount = handledIndexes.size();
+
+    actors.cluster.runFor(Duration.ofMillis(500)).crash(host);
+    actors.runSeconds(15);
+
+    assertThat(persistedCount).isBetween(500, 1_500);
+    assertThat(actors.readBalance("a")).isGreaterThanOrEqualTo(persistedCount);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void movesWithABacklogThatOutlastsTheDrain(SimulationRun run) {
+    int host = startActor(run);
+    sendBacklog(4_000);
+
+    actors.cluster.runFor(Duration.ofMillis(500)).leave(host);
+    actors.waitForExit(host);
+    actors.runSeconds(40);
+
+    assertThat(actors.drainLosses).isEmpty();
+    assertThat(handledIndexes).hasSize(4_000).isSorted().doesNotHaveDuplicates();
+    assertThat(actors.readBalance("a")).isEqualTo(4_000);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void refusesRequestsInADrainDuringAStoreOutage(SimulationRun run) {
+    int host = startActor(run);
+    actors.store.isDown = true;
+    actors.tell("a", CREDIT);
+    actors.runSeconds(2);
+
+    actors.cluster.leave(host);
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+    for (long message : Collections.nCopies(40, actors.createMessage(context -> {}))) {
+      actors.cluster.execute(
+          0, system -> system.ask(actors.kind.getRef("a"), message, outcomes::add));
+      actors.cluster.runFor(Duration.ofMillis(50));
+    }
+    actors.runSeconds(3);
+    actors.store.isDown = false;
+    actors.waitForExit(host);
+
+    assertThat(outcomes).hasSize(40).allMatch(Outcome.Refused.class::isInstance);
+  }
+}
