@@ -155,7 +155,11 @@ final class NameStage {
       if (kind == ActorEvent.STARTED || kind == ActorEvent.RESUMED) {
         failover.onAnswer(transition.activation().nameId, event.timeNanos(), true);
       }
-      boolean isFirstStart = kind == ActorEvent.STARTED && transition.activation().previous == null;
+      // Another clock can put a successor before the first start, which is then superseded at once.
+      boolean isFirstStart =
+          kind == ActorEvent.STARTED
+              && transition.activation().previous == null
+              && transition.activation().supersededNanos == Limits.NEVER;
       if (kind != ActorEvent.SUSPENDED && kind != ActorEvent.STOPPED && !isFirstStart) {
         deferredEvents.add(event);
         if (clockErrorNanos > 0 && kind != ActorEvent.LOST) {

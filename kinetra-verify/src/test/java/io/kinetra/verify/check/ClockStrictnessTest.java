@@ -38,6 +38,14 @@ class ClockStrictnessTest {
         10, "S1", "started while", () -> history.useReplay(0.025, MACHINE_COUNT));
   }
 
+  @Test
+  void rejectsTwoLastingOwnersWhoseStartsAreWithinTheClockError() {
+    history.useReplay(0.025, MACHINE_COUNT);
+    history.actor(1, 2, 2, ActorEvent.STARTED);
+    history.actor(1.01, 1, 1, ActorEvent.STARTED);
+    history.assertRejected(10, "S1", "while");
+  }
+
   private void addClockError() {
     history.useSockets(0.025, MACHINE_COUNT);
   }
