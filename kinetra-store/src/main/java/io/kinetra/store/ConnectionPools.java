@@ -2,13 +2,16 @@ package io.kinetra.store;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
+import com.zaxxer.hikari.util.DriverDataSource;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +71,30 @@ final class ConnectionPools {
       }
       return new SqlitePool(config, file);
     };
+  }
+
+  /** Returns the servers of a valid {@code url}, if it has several. None is connected yet. */
+  static ListedServers listServers(String url) {
+    Matcher location = POSTGRESQL_LOCATION.matcher(url.split("\\?", 2)[0]);
+    String hosts = location.matches() ? location.group(2) : null;
+    if (hosts == null || !hosts.contains(",")) {
+      return ListedServers.NONE;
+    }
+    HikariConfig config = new HikariConfig();
+    configurePostgres(config, url);
+    config.addDataSourceProperty("targetServerType", "any");
+    config.addDataSourceProperty("socketTimeout", "1");
+    return new ListedServers(
+        Stream.of(hosts.split(","))
+            .<DataSource>map(
+                host ->
+                    new DriverDataSource(
+                        config.getJdbcUrl().replace("//" + hosts, "//" + host),
+                        config.getDriverClassName(),
+                        config.getDataSourceProperties(),
+                        null,
+                        null))
+            .toList());
   }
 
   /** A connection tries this only once per process, even if the temporary directory was full. */

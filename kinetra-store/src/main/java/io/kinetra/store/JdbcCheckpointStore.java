@@ -72,10 +72,11 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
    * @throws IllegalArgumentException if the URL is malformed; the message does not repeat it
    */
   public static JdbcCheckpointStore open(String url) {
-    return new JdbcCheckpointStore(
+    Database database =
         new Database(
-            ConnectionPools.createOpener(url), /* ownsPool= */ true, /* opensBeforeJoin= */ true),
-        null);
+            ConnectionPools.createOpener(url), /* ownsPool= */ true, /* opensBeforeJoin= */ true);
+    database.verifier.listedServers = ConnectionPools.listServers(url);
+    return new JdbcCheckpointStore(database, null);
   }
 
   /**

@@ -72,6 +72,15 @@ interface SqlDialect {
       long storeId, long instanceId, String origin, String timeline, boolean isRolledBack) {
     static final Identity NONE = new Identity(0);
 
+    /** Returns whether this is the table of {@code other} after one or more failovers. */
+    boolean isSuccessorOf(Identity other) {
+      int dotIndex = timeline.indexOf('.');
+      return dotIndex > 0
+          && storeId == other.storeId
+          && other.timeline.endsWith(timeline.substring(dotIndex))
+          && timeline.compareTo(other.timeline) > 0;
+    }
+
     Identity(long storeId) {
       this(storeId, 0, "", "", false);
     }

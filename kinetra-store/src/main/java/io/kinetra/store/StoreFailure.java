@@ -21,6 +21,9 @@ final class StoreFailure extends SQLException {
   /** Of the same class, for a failover that not all writers have checked. */
   static final String UNVERIFIED_STATE = "KR002";
 
+  /** Of the same class, for a former primary whose successor runs. */
+  static final String REPLACED_STATE = "KR003";
+
   static final String READ_ONLY_STATE = "25006";
 
   private static final String MISSING_TABLE_STATE = "42P01";
@@ -50,6 +53,9 @@ final class StoreFailure extends SQLException {
     int code = driverFailure.getErrorCode();
     if (state.equals(ROLLED_BACK_STATE)) {
       return new StoreFailure("has lost confirmed saves", true, driverFailure);
+    }
+    if (state.equals(REPLACED_STATE)) {
+      return new StoreFailure("has two writable servers", true, driverFailure);
     }
     if (state.startsWith("28") || state.equals("42501")) {
       return new StoreFailure("denies access", true, driverFailure);

@@ -31,6 +31,7 @@ final class StoreVerifier {
   /** The servers that had the mark since the last verification. Any other must have the saves. */
   private final Set<String> markedOrigins = new HashSet<>();
 
+  volatile ListedServers listedServers = ListedServers.NONE;
   private volatile @Nullable Verified verified;
   private volatile long clusterStoreId;
 
@@ -89,7 +90,11 @@ final class StoreVerifier {
       throw new StoreMismatchException(identity.storeId(), expectedId, null);
     }
     checkRollback(dialect, connection, identity);
-    if (verified == null) {
+    Verified previous = verified;
+    if (previous == null || previous.identity().isSuccessorOf(identity)) {
+      listedServers.checkNotReplaced(identity);
+    }
+    if (previous == null) {
       dialect.prepareTables(connection);
       // An empty batch fails as a full one does if the user may not write.
       dialect.saveAll(connection, List.of());

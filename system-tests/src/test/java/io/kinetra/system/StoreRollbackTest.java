@@ -326,4 +326,37 @@ class StoreRollbackTest {
       assertThat(describeLoad(after)).contains("may lack saves");
     }
   }
+
+  @Test
+  void refusesAFormerPrimaryThatRunsBesideItsSuccessor() throws Exception {
+    stopStandby();
+    failOver();
+    assertThat(save(writer, "a", 2)).isTrue();
+    primary.start();
+    primary.execute("SELECT 1"); // The driver would remember for a second that it was down.
+
+    String formerFirstUrl = standby.getUrl().replace("//", "//" + primary.getAddress() + ",");
+    try (JdbcCheckpointStore restarted = JdbcCheckpointStore.open(formerFirstUrl)) {
+      assertThat(describeLoad(restarted)).contains("two writable servers");
+
+      primary.crash();
+
+      waitUntil(() -> describeLoad(restarted).equals("[2]"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new process knows no server but those of its URL",
+      withExceptions = AssertionError.class)
+  void refusesAFormerPrimaryWhoseSuccessorIsNotListed() throws Exception {
+    stopStandby();
+    failOver();
+    save(writer, "a", 2);
+    primary.start();
+
+    try (JdbcCheckpointStore restarted = JdbcCheckpointStore.open(primary.getUrl())) {
+      assertThat(describeLoad(restarted)).isNotEqualTo("[1]");
+    }
+  }
 }
