@@ -12,7 +12,7 @@ Only the classes were compared.
 
 ## Fix
 
-Another message or throwing method is inconclusive, and a note shows the recorded one. Identity hashes and the numbers of lambdas are ignored. The texts of `reply.fail` and `reply.refuse` are not recorded, and so not compared.
+Another message or throwing method is inconclusive, and a note shows the recorded one. Identity hashes, the numbers of lambdas and the order of words are ignored, and so are exceptions without frames and an exhausted stack or heap. An independent model-run test showed that the first fix, without the last three, made replays of the recorded jar inconclusive. The texts of `reply.fail` and `reply.refuse` are not recorded, and so not compared.
 
 ## Test
 

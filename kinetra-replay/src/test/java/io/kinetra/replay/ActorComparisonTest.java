@@ -191,8 +191,10 @@ class ActorComparisonTest {
   @Test
   void anotherExceptionOfTheRecordedClassIsInconclusive() throws IOException {
     Recordings.record(directory, SCENARIO, createThrower("negative stock"));
-    assertThat(replay(directory, createThrower("negative stock"), Period.WHOLE).getVerdict())
-        .isEqualTo(Verdict.PASS);
+    for (String text : List.of("negative stock", "stock negative")) {
+      assertThat(replay(directory, createThrower(text), Period.WHOLE).getVerdict())
+          .isEqualTo(Verdict.PASS);
+    }
 
     ActorReport report = replay(directory, createThrower("missing price"), Period.WHOLE);
 

@@ -28,13 +28,16 @@ public final class StackTraces {
   }
 
   /**
-   * Returns the message and the throwing method in a result of {@link #format}, or null if it has
-   * no frame. Identity hashes and the numbers of lambdas, which vary, are left out.
+   * Returns the message and the throwing method in a result of {@link #format}, or null if they say
+   * nothing: the JVM omits both for an exception that compiled code throws often, and the stack or
+   * the heap can run out anywhere. Identity hashes and the numbers of lambdas are left out.
    */
   public static @Nullable String findOrigin(String trace) {
     int frameStart = trace.indexOf("\n\tat ");
     int frameEnd = frameStart < 0 ? -1 : trace.indexOf('(', frameStart);
     return frameEnd < 0
+            || trace.startsWith(StackOverflowError.class.getName())
+            || trace.startsWith(OutOfMemoryError.class.getName())
         ? null
         : trace
             .substring(0, frameEnd)

@@ -325,8 +325,8 @@ final class ActivationReplayer {
   /** Exceptions of one class have the same effect on the node, but may have different causes. */
   private void compareExceptions(String recordedTrace, String replayedTrace) {
     String recorded = StackTraces.findOrigin(recordedTrace);
-    // The JVM omits the message and the frames of an exception that compiled code throws often.
-    if (recorded != null && !recorded.equals(StackTraces.findOrigin(replayedTrace))) {
+    String replayed = StackTraces.findOrigin(replayedTrace);
+    if (recorded != null && replayed != null && !sortWords(recorded).equals(sortWords(replayed))) {
       result.addUncompared(
           "An exception has the recorded class, but another message or method, so it may not be the recorded one.");
       if (!hasExceptionDifference) {
@@ -334,6 +334,11 @@ final class ActivationReplayer {
         result.notes.add("Step #" + (inputCount - 1) + ", the recorded exception: " + recorded);
       }
     }
+  }
+
+  /** A message may print a set, whose order differs between JVMs. */
+  private static List<String> sortWords(String text) {
+    return Stream.of(text.split("[\\s,\\[\\]{}]+", -1)).sorted().toList();
   }
 
   /** The store library runs inside the actor, so that another build of it may make other calls. */
