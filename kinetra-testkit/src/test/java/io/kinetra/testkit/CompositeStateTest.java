@@ -245,7 +245,7 @@ class CompositeStateTest {
 
     @Override
     public void restoreState(byte[] text) {
-      if (text.length < 16) { // So that no probe finds a layout.
+      if (!hasKnownLayout && text.length < 16) { // So that no probe finds a layout.
         throw new IllegalArgumentException("the state has length=" + text.length);
       }
       byte[] bytes = hasKnownLayout ? text : Base64.getDecoder().decode(text);

@@ -187,6 +187,61 @@ class RestoredValuesTest {
 
   record NewBoard(List<NewTile> tiles) {}
 
+  record OldMap(List<OldTile> tiles, Map<String, OldTile> seats) {}
+
+  record NewMap(List<NewTile> tiles, Map<String, NewTile> seats, int jackpot) {}
+
+  private static NewMap createMap(int tileCount) {
+    return new NewMap(
+        IntStream.range(0, tileCount).mapToObj(x -> new NewTile(x, 1)).toList(),
+        Map.of("a", new NewTile(1, 900), "b", new NewTile(2, 5)),
+        777);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followsTheOtherRecordsBesideALongList(boolean hasKnownLayout) {
+    Codec<NewMap> sentCodec = Codecs.forType(NewMap.class);
+    Codec<OldMap> codec = Codecs.forType(OldMap.class);
+    NewMap sent = createMap(50_000);
+    SavedState arrived =
+        SavedState.saveState(
+            () -> Codecs.toBytes(sentCodec, sent), null, null, JvmCodecSupport.INSTANCE);
+    restorer =
+        hasKnownLayout
+            ? createLayoutRestorer(arrived.getState(), sentCodec, codec)
+            : StateRestorer.createForDescriptions(arrived.getDescriptions(), schemaPool);
+    List<OldMap> restored = new ArrayList<>();
+    restorer.restoreState(
+        arrived.getState(),
+        bytes -> restored.add(Codecs.fromBytes(codec, bytes)),
+        JvmCodecSupport.INSTANCE);
+    Map<String, OldTile> seats = restored.get(0).seats();
+    OldMap changed =
+        new OldMap(restored.get(0).tiles(), Map.of("a", seats.get("b"), "b", seats.get("a")));
+
+    SavedState saved =
+        SavedState.saveState(
+            () -> Codecs.toBytes(codec, changed), restorer, null, JvmCodecSupport.INSTANCE);
+
+    NewMap returned =
+        Codecs.fromBytes(
+            sentCodec,
+            hasKnownLayout
+                ? saved.getLayoutComponents().insertInto(saved.getState())
+                : saved.getMergedState());
+    assertThat(returned.jackpot()).isEqualTo(777);
+    assertThat(returned.seats())
+        .isEqualTo(Map.of("a", new NewTile(2, 5), "b", new NewTile(1, 900)));
+  }
+
+  private StateRestorer createLayoutRestorer(byte[] state, Codec<?> sentCodec, Codec<?> codec) {
+    Schema schema = ((Schema.Provider) codec).getSchema();
+    UnknownComponents components =
+        UnknownComponents.extract(state, ((Schema.Provider) sentCodec).getSchema(), schema);
+    return StateRestorer.createForLayout(schema.toBytes(), components, new byte[0], schemaPool);
+  }
+
   /** Returns the bytes that this thread allocates in a restore of {@code value} as {@code type}. */
   private <T> long measureRestore(Class<T> sentType, T value, Class<?> type) {
     Codec<T> sentCodec = Codecs.forType(sentType);
@@ -205,7 +260,7 @@ class RestoredValuesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restoresALongListOfAnotherReleaseWithoutACostForEachElement(boolean isRollback) {
-    int tileCount = 200_000;
+    int tileCount = 600_000;
     IntStream indexes = IntStream.range(0, tileCount);
     long byteCount =
         isRollback
@@ -238,10 +293,7 @@ class RestoredValuesTest {
     Codec<OldBoard> codec = Codecs.forType(OldBoard.class);
     List<NewTile> sent = IntStream.range(0, 1_000).mapToObj(x -> new NewTile(x, 1)).toList();
     byte[] state = Codecs.toBytes(sentCodec, new NewBoard(sent));
-    Schema schema = ((Schema.Provider) codec).getSchema();
-    UnknownComponents components =
-        UnknownComponents.extract(state, ((Schema.Provider) sentCodec).getSchema(), schema);
-    restorer = StateRestorer.createForLayout(schema.toBytes(), components, new byte[0], schemaPool);
+    restorer = createLayoutRestorer(state, sentCodec, codec);
 
     restorer.restoreState(state, bytes -> Codecs.fromBytes(codec, bytes), JvmCodecSupport.INSTANCE);
 

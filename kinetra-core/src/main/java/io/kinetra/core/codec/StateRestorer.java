@@ -26,6 +26,9 @@ public final class StateRestorer extends CodecInterceptor {
   /** The limit for a value whose elements are tracked one by one. */
   private static final int MAX_ELEMENT_TRACKING_LENGTH = 256 << 10;
 
+  /** The limit for a value whose elements have unknown components, even if those are dropped. */
+  private static final int MAX_ELEMENT_COPY_LENGTH = 4 << 20;
+
   /** Beyond this, the elements of a known layout are found by their content, at half the heap. */
   private static final int MAX_TRACKED_ELEMENT_COUNT = 256;
 
@@ -198,7 +201,7 @@ public final class StateRestorer extends CodecInterceptor {
     if (descriptions.isEmpty() || Arrays.equals(layoutSchema, codec.getEncodedSchema())) {
       Object value = readValue(codec, reader);
       matchLayout(codec);
-      if (layoutTracker == null && !hasManyElementTails(layoutComponents)) {
+      if (layoutTracker == null && !hasOnlyManyElementTails(layoutComponents)) {
         layoutTracker = RecordTracker.create(layoutComponents, codec, value, maps);
       }
       return value;
@@ -226,7 +229,7 @@ public final class StateRestorer extends CodecInterceptor {
       ValueSkipper.skipValue(sentSchema, sentSchema.getRoot(), ahead);
       bytes = Arrays.copyOfRange(reader.getBuffer(), start, ahead.getPosition());
       if (isTracked
-          && !(type.hasUnknownElementComponents && bytes.length > MAX_ELEMENT_TRACKING_LENGTH)) {
+          && !(type.hasUnknownElementComponents && bytes.length > MAX_ELEMENT_COPY_LENGTH)) {
         components = extractComponents(type, truncateValue(type, bytes), codec);
       }
     } catch (IncompatibleSchemaException | MalformedMessageException e) {
@@ -266,9 +269,9 @@ public final class StateRestorer extends CodecInterceptor {
             : () -> createTracker(type, bytes, codec, value));
   }
 
-  private static boolean hasManyElementTails(@Nullable UnknownComponents components) {
+  private static boolean hasOnlyManyElementTails(@Nullable UnknownComponents components) {
     return components != null
-        && components.getRewriteConflict() != null
+        && !components.hasNestedTail
         && components.tails.size() > MAX_TRACKED_ELEMENT_COUNT;
   }
 
@@ -295,11 +298,10 @@ public final class StateRestorer extends CodecInterceptor {
 
   private static UnknownComponents extractComponents(
       DecodedType type, byte[] bytes, ValueFormats.Provider codec) {
-    return UnknownComponents.extract(
-        bytes,
-        Objects.requireNonNull(type.sentSchema),
-        codec.getSchema(),
-        type.hasUnknownElementComponents);
+    Schema sentSchema = Objects.requireNonNull(type.sentSchema);
+    return type.hasUnknownElementComponents && bytes.length <= MAX_ELEMENT_TRACKING_LENGTH
+        ? UnknownComponents.extract(bytes, sentSchema, codec.getSchema())
+        : UnknownComponents.extractOutsideElements(bytes, sentSchema, codec.getSchema());
   }
 
   private static byte[] truncateValue(DecodedType type, byte[] bytes) {

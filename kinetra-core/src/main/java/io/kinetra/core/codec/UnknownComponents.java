@@ -19,6 +19,9 @@ public final class UnknownComponents {
   /** See {@link ValueCopier#nodesWithTails}. */
   final BitSet nodesWithTails;
 
+  /** See {@link ValueCopier#hasNestedTail}. Only an extraction sets it. */
+  boolean hasNestedTail;
+
   private final @Nullable String rewriteConflict;
 
   private UnknownComponents(
@@ -47,21 +50,30 @@ public final class UnknownComponents {
    * @throws IncompatibleSchemaException if {@code ownSchema} would misread or reject it
    */
   public static UnknownComponents extract(byte[] value, Schema storedSchema, Schema ownSchema) {
-    return extract(value, storedSchema, ownSchema, !storedSchema.equals(ownSchema));
+    return extract(
+        value, new ValueCopier(storedSchema, ownSchema, !storedSchema.equals(ownSchema)));
   }
 
-  /** {@code tracksElements} gives each element of a list or set a location, at a cost for each. */
-  static UnknownComponents extract(
-      byte[] value, Schema storedSchema, Schema ownSchema, boolean tracksElements) {
-    ValueCopier copier = new ValueCopier(storedSchema, ownSchema, tracksElements);
+  /** Leaves out the components within keys, lists and sets, which have a cost for each element. */
+  static UnknownComponents extractOutsideElements(
+      byte[] value, Schema storedSchema, Schema ownSchema) {
+    ValueCopier copier = new ValueCopier(storedSchema, ownSchema, false);
+    copier.dropsElementTails = true;
+    return extract(value, copier);
+  }
+
+  private static UnknownComponents extract(byte[] value, ValueCopier copier) {
     byte[] unused = copier.copy(new WireReader().wrap(value));
-    return new UnknownComponents(
-        storedSchema,
-        ownSchema,
-        copier.tracksElements,
-        copier.removedTails,
-        copier.nodesWithTails,
-        copier.rewriteConflict);
+    UnknownComponents components =
+        new UnknownComponents(
+            copier.storedSchema,
+            copier.ownSchema,
+            copier.tracksElements,
+            copier.removedTails,
+            copier.nodesWithTails,
+            copier.rewriteConflict);
+    components.hasNestedTail = copier.hasNestedTail;
+    return components;
   }
 
   /** Returns {@code value} without the components that {@code schema} lacks. */

@@ -33,6 +33,13 @@ final class ValueCopier {
   final BitSet nodesWithTails = new BitSet(0);
 
   @Nullable String rewriteConflict;
+
+  /** Whether the tails within keys, lists and sets are dropped. */
+  boolean dropsElementTails;
+
+  /** Whether a record outside of those, other than the outermost, had a tail. */
+  boolean hasNestedTail;
+
   private final WireWriter location = new WireWriter(16);
   private final WireWriter output = new WireWriter(16);
 
@@ -154,7 +161,10 @@ final class ValueCopier {
       setNames.add("(saved without a schema)");
     }
     reader.leave(outerLimit);
-    if (!setNames.isEmpty() && commonCount == own.members().size()) {
+    if (!setNames.isEmpty()
+        && commonCount == own.members().size()
+        && (position.hasIdentity() || !dropsElementTails)) {
+      hasNestedTail |= position.hasIdentity() && position.depth() > 0;
       removedTails.put(
           getLocation(), Arrays.copyOfRange(reader.getBuffer(), tailStart, reader.getPosition()));
     }
