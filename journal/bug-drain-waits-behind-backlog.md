@@ -12,14 +12,16 @@ The request to stop, and its timeout, waited at the end of the mailbox. No attem
 
 ## Fix
 
-At the drain's last stage, 15 s, the waiting messages go back into the move's buffer, and the attempt becomes the forced one. They move with the actor. An attempt's wait behind a backlog counts towards the 15 s.
+Six to seven seconds before `node.drain_timeout`, the waiting messages go back into the move's buffer, and the attempt becomes the forced one. They move with the actor. The drain fails if that has no state to move.
+
+The first fix did this after 15 s. An independent model-run test showed that it cut off backlogs of 15 to 30 s that had been handled before, with status 0 where the actor had no successor.
 
 Putting every timeout first in the mailbox was rejected unrun: an actor that makes a call for each message would never be idle, and one that cannot move would lose a short backlog that it now handles.
 
 ## Test
 
-`DurableBacklogTest.movesWithABacklogThatOutlastsTheDrain`.
+`DurableBacklogTest.movesWithABacklogThatOutlastsTheDrain` and `reportsOnlyABacklogThatAStopOfTheClusterCutsOff`.
 
 ## Cost
 
-A backlog of 15 to 30 s was worked off before. If the actor has no successor, as in a stop of the whole cluster, its rest now becomes dead letters.
+A backlog that would have ended in the last 7 s of the timeout now moves, or fails the drain.

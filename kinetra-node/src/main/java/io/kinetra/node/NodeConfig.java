@@ -30,13 +30,7 @@ public final class NodeConfig {
   public static final ConfigKey<Long> BATCH_INTERVAL = LoopConfig.BATCH_INTERVAL;
 
   public static final ConfigKey<Integer> TASK_QUEUE_CAPACITY = LoopConfig.TASK_QUEUE_CAPACITY;
-  public static final ConfigKey<Long> DRAIN_TIMEOUT =
-      ConfigKey.ofDuration(
-          "node.drain_timeout",
-          "30s",
-          "100ms",
-          "10m",
-          "Time after which a draining node stops although it has not left the cluster.");
+  public static final ConfigKey<Long> DRAIN_TIMEOUT = LoopConfig.DRAIN_TIMEOUT;
   public static final ConfigKey<Long> BLOCKED_LOOP_THRESHOLD = LoopConfig.BLOCKED_LOOP_THRESHOLD;
   public static final ConfigKey<Long> SEED_REFRESH_INTERVAL =
       ConfigKey.ofDuration(

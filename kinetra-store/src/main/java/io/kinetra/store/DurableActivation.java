@@ -182,7 +182,18 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
 
     void attempt() {
       if (migratedState.length == 0) {
-        session.load(StoredState.getSchema(definition.stateCodec()), this::complete, this::retry);
+        StoreClaim claim = context.getLocal(StoreClaim.class, StoreClaim::new);
+        claim.startLoadCount = 1;
+        session.load(
+            StoredState.getSchema(definition.stateCodec()),
+            (bytes, rewriter) -> {
+              claim.startLoadCount = 0;
+              complete(bytes, rewriter);
+            },
+            failure -> {
+              claim.startLoadCount = 0;
+              retry(failure);
+            });
         return;
       }
       writeMigratedState(

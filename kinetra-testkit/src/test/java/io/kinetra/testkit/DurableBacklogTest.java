@@ -3,13 +3,17 @@ package io.kinetra.testkit;
 import static io.kinetra.testkit.ScriptedCluster.CREDIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.AsyncEffectHandler;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
+import io.kinetra.store.CheckpointStore;
 import io.kinetra.testkit.ScriptedCluster.Script;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Writes and drains do not wait for all the messages in an actor's mailbox. */
 class DurableBacklogTest {
@@ -89,5 +93,36 @@ class DurableBacklogTest {
     actors.waitForExit(host);
 
     assertThat(outcomes).hasSize(40).allMatch(Outcome.Refused.class::isInstance);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void waitsForNoRestoreOfAnActorThatHasNotStarted(SimulationRun run) {
+    AsyncEffectHandler<CheckpointStore.Writer, CheckpointStore.Loaded> stalledLoad =
+        writer -> new CompletableFuture<>();
+    actors.overrides = builder -> builder.addEffect(CheckpointStore.LOAD, stalledLoad);
+    actors.start(run.buildCluster(3)).create(1, actors.kind.getRef("a"), Placement.LOCAL);
+
+    actors.cluster.leave(1).runFor(Duration.ofSeconds(6));
+
+    Outcome.Ok<Owner> owner = (Outcome.Ok<Owner>) actors.cluster.lookup(0, actors.kind.getRef("a"));
+    assertThat(actors.cluster.findNode(owner.value().host())).isNotEqualTo(1);
+    actors.waitForExit(1);
+
+    assertThat(actors.drainLosses).isEmpty();
+  }
+
+  @SimulationTest(seedCount = 2)
+  void reportsOnlyABacklogThatAStopOfTheClusterCutsOff(SimulationRun run) {
+    int messageCount = run.getSeed() % 2 == 0 ? 2_000 : 4_000;
+    int host = startActor(run);
+    run.allowOutage(actors.cluster);
+    sendBacklog(messageCount);
+
+    actors.cluster.runFor(Duration.ofMillis(500)).leave(0, 1, 2);
+    actors.waitForExit(host);
+
+    assertThat(handledIndexes.size() + actors.deadLetters.size()).isEqualTo(messageCount);
+    assertThat(actors.deadLetters.isEmpty()).isEqualTo(messageCount == 2_000);
+    assertThat(actors.drainLosses).hasSize(messageCount == 2_000 ? 0 : 1);
   }
 }

@@ -3,6 +3,7 @@ package io.kinetra.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.Application;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Outcome;
@@ -45,6 +46,7 @@ final class ScriptedCluster {
           Codecs.LONG,
           Codecs.LONG,
           ScriptedActor::new);
+  Application overrides = builder -> {};
   Script startScript = context -> {};
   Script reminderScript = context -> {};
   Script stopScript = context -> {};
@@ -89,6 +91,7 @@ final class ScriptedCluster {
     cluster =
         clusterBuilder
             .addApplication(store)
+            .addApplication(overrides)
             .addApplication(
                 builder ->
                     builder

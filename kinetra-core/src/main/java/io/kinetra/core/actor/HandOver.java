@@ -157,8 +157,10 @@ public final class HandOver extends Input {
     retriedCalls.remove(input);
     boolean mustStay =
         request.urgency() == Urgency.OPTIONAL && activation.hasUnmovableSubscription();
+    StoreClaim claim = activation.getExtras().claim;
+    int startLoadCount = claim != null && isUrgentRequest() ? claim.startLoadCount : 0;
     boolean isAwaitingOutcome =
-        activation.getPendingCallCount() > retriedCalls.size()
+        activation.getPendingCallCount() > retriedCalls.size() + startLoadCount
             && !(isUrgentRequest()
                 && request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITH_CLUSTER);
     boolean isIdle = !mustStay && !activation.isOwingReply() && !isAwaitingOutcome;

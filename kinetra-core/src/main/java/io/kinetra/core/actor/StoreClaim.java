@@ -29,6 +29,9 @@ public final class StoreClaim implements ActorLocal {
   /** The calls of periodic checks that have no outcome yet. No move waits for them. */
   public int periodicCallCount;
 
+  /** The loads before a durable actor's start. An urgent move need not wait for them. */
+  public int startLoadCount;
+
   /** The state that moves, if the stop callback has changed it since it was saved. */
   public byte @Nullable [] finalState;
 

@@ -96,6 +96,7 @@ final class ActorThreads implements ExecutorDriver {
   private final long checkIntervalNanos;
   private final long parallelTimeoutNanos;
   private final long serialTimeoutNanos;
+  private final long drainTimeoutNanos;
   private final ThreadPoolExecutor workers;
 
   @SuppressWarnings("ThreadLocalUsage") // Only this node's workers use it, and they end with it.
@@ -154,6 +155,7 @@ final class ActorThreads implements ExecutorDriver {
     this.listener = listener;
     maxWorkerCount = ExecutorConfig.getWorkerCount(config, getCoreCount());
     checkIntervalNanos = getCheckIntervalNanos(config);
+    drainTimeoutNanos = config.get(LoopConfig.DRAIN_TIMEOUT);
     parallelTimeoutNanos = config.get(ExecutorConfig.HANDLER_TIMEOUT);
     serialTimeoutNanos = ExecutorConfig.getSerialTimeoutNanos(config);
     workers = DaemonThreads.createPool("actor", 1, new LinkedBlockingQueue<>());
@@ -183,6 +185,11 @@ final class ActorThreads implements ExecutorDriver {
   @Override
   public int getCoreCount() {
     return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public long getDrainTimeoutNanos() {
+    return drainTimeoutNanos;
   }
 
   @Override

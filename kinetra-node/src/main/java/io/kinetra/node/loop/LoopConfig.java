@@ -14,6 +14,13 @@ public final class LoopConfig {
           "0ms",
           "2ms",
           "Longest time for which a data loop with steady traffic lets datagrams and timers accumulate, to save CPU time.");
+  public static final ConfigKey<Long> DRAIN_TIMEOUT =
+      ConfigKey.ofDuration(
+          "node.drain_timeout",
+          "30s",
+          "100ms",
+          "10m",
+          "Time after which a draining node stops although it has not left the cluster.");
   public static final ConfigKey<Long> BLOCKED_LOOP_THRESHOLD =
       ConfigKey.ofDuration(
           "node.blocked_loop_threshold",

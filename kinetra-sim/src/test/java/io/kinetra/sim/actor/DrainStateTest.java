@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drain keeps its actors' states through evictions and slow links, or reports their loss. */
 class DrainStateTest {
@@ -379,6 +380,29 @@ class DrainStateTest {
       cluster.leave(1).runUntil("node=1 to stop", timeout, () -> !cluster.isRunning(1));
 
       assertThat(moves.lostNames).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A drain sends 4 MiB of states at once, and replies wait behind them",
+      withExceptions = AssertionError.class)
+  void endsNoRequestAsUnknownOnADelayedLinkWithLoss() {
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+    try (SimulatedCluster cluster = createBuilder().start()) {
+      List<ActorRef<Long, Long>> refs = createBuffers(cluster, 200, 50_000);
+      cluster.inject(new FaultEffect.Delay(50_000_000, 0, Selection.ALL, Selection.ALL));
+      cluster.inject(new FaultEffect.Loss(0.02, 1, 0, Selection.ALL, Selection.ALL));
+
+      cluster.leave(1);
+      for (int index = 0; index < 2_000; index++) {
+        ActorRef<Long, Long> ref = refs.get(index % refs.size());
+        cluster.execute(0, system -> system.ask(ref, 0L, outcomes::add));
+        cluster.runFor(Duration.ofMillis(10));
+      }
+      cluster.runFor(Duration.ofSeconds(10));
+
+      assertThat(outcomes.stream().filter(Outcome.Unknown.class::isInstance).count()).isZero();
     }
   }
 

@@ -116,7 +116,15 @@ public final class ActorRuntime extends DataComponent {
         new PlacementPolicy(context, router, registrar, hosts, departures, kinds::sumWork, random);
     drain =
         new Drain(
-            context, identity.address(), kinds, router, registrar, hosts, departures, placement);
+            context,
+            identity.address(),
+            kinds,
+            router,
+            registrar,
+            hosts,
+            departures,
+            placement,
+            driver.getDrainTimeoutNanos());
     activations = new Activations(context, this);
     deliveries = new Deliveries(context, this);
     outputs = new OutputDispatcher(context, this);

@@ -269,7 +269,8 @@ public final class Effects extends DataComponent {
    * Fails a drain if the actor that made the refused {@code call} ends without learning of that.
    */
   private void reportIfFinal(Call<?> call) {
-    if (cluster.isDraining() && call.caller instanceof HostedActor actor) {
+    boolean isLoad = call.getEffect().name().equals(STORE_LOAD_PREFIX);
+    if (cluster.isDraining() && !isLoad && call.caller instanceof HostedActor actor) {
       String reason = "its last call of effect '" + call.getEffect().name() + "' was refused";
       time.defer(
           () -> {

@@ -22,6 +22,11 @@ public interface ExecutorDriver extends NodeClock, ThreadSupport {
     return 1;
   }
 
+  /** Returns the time after which the driver stops a draining node, or else its default. */
+  default long getDrainTimeoutNanos() {
+    return 30_000_000_000L;
+  }
+
   default long getMaxHeapBytes() {
     return LARGE_HEAP_BYTES;
   }

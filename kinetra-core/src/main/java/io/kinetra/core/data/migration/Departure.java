@@ -83,6 +83,9 @@ final class Departure {
   /** Whether the state and the messages were too long for an offer. */
   boolean hasExcessBacklog;
 
+  /** Whether messages were taken from the mailbox, because the drain could wait no longer. */
+  boolean hasBypassedBacklog;
+
   /** Whether {@link StateSender} is occupied with the state. */
   boolean isSendingParts;
 

@@ -153,6 +153,7 @@ public final class DepartureBuffers extends DataComponent {
     List<BufferedMessage> backlog =
         departure.phase == Phase.STOPPING ? departure.actor.takeBacklog() : List.of();
     if (!backlog.isEmpty()) {
+      departure.hasBypassedBacklog = true;
       addUnhandled(departure, backlog);
       refuseExpiredRequests(departure);
       departure.handOver.cancel();

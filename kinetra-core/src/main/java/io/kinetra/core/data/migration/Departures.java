@@ -216,6 +216,9 @@ public final class Departures extends DataComponent {
     buffers.addUnhandled(departure, unhandled);
     if (loss != null) {
       reportLoss(departure, loss);
+    } else if (departure.hasBypassedBacklog && state == null) {
+      reportLoss(
+          departure, "it stopped without a state to move before it had handled its messages");
     }
     if (!actor.isRegistered()) {
       discard(departure, DeadLetters.LEASE_LOST);

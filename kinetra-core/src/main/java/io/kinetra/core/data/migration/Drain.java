@@ -69,8 +69,10 @@ public final class Drain extends DataComponent {
   /** From this time, its new calls are refused. */
   private static final long REFUSAL_DELAY_NANOS = MOVE_TIMEOUT_NANOS / 2;
 
-  /** How much longer than its own wait an attempt may take before that counts as a backlog. */
-  private static final long BACKLOG_NANOS = 1_000_000_000;
+  private static final long BACKLOG_CHECK_INTERVAL_NANOS = 1_000_000_000;
+
+  /** The last attempt, and the move after it, must fit into the drain's timeout. */
+  private static final long BACKLOG_MARGIN_NANOS = HandOverRequest.FORCED_WAIT_NANOS * 3 / 2;
 
   /** How long a node without actors may start effects, which a loop would do without end. */
   private static final long NODE_EFFECT_NANOS = 1_000_000_000;
@@ -84,9 +86,7 @@ public final class Drain extends DataComponent {
     long retryNanos = Long.MIN_VALUE;
     boolean wasRejected;
 
-    /** The latest attempt, and the timer that ends its wait behind a backlog. */
-    @Nullable Departure departure;
-
+    /** Ends the latest attempt's wait behind a backlog. */
     Cancellable backlogTimer = () -> {};
 
     void add(long timeoutStartNanos, MoveResult result) {
@@ -109,12 +109,13 @@ public final class Drain extends DataComponent {
   private final Departures departures;
   private final Planner planner;
   private final long maxWaitNanos;
+  private final long maxBacklogNanos;
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
   private final Object2ObjectOpenHashMap<ActorKey, Attempts> attemptsByName =
       new Object2ObjectOpenHashMap<>(0);
   private long startNanos = NOT_STARTED;
   private long emptyNanos = NOT_STARTED;
-  private long graceEndNanos;
+  private long graceEndNanos = NOT_STARTED;
   private long nextListingNanos = Long.MIN_VALUE;
   private boolean havePeersStopped;
   private @Nullable AckBarrier lastBarrier;
@@ -135,7 +136,8 @@ public final class Drain extends DataComponent {
       Registrar<? extends MovableActor> registrar,
       HostSelector hosts,
       Departures departures,
-      Planner planner) {
+      Planner planner,
+      long timeoutNanos) {
     super(context);
     this.selfAddress = selfAddress;
     this.host = host;
@@ -145,6 +147,9 @@ public final class Drain extends DataComponent {
     this.departures = departures;
     this.planner = planner;
     maxWaitNanos = config.get(DataConfig.REQUEST_TIMEOUT) / 5 * 2;
+    maxBacklogNanos =
+        Math.max(
+            timeoutNanos / 2, timeoutNanos - BACKLOG_MARGIN_NANOS - BACKLOG_CHECK_INTERVAL_NANOS);
   }
 
   public long getNextDeadlineNanos() {
@@ -278,45 +283,34 @@ public final class Drain extends DataComponent {
           } else {
             // The wait for effects is part of the timeout; their sum would exceed the drain's.
             long dueNanos = Math.max(0, time.getNowNanos() - startNanos - candidate.graceNanos());
-            long waitNanos =
-                departures.getEffectWaitNanos() + getBacklogWaitNanos(attempts, result);
-            attempts.add(time.getNowNanos() - Math.min(dueNanos, waitNanos), result);
+            attempts.add(
+                time.getNowNanos() - Math.min(dueNanos, departures.getEffectWaitNanos()), result);
             attempts.retryNanos =
                 time.getNowNanos() + Math.min(maxWaitNanos, request.maxWaitNanos());
             attemptsByName.put(key, attempts);
           }
         });
-    attempts.departure = candidate.actor().departure;
-    long busyNanos =
-        attempts.firstBusyNanos == NOT_STARTED ? 0 : time.getNowNanos() - attempts.firstBusyNanos;
-    scheduleBacklogCheck(attempts, Math.max(BACKLOG_NANOS, MOVE_TIMEOUT_NANOS - busyNanos));
+    scheduleBacklogCheck(attempts, candidate.actor().departure);
   }
 
-  /** A request to stop waits behind the actor's messages, so no stage of the drain would begin. */
-  private void scheduleBacklogCheck(Attempts attempts, long delayNanos) {
-    Departure departure = attempts.departure;
-    if (departure != null && departure.phase != Departure.Phase.FINISHED) {
+  /**
+   * A request to stop waits behind the actor's messages, so no stage of the drain would begin. The
+   * actor handles them for as long as the drain's timeout allows.
+   */
+  private void scheduleBacklogCheck(Attempts attempts, @Nullable Departure departure) {
+    if (departure != null
+        && (departure.phase == Departure.Phase.PREPARING
+            || departure.phase == Departure.Phase.STOPPING)) {
       attempts.backlogTimer =
           time.scheduleAfter(
-              delayNanos,
+              BACKLOG_CHECK_INTERVAL_NANOS,
               () -> {
-                departures.buffers.bypassBacklog(departure);
-                scheduleBacklogCheck(attempts, BACKLOG_NANOS);
+                if (time.getNowNanos() - Math.max(startNanos, graceEndNanos) >= maxBacklogNanos) {
+                  departures.buffers.bypassBacklog(departure);
+                }
+                scheduleBacklogCheck(attempts, departure);
               });
     }
-  }
-
-  /** Returns how long the attempt that has just ended waited behind the actor's messages. */
-  private long getBacklogWaitNanos(Attempts attempts, MoveResult result) {
-    Departure departure = attempts.departure;
-    return departure == null || result != MoveResult.BUSY
-        ? 0
-        : Math.max(
-            0,
-            time.getNowNanos()
-                - departure.stopNanos
-                - departure.request.maxWaitNanos()
-                - BACKLOG_NANOS);
   }
 
   private HandOverRequest createRequest(ActorKey key, Attempts attempts) {
