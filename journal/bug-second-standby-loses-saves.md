@@ -12,7 +12,7 @@ A node forgot its saves as soon as it saw the mark, which is on one server only.
 
 ## Fix
 
-It forgets them only when it sees a marked server without the mark, which is the operator's acceptance.
+It forgets them only when it sees a marked server without the mark, which is the operator's acceptance. The first fix knew a server by its address and timeline, and an independent model-run test put the second standby at the first one's address. It now goes by the server's start time.
 
 ## Test
 
@@ -20,4 +20,4 @@ It forgets them only when it sees a marked server without the mark, which is the
 
 ## Cost
 
-If the database fails over again before a node has seen the acceptance, the operator must repeat it.
+If the database restarts or fails over before a node has seen the acceptance, the operator must repeat it.

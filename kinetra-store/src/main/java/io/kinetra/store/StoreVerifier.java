@@ -28,8 +28,8 @@ final class StoreVerifier {
   final ConfirmedSaves confirmedSaves = new ConfirmedSaves();
   final WriterRegistration registration = new WriterRegistration();
 
-  /** The servers that had the mark since the last verification. Any other must have the saves. */
-  private final Set<String> markedOrigins = new HashSet<>();
+  /** The instances that had the mark since the last verification. Any other must have the saves. */
+  private final Set<Long> markedInstances = new HashSet<>();
 
   volatile ListedServers listedServers = ListedServers.NONE;
   private volatile @Nullable Verified verified;
@@ -113,7 +113,7 @@ final class StoreVerifier {
   private void checkRollback(SqlDialect dialect, Connection connection, Identity identity)
       throws SQLException {
     if (!identity.isRolledBack()) {
-      if (markedOrigins.contains(identity.origin())) {
+      if (markedInstances.contains(identity.instanceId())) {
         // The operator who removed the mark has accepted the loss.
         confirmedSaves.clearSaves();
       }
@@ -121,14 +121,14 @@ final class StoreVerifier {
       boolean isSameOrigin =
           previous != null && previous.identity().origin().equals(identity.origin());
       if (confirmedSaves.checkSaves(dialect, connection, isSameOrigin)) {
-        markedOrigins.clear();
+        markedInstances.clear();
         return;
       }
       SqlDialect guarded = dialect.withIdentity(identity);
       guarded.executeDurably(connection, MARK_ROLLBACK_SQL);
       WriterRegistration.removeEarlierRows(guarded, connection, identity.timeline());
     }
-    markedOrigins.add(identity.origin());
+    markedInstances.add(identity.instanceId());
     throw new SQLException(
         "the database failed over to an asynchronous standby, or was restored while nodes ran;"
             + " bring back the server that has the saves, or accept their loss with:"

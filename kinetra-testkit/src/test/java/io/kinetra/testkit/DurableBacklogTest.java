@@ -7,13 +7,19 @@ import io.kinetra.api.AsyncEffectHandler;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
+import io.kinetra.api.Refusal;
+import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.CheckpointStore;
 import io.kinetra.testkit.ScriptedCluster.Script;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes and drains do not wait for all the messages in an actor's mailbox. */
 class DurableBacklogTest {
@@ -124,5 +130,29 @@ class DurableBacklogTest {
     assertThat(handledIndexes.size() + actors.deadLetters.size()).isEqualTo(messageCount);
     assertThat(actors.deadLetters.isEmpty()).isEqualTo(messageCount == 2_000);
     assertThat(actors.drainLosses).hasSize(messageCount == 2_000 ? 0 : 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Held requests count as an overload after 1 s, but the store as overdue after 1.5 s",
+      withExceptions = AssertionError.class)
+  void namesTheStoreWhileAFailingActorWaitsForIt(@TempDir Path directory) {
+    startActor(new SimulationRun(1, directory, false));
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+    try (SimulatedCluster cluster = actors.cluster) {
+      actors.store.isDown = true;
+      actors.tell(
+          "a",
+          CREDIT,
+          context -> {
+            throw new IllegalStateException("planted");
+          });
+      for (long message : Collections.nCopies(40, actors.createMessage(context -> {}))) {
+        cluster.execute(0, system -> system.ask(actors.kind.getRef("a"), message, outcomes::add));
+        cluster.runFor(Duration.ofMillis(50));
+      }
+    }
+
+    assertThat(outcomes).extracting("reason").containsOnly(Refusal.UNAVAILABLE);
   }
 }

@@ -22,7 +22,7 @@ final class PostgresServer implements AutoCloseable {
   private final Path directory = Files.createTempDirectory("kinetra-postgres");
 
   /** Not an ephemeral port, which the kernel could assign to another socket before a start. */
-  private final int port = FreePorts.findNodePorts(1).get(0);
+  private int port = FreePorts.findNodePorts(1).get(0);
 
   PostgresServer() throws IOException, InterruptedException {
     this(null);
@@ -95,6 +95,12 @@ final class PostgresServer implements AutoCloseable {
   void runClient(String name, String... arguments) throws IOException, InterruptedException {
     String database = "--dbname=postgresql://kinetra@" + getAddress() + "/postgres";
     runTool(name, Stream.concat(Stream.of(database), Stream.of(arguments)).toArray(String[]::new));
+  }
+
+  /** Starts at the address of {@code stopped}, as with a floating IP address. */
+  void startInPlaceOf(PostgresServer stopped) throws IOException, InterruptedException {
+    port = stopped.port;
+    start();
   }
 
   void promote() throws IOException, InterruptedException {

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A failover to an asynchronous standby that lacks a confirmed save. */
@@ -275,8 +277,9 @@ class StoreRollbackTest {
     assertThat(describeLoad(writer)).contains("has lost confirmed saves");
   }
 
-  @Test
-  void detectsTheLossAgainOnASecondStandby() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsTheLossAgainOnASecondStandby(boolean hasSameAddress) throws Exception {
     try (PostgresServer second = new PostgresServer(primary);
         JdbcCheckpointStore store =
             JdbcCheckpointStore.open(url.replace("//", "//" + second.getAddress() + ","))) {
@@ -286,7 +289,7 @@ class StoreRollbackTest {
       assertThat(describeLoad(store)).contains("has lost confirmed saves");
 
       standby.crash();
-      second.start();
+      second.startInPlaceOf(hasSameAddress ? standby : second);
       second.promote();
 
       assertThat(describeLoad(store)).contains("has lost confirmed saves");
