@@ -40,5 +40,9 @@ All 15 schedules of the independent check held on 70b7ec6e. These results of sli
 
 Searches of `small.yaml` with 3 to 50 nodes: 4 of 2,000 seeds failed on 090627f6, and 1 of 1,500 on 73010e26. Seed 80000011442 (S10) is fixed, and the others are in the table.
 
+Seed 93000000109 of a later search fails S10 under `available`. After 39% loss, a crash loop and blocked data ports, a name starts again only at 31.4 s. From 29 s on, nine senders drop
+all that they hold for it, with "no host took the message". Some of those messages were accepted after the last eviction, and one had waited for 50 ms. By a reading of `RouteChanges.tryResend`,
+the limit of about 20 s of attempts counts for a name's oldest message, and applies to its whole queue. No fix was tried.
+
 On 73010e26 the independent check's `processes` held. In `routers`, 41 of 9,693 calls failed `calls-succeed`, and in `overload` the first of three overloads
 missed `overload-answers`, with 56,022 answers. Each ran once, on ten cores beside other work, and was not traced.
