@@ -20,3 +20,18 @@ states are worse than refusals, so the window no longer shrinks, and only the re
 without the fix. In the original reproduction, all five overloads got 57 of 58 replies a second, and no request ended as `unknown`.
 
 **Cost.** Small requests of the same caller are refused too, about 42% of them in that reproduction.
+
+## Requests that were admitted together
+
+**Found by** a rerun of an independent model-run test with replies of 4 MB on a fast link. About a fifth of the admitted requests were handled and ended as `unknown`, also on 0.2.0.
+
+**Cause.** A link with eight times `link.peer_queue` drops further replies. Admission checked that only when a request arrived, so the requests of one batch all passed, and the first reply filled the link for the others.
+
+**Fix.** The check is repeated when a request enters a turn. In one run each, 324 requests ended as `unknown` before, 515 on 0.2.0, and none afterwards; they are refused instead.
+
+**Test.** `LargeReplyOverloadTest.refusesAdmittedRequestsWhoseRepliesWouldBeDropped`, which fails without the fix.
+
+**Cost.** A second lookup of the link for each request, which was not measured. Requests that share one turn, and deferred replies, can still lose their replies.
+
+**Not a fault.** That test also reported refused calls to "another host". Rebalancing had moved some of the overloaded actors to the caller's node, so the link to that host was itself full of their replies. With
+`placement.enabled=false`, all calls to an idle host succeeded. The other host, which itself offered 400 MB/s of uploads, refused 69 of 2,106 calls, all in the first 3 s.

@@ -149,6 +149,32 @@ class LargeReplyOverloadTest {
         .isGreaterThan(outcomes.size() * 7L / 10);
   }
 
+  @Test
+  void refusesAdmittedRequestsWhoseRepliesWouldBeDropped() {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(1, 2).addApplication(builder -> builder.addKind(KIND)).start();
+    List<ActorRef<Long, byte[]>> targets =
+        IntStream.range(0, 16).mapToObj(index -> KIND.getRef("file" + index)).toList();
+    List<Class<?>> outcomeTypes = new ArrayList<>();
+    for (ActorRef<Long, byte[]> target : targets) {
+      cluster.create(0, target, Placement.LOCAL);
+      cluster.execute(1, system -> system.ask(target, 1L, outcome -> {}));
+    }
+    cluster.runFor(Duration.ofMillis(100));
+
+    // All are admitted before the first reply, and the replies exceed the link's 32 MiB.
+    cluster.execute(
+        1,
+        system ->
+            targets.forEach(
+                target ->
+                    system.ask(
+                        target, 4_000_000L, outcome -> outcomeTypes.add(outcome.getClass()))));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(outcomeTypes).hasSize(16).containsOnly(Outcome.Ok.class, Outcome.Refused.class);
+  }
+
   private static void downloadRepeatedly(ActorSystem system) {
     system.ask(KIND.getRef("file"), 30_000L, outcome -> downloadRepeatedly(system));
   }

@@ -85,8 +85,17 @@ final class Admission extends DataComponent {
     return mailboxes.getByteCount() < OUTCOME_ALLOWANCE_FACTOR * maxBytes;
   }
 
+  /** Returns why the admitted {@code request} must not be handled now, or null. */
+  @Nullable String findRefusalCause(Delivery request) {
+    if (isExpired(request)) {
+      return "the request waited too long in the actor's mailbox";
+    }
+    // Earlier replies can have filled the link since the admission, and this one would be dropped.
+    return links.isBacklogged(request.callerSlot) ? "the link to the caller is full" : null;
+  }
+
   /** Returns whether {@code request} has waited so long that a refusal serves its caller better. */
-  boolean isExpired(Delivery request) {
+  private boolean isExpired(Delivery request) {
     long waitNanos = time.getNowNanos() - request.queuedNanos;
     long timeoutNanos = request.getTimeoutNanos();
     return waitNanos > maxDelayNanos

@@ -483,16 +483,16 @@ public final class Scheduler extends DataComponent implements DirectPort {
     }
   }
 
-  /** Adds {@code input} to {@code turn}, unless it is a request that has waited too long. */
+  /** Adds {@code input} to {@code turn}, unless it is a request that must be refused after all. */
   private boolean tryAddInput(HostedActor actor, Input input, Turn turn) {
-    if (input instanceof Delivery message && message.isRequest() && admission.isExpired(message)) {
-      mailboxes.release(actor, input);
-      actor.hostedKind.overloadedCount++;
-      outputs.reject(
-          message,
-          new Outcome.Refused<>(
-              Refusal.OVERLOADED, "the request waited too long in the actor's mailbox"));
-      return false;
+    if (input instanceof Delivery message && message.isRequest()) {
+      String cause = admission.findRefusalCause(message);
+      if (cause != null) {
+        mailboxes.release(actor, input);
+        actor.hostedKind.overloadedCount++;
+        outputs.reject(message, new Outcome.Refused<>(Refusal.OVERLOADED, cause));
+        return false;
+      }
     }
     turn.addInput(recheckAnswer(input));
     return true;
