@@ -14,9 +14,11 @@ A node forgot its saves as soon as it saw the mark, which is on one server only.
 
 It forgets them only when it sees a marked server without the mark, which is the operator's acceptance. The first fix knew a server by its address and timeline, and an independent model-run test put the second standby at the first one's address. It now goes by the server's start time.
 
+The same test found that an acceptance then did not end the outage if a node had stopped meanwhile. The removal of earlier writers' rows had always failed on the mark's own guard, which the forgotten saves had hidden. It now runs without the guard.
+
 ## Test
 
-`StoreRollbackTest.detectsTheLossAgainOnASecondStandby`.
+`StoreRollbackTest.detectsTheLossAgainOnASecondStandby` and `waitsForNoOtherWriterOnceTheLossIsAccepted`.
 
 ## Cost
 

@@ -124,9 +124,9 @@ final class StoreVerifier {
         markedInstances.clear();
         return;
       }
-      SqlDialect guarded = dialect.withIdentity(identity);
-      guarded.executeDurably(connection, MARK_ROLLBACK_SQL);
-      WriterRegistration.removeEarlierRows(guarded, connection, identity.timeline());
+      dialect.withIdentity(identity).executeDurably(connection, MARK_ROLLBACK_SQL);
+      // The guard fails on a marked store.
+      WriterRegistration.removeEarlierRows(dialect, connection, identity.timeline());
     }
     markedInstances.add(identity.instanceId());
     throw new SQLException(

@@ -362,4 +362,18 @@ class StoreRollbackTest {
       assertThat(describeLoad(restarted)).isNotEqualTo("[1]");
     }
   }
+
+  @Test
+  void waitsForNoOtherWriterOnceTheLossIsAccepted() throws Exception {
+    try (JdbcCheckpointStore cutOff = JdbcCheckpointStore.open(primary.getUrl())) {
+      cutOff.getHighestToken();
+      loseTheSecondSave(writer);
+      assertThat(describeLoad(writer)).contains("has lost confirmed saves");
+
+      standby.execute(
+          "UPDATE kinetra_checkpoint_v1 SET state = NULL WHERE kind = 'kinetra.store_id'");
+
+      assertThat(describeLoad(writer)).isEqualTo("[1]");
+    }
+  }
 }
