@@ -45,4 +45,4 @@ all that they hold for it, with "no host took the message". Some of those messag
 the limit of about 20 s of attempts counts for a name's oldest message, and applies to its whole queue. No fix was tried.
 
 On 73010e26 the independent check's `processes` held. In `routers`, 41 of 9,693 calls failed `calls-succeed`, and in `overload` the first of three overloads
-missed `overload-answers`, with 56,022 answers. Each ran once, on ten cores beside other work, and was not traced.
+missed `overload-answers`, with 56,022 answers. Both fail on 0.2.0 too, because [cold compilers starve the loops](../bug-cold-compilers-starve-check.md).
