@@ -81,8 +81,8 @@ Two owners that run at once are reported either way.
 
 It also found that `padded-burst-exceeds-mtu` passed without its fix, after its seed had been changed. The original seed, which fails without the fix, is back beside it.
 
-A third model-run reading found that the first two repairs only narrow their excuses, and ran two histories that 0.2.0 still rejects alone. Both are expected failures. Neither was repaired,
-because a narrower excuse could give false reports, and was not searched for those.
+A third model-run reading found that the first two repairs only narrow their excuses, and ran two histories that 0.2.0 still rejects alone. Both are rejected again:
+the fault must come within one retransmission (0.5 s) of the call's start, and a route's excuse ends with its sender's own installation. 0.2.0 has neither excuse.
 
 | History | Test |
 |---|---|

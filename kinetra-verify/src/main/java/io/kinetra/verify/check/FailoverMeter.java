@@ -163,7 +163,7 @@ final class FailoverMeter {
     }
     long startNanos = Math.max(dueNanos, call.startNanos() - RETRY_NANOS);
     // A call that had already waited for that long was late before the fault.
-    long endNanos = Math.min(call.timeNanos(), call.startNanos() + HOLD_NANOS);
+    long endNanos = Math.min(call.timeNanos(), call.startNanos() + RETRY_NANOS);
     return conditions.stream()
         .filter(condition -> condition.test(truth.getSituation(dueNanos)))
         .anyMatch(condition -> !truth.holdsThroughout(startNanos, endNanos, condition));

@@ -92,7 +92,9 @@ final class MessagePaths {
             failure.node,
             start.route(),
             lastNanos,
-            routeNanos -> failures.mayBeRouteTarget(failure, routeNanos, limits.clockErrorNanos()))
+            routeNanos ->
+                failures.mayBeRouteTarget(
+                    failure, start.acceptance().node(), routeNanos, limits.clockErrorNanos()))
         || failures.mayHaveOtherShards(
             failure, start.shard().viewNumber(), start.acceptance().timeNanos(), lastNanos);
   }

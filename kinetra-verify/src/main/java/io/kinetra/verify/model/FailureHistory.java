@@ -31,6 +31,7 @@ public final class FailureHistory {
     private int removingViewNumber = Integer.MAX_VALUE;
     private long firstRemovalNanos = Limits.NEVER;
     private long firstRemovingViewId;
+    private final Map<Integer, Long> removalNanosByInstaller = new TreeMap<>();
     private boolean hasLeft;
     private boolean hasCrashed;
 
@@ -84,6 +85,7 @@ public final class FailureHistory {
       Failure failure =
           getFailure(nowNanos, view.removed().getInt(i), view.removed().getInt(i + 1));
       failure.endNanos = nowNanos;
+      failure.removalNanosByInstaller.put(installer, nowNanos);
       if (failure.firstRemovalNanos == Limits.NEVER) {
         failure.firstRemovalNanos = nowNanos;
         failure.firstRemovingViewId = view.id();
@@ -209,18 +211,20 @@ public final class FailureHistory {
   }
 
   /**
-   * Returns whether a route to the failed node that was set at {@code routeNanos} may lead to the
-   * failed generation: a view had admitted it, and none had long removed it or admitted a later
-   * one. No route leads to a process that never joined, and a gap hides only the generations before
-   * its end.
+   * Returns whether a route to the failed node that {@code sender} set at {@code routeNanos} may
+   * lead to the failed generation: a view had admitted it, and none had long removed it or admitted
+   * a later one. No route leads to a process that never joined, and a gap hides only the
+   * generations before its end.
    */
-  public boolean mayBeRouteTarget(Failure failure, long routeNanos, long clockErrorNanos) {
+  public boolean mayBeRouteTarget(
+      Failure failure, int sender, long routeNanos, long clockErrorNanos) {
     long earliestNanos = routeNanos - clockErrorNanos;
     if (failure.generation == 0) {
       return !failure.hasCrashed && earliestNanos <= failure.endNanos;
     }
     long key = ViewHistory.toKey(failure.node, failure.generation);
-    return earliestNanos - VIEW_SPREAD_NANOS <= failure.endNanos
+    long removalNanos = failure.removalNanosByInstaller.getOrDefault(sender, failure.endNanos);
+    return earliestNanos - VIEW_SPREAD_NANOS <= removalNanos
         && admissionNanosByGeneration.getOrDefault(key, Limits.NEVER)
             <= routeNanos + clockErrorNanos
         && admissionNanosByGeneration

@@ -520,9 +520,6 @@ class OneWayCheckerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A route counts until the last node, not its sender, has installed the eviction",
-      withExceptions = AssertionError.class)
   void rejectsALossIfTheRouteWasSetAfterItsSenderInstalledTheEviction() {
     accept(3, 1);
     View first = history.getView();

@@ -19,7 +19,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 calls one name, and node 3 or 4 is slow. */
 class OverloadJudgeTest {
@@ -354,9 +353,6 @@ class OverloadJudgeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A fault within the first second of a call excuses the wait before that fault",
-      withExceptions = AssertionError.class)
   void rejectsALateTimeoutThatHadWaitedForAlmostASecondBeforeAFault() {
     crashHostBesideSlowNode(14);
     for (int index = 0; index < 60; index++) {
