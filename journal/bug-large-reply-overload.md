@@ -31,7 +31,7 @@ without the fix. In the original reproduction, all five overloads got 57 of 58 r
 
 **Test.** `LargeReplyOverloadTest.refusesAdmittedRequestsWhoseRepliesWouldBeDropped`, which fails without the fix.
 
-**Cost.** A second lookup of the link for each request, which was not measured. Requests that share one turn, and deferred replies, can still lose their replies.
+**Cost.** A second lookup of the link for each request, which was not measured. Requests that share one turn, and deferred replies, can still lose their replies. `dropsNoDeferredReply` expects that failure.
 
 **Not a fault.** That test also reported refused calls to "another host". Rebalancing had moved some of the overloaded actors to the caller's node, so the link to that host was itself full of their replies. With
 `placement.enabled=false`, all calls to an idle host succeeded. The other host, which itself offered 400 MB/s of uploads, refused 69 of 2,106 calls, all in the first 3 s.

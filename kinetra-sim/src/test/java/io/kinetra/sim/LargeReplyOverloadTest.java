@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small requests ask one host for three times the replies that its network carries. */
 class LargeReplyOverloadTest {
@@ -151,10 +152,32 @@ class LargeReplyOverloadTest {
 
   @Test
   void refusesAdmittedRequestsWhoseRepliesWouldBeDropped() {
+    assertThat(requestLargeReplies(KIND)).hasSize(16).containsOnly(Outcome.Ok.class, Outcome.Refused.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A full link drops the replies that were deferred beyond their requests' turns",
+      withExceptions = AssertionError.class)
+  void dropsNoDeferredReply() {
+    ActorKind<Long, byte[]> kind =
+        ActorKind.of(
+            "deferring",
+            Codecs.LONG,
+            Codecs.BYTES,
+            () ->
+                (context, length, reply) ->
+                    context.schedule(
+                        Duration.ofMillis(10), () -> reply.send(new byte[length.intValue()])));
+
+    assertThat(requestLargeReplies(kind)).hasSize(16).doesNotContain(Outcome.Unknown.class);
+  }
+
+  private static List<Class<?>> requestLargeReplies(ActorKind<Long, byte[]> kind) {
     SimulatedCluster cluster =
-        SimulatedCluster.builder(1, 2).addApplication(builder -> builder.addKind(KIND)).start();
+        SimulatedCluster.builder(1, 2).addApplication(builder -> builder.addKind(kind)).start();
     List<ActorRef<Long, byte[]>> targets =
-        IntStream.range(0, 16).mapToObj(index -> KIND.getRef("file" + index)).toList();
+        IntStream.range(0, 16).mapToObj(index -> kind.getRef("file" + index)).toList();
     List<Class<?>> outcomeTypes = new ArrayList<>();
     for (ActorRef<Long, byte[]> target : targets) {
       cluster.create(0, target, Placement.LOCAL);
@@ -171,8 +194,7 @@ class LargeReplyOverloadTest {
                     system.ask(
                         target, 4_000_000L, outcome -> outcomeTypes.add(outcome.getClass()))));
     cluster.runFor(Duration.ofSeconds(3));
-
-    assertThat(outcomeTypes).hasSize(16).containsOnly(Outcome.Ok.class, Outcome.Refused.class);
+    return outcomeTypes;
   }
 
   private static void downloadRepeatedly(ActorSystem system) {
