@@ -12,13 +12,13 @@ The driver takes the first writable host of the URL. Both servers have the store
 
 ## Fix
 
-At its first verification, and when the timeline falls, a process asks each host of the URL. It refuses its server if a writable one has the same table on a later timeline, and no mark of lost saves.
+At its first verification, and whenever its server has changed or restarted without a rise of the timeline, a process asks each host of the URL. It refuses its server if a writable one has the same table on a later timeline, and no mark of lost saves.
 
 **Partly fixed.** A node that cannot reach the successor, or whose URL or `DataSource` does not list it, still uses the former primary. Keeping the timeline in the data directory was considered and not built: every node that starts later would refuse a server whose loss the operator has accepted.
 
 ## Test
 
-`StoreRollbackTest.refusesAFormerPrimaryThatRunsBesideItsSuccessor`. `refusesAFormerPrimaryWhoseSuccessorIsNotListed` is an expected failure.
+`StoreRollbackTest.refusesAFormerPrimaryThatRunsBesideItsSuccessor`, and `claimsNothingOnARestartedFormerPrimaryAfterMissingTheFailover` for a node that was paused, which an independent model-run test showed the first fix to miss. `refusesAFormerPrimaryWhoseSuccessorIsNotListed` is an expected failure.
 
 ## Cost
 

@@ -18,9 +18,9 @@ In the same order: the first value never counted as matched; each element got a 
 
 ## Fix
 
-The first value is matched. A value without unknown components is decoded directly, and elements get locations only if they have some. A kind's actors share their schemas and the last comparison, which is linear. A state of known layout with over 256 such elements finds them by their content, as 0.2.0 does, unless another nested record has unknown components.
+The first value is matched. A value without unknown components is decoded directly, and elements get locations only if they have some. A kind's actors share their schemas and the last comparison, which is linear. A state of known layout with over 256 such elements finds them by their content, as 0.2.0 does, and tracks only its other records.
 
-The first fix lacked that exception, and dropped all components of a long wrapped value. An independent model-run test showed that two players who swapped seats then swapped their gold.
+The first fix tracked nothing in such a state, and dropped all components of a long wrapped value. An independent model-run test showed that two players who swapped seats then swapped their gold. The second tracked everything if any other nested record had unknown components, and another test filled the heap again.
 
 ## Test
 
@@ -28,4 +28,4 @@ The first fix lacked that exception, and dropped all components of a long wrappe
 
 ## Cost
 
-As in 0.2.0, a rollback resets the appended components of list elements in a wrapped value of over 256 KiB, and beyond 4 MiB all those of such a value. `RestoredValuesTest` expects that failure. One of over 256 elements that the old release moves to another list loses its own. A state with many such elements and other nested records still takes the heap of the fifth row.
+As in 0.2.0, a rollback resets the appended components of list elements in a wrapped value of over 256 KiB, and beyond 4 MiB all those of such a value. `RestoredValuesTest` expects that failure. One of over 256 elements that the old release moves to another list loses its own.

@@ -152,7 +152,9 @@ class LargeReplyOverloadTest {
 
   @Test
   void refusesAdmittedRequestsWhoseRepliesWouldBeDropped() {
-    assertThat(requestLargeReplies(KIND)).hasSize(16).containsOnly(Outcome.Ok.class, Outcome.Refused.class);
+    assertThat(requestLargeReplies(KIND))
+        .hasSize(16)
+        .containsOnly(Outcome.Ok.class, Outcome.Refused.class);
   }
 
   @Test

@@ -91,7 +91,9 @@ final class StoreVerifier {
     }
     checkRollback(dialect, connection, identity);
     Verified previous = verified;
-    if (previous == null || previous.identity().isSuccessorOf(identity)) {
+    if (previous == null
+        || (previous.identity().instanceId() != identity.instanceId()
+            && !identity.isSuccessorOf(previous.identity()))) {
       listedServers.checkNotReplaced(identity);
     }
     if (previous == null) {

@@ -10,6 +10,7 @@ import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.CheckpointStore;
+import io.kinetra.store.DurableContext;
 import io.kinetra.testkit.ScriptedCluster.Script;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -119,17 +120,18 @@ class DurableBacklogTest {
 
   @SimulationTest(seedCount = 2)
   void reportsOnlyABacklogThatAStopOfTheClusterCutsOff(SimulationRun run) {
-    int messageCount = run.getSeed() % 2 == 0 ? 2_000 : 4_000;
+    int messageCount = run.getSeed() % 2 == 0 ? 2_700 : 4_000;
     int host = startActor(run);
     run.allowOutage(actors.cluster);
     sendBacklog(messageCount);
 
     actors.cluster.runFor(Duration.ofMillis(500)).leave(0, 1, 2);
-    actors.waitForExit(host);
+    actors.cluster.runUntil(
+        "the drain", Duration.ofSeconds(30), () -> !actors.cluster.isRunning(host));
 
     assertThat(handledIndexes.size() + actors.deadLetters.size()).isEqualTo(messageCount);
-    assertThat(actors.deadLetters.isEmpty()).isEqualTo(messageCount == 2_000);
-    assertThat(actors.drainLosses).hasSize(messageCount == 2_000 ? 0 : 1);
+    assertThat(actors.deadLetters.isEmpty()).isEqualTo(messageCount == 2_700);
+    assertThat(actors.drainLosses).hasSize(messageCount == 2_700 ? 0 : 1);
   }
 
   @Test
@@ -154,5 +156,17 @@ class DurableBacklogTest {
     }
 
     assertThat(outcomes).extracting("reason").containsOnly(Refusal.UNAVAILABLE);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void movesABusyActorWhoseBacklogHasTakenMostOfTheTimeout(SimulationRun run) {
+    int host = startActor(run);
+    actors.ask("a", DurableContext::holdMigration);
+    sendBacklog(2_000);
+
+    actors.cluster.runFor(Duration.ofMillis(500)).leave(host);
+    actors.waitForExit(host);
+
+    assertThat(actors.readBalance("a")).isEqualTo(2_000);
   }
 }

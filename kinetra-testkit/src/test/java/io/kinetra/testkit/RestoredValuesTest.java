@@ -230,6 +230,7 @@ class RestoredValuesTest {
             hasKnownLayout
                 ? saved.getLayoutComponents().insertInto(saved.getState())
                 : saved.getMergedState());
+    assertThat(!hasKnownLayout || returned.tiles().equals(sent.tiles())).isTrue();
     assertThat(returned.jackpot()).isEqualTo(777);
     assertThat(returned.seats())
         .isEqualTo(Map.of("a", new NewTile(2, 5), "b", new NewTile(1, 900)));
@@ -289,15 +290,15 @@ class RestoredValuesTest {
 
   @Test
   void tracksNoLongListOfAKnownLayout() throws IllegalAccessException {
-    Codec<NewBoard> sentCodec = Codecs.forType(NewBoard.class);
-    Codec<OldBoard> codec = Codecs.forType(OldBoard.class);
-    List<NewTile> sent = IntStream.range(0, 1_000).mapToObj(x -> new NewTile(x, 1)).toList();
-    byte[] state = Codecs.toBytes(sentCodec, new NewBoard(sent));
+    Codec<NewMap> sentCodec = Codecs.forType(NewMap.class);
+    Codec<OldMap> codec = Codecs.forType(OldMap.class);
+    byte[] state = Codecs.toBytes(sentCodec, createMap(1_000));
     restorer = createLayoutRestorer(state, sentCodec, codec);
 
     restorer.restoreState(state, bytes -> Codecs.fromBytes(codec, bytes), JvmCodecSupport.INSTANCE);
 
-    assertThat(findRetainedObjects().stream().anyMatch(RecordTracker.class::isInstance)).isFalse();
+    assertThat(findRetainedObjects().stream().filter(OldTile.class::isInstance).count())
+        .isEqualTo(2);
   }
 
   @Test

@@ -376,4 +376,24 @@ class StoreRollbackTest {
       assertThat(describeLoad(writer)).isEqualTo("[1]");
     }
   }
+
+  /** A probe during the restart may also take the store to the successor. */
+  @Test
+  void claimsNothingOnARestartedFormerPrimaryAfterMissingTheFailover() throws Exception {
+    String formerFirstUrl = standby.getUrl().replace("//", "//" + primary.getAddress() + ",");
+    try (JdbcCheckpointStore unaware = JdbcCheckpointStore.open(formerFirstUrl)) {
+      unaware.getHighestToken();
+      standby.promote();
+      primary.crash();
+      primary.start();
+
+      String result = describeLoad(unaware);
+
+      assertThat(
+              primary.queryNumber(
+                  "SELECT fencing_token FROM kinetra_checkpoint_v1 WHERE name = 'a'"))
+          .as(result)
+          .isEqualTo(1);
+    }
+  }
 }

@@ -14,7 +14,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +76,11 @@ public final class RecordTracker {
 
   private boolean hasMovedRecord;
 
-  private RecordTracker(UnknownComponents components, IdentityMaps maps) {
+  /** The locations of the decoded tails that are tracked; null unless elements are skipped. */
+  private final @Nullable Set<String> trackedLocations;
+
+  private RecordTracker(UnknownComponents components, IdentityMaps maps, boolean skipsElements) {
+    trackedLocations = skipsElements ? new TreeSet<>() : null;
     this.maps = maps;
     decodedEntries = maps.createIdentityMap();
     this.components = components;
@@ -92,10 +98,20 @@ public final class RecordTracker {
       Object codec,
       @Nullable Object value,
       IdentityMaps maps) {
+    return create(components, codec, value, maps, false);
+  }
+
+  /** With {@code skipsElements}, the elements of lists and sets cost no heap beyond their tails. */
+  static @Nullable RecordTracker create(
+      @Nullable UnknownComponents components,
+      Object codec,
+      @Nullable Object value,
+      IdentityMaps maps,
+      boolean skipsElements) {
     if (components == null || value == null) {
       return null;
     }
-    RecordTracker tracker = new RecordTracker(components, maps);
+    RecordTracker tracker = new RecordTracker(components, maps, skipsElements);
     if (!tracker.canTrack(codec)) {
       return null;
     }
@@ -135,6 +151,15 @@ public final class RecordTracker {
     }
     Traversal traversal = new Traversal(((ValueFormats.Provider) codec).getFormats(), false);
     traversal.visitRoot(value);
+    Set<String> tracked = trackedLocations;
+    if (tracked != null) {
+      components.tails.forEach(
+          (location, tail) -> {
+            if (!tracked.contains(location)) {
+              traversal.tails.put(location, tail);
+            }
+          });
+    }
     return components.withTails(traversal.tails, traversal.conflict);
   }
 
@@ -196,7 +221,10 @@ public final class RecordTracker {
         @Nullable Object value,
         Parent parent,
         boolean hasIdentity) {
-      if (own != null && value != null && trackedNodes.get(own.nodeIndex())) {
+      if (own != null
+          && value != null
+          && trackedNodes.get(own.nodeIndex())
+          && (hasIdentity || trackedLocations == null)) {
         Node ownNode = components.ownSchema.getNode(own);
         Node storedNode = stored == null ? null : components.storedSchema.getNode(stored);
         boolean isComparable =
@@ -259,6 +287,9 @@ public final class RecordTracker {
       if (isDecoded) {
         source =
             new Entry(value, components.tails.get(getLocation(0)), stored, Collections.emptyMap());
+        if (trackedLocations != null && source.tail() != null) {
+          trackedLocations.add(getLocation(0));
+        }
       } else if (isMovable) {
         source = findSource(value, source);
       }

@@ -201,8 +201,10 @@ public final class StateRestorer extends CodecInterceptor {
     if (descriptions.isEmpty() || Arrays.equals(layoutSchema, codec.getEncodedSchema())) {
       Object value = readValue(codec, reader);
       matchLayout(codec);
-      if (layoutTracker == null && !hasOnlyManyElementTails(layoutComponents)) {
-        layoutTracker = RecordTracker.create(layoutComponents, codec, value, maps);
+      if (layoutTracker == null) {
+        layoutTracker =
+            RecordTracker.create(
+                layoutComponents, codec, value, maps, hasManyElementTails(layoutComponents));
       }
       return value;
     }
@@ -269,9 +271,9 @@ public final class StateRestorer extends CodecInterceptor {
             : () -> createTracker(type, bytes, codec, value));
   }
 
-  private static boolean hasOnlyManyElementTails(@Nullable UnknownComponents components) {
+  private static boolean hasManyElementTails(@Nullable UnknownComponents components) {
     return components != null
-        && !components.hasNestedTail
+        && components.getRewriteConflict() != null
         && components.tails.size() > MAX_TRACKED_ELEMENT_COUNT;
   }
 

@@ -19,9 +19,6 @@ public final class UnknownComponents {
   /** See {@link ValueCopier#nodesWithTails}. */
   final BitSet nodesWithTails;
 
-  /** See {@link ValueCopier#hasNestedTail}. Only an extraction sets it. */
-  boolean hasNestedTail;
-
   private final @Nullable String rewriteConflict;
 
   private UnknownComponents(
@@ -64,16 +61,13 @@ public final class UnknownComponents {
 
   private static UnknownComponents extract(byte[] value, ValueCopier copier) {
     byte[] unused = copier.copy(new WireReader().wrap(value));
-    UnknownComponents components =
-        new UnknownComponents(
-            copier.storedSchema,
-            copier.ownSchema,
-            copier.tracksElements,
-            copier.removedTails,
-            copier.nodesWithTails,
-            copier.rewriteConflict);
-    components.hasNestedTail = copier.hasNestedTail;
-    return components;
+    return new UnknownComponents(
+        copier.storedSchema,
+        copier.ownSchema,
+        copier.tracksElements,
+        copier.removedTails,
+        copier.nodesWithTails,
+        copier.rewriteConflict);
   }
 
   /** Returns {@code value} without the components that {@code schema} lacks. */

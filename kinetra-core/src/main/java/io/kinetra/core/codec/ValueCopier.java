@@ -37,9 +37,6 @@ final class ValueCopier {
   /** Whether the tails within keys, lists and sets are dropped. */
   boolean dropsElementTails;
 
-  /** Whether a record outside of those, other than the outermost, had a tail. */
-  boolean hasNestedTail;
-
   private final WireWriter location = new WireWriter(16);
   private final WireWriter output = new WireWriter(16);
 
@@ -164,7 +161,6 @@ final class ValueCopier {
     if (!setNames.isEmpty()
         && commonCount == own.members().size()
         && (position.hasIdentity() || !dropsElementTails)) {
-      hasNestedTail |= position.hasIdentity() && position.depth() > 0;
       removedTails.put(
           getLocation(), Arrays.copyOfRange(reader.getBuffer(), tailStart, reader.getPosition()));
     }

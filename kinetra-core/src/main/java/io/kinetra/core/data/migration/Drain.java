@@ -74,6 +74,9 @@ public final class Drain extends DataComponent {
   /** The last attempt, and the move after it, must fit into the drain's timeout. */
   private static final long BACKLOG_MARGIN_NANOS = HandOverRequest.FORCED_WAIT_NANOS * 3 / 2;
 
+  /** What an actor that does not move leaves of that timeout, for its last write and the exit. */
+  private static final long SHUTDOWN_MARGIN_NANOS = 1_500_000_000;
+
   /** How long a node without actors may start effects, which a loop would do without end. */
   private static final long NODE_EFFECT_NANOS = 1_000_000_000;
 
@@ -85,6 +88,9 @@ public final class Drain extends DataComponent {
     int postponedCount;
     long retryNanos = Long.MIN_VALUE;
     boolean wasRejected;
+
+    /** Whether an attempt has waited behind messages, and so has delayed the stages. */
+    boolean hasHadBacklog;
 
     /** Ends the latest attempt's wait behind a backlog. */
     Cancellable backlogTimer = () -> {};
@@ -109,7 +115,7 @@ public final class Drain extends DataComponent {
   private final Departures departures;
   private final Planner planner;
   private final long maxWaitNanos;
-  private final long maxBacklogNanos;
+  private final long timeoutNanos;
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
   private final Object2ObjectOpenHashMap<ActorKey, Attempts> attemptsByName =
       new Object2ObjectOpenHashMap<>(0);
@@ -147,9 +153,7 @@ public final class Drain extends DataComponent {
     this.departures = departures;
     this.planner = planner;
     maxWaitNanos = config.get(DataConfig.REQUEST_TIMEOUT) / 5 * 2;
-    maxBacklogNanos =
-        Math.max(
-            timeoutNanos / 2, timeoutNanos - BACKLOG_MARGIN_NANOS - BACKLOG_CHECK_INTERVAL_NANOS);
+    this.timeoutNanos = timeoutNanos;
   }
 
   public long getNextDeadlineNanos() {
@@ -305,7 +309,13 @@ public final class Drain extends DataComponent {
           time.scheduleAfter(
               BACKLOG_CHECK_INTERVAL_NANOS,
               () -> {
-                if (time.getNowNanos() - Math.max(startNanos, graceEndNanos) >= maxBacklogNanos) {
+                attempts.hasHadBacklog |=
+                    departure.phase == Departure.Phase.STOPPING
+                        && hasElapsed(
+                            departure.stopNanos,
+                            departure.request.maxWaitNanos() + BACKLOG_CHECK_INTERVAL_NANOS);
+                if (isTimeoutNear(
+                    departure.needsTarget() ? BACKLOG_MARGIN_NANOS : SHUTDOWN_MARGIN_NANOS)) {
                   departures.buffers.bypassBacklog(departure);
                 }
                 scheduleBacklogCheck(attempts, departure);
@@ -313,9 +323,17 @@ public final class Drain extends DataComponent {
     }
   }
 
+  /** Returns whether the next check would leave less than {@code marginNanos} of the timeout. */
+  private boolean isTimeoutNear(long marginNanos) {
+    return hasElapsed(
+        Math.max(startNanos, graceEndNanos),
+        Math.max(timeoutNanos / 2, timeoutNanos - marginNanos - BACKLOG_CHECK_INTERVAL_NANOS));
+  }
+
   private HandOverRequest createRequest(ActorKey key, Attempts attempts) {
     Mode mode = selectMode(key, attempts);
-    if (hasElapsed(attempts.firstBusyNanos, MOVE_TIMEOUT_NANOS)) {
+    if (hasElapsed(attempts.firstBusyNanos, MOVE_TIMEOUT_NANOS)
+        || (attempts.hasHadBacklog && isTimeoutNear(BACKLOG_MARGIN_NANOS))) {
       return HandOverRequest.createForced(mode);
     }
     boolean admitsActorMessages = attempts.count % 2 == 1;
