@@ -19,3 +19,5 @@ A store's pool waits 2 s for a connection. On a busy machine, the first connecti
 ## Cost
 
 None.
+
+A second reading found the first replacement of the assertion weaker: it could take the probe for the save. The test now waits until every statement that began before the save failed has ended.

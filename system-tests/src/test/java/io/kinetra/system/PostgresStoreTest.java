@@ -282,17 +282,21 @@ class PostgresStoreTest {
     try (JdbcCheckpointStore store = JdbcCheckpointStore.open(postgres.getUrl())) {
       saveUntilNamed(store);
       try (Connection unused = beginTransaction("LOCK kinetra_checkpoint_v1")) {
-        Future<Boolean> blocked = executor.submit(() -> save(store, "a", 2));
-        waitUntil(() -> postgres.queryNumber("SELECT count(*)" + WAITING_SQL) > 0);
-        // The store's periodic probe can begin a wait of its own at any later time.
-        String startSql = "SELECT (extract(epoch FROM min(query_start)) * 1000000)::bigint";
-        long saveStartMicros = postgres.queryNumber(startSql + WAITING_SQL);
+        assertThatThrownBy(() -> save(store, "a", 2))
+            .cause()
+            .hasMessageContaining("statement timeout");
+        long endMicros = postgres.queryNumber("SELECT " + toMicros("now()"));
 
-        assertThatThrownBy(blocked::get).cause().cause().hasMessageContaining("statement timeout");
-
-        assertThat(postgres.queryNumber(startSql + WAITING_SQL)).isNotEqualTo(saveStartMicros);
+        // The store's periodic probe may have begun a wait of its own, which must end likewise.
+        String earliestSql =
+            "SELECT " + toMicros("coalesce(min(query_start), now())") + WAITING_SQL;
+        waitUntil(() -> postgres.queryNumber(earliestSql) > endMicros);
       }
     }
+  }
+
+  private static String toMicros(String timeSql) {
+    return "(extract(epoch FROM " + timeSql + ") * 1000000)::bigint";
   }
 
   @Test
