@@ -77,7 +77,7 @@ A second model read the repairs above, and ran three more histories that 0.2.0 r
 | In a replay, one recording begins after a recovery, and a node of a forked view enters by the view that admits it | Undecided, because the same trace can be a legitimate late join (`ReplayStrictnessTest`) |
 
 If that node's recording begins in the middle of the forked view, its generation still counts as evicted. Every period that begins while an evicted node is paused looks like that.
-Two owners that run at once are reported either way.
+Two owners that run at once are reported either way. The first version of that check also left F76's reproduction undecided, whose frozen node is still in the founding view. Views with a common generation are no fork.
 
 It also found that `padded-burst-exceeds-mtu` passed without its fix, after its seed had been changed. The original seed, which fails without the fix, is back beside it.
 

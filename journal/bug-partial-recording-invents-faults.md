@@ -46,7 +46,7 @@ An exit inside a gap may get the wrong type, which it also says.
 
 ## Why a wrapped control ring cannot pass
 
-The original case, one kill and a control ring of 64 KiB, now replays without a violation, and exits with 4 (inconclusive) where its tester expected 0. That is the right status.
+The original case, one kill and a control ring of 64 KiB, now replays without a violation, and exits with 4 (inconclusive) where its script expects 0. That is the right status.
 On real processes the ring had lost 25 s of the restarted node, and 5 s of its predecessor. Only that ring holds the node's verdicts on its peers, and re-executes its votes and grants. A run in which the node
 marked a healthy peer dead (S2), or missed a crash (P2), in that time can leave the same files. The data ring and the peers date the restart, but do not show those.
 

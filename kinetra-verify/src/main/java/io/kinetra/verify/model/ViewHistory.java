@@ -209,6 +209,14 @@ public final class ViewHistory {
     latest = empty;
   }
 
+  /** A fork begins with a recovery or a founding, and those give each member a new generation. */
+  private boolean hasCommonMember(Entry older) {
+    int[] generations = older.generations();
+    return IntStream.range(0, generations.length)
+        .anyMatch(
+            node -> generations[node] != 0 && generations[node] == latest.generations()[node]);
+  }
+
   /**
    * A replay's nodes enter with different views, in any order. A later view has removed what it
    * lacks, unless the two are a fork. The recordings cannot exclude that for an {@code installer}
@@ -226,7 +234,7 @@ public final class ViewHistory {
           && generation != latest.generations()[node]
           && getRemovalNanos(node, generation) == Limits.NEVER) {
         removalTimes.put(toKey(node, generation), nowNanos);
-        if (node == installer && generation == older.number()) {
+        if (node == installer && generation == older.number() && !hasCommonMember(older)) {
           violations.addUndecidedCheck(
               ("node=" + node + " was admitted by view number=" + generation)
                   + ", and the recordings do not show whether the later views descend from it;"

@@ -105,6 +105,21 @@ class ReplayStrictnessTest {
         .anyMatch(reason -> reason.contains("node=4 was admitted by view number=2"));
   }
 
+  /** Node 4 was frozen in the view that admitted it, and the others have evicted it since. */
+  @Test
+  void takesNoViewWithACommonGenerationForAFork() {
+    List.of(1, 4).forEach(node -> history.removeEvents(node).process(0, node, ProcessEvent.START));
+    Member peer = new Member(1, ScriptedHistory.getAddress(1), 1, 1, false);
+    Member joiner = new Member(4, ScriptedHistory.getAddress(4), 2, 4, false);
+    View later = new View(3, 3_000, 5, List.of(history.getView().getMember(0), peer));
+    View earlier = new View(2, 2_002, 5, List.of(peer, joiner));
+    history.atNode(5.5, 1, trace -> trace.onView(toNanos(5.5), View.EMPTY, later));
+    history.atNode(6, 4, trace -> trace.onView(toNanos(6), View.EMPTY, earlier));
+
+    assertThat(history.useReplay().check(10).inconclusiveReasons())
+        .noneMatch(reason -> reason.contains("was admitted by view"));
+  }
+
   @Test
   void rejectsARecoveryThatRepeatsAViewNumber() {
     View previous = history.changeView(5, ALL_NODES, ALL_NODES).getView();
