@@ -40,8 +40,9 @@ All 15 schedules of the independent check held on 70b7ec6e. These results of sli
 
 Searches of `small.yaml` with 3 to 50 nodes: 4 of 2,000 seeds failed on 090627f6, and 1 of 1,500 on 73010e26. Seed 80000011442 (S10) is fixed, and the others are in the table.
 
-On df2ccbcd, 9 of the 10,000 seeds from 96000000000 failed, and 96000005697 was inconclusive. 96000001395 is a [false report](../bug-checker-counts-later-lease.md) of S1. Not traced are those that end in
-1970, 5053, 6911, 8126 and 8253 (S7), 5877 (P2, an observer that is paused for 79% of the time), 8812 (S3) and 8840 (S6). Neither are 91000000974 (P5), 95000001457 (S7) and 95000002007 (S10), from 5,548 seeds
+On df2ccbcd, 25 of the 20,000 seeds from 96000000000 failed, and those that end in 5697, 10039 and 14632 were inconclusive. 96000001395 is a [false report](../bug-checker-counts-later-lease.md) of S1. Not traced are those that end in
+1970, 5053, 6911, 8126, 8253, 12311, 13298, 14882, 15258, 15388, 17424 and 18955 (S7); 8812, 10012, 16078 and 18656 (S3); 8840, 19067 and 19677 (S6); 12080, 12741 and 16935 (S9);
+5877 (P2, an observer that is paused for 79% of the time); and 14537 (S10, whose schedule fails 5 of 40 seeds, and 7 on 7f06abd9). Neither are 91000000974 (P5), 95000001457 (S7) and 95000002007 (S10), from 5,548 seeds
 on builds shortly before it.
 
 Seed 93000000109, also among those, fails S10 under `available`. After 39% loss, a crash loop and blocked data ports, a name starts again only at 31.4 s. From 29 s on, nine senders drop
