@@ -11,10 +11,10 @@ import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
-import io.kinetra.core.data.migration.Arrivals;
 import io.kinetra.core.data.migration.BufferedMessage;
-import io.kinetra.core.data.migration.Departures;
+import io.kinetra.core.data.migration.InboundMigrations;
 import io.kinetra.core.data.migration.MoveResult;
+import io.kinetra.core.data.migration.OutboundMigrations;
 import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.DeadLetters;
@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** Starts, suspends, resumes and ends the actors of this node, and tells their executors. */
 final class Activations extends DataComponent {
   private final Registrar<HostedActor> registrar;
-  private final Arrivals arrivals;
-  private final Departures departures;
+  private final InboundMigrations inbound;
+  private final OutboundMigrations outbound;
   private final Mailboxes mailboxes;
   private final Subscriptions subscriptions;
 
@@ -39,8 +39,8 @@ final class Activations extends DataComponent {
   Activations(DataContext context, ActorRuntime runtime) {
     super(context);
     registrar = runtime.registrar;
-    arrivals = runtime.arrivals;
-    departures = runtime.departures;
+    inbound = runtime.inbound;
+    outbound = runtime.outbound;
     mailboxes = runtime.mailboxes;
     subscriptions = runtime.subscriptions;
   }
@@ -109,7 +109,7 @@ final class Activations extends DataComponent {
           message -> true,
           message -> {
             mailboxes.release(actor, message);
-            arrivals.refuse(
+            inbound.refuse(
                 ((Delivery) message).toBuffered(cluster.getState(), 0), DeadLetters.LEASE_LOST);
           });
       mailboxes.schedule(actor.mailbox);
@@ -150,7 +150,7 @@ final class Activations extends DataComponent {
   }
 
   void handleDeclined(HostedActor actor, boolean isBusy) {
-    departures.handleDecline(actor, isBusy ? MoveResult.BUSY : MoveResult.IMMOVABLE);
+    outbound.handleDecline(actor, isBusy ? MoveResult.BUSY : MoveResult.IMMOVABLE);
   }
 
   /**
@@ -185,7 +185,7 @@ final class Activations extends DataComponent {
       events.onStartFailure(
           time.getNowNanos(), actor.getKindName(), actor.getKey(), String.valueOf(cause));
     }
-    if (hasFailed && start != null && departures.tryStartReturn(actor, start)) {
+    if (hasFailed && start != null && outbound.tryStartReturn(actor, start)) {
       mailbox.pendingStart = null;
       nextState = start.getState();
     } else if (mailbox.isStarting && reason != StopReason.LOST) {
@@ -197,12 +197,12 @@ final class Activations extends DataComponent {
     completeStart(actor, Refusal.START_FAILED);
     notifyStartListeners(actor);
     messages.addAll(takeMessages(actor));
-    departures.handleEnd(actor, nextState, hasFailed ? null : cause, messages);
+    outbound.handleEnd(actor, nextState, hasFailed ? null : cause, messages);
   }
 
   /** Refuses what is left in the mailbox of an actor that has ended. */
   void refuseMessages(HostedActor actor, Outcome.Refused<?> refusal) {
-    takeMessages(actor).forEach(message -> arrivals.refuse(message, refusal));
+    takeMessages(actor).forEach(message -> inbound.refuse(message, refusal));
   }
 
   /** Empties the mailbox of an actor that has ended, and returns the messages among its inputs. */

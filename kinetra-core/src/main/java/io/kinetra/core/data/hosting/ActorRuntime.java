@@ -16,11 +16,11 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.data.migration.Arrivals;
-import io.kinetra.core.data.migration.DepartureBuffers;
-import io.kinetra.core.data.migration.Departures;
 import io.kinetra.core.data.migration.Drain;
 import io.kinetra.core.data.migration.HostSelector;
+import io.kinetra.core.data.migration.InboundMigrations;
+import io.kinetra.core.data.migration.MigrationBuffers;
+import io.kinetra.core.data.migration.OutboundMigrations;
 import io.kinetra.core.data.migration.StateReceiver;
 import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.Directory;
@@ -69,9 +69,9 @@ public final class ActorRuntime extends DataComponent {
   final OutputDispatcher outputs;
   final HostSelector hosts;
   private final StateReceiver stateReceiver;
-  final Arrivals arrivals;
-  final DepartureBuffers buffers;
-  final Departures departures;
+  final InboundMigrations inbound;
+  final MigrationBuffers buffers;
+  final OutboundMigrations outbound;
   public final PlacementPolicy placement;
   private final Drain drain;
   private boolean isRunning;
@@ -106,14 +106,16 @@ public final class ActorRuntime extends DataComponent {
     kinds = new HostedKinds(cluster, catalog, this);
     hosts = new HostSelector(cluster);
     stateReceiver = new StateReceiver(context, kinds, driver::estimateFreeHeapBytes);
-    arrivals =
-        new Arrivals(context, kinds, directory, registrar, router.getResponder(), stateReceiver);
-    buffers = new DepartureBuffers(context, arrivals);
-    departures =
-        new Departures(context, kinds, router, directory, registrar, hosts, arrivals, buffers);
+    inbound =
+        new InboundMigrations(
+            context, kinds, directory, registrar, router.getResponder(), stateReceiver);
+    buffers = new MigrationBuffers(context, inbound);
+    outbound =
+        new OutboundMigrations(
+            context, kinds, router, directory, registrar, hosts, inbound, buffers);
     SeededRandom random = identity.createRandom(PLACEMENT_STREAM_LABEL);
     placement =
-        new PlacementPolicy(context, router, registrar, hosts, departures, kinds::sumWork, random);
+        new PlacementPolicy(context, router, registrar, hosts, outbound, kinds::sumWork, random);
     drain =
         new Drain(
             context,
@@ -122,7 +124,7 @@ public final class ActorRuntime extends DataComponent {
             router,
             registrar,
             hosts,
-            departures,
+            outbound,
             placement,
             driver.getDrainTimeoutNanos());
     activations = new Activations(context, this);
@@ -175,7 +177,7 @@ public final class ActorRuntime extends DataComponent {
       case GRANT -> registrar.handleGrant(slot, (RegistryMessages.Grant) message);
       case DENY -> registrar.handleDeny(slot, (RegistryMessages.Deny) message);
       case MIGRATE, MIGRATED, RESERVE_STATE, STATE_RESERVED, STATE_PART ->
-          departures.handleMessage(slot, message);
+          outbound.handleMessage(slot, message);
       case PROPOSAL, INVITATION, LOAD_REPORT, LOAD_REQUEST, LOAD_TRANSFER ->
           placement.handleMessage(slot, message);
 
@@ -236,7 +238,7 @@ public final class ActorRuntime extends DataComponent {
     if (cluster.getState().isMember()) {
       activations.setGeneration(cluster.getState().generation());
       registrar.handleView(previous, hasLostShards);
-      departures.handleView();
+      outbound.handleView();
       drain.handleView(previous);
       placement.handleView(previous, hasLostShards);
       quarantine.handleView(previous);
@@ -247,7 +249,7 @@ public final class ActorRuntime extends DataComponent {
       }
     } else {
       registrar.handleGenerationEnd();
-      departures.handleGenerationEnd();
+      outbound.handleGenerationEnd();
       checkLease();
       registrar.listAll().forEach(activations::handleGenerationEnd);
       drain.handleGenerationEnd(previous);
@@ -264,7 +266,7 @@ public final class ActorRuntime extends DataComponent {
   public void poll() {
     placement.poll();
     drain.poll();
-    departures.poll();
+    outbound.poll();
   }
 
   public long getNextDeadlineNanos() {
@@ -274,7 +276,7 @@ public final class ActorRuntime extends DataComponent {
     return isRunning
         ? Math.min(
             Math.min(cluster.getState().leaseExpiryNanos(), placement.getNextDeadlineNanos()),
-            Math.min(drain.getNextDeadlineNanos(), departures.getNextDeadlineNanos()))
+            Math.min(drain.getNextDeadlineNanos(), outbound.getNextDeadlineNanos()))
         : Long.MAX_VALUE;
   }
 
@@ -290,7 +292,7 @@ public final class ActorRuntime extends DataComponent {
         kinds.getStatuses(),
         effects.getStatuses(),
         outputs.requestLatencies.copy(),
-        departures.copyPauses());
+        outbound.copyPauses());
   }
 
   /** Returns at most {@code count} actors, by descending handler time in the last few seconds. */

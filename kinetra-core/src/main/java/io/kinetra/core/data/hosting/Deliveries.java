@@ -4,10 +4,10 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
-import io.kinetra.core.data.migration.Arrivals;
 import io.kinetra.core.data.migration.BufferedMessage;
-import io.kinetra.core.data.migration.DepartureBuffers;
 import io.kinetra.core.data.migration.HostSelector;
+import io.kinetra.core.data.migration.InboundMigrations;
+import io.kinetra.core.data.migration.MigrationBuffers;
 import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.registry.Directory;
@@ -52,8 +52,8 @@ public final class Deliveries extends DataComponent {
   private final Responder responder;
   private final HostedKinds kinds;
   private final HostSelector hosts;
-  private final Arrivals arrivals;
-  private final DepartureBuffers buffers;
+  private final InboundMigrations inbound;
+  private final MigrationBuffers buffers;
   private final Activations activations;
   private final Subscriptions subscriptions;
   private final Mailboxes mailboxes;
@@ -66,7 +66,7 @@ public final class Deliveries extends DataComponent {
     responder = runtime.router.getResponder();
     kinds = runtime.kinds;
     hosts = runtime.hosts;
-    arrivals = runtime.arrivals;
+    inbound = runtime.inbound;
     buffers = runtime.buffers;
     activations = runtime.activations;
     subscriptions = runtime.subscriptions;
@@ -140,7 +140,7 @@ public final class Deliveries extends DataComponent {
         && kinds.canHost(envelope.key())) {
       Refusal refusal = checkStart(envelope);
       if (refusal == null) {
-        arrivals.startDelegated(toBuffered(message));
+        inbound.startDelegated(toBuffered(message));
       }
       return refusal;
     }

@@ -19,7 +19,7 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.DurationHistogram;
-import io.kinetra.core.data.migration.DepartureBuffers;
+import io.kinetra.core.data.migration.MigrationBuffers;
 import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.TokenFloor;
 import io.kinetra.core.data.routing.DeadLetters;
@@ -90,7 +90,7 @@ final class OutputDispatcher extends DataComponent {
   private final Activations activations;
   private final Mailboxes mailboxes;
   private final Admission admission;
-  private final DepartureBuffers buffers;
+  private final MigrationBuffers buffers;
   private final Effects effects;
   private final Watches watches;
   private final Subscriptions subscriptions;

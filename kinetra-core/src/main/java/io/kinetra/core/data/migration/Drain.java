@@ -112,7 +112,7 @@ public final class Drain extends DataComponent {
   private final Router router;
   private final Registrar<? extends MovableActor> registrar;
   private final HostSelector hosts;
-  private final Departures departures;
+  private final OutboundMigrations outbound;
   private final Planner planner;
   private final long maxWaitNanos;
   private final long timeoutNanos;
@@ -141,7 +141,7 @@ public final class Drain extends DataComponent {
       Router router,
       Registrar<? extends MovableActor> registrar,
       HostSelector hosts,
-      Departures departures,
+      OutboundMigrations outbound,
       Planner planner,
       long timeoutNanos) {
     super(context);
@@ -150,7 +150,7 @@ public final class Drain extends DataComponent {
     this.router = router;
     this.registrar = registrar;
     this.hosts = hosts;
-    this.departures = departures;
+    this.outbound = outbound;
     this.planner = planner;
     maxWaitNanos = config.get(DataConfig.REQUEST_TIMEOUT) / 5 * 2;
     this.timeoutNanos = timeoutNanos;
@@ -164,7 +164,7 @@ public final class Drain extends DataComponent {
     if (!isActive()) {
       return;
     }
-    if (registrar.getCount() == 0 && departures.getPendingCount() == 0) {
+    if (registrar.getCount() == 0 && outbound.getPendingCount() == 0) {
       leave();
       return;
     }
@@ -172,7 +172,7 @@ public final class Drain extends DataComponent {
       listCandidates();
     }
     while (!candidates.isEmpty()
-        && departures.getPendingCount() - departures.getBusyCount() < MAX_PENDING_COUNT) {
+        && outbound.getPendingCount() - outbound.getBusyCount() < MAX_PENDING_COUNT) {
       Candidate candidate = candidates.remove();
       if (candidate.actor().isRunning() && !candidate.actor().isInTransit()) {
         startMoveIfDue(candidate);
@@ -188,7 +188,7 @@ public final class Drain extends DataComponent {
   public void handleView(ShardTable previous) {
     if (!listStayingPeers(cluster.getView()).isEmpty()) {
       peerLossNanos = NOT_STARTED;
-      departures.cancelClusterShutdowns();
+      outbound.cancelClusterShutdowns();
       return;
     }
     IntList earlierPeers = listStayingPeers(previous.getView());
@@ -274,7 +274,7 @@ public final class Drain extends DataComponent {
       return;
     }
     HandOverRequest request = createRequest(key, attempts);
-    departures.startMove(
+    outbound.startMove(
         candidate.actor(),
         candidate.targetSlot(),
         MoveCause.DRAIN,
@@ -288,37 +288,37 @@ public final class Drain extends DataComponent {
             // The wait for effects is part of the timeout; their sum would exceed the drain's.
             long dueNanos = Math.max(0, time.getNowNanos() - startNanos - candidate.graceNanos());
             attempts.add(
-                time.getNowNanos() - Math.min(dueNanos, departures.getEffectWaitNanos()), result);
+                time.getNowNanos() - Math.min(dueNanos, outbound.getEffectWaitNanos()), result);
             attempts.retryNanos =
                 time.getNowNanos() + Math.min(maxWaitNanos, request.maxWaitNanos());
             attemptsByName.put(key, attempts);
           }
         });
-    scheduleBacklogCheck(attempts, candidate.actor().departure);
+    scheduleBacklogCheck(attempts, candidate.actor().migration);
   }
 
   /**
    * A request to stop waits behind the actor's messages, so no stage of the drain would begin. The
    * actor handles them for as long as the drain's timeout allows.
    */
-  private void scheduleBacklogCheck(Attempts attempts, @Nullable Departure departure) {
-    if (departure != null
-        && (departure.phase == Departure.Phase.PREPARING
-            || departure.phase == Departure.Phase.STOPPING)) {
+  private void scheduleBacklogCheck(Attempts attempts, @Nullable OutboundMigration migration) {
+    if (migration != null
+        && (migration.phase == OutboundMigration.Phase.PREPARING
+            || migration.phase == OutboundMigration.Phase.STOPPING)) {
       attempts.backlogTimer =
           time.scheduleAfter(
               BACKLOG_CHECK_INTERVAL_NANOS,
               () -> {
                 attempts.hasHadBacklog |=
-                    departure.phase == Departure.Phase.STOPPING
+                    migration.phase == OutboundMigration.Phase.STOPPING
                         && hasElapsed(
-                            departure.stopNanos,
-                            departure.request.maxWaitNanos() + BACKLOG_CHECK_INTERVAL_NANOS);
+                            migration.stopNanos,
+                            migration.request.maxWaitNanos() + BACKLOG_CHECK_INTERVAL_NANOS);
                 if (isTimeoutNear(
-                    departure.needsTarget() ? BACKLOG_MARGIN_NANOS : SHUTDOWN_MARGIN_NANOS)) {
-                  departures.buffers.bypassBacklog(departure);
+                    migration.needsTarget() ? BACKLOG_MARGIN_NANOS : SHUTDOWN_MARGIN_NANOS)) {
+                  outbound.buffers.bypassBacklog(migration);
                 }
-                scheduleBacklogCheck(attempts, departure);
+                scheduleBacklogCheck(attempts, migration);
               });
     }
   }
@@ -345,7 +345,7 @@ public final class Drain extends DataComponent {
       urgency = Urgency.REFUSE_CALLS;
       // An actor whose replies overlap is idle only after a wait as long as one of them.
       long replyNanos =
-          admitsActorMessages ? 0 : departures.getSlowestReplyNanos(key) + FIRST_WAIT_NANOS;
+          admitsActorMessages ? 0 : outbound.getSlowestReplyNanos(key) + FIRST_WAIT_NANOS;
       long remainingNanos = attempts.firstBusyNanos + MOVE_TIMEOUT_NANOS - time.getNowNanos();
       waitNanos = Math.min(remainingNanos, Math.max(waitNanos, replyNanos));
     }

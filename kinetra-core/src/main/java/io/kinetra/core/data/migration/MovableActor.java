@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The data loop's record of an activation, as far as moves are concerned. */
 public abstract class MovableActor extends Registration {
-  @Nullable Departure departure;
+  @Nullable OutboundMigration migration;
 
   /**
    * Whether the heap has made room for this name's checkpoint: this activation has restored it, or
@@ -37,7 +37,7 @@ public abstract class MovableActor extends Registration {
 
   /**
    * Asks the running actor to stop after the messages that it has received. It answers through
-   * {@link Departures#handleEnd} or {@link Departures#handleDecline}.
+   * {@link OutboundMigrations#handleEnd} or {@link OutboundMigrations#handleDecline}.
    */
   protected abstract Cancellable requestHandOver(HandOverRequest request);
 
@@ -48,15 +48,15 @@ public abstract class MovableActor extends Registration {
   protected abstract void deliverBuffered(BufferedMessage message);
 
   public final boolean isInTransit() {
-    return departure != null;
+    return migration != null;
   }
 
   /**
-   * Returns whether messages must go to {@link DepartureBuffers#tryBuffer}, although the actor
+   * Returns whether messages must go to {@link MigrationBuffers#tryBuffer}, although the actor
    * runs.
    */
   public final boolean isHoldingMessages() {
-    return departure != null && departure.phase == Departure.Phase.STOPPING;
+    return migration != null && migration.phase == OutboundMigration.Phase.STOPPING;
   }
 
   /** Returns false if a later message of the caller in {@code slot} has overtaken this one. */

@@ -1,6 +1,6 @@
 package io.kinetra.core.data.migration;
 
-import io.kinetra.core.data.migration.Departure.Phase;
+import io.kinetra.core.data.migration.OutboundMigration.Phase;
 import java.util.Collection;
 
 /** Decides how many actors stop for a move now, so that their states do not wait for the links. */
@@ -61,18 +61,18 @@ final class MovePacer {
     estimatedLength = Math.max(stateLength, estimatedLength - estimatedLength / 4);
   }
 
-  /** Returns how many further actors may be asked to stop beside the {@code active} departures. */
-  long computeStopLimit(long nowNanos, Collection<Departure> active) {
+  /** Returns how many further actors may be asked to stop beside the {@code active} migrations. */
+  long computeStopLimit(long nowNanos, Collection<OutboundMigration> active) {
     long stateBytes = 0;
     int stateCount = 0;
     int stoppingCount = 0;
-    for (Departure departure : active) {
-      if (departure.phase == Phase.STOPPING) {
+    for (OutboundMigration migration : active) {
+      if (migration.phase == Phase.STOPPING) {
         stoppingCount++;
-      } else if (departure.phase != Phase.ORPHANED
-          && departure.state != null
-          && !departure.isSendingParts) {
-        stateBytes += departure.getStateLength();
+      } else if (migration.phase != Phase.ORPHANED
+          && migration.state != null
+          && !migration.isSendingParts) {
+        stateBytes += migration.getStateLength();
         stateCount++;
       }
     }

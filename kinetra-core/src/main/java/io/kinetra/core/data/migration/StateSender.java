@@ -26,15 +26,15 @@ final class StateSender extends DataComponent {
   private static final long MAX_WAIT_NANOS = 25_000_000;
 
   private static final class Transfer {
-    final Departure departure;
+    final OutboundMigration migration;
     final int slot;
     final int generation;
     boolean isAwaitingSync;
     boolean isReserved;
     int sentLength;
 
-    Transfer(Departure departure, int slot, int generation) {
-      this.departure = departure;
+    Transfer(OutboundMigration migration, int slot, int generation) {
+      this.migration = migration;
       this.slot = slot;
       this.generation = generation;
     }
@@ -48,16 +48,16 @@ final class StateSender extends DataComponent {
     this.outputs = outputs;
   }
 
-  /** Starts or continues to send the state of {@code departure} to the member in {@code slot}. */
-  Progress sendState(Departure departure, int slot) {
+  /** Starts or continues to send the state of {@code migration} to the member in {@code slot}. */
+  Progress sendState(OutboundMigration migration, int slot) {
     if (transfer != null && (transfer.slot != slot || !hasSameTarget(transfer))) {
-      cancelTransfer(departure);
+      cancelTransfer(migration);
     }
-    Transfer current = transfer == null ? startTransfer(departure, slot) : transfer;
-    if (!current.departure.equals(departure) || current.isAwaitingSync) {
+    Transfer current = transfer == null ? startTransfer(migration, slot) : transfer;
+    if (!current.migration.equals(migration) || current.isAwaitingSync) {
       return Progress.PENDING;
     }
-    if (current.isReserved && current.sentLength < departure.getStateLength()) {
+    if (current.isReserved && current.sentLength < migration.getStateLength()) {
       sendParts(current);
       return Progress.PENDING;
     }
@@ -67,38 +67,38 @@ final class StateSender extends DataComponent {
   void handleReserved(int slot, ActorKey key) {
     if (transfer != null
         && transfer.slot == slot
-        && transfer.departure.actor.getKey().equals(key)) {
+        && transfer.migration.actor.getKey().equals(key)) {
       transfer.isReserved = true;
     }
   }
 
-  /** Makes the target free whatever it still holds of the state of {@code departure}. */
-  void cancelTransfer(Departure departure) {
-    if (transfer != null && transfer.departure.equals(departure)) {
+  /** Makes the target free whatever it still holds of the state of {@code migration}. */
+  void cancelTransfer(OutboundMigration migration) {
+    if (transfer != null && transfer.migration.equals(migration)) {
       if (hasSameTarget(transfer)) {
-        sender.send(transfer.slot, new HostingMessages.ReserveState(departure.actor.getKey(), 0));
+        sender.send(transfer.slot, new HostingMessages.ReserveState(migration.actor.getKey(), 0));
       }
-      departure.isSendingParts = false;
+      migration.isSendingParts = false;
       transfer = null;
     }
   }
 
-  private Transfer startTransfer(Departure departure, int slot) {
-    Transfer started = new Transfer(departure, slot, cluster.getView().getGeneration(slot));
+  private Transfer startTransfer(OutboundMigration migration, int slot) {
+    Transfer started = new Transfer(migration, slot, cluster.getView().getGeneration(slot));
     transfer = started;
-    departure.isSendingParts = true;
-    departure.targetSlot = slot;
-    departure.targetGeneration = started.generation;
+    migration.isSendingParts = true;
+    migration.targetSlot = slot;
+    migration.targetGeneration = started.generation;
     sender.send(
         slot,
-        new HostingMessages.ReserveState(departure.actor.getKey(), departure.getStateLength()));
+        new HostingMessages.ReserveState(migration.actor.getKey(), migration.getStateLength()));
     // A member that has no room, or that runs release 0.2.0, answers only the SYNC.
     awaitSync(started);
     return started;
   }
 
   private void sendParts(Transfer current) {
-    byte[] state = Objects.requireNonNull(current.departure.state);
+    byte[] state = Objects.requireNonNull(current.migration.state);
     while (current.sentLength < state.length) {
       if (!links.hasCapacity(current.slot, PART_LENGTH)
           || links.estimateWaitNanos(current.slot) > MAX_WAIT_NANOS) {

@@ -4,7 +4,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.routing.Router;
 
-/** Chooses the member to which a departure offers its actor. */
+/** Chooses the member to which a migration offers its actor. */
 final class TargetSelector {
   private static final int MAX_TARGET_COUNT = 8;
 
@@ -19,26 +19,26 @@ final class TargetSelector {
   }
 
   /** Returns the member to offer the actor to, or -1. */
-  int selectTarget(Departure departure) {
-    ActorKey key = departure.actor.getKey();
-    if (hasSameTarget(departure)
-        && (departure.isReturn || hosts.canHost(departure.targetSlot, key.getKindId()))
-        && isAvailable(departure, departure.targetSlot)) {
-      return departure.targetSlot;
+  int selectTarget(OutboundMigration migration) {
+    ActorKey key = migration.actor.getKey();
+    if (hasSameTarget(migration)
+        && (migration.isReturn || hosts.canHost(migration.targetSlot, key.getKindId()))
+        && isAvailable(migration, migration.targetSlot)) {
+      return migration.targetSlot;
     }
-    return cluster.isDraining() && departure.rejectingSlots.size() < MAX_TARGET_COUNT
-        ? hosts.selectHost(key, slot -> isAvailable(departure, slot))
+    return cluster.isDraining() && migration.rejectingSlots.size() < MAX_TARGET_COUNT
+        ? hosts.selectHost(key, slot -> isAvailable(migration, slot))
         : -1;
   }
 
-  private boolean isAvailable(Departure departure, int slot) {
+  private boolean isAvailable(OutboundMigration migration, int slot) {
     return slot != cluster.getSelfSlot()
-        && !departure.rejectingSlots.contains(slot)
+        && !migration.rejectingSlots.contains(slot)
         && !cluster.isUnresponsive(slot)
         && !router.isLeaving(slot);
   }
 
-  boolean hasSameTarget(Departure departure) {
-    return cluster.getView().getGeneration(departure.targetSlot) == departure.targetGeneration;
+  boolean hasSameTarget(OutboundMigration migration) {
+    return cluster.getView().getGeneration(migration.targetSlot) == migration.targetGeneration;
   }
 }

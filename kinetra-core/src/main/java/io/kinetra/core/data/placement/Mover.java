@@ -3,9 +3,9 @@ package io.kinetra.core.data.placement;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
-import io.kinetra.core.data.migration.Departures;
 import io.kinetra.core.data.migration.HostSelector;
 import io.kinetra.core.data.migration.MoveResult;
+import io.kinetra.core.data.migration.OutboundMigrations;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.View;
@@ -34,7 +34,7 @@ final class Mover extends DataComponent {
 
   private static final int MAX_PENDING_COUNT = 4_096;
 
-  private final Departures departures;
+  private final OutboundMigrations outbound;
   private final HostSelector hosts;
   private final PairTracker tracker;
   private final MoveBudget budget;
@@ -43,12 +43,12 @@ final class Mover extends DataComponent {
 
   Mover(
       DataContext context,
-      Departures departures,
+      OutboundMigrations outbound,
       HostSelector hosts,
       PairTracker tracker,
       MoveBudget budget) {
     super(context);
-    this.departures = departures;
+    this.outbound = outbound;
     this.hosts = hosts;
     this.tracker = tracker;
     this.budget = budget;
@@ -66,7 +66,7 @@ final class Mover extends DataComponent {
 
   boolean canStartMoves() {
     return budget.isAvailable()
-        && departures.getPendingCount() < MAX_PENDING_COUNT
+        && outbound.getPendingCount() < MAX_PENDING_COUNT
         && isClusterStable();
   }
 
@@ -106,7 +106,7 @@ final class Mover extends DataComponent {
   /** Starts a move that {@link #canMove} has allowed. */
   void startMove(PlacedActor actor, int slot, MoveCause cause) {
     budget.spend();
-    departures.startMove(
+    outbound.startMove(
         actor,
         slot,
         cause,
@@ -116,7 +116,7 @@ final class Mover extends DataComponent {
   }
 
   void startCanaryMove(PlacedActor actor, int slot) {
-    departures.startMove(
+    outbound.startMove(
         actor,
         slot,
         MoveCause.LOAD,

@@ -5,9 +5,9 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.data.migration.Departures;
 import io.kinetra.core.data.migration.Drain;
 import io.kinetra.core.data.migration.HostSelector;
+import io.kinetra.core.data.migration.OutboundMigrations;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.model.NodeAddress;
@@ -43,7 +43,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
 
   private final Registrar<? extends PlacedActor> registrar;
   private final HostSelector hosts;
-  private final Departures departures;
+  private final OutboundMigrations outbound;
   private final Supplier<WorkCounters> workCounters;
   private final boolean isEnabled;
   private final boolean isTrackingPairs;
@@ -66,13 +66,13 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
       Router router,
       Registrar<? extends PlacedActor> registrar,
       HostSelector hosts,
-      Departures departures,
+      OutboundMigrations outbound,
       Supplier<WorkCounters> workCounters,
       SeededRandom random) {
     super(context);
     this.registrar = registrar;
     this.hosts = hosts;
-    this.departures = departures;
+    this.outbound = outbound;
     this.workCounters = workCounters;
     lastRoundNanos = time.getNowNanos();
     keptUpNanos = lastRoundNanos;
@@ -83,7 +83,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     tracker = new PairTracker(random, maxPairCount, lastRoundNanos);
     moveBudget = new MoveBudget(moveRate, lastRoundNanos);
     proposalBudget = new MoveBudget(PROPOSALS_PER_MOVE * moveRate, lastRoundNanos);
-    mover = new Mover(context, departures, hosts, tracker, moveBudget);
+    mover = new Mover(context, outbound, hosts, tracker, moveBudget);
     meter = new LoadMeter(lastRoundNanos);
     exchange = new LoadExchange(context, random);
     balancer = new LoadBalancer(meter, exchange);
@@ -191,8 +191,8 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     moveBudget.refill(nowNanos, actorCount);
     proposalBudget.refill(nowNanos, actorCount);
 
-    if (departures.getMoveCount() != lastMoveCount) {
-      lastMoveCount = departures.getMoveCount();
+    if (outbound.getMoveCount() != lastMoveCount) {
+      lastMoveCount = outbound.getMoveCount();
       balancer.noteMoves(nowNanos);
     }
     if (!mover.isClusterStable()) {

@@ -8,7 +8,7 @@ import io.kinetra.core.data.BacklogTrend;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
-import io.kinetra.core.data.migration.Departure.Phase;
+import io.kinetra.core.data.migration.OutboundMigration.Phase;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
@@ -20,7 +20,7 @@ import java.util.List;
 /**
  * Keeps the messages of ending actors, within limits on their bytes and on the wait of requests.
  */
-public final class DepartureBuffers extends DataComponent {
+public final class MigrationBuffers extends DataComponent {
   private static final Outcome.Refused<?> OVERDUE =
       new Outcome.Refused<>(Refusal.UNAVAILABLE, "the actor is moving or stopping");
 
@@ -51,7 +51,7 @@ public final class DepartureBuffers extends DataComponent {
   private static final double MAX_WAIT_SHARE = 0.5;
   private static final double MAX_ANSWER_SHARE = 0.9;
 
-  private final Arrivals arrivals;
+  private final InboundMigrations inbound;
   private final long defaultTimeoutNanos;
 
   /** The wait shares of the moving actors whose slow replies leave less than the maximum. */
@@ -69,9 +69,9 @@ public final class DepartureBuffers extends DataComponent {
   private long bufferedBytes;
   private long overflowBytes;
 
-  public DepartureBuffers(DataContext context, Arrivals arrivals) {
+  public MigrationBuffers(DataContext context, InboundMigrations inbound) {
     super(context);
-    this.arrivals = arrivals;
+    this.inbound = inbound;
     defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
     maxOverflowBytes = config.get(DataConfig.MAX_HELD_SIZE) * OVERFLOW_FACTOR;
     waitSharesByName.defaultReturnValue(MAX_WAIT_SHARE);
@@ -81,8 +81,8 @@ public final class DepartureBuffers extends DataComponent {
    * Learns from a reply how long later requests can wait for a move, and still be answered in time.
    */
   public void observeReply(MovableActor actor, Envelope request, long receivedNanos) {
-    Departure departure = actor.departure;
-    if (departure == null && !cluster.isDraining()) {
+    OutboundMigration migration = actor.migration;
+    if (migration == null && !cluster.isDraining()) {
       return;
     }
     double waitShare =
@@ -91,8 +91,8 @@ public final class DepartureBuffers extends DataComponent {
         actor.getKey(), time.getNowNanos() - receivedNanos, Math::max);
     if (waitShare < waitSharesByName.getDouble(actor.getKey())) {
       waitSharesByName.put(actor.getKey(), waitShare);
-      if (departure != null) {
-        refuseExpiredRequests(departure);
+      if (migration != null) {
+        refuseExpiredRequests(migration);
       }
     }
   }
@@ -105,33 +105,33 @@ public final class DepartureBuffers extends DataComponent {
     return request.computeElapsedShare(time.getNowNanos() - receivedNanos, defaultTimeoutNanos);
   }
 
-  void refuseExpiredRequests(Departure departure) {
-    if (!departure.isBufferOpen()) {
+  void refuseExpiredRequests(OutboundMigration migration) {
+    if (!migration.isBufferOpen()) {
       return;
     }
-    double waitShare = waitSharesByName.getDouble(departure.actor.getKey());
-    departure.messages.removeIf(
+    double waitShare = waitSharesByName.getDouble(migration.actor.getKey());
+    migration.messages.removeIf(
         message -> {
           boolean isExpired =
               message.isRequest()
                   && getElapsedShare(message.envelope(), message.receivedNanos()) > waitShare;
           if (isExpired) {
-            arrivals.refuse(message, OVERDUE);
+            inbound.refuse(message, OVERDUE);
           }
           return isExpired;
         });
   }
 
-  private void scheduleExpiry(Departure departure) {
-    departure.isExpiryScheduled = true;
+  private void scheduleExpiry(OutboundMigration migration) {
+    migration.isExpiryScheduled = true;
     time.scheduleAfter(
         EXPIRY_INTERVAL_NANOS,
         () -> {
-          departure.isExpiryScheduled = false;
-          refuseExpiredRequests(departure);
-          if (departure.isBufferOpen()
-              && departure.messages.stream().anyMatch(BufferedMessage::isRequest)) {
-            scheduleExpiry(departure);
+          migration.isExpiryScheduled = false;
+          refuseExpiredRequests(migration);
+          if (migration.isBufferOpen()
+              && migration.messages.stream().anyMatch(BufferedMessage::isRequest)) {
+            scheduleExpiry(migration);
           }
         });
   }
@@ -139,26 +139,26 @@ public final class DepartureBuffers extends DataComponent {
   /**
    * Puts the messages that were left in the mailbox before the buffered ones, whatever their size.
    */
-  void addUnhandled(Departure departure, List<BufferedMessage> unhandled) {
+  void addUnhandled(OutboundMigration migration, List<BufferedMessage> unhandled) {
     for (int index = unhandled.size() - 1; index >= 0; index--) {
-      departure.messages.addFirst(countBuffered(departure, unhandled.get(index)));
+      migration.messages.addFirst(countBuffered(migration, unhandled.get(index)));
     }
   }
 
   /**
-   * Makes {@code departure} the last attempt if its request waits behind messages. They then move
+   * Makes {@code migration} the last attempt if its request waits behind messages. They then move
    * with the actor.
    */
-  void bypassBacklog(Departure departure) {
+  void bypassBacklog(OutboundMigration migration) {
     List<BufferedMessage> backlog =
-        departure.phase == Phase.STOPPING ? departure.actor.takeBacklog() : List.of();
+        migration.phase == Phase.STOPPING ? migration.actor.takeBacklog() : List.of();
     if (!backlog.isEmpty()) {
-      departure.hasBypassedBacklog = true;
-      addUnhandled(departure, backlog);
-      refuseExpiredRequests(departure);
-      departure.handOver.cancel();
-      departure.request = HandOverRequest.createForced(departure.request.mode());
-      departure.handOver = departure.actor.requestHandOver(departure.request);
+      migration.hasBypassedBacklog = true;
+      addUnhandled(migration, backlog);
+      refuseExpiredRequests(migration);
+      migration.handOver.cancel();
+      migration.request = HandOverRequest.createForced(migration.request.mode());
+      migration.handOver = migration.actor.requestHandOver(migration.request);
     }
   }
 
@@ -166,55 +166,55 @@ public final class DepartureBuffers extends DataComponent {
    * Refuses the oldest messages of an actor that needs more restarts than it has time for.
    * Admission cannot see that overload, because each activation is fast.
    */
-  void trimBacklog(Departure departure) {
-    ArrayDeque<BufferedMessage> messages = departure.messages;
+  void trimBacklog(OutboundMigration migration) {
+    ArrayDeque<BufferedMessage> messages = migration.messages;
     if (messages.size() <= MIN_BACKLOG_COUNT) {
       return;
     }
     BacklogTrend trend =
         trendsByName.computeIfAbsent(
-            departure.actor.getKey(),
-            unused -> new BacklogTrend(departure.stopNanos, MAX_BACKLOG_NANOS / 2));
-    trend.observe(departure.stopNanos, messages.size());
+            migration.actor.getKey(),
+            unused -> new BacklogTrend(migration.stopNanos, MAX_BACKLOG_NANOS / 2));
+    trend.observe(migration.stopNanos, messages.size());
     while (trend.isOverloaded()
         && messages.size() > MIN_BACKLOG_COUNT
-        && departure.stopNanos - messages.element().receivedNanos() > MAX_BACKLOG_NANOS) {
-      arrivals.refuse(messages.remove(), BACKLOGGED);
+        && migration.stopNanos - messages.element().receivedNanos() > MAX_BACKLOG_NANOS) {
+      inbound.refuse(messages.remove(), BACKLOGGED);
     }
   }
 
   /** Refuses the newest messages until they and the state take at most {@code maxLength} bytes. */
-  void truncateMessages(Departure departure, int maxLength) {
-    long length = departure.computeOfferLength();
-    while (length > maxLength && !departure.messages.isEmpty()) {
-      length -= departure.messages.getLast().getMaxEncodedLength();
-      arrivals.refuse(departure.messages.removeLast(), EXCESSIVE);
+  void truncateMessages(OutboundMigration migration, int maxLength) {
+    long length = migration.computeOfferLength();
+    while (length > maxLength && !migration.messages.isEmpty()) {
+      length -= migration.messages.getLast().getMaxEncodedLength();
+      inbound.refuse(migration.messages.removeLast(), EXCESSIVE);
     }
   }
 
-  void handleFinish(Departure departure, boolean hasActorLeft) {
-    if (hasActorLeft || departure.messages.size() < MIN_BACKLOG_COUNT) {
-      trendsByName.remove(departure.actor.getKey());
+  void handleFinish(OutboundMigration migration, boolean hasActorLeft) {
+    if (hasActorLeft || migration.messages.size() < MIN_BACKLOG_COUNT) {
+      trendsByName.remove(migration.actor.getKey());
     }
     if (hasActorLeft || !cluster.isDraining()) {
-      waitSharesByName.removeDouble(departure.actor.getKey());
-      slowestReplyNanosByName.removeLong(departure.actor.getKey());
+      waitSharesByName.removeDouble(migration.actor.getKey());
+      slowestReplyNanosByName.removeLong(migration.actor.getKey());
     }
-    bufferedBytes -= departure.bufferedBytes;
-    overflowBytes -= departure.overflowBytes;
+    bufferedBytes -= migration.bufferedBytes;
+    overflowBytes -= migration.overflowBytes;
   }
 
-  /** Starts the time limit of the requests that {@code departure} buffers. */
-  void startBuffering(Departure departure) {
-    departure.stopNanos = time.getNowNanos();
-    departure.timer.cancel();
-    departure.timer =
+  /** Starts the time limit of the requests that {@code migration} buffers. */
+  void startBuffering(OutboundMigration migration) {
+    migration.stopNanos = time.getNowNanos();
+    migration.timer.cancel();
+    migration.timer =
         time.scheduleAfter(
             (long) (defaultTimeoutNanos * MAX_WAIT_SHARE),
             () -> {
-              departure.isOverdue = true;
-              if (departure.isBufferOpen()) {
-                departure.messages.removeIf(this::tryRefuseRequest);
+              migration.isOverdue = true;
+              if (migration.isBufferOpen()) {
+                migration.messages.removeIf(this::tryRefuseRequest);
               }
             });
   }
@@ -224,20 +224,20 @@ public final class DepartureBuffers extends DataComponent {
    * all could deadlock, because the sender's own end may wait until the message is accepted.
    */
   public boolean tryBuffer(MovableActor actor, BufferedMessage message) {
-    Departure departure = actor.departure;
-    if (departure == null || !departure.isBufferOpen() || !tryReserveBytes(departure, message)) {
+    OutboundMigration migration = actor.migration;
+    if (migration == null || !migration.isBufferOpen() || !tryReserveBytes(migration, message)) {
       return false;
     }
     if (!actor.tryAcceptInOrder(cluster.getView(), message.slot(), message.envelope())) {
-      arrivals.refuse(message, DeadLetters.OVERTAKEN);
-    } else if (departure.phase == Phase.STOPPING
-        && departure.request.admitsActorMessages()
+      inbound.refuse(message, DeadLetters.OVERTAKEN);
+    } else if (migration.phase == Phase.STOPPING
+        && migration.request.admitsActorMessages()
         && message.envelope().hasFlag(Envelope.FROM_ACTOR)) {
-      deliverInOrder(departure, countBuffered(departure, message));
-    } else if (!(departure.isOverdue && tryRefuseRequest(message))) {
-      departure.messages.add(countBuffered(departure, message));
-      if (message.isRequest() && !departure.isExpiryScheduled) {
-        scheduleExpiry(departure);
+      deliverInOrder(migration, countBuffered(migration, message));
+    } else if (!(migration.isOverdue && tryRefuseRequest(message))) {
+      migration.messages.add(countBuffered(migration, message));
+      if (message.isRequest() && !migration.isExpiryScheduled) {
+        scheduleExpiry(migration);
       }
     }
     return true;
@@ -247,16 +247,16 @@ public final class DepartureBuffers extends DataComponent {
    * A buffer empties only after its actor's output is accepted. If that takes long, the output may
    * itself be waiting for this buffer or another full one, so the buffer then grows past its limit.
    */
-  private boolean tryReserveBytes(Departure departure, BufferedMessage message) {
-    if (departure.bufferedBytes < MAX_BUFFER_BYTES && bufferedBytes < MAX_TOTAL_BUFFER_BYTES) {
+  private boolean tryReserveBytes(OutboundMigration migration, BufferedMessage message) {
+    if (migration.bufferedBytes < MAX_BUFFER_BYTES && bufferedBytes < MAX_TOTAL_BUFFER_BYTES) {
       return true;
     }
-    if (departure.phase != Phase.STOPPED
-        || time.getNowNanos() - departure.stopNanos < OVERFLOW_DELAY_NANOS
+    if (migration.phase != Phase.STOPPED
+        || time.getNowNanos() - migration.stopNanos < OVERFLOW_DELAY_NANOS
         || overflowBytes >= maxOverflowBytes) {
       return false;
     }
-    departure.overflowBytes += message.getSize();
+    migration.overflowBytes += message.getSize();
     overflowBytes += message.getSize();
     return true;
   }
@@ -265,17 +265,17 @@ public final class DepartureBuffers extends DataComponent {
    * Delivers {@code message} after the buffered ones of its node. An urgent move refuses those
    * requests instead, because they could keep the actor busy for ever.
    */
-  private void deliverInOrder(Departure departure, BufferedMessage message) {
-    boolean isUrgent = departure.request.urgency() != HandOverRequest.Urgency.NORMAL;
-    for (int count = departure.messages.size(); count > 0; count--) {
-      BufferedMessage earlier = departure.messages.remove();
+  private void deliverInOrder(OutboundMigration migration, BufferedMessage message) {
+    boolean isUrgent = migration.request.urgency() != HandOverRequest.Urgency.NORMAL;
+    for (int count = migration.messages.size(); count > 0; count--) {
+      BufferedMessage earlier = migration.messages.remove();
       if (earlier.slot() != message.slot() && earlier.hasCaller(cluster.getView())) {
-        departure.messages.add(earlier);
+        migration.messages.add(earlier);
       } else if (earlier.isPending(cluster.getView()) && !(isUrgent && tryRefuseRequest(earlier))) {
-        departure.actor.deliverBuffered(earlier);
+        migration.actor.deliverBuffered(earlier);
       }
     }
-    departure.actor.deliverBuffered(message);
+    migration.actor.deliverBuffered(message);
   }
 
   /** Refuses {@code message} if it is a request without a longer timeout of its own. */
@@ -284,13 +284,13 @@ public final class DepartureBuffers extends DataComponent {
         message.isRequest()
             && message.envelope().timeoutMillis() * 1_000_000L <= defaultTimeoutNanos;
     if (isRefused) {
-      arrivals.refuse(message, OVERDUE);
+      inbound.refuse(message, OVERDUE);
     }
     return isRefused;
   }
 
-  private BufferedMessage countBuffered(Departure departure, BufferedMessage message) {
-    departure.bufferedBytes += message.getSize();
+  private BufferedMessage countBuffered(OutboundMigration migration, BufferedMessage message) {
+    migration.bufferedBytes += message.getSize();
     bufferedBytes += message.getSize();
     return message;
   }

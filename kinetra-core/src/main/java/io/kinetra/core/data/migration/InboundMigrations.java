@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  * Starts the successors of ended activations, and new actors whose primary does not run their kind.
  * Further messages bounce until the name is granted, because a claim can be denied.
  */
-public final class Arrivals extends DataComponent {
+public final class InboundMigrations extends DataComponent {
   private static final int MAX_FAILED_NAME_COUNT = 4_096;
 
   /** One activation that waits for its name. */
-  private final class Arrival implements PendingStart {
+  private final class InboundMigration implements PendingStart {
     private final byte @Nullable [] state;
     private final List<Watermark> watermarks;
 
@@ -43,7 +43,7 @@ public final class Arrivals extends DataComponent {
     private @Nullable Predecessor origin;
     private boolean hasPredecessorRestored;
 
-    Arrival(
+    InboundMigration(
         byte @Nullable [] state,
         List<Watermark> watermarks,
         ArrayDeque<BufferedMessage> messages,
@@ -113,7 +113,7 @@ public final class Arrivals extends DataComponent {
   /** The actors that have moved here since the process started. */
   long moveCount;
 
-  public Arrivals(
+  public InboundMigrations(
       DataContext context,
       ActorHost host,
       Directory directory,
@@ -162,10 +162,11 @@ public final class Arrivals extends DataComponent {
       message
           .messages()
           .forEach(moved -> messages.add(new BufferedMessage(moved, time.getNowNanos())));
-      Arrival arrival = new Arrival(message.state(), message.watermarks(), messages, listener);
-      arrival.origin =
+      InboundMigration migration =
+          new InboundMigration(message.state(), message.watermarks(), messages, listener);
+      migration.origin =
           returnFailureListener == null && message.state() != null ? predecessor : null;
-      claim(key, predecessor, arrival);
+      claim(key, predecessor, migration);
     }
   }
 
@@ -191,30 +192,31 @@ public final class Arrivals extends DataComponent {
             refuseAll(messages, new Outcome.Refused<>(isCreation ? refusal : Refusal.UNAVAILABLE));
           }
         };
-    claim(envelope.key(), null, new Arrival(null, List.of(), messages, listener));
+    claim(envelope.key(), null, new InboundMigration(null, List.of(), messages, listener));
   }
 
   /**
-   * Starts the actor of {@code departure} here again, with its state or else for its first message.
+   * Starts the actor of {@code migration} here again, with its state or else for its first message.
    * It empties the messages if the name is granted. {@code listener} receives null after the start,
    * or what {@link PendingStart#onRefused} does.
    */
-  void restart(Departure departure, int offerViewNumber, Consumer<@Nullable Refusal> listener) {
-    MovableActor actor = departure.actor;
+  void restart(
+      OutboundMigration migration, int offerViewNumber, Consumer<@Nullable Refusal> listener) {
+    MovableActor actor = migration.actor;
     int generation = cluster.getState().generation();
-    Arrival arrival =
-        new Arrival(departure.state, actor.listWatermarks(), departure.messages, listener);
-    arrival.hasPredecessorRestored = actor.hasRestored;
+    InboundMigration successor =
+        new InboundMigration(migration.state, actor.listWatermarks(), migration.messages, listener);
+    successor.hasPredecessorRestored = actor.hasRestored;
     claim(
         actor.getKey(),
         new Predecessor(
             cluster.getSelfSlot(), generation, actor.getFencingToken(), offerViewNumber),
-        arrival);
+        successor);
   }
 
-  private void claim(ActorKey key, @Nullable Predecessor predecessor, Arrival arrival) {
+  private void claim(ActorKey key, @Nullable Predecessor predecessor, InboundMigration migration) {
     directory.removeMoveHint(key);
-    host.claim(key, predecessor, arrival);
+    host.claim(key, predecessor, migration);
   }
 
   /** Empties {@code messages} into the mailbox of {@code actor}. */

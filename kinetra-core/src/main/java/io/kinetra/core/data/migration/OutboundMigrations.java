@@ -8,7 +8,7 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.DurationHistogram;
-import io.kinetra.core.data.migration.Departure.Phase;
+import io.kinetra.core.data.migration.OutboundMigration.Phase;
 import io.kinetra.core.data.migration.StateSender.Progress;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Ends activations, each independently of the rest: it buffers an actor's input, waits until its
  * output is accepted, and then starts a successor, here or on another member, or releases the name.
  */
-public final class Departures extends DataComponent {
+public final class OutboundMigrations extends DataComponent {
   private static final HandOverRequest STOP_REQUEST =
       new HandOverRequest(
           HandOverRequest.Mode.MOVE_OR_SHUT_DOWN, HandOverRequest.Urgency.FORCED, 0, false);
@@ -53,21 +53,23 @@ public final class Departures extends DataComponent {
   private final Directory directory;
   private final Registrar<? extends MovableActor> registrar;
   private final HostSelector hosts;
-  private final Arrivals arrivals;
-  final DepartureBuffers buffers;
+  private final InboundMigrations inbound;
+  final MigrationBuffers buffers;
   private final StateSender stateSender;
   private final StateReceiver stateReceiver;
 
-  private final ObjectLinkedOpenHashSet<Departure> pending = new ObjectLinkedOpenHashSet<>(0);
+  private final ObjectLinkedOpenHashSet<OutboundMigration> pending =
+      new ObjectLinkedOpenHashSet<>(0);
 
   /** The prepared moves that wait for their turn, oldest first. */
-  private final ArrayDeque<Departure> prepared = new ArrayDeque<>();
+  private final ArrayDeque<OutboundMigration> prepared = new ArrayDeque<>();
 
   /** The moves from STOPPING on, and the stops from FLUSHED on. */
-  private final ObjectLinkedOpenHashSet<Departure> active = new ObjectLinkedOpenHashSet<>(0);
+  private final ObjectLinkedOpenHashSet<OutboundMigration> active =
+      new ObjectLinkedOpenHashSet<>(0);
 
   /** The moves in STOPPING whose actors are busy. They are not active, so they delay no other. */
-  private final ObjectLinkedOpenHashSet<Departure> busy = new ObjectLinkedOpenHashSet<>(0);
+  private final ObjectLinkedOpenHashSet<OutboundMigration> busy = new ObjectLinkedOpenHashSet<>(0);
 
   /** For each actor that came back, the members on which it failed to start. */
   private final Object2ObjectOpenHashMap<ActorKey, IntSet> failedSlotsByName =
@@ -77,15 +79,15 @@ public final class Departures extends DataComponent {
   private final DurationHistogram pauses = new DurationHistogram();
   private long moveCount;
 
-  public Departures(
+  public OutboundMigrations(
       DataContext context,
       ActorHost host,
       Router router,
       Directory directory,
       Registrar<? extends MovableActor> registrar,
       HostSelector hosts,
-      Arrivals arrivals,
-      DepartureBuffers buffers) {
+      InboundMigrations inbound,
+      MigrationBuffers buffers) {
     super(context);
     this.host = host;
     targets = new TargetSelector(cluster, hosts, router);
@@ -93,10 +95,10 @@ public final class Departures extends DataComponent {
     this.directory = directory;
     this.registrar = registrar;
     this.hosts = hosts;
-    this.arrivals = arrivals;
+    this.inbound = inbound;
     this.buffers = buffers;
     stateSender = new StateSender(context, outputs);
-    stateReceiver = arrivals.stateReceiver;
+    stateReceiver = inbound.stateReceiver;
   }
 
   public DurationHistogram copyPauses() {
@@ -124,7 +126,7 @@ public final class Departures extends DataComponent {
    * Returns the number of actors that have moved to or from this node since the process started.
    */
   public long getMoveCount() {
-    return moveCount + arrivals.moveCount;
+    return moveCount + inbound.moveCount;
   }
 
   /**
@@ -141,33 +143,34 @@ public final class Departures extends DataComponent {
       HandOverRequest request,
       long preparationTimeoutNanos,
       Consumer<MoveResult> listener) {
-    if (actor.departure != null) {
+    if (actor.migration != null) {
       throw new IllegalStateException("actor=" + actor + " is already in transit");
     }
-    Departure departure = add(new Departure(actor, cause, request, listener), targetSlot);
-    departure.rejectingSlots.addAll(failedSlotsByName.getOrDefault(actor.getKey(), IntSet.of()));
+    OutboundMigration migration =
+        add(new OutboundMigration(actor, cause, request, listener), targetSlot);
+    migration.rejectingSlots.addAll(failedSlotsByName.getOrDefault(actor.getKey(), IntSet.of()));
     if (cause != MoveCause.DRAIN) {
       // The wait below then also covers what this node has sent to the primary.
       outputs.addAnswer(actor.getKey(), cluster.getPrimary(actor.getKey()));
     }
-    departure.timer =
-        time.scheduleAfter(preparationTimeoutNanos, () -> finish(departure, MoveResult.POSTPONED));
+    migration.timer =
+        time.scheduleAfter(preparationTimeoutNanos, () -> finish(migration, MoveResult.POSTPONED));
     // A state that is offered to a failed member may be lost, so the target must answer first.
-    boolean hasTarget = cluster.getView().isOccupied(targetSlot) && departure.needsTarget();
-    departure.preparationCount = hasTarget ? 2 : 1;
+    boolean hasTarget = cluster.getView().isOccupied(targetSlot) && migration.needsTarget();
+    migration.preparationCount = hasTarget ? 2 : 1;
     if (hasTarget) {
-      outputs.probeMember(targetSlot, () -> completePreparation(departure));
+      outputs.probeMember(targetSlot, () -> completePreparation(migration));
     }
-    outputs.awaitEarlierOutput(actor.getKey(), () -> completePreparation(departure));
+    outputs.awaitEarlierOutput(actor.getKey(), () -> completePreparation(migration));
   }
 
-  private void completePreparation(Departure departure) {
-    if (--departure.preparationCount == 0 && departure.phase == Phase.PREPARING) {
-      departure.timer.cancel();
-      if (departure.isForced()) {
-        prepared.addFirst(departure);
+  private void completePreparation(OutboundMigration migration) {
+    if (--migration.preparationCount == 0 && migration.phase == Phase.PREPARING) {
+      migration.timer.cancel();
+      if (migration.isForced()) {
+        prepared.addFirst(migration);
       } else {
-        prepared.add(departure);
+        prepared.add(migration);
       }
     }
   }
@@ -177,13 +180,13 @@ public final class Departures extends DataComponent {
    */
   public boolean tryStartReturn(MovableActor actor, PendingStart start) {
     Predecessor origin = start.getOrigin();
-    if (origin == null || actor.departure != null || host.isQuarantined(actor.getKey())) {
+    if (origin == null || actor.migration != null || host.isQuarantined(actor.getKey())) {
       return false;
     }
-    Departure departure =
+    OutboundMigration migration =
         addStop(actor, origin.slot(), result -> start.onRefused(Refusal.START_FAILED));
-    departure.isReturn = true;
-    departure.targetGeneration = origin.generation();
+    migration.isReturn = true;
+    migration.targetGeneration = origin.generation();
     return true;
   }
 
@@ -200,35 +203,35 @@ public final class Departures extends DataComponent {
       @Nullable String loss,
       List<BufferedMessage> unhandled) {
     int primary = actor.isRegistered() ? cluster.getPrimary(actor.getKey()) : -1;
-    Departure departure =
-        actor.departure == null ? addStop(actor, primary, result -> {}) : actor.departure;
-    departure.handOver.cancel();
-    if (departure.phase == Phase.STOPPING) {
+    OutboundMigration migration =
+        actor.migration == null ? addStop(actor, primary, result -> {}) : actor.migration;
+    migration.handOver.cancel();
+    if (migration.phase == Phase.STOPPING) {
       pacer.addSample(state == null ? 0 : state.length);
     } else {
-      buffers.startBuffering(departure);
+      buffers.startBuffering(migration);
     }
-    if (busy.remove(departure)) {
-      active.add(departure);
+    if (busy.remove(migration)) {
+      active.add(migration);
     }
-    departure.phase = Phase.STOPPED;
-    departure.state = state;
-    buffers.addUnhandled(departure, unhandled);
+    migration.phase = Phase.STOPPED;
+    migration.state = state;
+    buffers.addUnhandled(migration, unhandled);
     if (loss != null) {
-      reportLoss(departure, loss);
-    } else if (departure.hasBypassedBacklog && state == null) {
+      reportLoss(migration, loss);
+    } else if (migration.hasBypassedBacklog && state == null) {
       reportLoss(
-          departure, "it stopped without a state to move before it had handled its messages");
+          migration, "it stopped without a state to move before it had handled its messages");
     }
     if (!actor.isRegistered()) {
-      discard(departure, DeadLetters.LEASE_LOST);
+      discard(migration, DeadLetters.LEASE_LOST);
       return;
     }
     Runnable markFlushed =
         () -> {
-          if (departure.phase == Phase.STOPPED) {
-            departure.phase = Phase.FLUSHED;
-            active.add(departure);
+          if (migration.phase == Phase.STOPPED) {
+            migration.phase = Phase.FLUSHED;
+            active.add(migration);
           }
         };
     outputs.awaitAllOutput(actor.getKey(), () -> host.awaitFinalWrites(actor, markFlushed));
@@ -239,21 +242,21 @@ public final class Departures extends DataComponent {
    * IMMOVABLE}.
    */
   public void handleDecline(MovableActor actor, MoveResult result) {
-    Departure departure = actor.departure;
-    if (departure != null && departure.phase == Phase.STOPPING) {
+    OutboundMigration migration = actor.migration;
+    if (migration != null && migration.phase == Phase.STOPPING) {
       pacer.addSample(0);
-      finish(departure, result);
-      arrivals.deliverAll(actor, departure.messages);
+      finish(migration, result);
+      inbound.deliverAll(actor, migration.messages);
     }
   }
 
   /** Withdraws the shutdowns that began while every member drained, so that their actors move. */
   void cancelClusterShutdowns() {
-    for (Departure departure : new ArrayList<>(pending)) {
-      if (departure.request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITH_CLUSTER
-          && (departure.phase == Phase.PREPARING || departure.phase == Phase.STOPPING)) {
-        finish(departure, MoveResult.POSTPONED);
-        arrivals.deliverAll(departure.actor, departure.messages);
+    for (OutboundMigration migration : new ArrayList<>(pending)) {
+      if (migration.request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITH_CLUSTER
+          && (migration.phase == Phase.PREPARING || migration.phase == Phase.STOPPING)) {
+        finish(migration, MoveResult.POSTPONED);
+        inbound.deliverAll(migration.actor, migration.messages);
       }
     }
   }
@@ -279,9 +282,9 @@ public final class Departures extends DataComponent {
         return;
       }
       pacer.addStop();
-      Departure departure = prepared.remove();
-      if (departure.phase == Phase.PREPARING) {
-        requestStop(departure);
+      OutboundMigration migration = prepared.remove();
+      if (migration.phase == Phase.PREPARING) {
+        requestStop(migration);
       }
     }
   }
@@ -302,31 +305,31 @@ public final class Departures extends DataComponent {
   }
 
   private void handleMigrated(int slot, HostingMessages.Migrated message) {
-    Departure departure = findOffer(slot, message.key());
-    if (departure != null) {
-      handleAnswer(departure, message.answer());
+    OutboundMigration migration = findOffer(slot, message.key());
+    if (migration != null) {
+      handleAnswer(migration, message.answer());
     }
   }
 
   /** Handles an offered state, which may be one that the member in {@code slot} returns. */
   private void handleMigrate(int slot, HostingMessages.Migrate message) {
-    Departure departure = findOffer(slot, message.key());
-    if (departure == null || !departure.actor.isRegistered()) {
-      arrivals.handleMigrate(slot, message, null);
+    OutboundMigration migration = findOffer(slot, message.key());
+    if (migration == null || !migration.actor.isRegistered()) {
+      inbound.handleMigrate(slot, message, null);
     } else {
       failedSlotsByName.computeIfAbsent(message.key(), unused -> new IntArraySet(1)).add(slot);
-      finish(departure, MoveResult.REJECTED);
-      arrivals.handleMigrate(
-          slot, message, () -> reportLoss(departure, "it failed to start on its target and here"));
+      finish(migration, MoveResult.REJECTED);
+      inbound.handleMigrate(
+          slot, message, () -> reportLoss(migration, "it failed to start on its target and here"));
     }
   }
 
-  private @Nullable Departure findOffer(int slot, ActorKey key) {
-    for (Departure departure : active) {
-      if (departure.phase == Phase.OFFERED
-          && departure.targetSlot == slot
-          && departure.actor.getKey().equals(key)) {
-        return departure;
+  private @Nullable OutboundMigration findOffer(int slot, ActorKey key) {
+    for (OutboundMigration migration : active) {
+      if (migration.phase == Phase.OFFERED
+          && migration.targetSlot == slot
+          && migration.actor.getKey().equals(key)) {
+        return migration;
       }
     }
     return null;
@@ -338,96 +341,97 @@ public final class Departures extends DataComponent {
         slot -> view.isDraining(slot) && cluster.getState().isOnOwnMachine(slot);
     pacer.setDrainingNeighborCount(
         cluster.isDraining() ? view.listSlots(isDrainingNeighbor).size() : 0);
-    for (Departure departure : active) {
-      if (departure.phase == Phase.OFFERED && !targets.hasSameTarget(departure)) {
-        departure.phase = Phase.ORPHANED;
-        departure.fenceNanos = cluster.getState().fenceNanos();
+    for (OutboundMigration migration : active) {
+      if (migration.phase == Phase.OFFERED && !targets.hasSameTarget(migration)) {
+        migration.phase = Phase.ORPHANED;
+        migration.fenceNanos = cluster.getState().fenceNanos();
       }
     }
   }
 
   public void handleGenerationEnd() {
-    for (Departure departure : new ArrayList<>(pending)) {
-      if (departure.state != null) {
-        reportLoss(departure, "its node was evicted during the move");
+    for (OutboundMigration migration : new ArrayList<>(pending)) {
+      if (migration.state != null) {
+        reportLoss(migration, "its node was evicted during the move");
       }
-      if (departure.isBufferOpen()) {
-        arrivals.refuseAll(departure.messages, DeadLetters.LEASE_LOST);
+      if (migration.isBufferOpen()) {
+        inbound.refuseAll(migration.messages, DeadLetters.LEASE_LOST);
       }
-      finish(departure, MoveResult.ENDED);
+      finish(migration, MoveResult.ENDED);
     }
     active.clear();
     prepared.clear();
   }
 
   /** Adds a stop, whose successor, if it needs one, should start on {@code targetSlot}. */
-  private Departure addStop(MovableActor actor, int targetSlot, Consumer<MoveResult> listener) {
-    return add(new Departure(actor, MoveCause.DRAIN, STOP_REQUEST, listener), targetSlot);
+  private OutboundMigration addStop(
+      MovableActor actor, int targetSlot, Consumer<MoveResult> listener) {
+    return add(new OutboundMigration(actor, MoveCause.DRAIN, STOP_REQUEST, listener), targetSlot);
   }
 
-  private Departure add(Departure departure, int targetSlot) {
-    departure.targetSlot = targetSlot;
-    departure.targetGeneration = cluster.getView().getGeneration(targetSlot);
-    departure.actor.departure = departure;
-    pending.add(departure);
-    return departure;
+  private OutboundMigration add(OutboundMigration migration, int targetSlot) {
+    migration.targetSlot = targetSlot;
+    migration.targetGeneration = cluster.getView().getGeneration(targetSlot);
+    migration.actor.migration = migration;
+    pending.add(migration);
+    return migration;
   }
 
   /** Asks the actor to stop; postpones the move instead if it could not complete now. */
-  private void requestStop(Departure departure) {
-    MovableActor actor = departure.actor;
-    if (departure.cause != MoveCause.DRAIN && host.isWatchedByActor(actor.getKey())) {
-      finish(departure, MoveResult.BUSY);
-    } else if ((departure.cause != MoveCause.DRAIN && !host.isStoreResponsive())
-        || (departure.needsTarget()
+  private void requestStop(OutboundMigration migration) {
+    MovableActor actor = migration.actor;
+    if (migration.cause != MoveCause.DRAIN && host.isWatchedByActor(actor.getKey())) {
+      finish(migration, MoveResult.BUSY);
+    } else if ((migration.cause != MoveCause.DRAIN && !host.isStoreResponsive())
+        || (migration.needsTarget()
             && (cluster.isUnresponsive(cluster.getPrimary(actor.getKey()))
-                || targets.selectTarget(departure) < 0))) {
-      finish(departure, departure.getResultWithoutTarget());
+                || targets.selectTarget(migration) < 0))) {
+      finish(migration, migration.getResultWithoutTarget());
     } else {
-      departure.phase = Phase.STOPPING;
-      buffers.startBuffering(departure);
-      active.add(departure);
-      departure.handOver = actor.requestHandOver(departure.request);
+      migration.phase = Phase.STOPPING;
+      buffers.startBuffering(migration);
+      active.add(migration);
+      migration.handOver = actor.requestHandOver(migration.request);
     }
   }
 
-  /** Takes the step that is possible now; returns whether the departure is no longer active. */
-  private boolean advance(Departure departure) {
-    if (departure.phase == Phase.STOPPING) {
-      return time.getNowNanos() - departure.stopNanos >= MovePacer.IDLE_STOP_NANOS
-          && busy.add(departure);
+  /** Takes the step that is possible now; returns whether the migration is no longer active. */
+  private boolean advance(OutboundMigration migration) {
+    if (migration.phase == Phase.STOPPING) {
+      return time.getNowNanos() - migration.stopNanos >= MovePacer.IDLE_STOP_NANOS
+          && busy.add(migration);
     }
-    if (departure.phase == Phase.ORPHANED && time.getNowNanos() >= departure.fenceNanos) {
-      restartLocally(departure, departure.offerViewNumber);
-    } else if (departure.phase == Phase.FLUSHED
-        && time.getNowNanos() >= departure.getRestartNanos()) {
-      buffers.refuseExpiredRequests(departure);
-      Outcome.Refused<?> refusal = checkSuccessor(departure);
+    if (migration.phase == Phase.ORPHANED && time.getNowNanos() >= migration.fenceNanos) {
+      restartLocally(migration, migration.offerViewNumber);
+    } else if (migration.phase == Phase.FLUSHED
+        && time.getNowNanos() >= migration.getRestartNanos()) {
+      buffers.refuseExpiredRequests(migration);
+      Outcome.Refused<?> refusal = checkSuccessor(migration);
       if (refusal == null) {
-        startSuccessor(departure);
+        startSuccessor(migration);
       } else {
-        discard(departure, refusal);
+        discard(migration, refusal);
       }
     }
-    return departure.phase == Phase.FINISHED;
+    return migration.phase == Phase.FINISHED;
   }
 
   /**
    * Returns null if the actor gets a successor, or else why not. Without a state, a message must
    * start one.
    */
-  private Outcome.@Nullable Refused<?> checkSuccessor(Departure departure) {
-    if (!departure.actor.isRegistered()) {
+  private Outcome.@Nullable Refused<?> checkSuccessor(OutboundMigration migration) {
+    if (!migration.actor.isRegistered()) {
       return DeadLetters.LEASE_LOST;
     }
-    if (departure.state != null) {
+    if (migration.state != null) {
       return null;
     }
-    buffers.trimBacklog(departure);
+    buffers.trimBacklog(migration);
     Outcome.Refused<?> notFound = new Outcome.Refused<>(Refusal.NOT_FOUND);
-    ArrayDeque<BufferedMessage> messages = departure.messages;
+    ArrayDeque<BufferedMessage> messages = migration.messages;
     while (!messages.isEmpty() && !host.isStartedBy(messages.element().envelope())) {
-      arrivals.refuse(messages.remove(), notFound);
+      inbound.refuse(messages.remove(), notFound);
     }
     if (messages.isEmpty()) {
       return notFound;
@@ -437,93 +441,93 @@ public final class Departures extends DataComponent {
       return new Outcome.Refused<>(
           Refusal.START_FAILED, "the actor keeps stopping before its first message");
     }
-    return host.isQuarantined(departure.actor.getKey())
+    return host.isQuarantined(migration.actor.getKey())
         ? new Outcome.Refused<>(Refusal.QUARANTINED)
         : null;
   }
 
   /** Offers the state and the buffered messages to a target, or else keeps the actor here. */
-  private void startSuccessor(Departure departure) {
-    MovableActor actor = departure.actor;
-    int target = targets.selectTarget(departure);
-    long length = departure.computeOfferLength();
+  private void startSuccessor(OutboundMigration migration) {
+    MovableActor actor = migration.actor;
+    int target = targets.selectTarget(migration);
+    long length = migration.computeOfferLength();
     if (target >= 0 && length > Records.MAX_MESSAGE_LENGTH) {
-      handleExcessBacklog(departure);
+      handleExcessBacklog(migration);
     } else if (target < 0) {
-      if (departure.state == null
-          && !(departure.needsTarget() && hosts.hasHost(actor.getKey().getKindId()))) {
+      if (migration.state == null
+          && !(migration.needsTarget() && hosts.hasHost(actor.getKey().getKindId()))) {
         discard(
-            departure, new Outcome.Refused<>(Refusal.UNAVAILABLE, "no member can run the actor"));
+            migration, new Outcome.Refused<>(Refusal.UNAVAILABLE, "no member can run the actor"));
       } else {
-        restartLocally(departure, 0);
+        restartLocally(migration, 0);
       }
     } else {
-      offerState(departure, target, (int) length);
+      offerState(migration, target, (int) length);
     }
   }
 
-  private void offerState(Departure departure, int target, int offerLength) {
+  private void offerState(OutboundMigration migration, int target, int offerLength) {
     Progress progress =
-        departure.needsParts() ? stateSender.sendState(departure, target) : Progress.COMPLETE;
+        migration.needsParts() ? stateSender.sendState(migration, target) : Progress.COMPLETE;
     if (progress == Progress.PENDING) {
       return;
     }
     if (progress == Progress.REJECTED) {
-      departure.rejectingSlots.add(target);
+      migration.rejectingSlots.add(target);
     } else if (links.hasCapacity(target, offerLength)) {
       sender.send(
           target,
-          departure.createOffer(time.getNowNanos(), config.get(DataConfig.REQUEST_TIMEOUT)));
-      departure.phase = Phase.OFFERED;
-      departure.targetSlot = target;
-      departure.targetGeneration = cluster.getView().getGeneration(target);
-      departure.offerViewNumber = cluster.getView().getNumber();
-    } else if (departure.isOverdue) {
-      departure.hasFoundLinkFull = true;
-      departure.rejectingSlots.add(target);
+          migration.createOffer(time.getNowNanos(), config.get(DataConfig.REQUEST_TIMEOUT)));
+      migration.phase = Phase.OFFERED;
+      migration.targetSlot = target;
+      migration.targetGeneration = cluster.getView().getGeneration(target);
+      migration.offerViewNumber = cluster.getView().getNumber();
+    } else if (migration.isOverdue) {
+      migration.hasFoundLinkFull = true;
+      migration.rejectingSlots.add(target);
     }
   }
 
   /** Lets the actor work off the messages that no offer can carry, as long as a drain can wait. */
-  private void handleExcessBacklog(Departure departure) {
-    if (departure.state != null && departure.isForced() && !departure.messages.isEmpty()) {
-      reportLoss(departure, "its waiting messages were too large to move with it");
-      buffers.truncateMessages(departure, Records.MAX_MESSAGE_LENGTH);
-      startSuccessor(departure);
+  private void handleExcessBacklog(OutboundMigration migration) {
+    if (migration.state != null && migration.isForced() && !migration.messages.isEmpty()) {
+      reportLoss(migration, "its waiting messages were too large to move with it");
+      buffers.truncateMessages(migration, Records.MAX_MESSAGE_LENGTH);
+      startSuccessor(migration);
     } else {
-      departure.hasExcessBacklog = true;
-      restartLocally(departure, 0);
+      migration.hasExcessBacklog = true;
+      restartLocally(migration, 0);
     }
   }
 
-  private void handleAnswer(Departure departure, Answer answer) {
-    MovableActor actor = departure.actor;
-    int target = departure.targetSlot;
-    stateSender.cancelTransfer(departure);
+  private void handleAnswer(OutboundMigration migration, Answer answer) {
+    MovableActor actor = migration.actor;
+    int target = migration.targetSlot;
+    stateSender.cancelTransfer(migration);
     if (answer == Answer.REJECTED) {
-      departure.rejectingSlots.add(target);
-      departure.phase = Phase.FLUSHED;
+      migration.rejectingSlots.add(target);
+      migration.phase = Phase.FLUSHED;
       return;
     }
     registrar.release(actor);
     directory.addMoveHint(actor.getKey(), target);
-    boolean hasMoved = departure.state != null && answer == Answer.STARTED;
+    boolean hasMoved = migration.state != null && answer == Answer.STARTED;
     if (hasMoved) {
       moveCount++;
-      pacer.addArrival(time.getNowNanos(), departure.getStateLength());
-      pauses.add(time.getNowNanos() - departure.stopNanos);
+      pacer.addArrival(time.getNowNanos(), migration.getStateLength());
+      pauses.add(time.getNowNanos() - migration.stopNanos);
       events.onMove(
           time.getNowNanos(),
           actor.getKindName(),
           actor.getKey(),
           actor.getFencingToken(),
           cluster.getView().getMember(target),
-          departure.cause,
-          time.getNowNanos() - departure.stopNanos);
-    } else if (departure.state != null) {
-      reportLoss(departure, "it failed to start on " + cluster.getHostName(target));
+          migration.cause,
+          time.getNowNanos() - migration.stopNanos);
+    } else if (migration.state != null) {
+      reportLoss(migration, "it failed to start on " + cluster.getHostName(target));
     }
-    finish(departure, hasMoved ? MoveResult.MOVED : MoveResult.ENDED);
+    finish(migration, hasMoved ? MoveResult.MOVED : MoveResult.ENDED);
   }
 
   /**
@@ -531,60 +535,60 @@ public final class Departures extends DataComponent {
    *
    * @param offerViewNumber the view of an offer that was never answered, or 0
    */
-  private void restartLocally(Departure departure, int offerViewNumber) {
-    MovableActor actor = departure.actor;
+  private void restartLocally(OutboundMigration migration, int offerViewNumber) {
+    MovableActor actor = migration.actor;
     if (actor.isRegistered()) {
-      arrivals.restart(
-          departure,
+      inbound.restart(
+          migration,
           offerViewNumber,
           refusal -> {
             if (offerViewNumber == 0) { // Otherwise the failed target may have handled them.
-              arrivals.refuseAll(departure.messages, DeadLetters.LEASE_LOST);
+              inbound.refuseAll(migration.messages, DeadLetters.LEASE_LOST);
             }
-            if (refusal != null && departure.state != null) {
+            if (refusal != null && migration.state != null) {
               reportLoss(
-                  departure,
+                  migration,
                   offerViewNumber == 0
                       ? "no member accepted it, and it could not start here again"
                       : "its target failed during the move");
             }
           });
-    } else if (departure.state != null) {
-      reportLoss(departure, NAME_LOST);
+    } else if (migration.state != null) {
+      reportLoss(migration, NAME_LOST);
     }
-    finish(departure, departure.getResultWithoutTarget());
+    finish(migration, migration.getResultWithoutTarget());
   }
 
   /** Frees the name of an actor that has no successor, and refuses its buffered messages. */
-  private void discard(Departure departure, Outcome.Refused<?> refusal) {
-    if (departure.actor.isRegistered()) { // A record with an outstanding reclaim awaits the answer.
-      registrar.release(departure.actor);
+  private void discard(OutboundMigration migration, Outcome.Refused<?> refusal) {
+    if (migration.actor.isRegistered()) { // A record with an outstanding reclaim awaits the answer.
+      registrar.release(migration.actor);
     }
-    if (departure.state != null) {
-      reportLoss(departure, NAME_LOST);
+    if (migration.state != null) {
+      reportLoss(migration, NAME_LOST);
     }
-    arrivals.refuseAll(departure.messages, refusal);
-    finish(departure, MoveResult.ENDED);
+    inbound.refuseAll(migration.messages, refusal);
+    finish(migration, MoveResult.ENDED);
   }
 
-  private void finish(Departure departure, MoveResult result) {
-    departure.phase = Phase.FINISHED;
-    departure.timer.cancel();
-    departure.handOver.cancel();
-    departure.actor.departure = null;
-    stateSender.cancelTransfer(departure);
-    pending.remove(departure);
-    busy.remove(departure);
+  private void finish(OutboundMigration migration, MoveResult result) {
+    migration.phase = Phase.FINISHED;
+    migration.timer.cancel();
+    migration.handOver.cancel();
+    migration.actor.migration = null;
+    stateSender.cancelTransfer(migration);
+    pending.remove(migration);
+    busy.remove(migration);
     boolean hasActorLeft = result == MoveResult.MOVED || result == MoveResult.ENDED;
     if (hasActorLeft) {
-      failedSlotsByName.remove(departure.actor.getKey());
+      failedSlotsByName.remove(migration.actor.getKey());
     }
-    buffers.handleFinish(departure, hasActorLeft);
-    departure.listener.accept(result);
+    buffers.handleFinish(migration, hasActorLeft);
+    migration.listener.accept(result);
   }
 
-  private void reportLoss(Departure departure, String reason) {
-    MovableActor actor = departure.actor;
+  private void reportLoss(OutboundMigration migration, String reason) {
+    MovableActor actor = migration.actor;
     events.onMoveFailure(
         time.getNowNanos(), actor.getKindName(), actor.getKey(), actor.getFencingToken(), reason);
   }

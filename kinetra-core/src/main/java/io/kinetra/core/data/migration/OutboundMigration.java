@@ -11,8 +11,10 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One move, or one stop, which is a move without a state; {@link Departures} advances it. */
-final class Departure {
+/**
+ * One move, or one stop, which is a move without a state; {@link OutboundMigrations} advances it.
+ */
+final class OutboundMigration {
   /**
    * Transitions follow the declaration order and can skip phases. A stop begins at STOPPED, and a
    * rejection leads from OFFERED back to FLUSHED.
@@ -97,7 +99,7 @@ final class Departure {
 
   byte @Nullable [] state;
 
-  Departure(
+  OutboundMigration(
       MovableActor actor, MoveCause cause, HandOverRequest request, Consumer<MoveResult> listener) {
     this.actor = actor;
     this.cause = cause;
