@@ -32,3 +32,19 @@ configuration files that say 2 or 3 mean "the present build" and "the next one",
 
 Stored datagrams of versions 2 and 3 are described by a table of 100 lines in the trace module. A copy of the message classes would have been
 3,000 lines. The table's output was compared with the released describer's on every golden message and on 534,000 datagrams of three simulated runs.
+
+## Version 6
+
+Release 0.3.0 hid its new data in trailing bytes that 0.2.0 ignores, and left two bugs open for want of a message. Release 0.4.0 has a real
+version instead, and speaks version 4 until `cluster upgrade`. A test version is no longer needed, since the tests upgrade from 4 to 6.
+Version 5 stays readable, because traces and data directories of rehearsals have it.
+
+| Where a message's layout is named | Result |
+|---|---|
+| The datagram's header | Wrong on links: a message is encoded once, and its bytes are cut into datagrams and sent again later, possibly under the next version |
+| A second code for each changed message | Each change needs a second record, and a gate at each sender that can be forgotten |
+| Trailing bytes that are absent if empty | Does not work for nested records or messages that end with a payload, and cannot be told from hidden data |
+| **The high bit of the type code, with `@Since` on components** | Chosen. The encoder applies the gate, and unchanged messages keep their bytes |
+
+A new cluster starts with the newest version that its seeds support. Starting with the oldest would have made every new user run
+`cluster upgrade` before any feature of this release works.

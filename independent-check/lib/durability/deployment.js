@@ -137,7 +137,7 @@ export class Deployment {
       data_directory: this.getDisk(node),
       app: APPLICATION_JAR,
       "gateway.bind": this.getGateway(node),
-      ...(this.hasNextWireVersion && { "config.wire.max_version": 5 }),
+      ...(!this.hasNextWireVersion && { "config.wire.max_version": 4 }),
     };
     const variables = { KINETRA_STORE_URL: this.postgres.url, CHECK_VERSION: `${this.version}` };
     this.processes.startNode(

@@ -1,6 +1,8 @@
 package io.kinetra.scenario;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.placement.PlacementConfig;
 import java.util.Collections;
 import java.util.List;
@@ -48,6 +50,16 @@ public record Scenario(
         workload,
         faults,
         Collections.emptySet());
+  }
+
+  /** Returns the configuration of each first start. A wire upgrade begins with the old version. */
+  public Config createInitialConfig() {
+    boolean isUpgrade =
+        !config.getOverrides().containsKey(ControlConfig.MAX_WIRE_VERSION.name())
+            && faults.stream().anyMatch(fault -> fault.effect() instanceof FaultEffect.Wire);
+    return isUpgrade
+        ? config.with(ControlConfig.MAX_WIRE_VERSION, Integer.toString(WireVersions.OLDEST))
+        : config;
   }
 
   public Scenario withExpectations(Set<Expectation> newExpectations) {

@@ -24,6 +24,6 @@ class WireUpgradeScenarioTest {
     assertThat(report.violations()).isEmpty();
     assertThat(report.membership().evictionCount()).isZero();
     assertThat(report.requests().unknown()).isZero();
-    assertThat(activeVersion).hasValue(5);
+    assertThat(activeVersion).hasValue(6);
   }
 }

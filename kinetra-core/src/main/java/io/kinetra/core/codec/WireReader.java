@@ -14,6 +14,7 @@ public final class WireReader {
   private byte[] buffer = new byte[0];
   private int position;
   private int limit;
+  private int wireVersion = WireVersions.OLDEST;
 
   public WireReader wrap(byte[] source) {
     return wrap(source, 0, source.length);
@@ -24,6 +25,16 @@ public final class WireReader {
     buffer = source;
     position = offset;
     limit = offset + length;
+    return this;
+  }
+
+  /** Returns the version whose layout the message has. Its first byte sets that. */
+  public int getWireVersion() {
+    return wireVersion;
+  }
+
+  public WireReader setWireVersion(int version) {
+    wireVersion = version;
     return this;
   }
 

@@ -18,6 +18,7 @@ public class WireWriter {
 
   private byte[] buffer;
   private int length;
+  private int wireVersion = WireVersions.OLDEST;
 
   public WireWriter() {
     this(256);
@@ -25,6 +26,16 @@ public class WireWriter {
 
   public WireWriter(int initialCapacity) {
     buffer = new byte[initialCapacity];
+  }
+
+  /** Returns the version in which messages are written. */
+  public int getWireVersion() {
+    return wireVersion;
+  }
+
+  public WireWriter setWireVersion(int version) {
+    wireVersion = version;
+    return this;
   }
 
   /** Returns the backing array, which a later write may replace. */

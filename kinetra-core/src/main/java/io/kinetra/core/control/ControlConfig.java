@@ -1,9 +1,9 @@
 package io.kinetra.core.control;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.core.transport.DatagramHeader;
 
 /** The settings of views and leases, and the clock arithmetic that depends on them. */
 public record ControlConfig(
@@ -59,19 +59,15 @@ public record ControlConfig(
           "How long the data loop may report no progress, while the control loop runs, before the"
               + " node stops being a member.");
 
-  /**
-   * The test version gains nothing, so it is off. Turn it on to rehearse an upgrade of the wire
-   * version; journal/wire-versions.md has the design. Stored scenarios call the two versions 2 and
-   * 3.
-   */
+  /** Stored scenarios call versions 4 and 5 by the numbers 2 and 3. */
   public static final ConfigKey<Integer> MAX_WIRE_VERSION =
       ConfigKey.ofInt(
               "wire.max_version",
-              DatagramHeader.WIRE_VERSION,
+              WireVersions.NEWEST,
               2,
-              DatagramHeader.TEST_WIRE_VERSION,
-              "The newest wire version that the node supports. Version 5 exists only to test upgrades; 2 and 3 mean 4 and 5.")
-          .mapValue(version -> DatagramHeader.WIRE_VERSION + version % 2);
+              WireVersions.NEWEST,
+              "The newest wire version that the node supports. With 4, it founds a cluster that release 0.3.0 can join. 2 and 3 mean 4 and 5.")
+          .mapValue(version -> version < WireVersions.OLDEST ? version + 2 : version);
 
   public static ControlConfig from(Config config) {
     return new ControlConfig(

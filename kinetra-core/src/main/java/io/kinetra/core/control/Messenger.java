@@ -1,6 +1,7 @@
 package io.kinetra.core.control;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.model.NodeAddress;
@@ -29,7 +30,7 @@ public final class Messenger {
   private final WireWriter writer = new WireWriter();
   private long clusterId;
   private int generation;
-  private int wireVersion = DatagramHeader.WIRE_VERSION;
+  private int wireVersion = WireVersions.OLDEST;
 
   /** The time at which the paced bytes sent so far would have left at the configured rate. */
   private long pacedUntilNanos;
@@ -49,7 +50,7 @@ public final class Messenger {
     generation = newGeneration;
   }
 
-  /** Sets the version of later messages between members. */
+  /** Sets the active version, as far as this process knows it. */
   public void setWireVersion(int version) {
     wireVersion = version;
   }
@@ -111,12 +112,12 @@ public final class Messenger {
     boolean hasIncarnation = whole instanceof ViewMessage;
     DatagramHeader.write(
         writer.clear(),
-        hasIncarnation ? wireVersion : DatagramHeader.WIRE_VERSION,
+        hasIncarnation ? wireVersion : WireVersions.OLDEST,
         clusterId,
         hasIncarnation ? generation : 0,
         hasIncarnation ? membership.getTable().getOwnRefutation() : 0);
     int headerLength = writer.getLength();
-    message.writeWithType(writer);
+    message.writeWithType(writer.setWireVersion(wireVersion));
     return headerLength;
   }
 }

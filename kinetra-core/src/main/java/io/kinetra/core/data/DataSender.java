@@ -51,7 +51,7 @@ public final class DataSender {
 
   private int encode(DataMessage message) {
     DataMessageType type = message.type();
-    writer.clear().writeByte(type.getCode());
+    type.write(writer.clear().setWireVersion(cluster.getView().getWireVersion()));
     message.write(
         type.isViewStamped() ? writer.writeVarLong(cluster.getView().getNumber()) : writer);
     return writer.getLength();

@@ -2,6 +2,7 @@ package io.kinetra.core.model;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import java.util.List;
 import java.util.TreeSet;
@@ -24,9 +25,6 @@ public record MemberProfile(
     String gatewayUrl,
     long contractDigest,
     boolean hasStore) {
-  /** The oldest wire version that this build supports. */
-  public static final int OLDEST_WIRE_VERSION = 4;
-
   /** The role of a node that runs actors. A node without it advertises no kinds. */
   public static final String HOST_ROLE = "host";
 
@@ -51,10 +49,17 @@ public record MemberProfile(
    */
   public static MemberProfile of(
       List<String> kinds, String applicationVersion, List<String> roles, boolean hasStore) {
-    int version = OLDEST_WIRE_VERSION;
     List<String> hosted = roles.contains(HOST_ROLE) ? kinds : List.of();
     MemberProfile profile =
-        new MemberProfile(version, version, applicationVersion, hosted, roles, "", 0, hasStore);
+        new MemberProfile(
+            WireVersions.OLDEST,
+            WireVersions.NEWEST,
+            applicationVersion,
+            hosted,
+            roles,
+            "",
+            0,
+            hasStore);
     int length = profile.getEncodedLength();
     if (length > MAX_ENCODED_LENGTH) {
       throw new IllegalArgumentException(

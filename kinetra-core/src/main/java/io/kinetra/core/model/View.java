@@ -1,6 +1,7 @@
 package io.kinetra.core.model;
 
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -60,7 +61,7 @@ public final class View {
         new ViewRef(number, id),
         SlotTable.of(slotCount, members),
         ProfileColumn.of(slotCount, members),
-        MemberProfile.OLDEST_WIRE_VERSION,
+        WireVersions.OLDEST,
         StoreIds.UNIDENTIFIED);
   }
 

@@ -1,8 +1,8 @@
 package io.kinetra.core.transport;
 
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.model.MemberProfile;
 
 /**
  * The first fields of every datagram on both channels, as a reusable decoder. Layout: wire version
@@ -13,12 +13,6 @@ import io.kinetra.core.model.MemberProfile;
  * supported version is accepted at all times.
  */
 public final class DatagramHeader {
-  /** The oldest version that this build supports, and the newest outside of tests. */
-  public static final int WIRE_VERSION = MemberProfile.OLDEST_WIRE_VERSION;
-
-  /** Exercises upgrades. It differs only in that the cluster id comes last. */
-  public static final int TEST_WIRE_VERSION = WIRE_VERSION + 1;
-
   public static final int MAX_LENGTH = 1 + Long.BYTES + 5 + 5;
 
   private int version;
@@ -28,13 +22,13 @@ public final class DatagramHeader {
 
   /** Writes a header of the oldest version. */
   public static void write(WireWriter writer, long clusterId, int generation, int refutation) {
-    write(writer, WIRE_VERSION, clusterId, generation, refutation);
+    write(writer, WireVersions.OLDEST, clusterId, generation, refutation);
   }
 
   public static void write(
       WireWriter writer, int version, long clusterId, int generation, int refutation) {
     writer.writeByte(version);
-    if (version == TEST_WIRE_VERSION) {
+    if (version == WireVersions.V5) {
       writer.writeVarLong(generation).writeVarLong(refutation).writeLong(clusterId);
     } else {
       writer.writeLong(clusterId).writeVarLong(generation).writeVarLong(refutation);
@@ -44,15 +38,16 @@ public final class DatagramHeader {
   /** Reads a header; returns false, with the fields unchanged, if its wire version is unknown. */
   public boolean tryRead(WireReader reader) {
     int readVersion = reader.readUnsignedByte();
-    if (readVersion == WIRE_VERSION) {
-      clusterId = reader.readLong();
-    } else if (readVersion != TEST_WIRE_VERSION) {
+    if (readVersion < WireVersions.OLDEST || readVersion > WireVersions.NEWEST) {
       return false;
+    }
+    if (readVersion != WireVersions.V5) {
+      clusterId = reader.readLong();
     }
     version = readVersion;
     generation = reader.readVarInt();
     refutation = reader.readVarInt();
-    if (readVersion == TEST_WIRE_VERSION) {
+    if (readVersion == WireVersions.V5) {
       clusterId = reader.readLong();
     }
     return true;

@@ -30,10 +30,7 @@ public final class ConsensusMessages {
       @Encoded(TRAILING) boolean isValueSynced)
       implements ViewMessage {}
 
-  /**
-   * How an acceptor treats a proposal that must reach the disks. Release 0.2.0 knows only the
-   * first.
-   */
+  /** How an acceptor treats a proposal that must reach the disks. */
   public enum SyncMode {
     /** It accepts once its own disk has the proposal. */
     BEFORE_ACCEPT,

@@ -15,7 +15,7 @@ public interface ControlMessage {
   }
 
   default void writeWithType(WireWriter writer) {
-    write(writer.writeByte(getType().getCode()));
+    write(getType().write(writer));
   }
 
   /** Reverses {@link #writeWithType}. */

@@ -2,6 +2,7 @@ package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -54,27 +55,28 @@ public enum ControlMessageType {
   /** Lower codes belong to the failure detector. */
   private static final int FIRST_VIEW_CODE = 64;
 
-  private static final @Nullable ControlMessageType[] BY_CODE = new ControlMessageType[256];
+  private static final @Nullable ControlMessageType[] BY_CODE =
+      new ControlMessageType[TypeCode.V6_FLAG];
   private static final Map<Class<?>, ControlMessageType> BY_CLASS = new LinkedHashMap<>();
 
   static {
     for (ControlMessageType type : values()) {
-      BY_CODE[type.code] = type;
+      BY_CODE[type.getCode()] = type;
       BY_CLASS.put(type.messageClass, type);
     }
   }
 
-  private final int code;
+  private final TypeCode typeCode;
   private final Class<? extends ControlMessage> messageClass;
 
   ControlMessageType(int code, Class<? extends ControlMessage> messageClass) {
-    this.code = code;
+    typeCode = TypeCode.of(code, messageClass);
     this.messageClass = messageClass;
   }
 
   /** Reads the first byte of a message. */
   public static ControlMessageType read(WireReader reader) {
-    int code = reader.readUnsignedByte();
+    int code = TypeCode.read(reader);
     ControlMessageType type = BY_CODE[code];
     if (type == null) {
       throw new MalformedMessageException("code=" + code + " is no type of control message");
@@ -87,12 +89,17 @@ public enum ControlMessageType {
   }
 
   public int getCode() {
-    return code;
+    return typeCode.code();
+  }
+
+  /** Writes the first byte of a message, in the version of {@code writer}. */
+  public WireWriter write(WireWriter writer) {
+    return typeCode.write(writer);
   }
 
   /** Returns whether the failure detector handles the message. */
   public boolean isMembership() {
-    return code < FIRST_VIEW_CODE;
+    return getCode() < FIRST_VIEW_CODE;
   }
 
   /** Reads what {@link ControlMessage#write} wrote. */

@@ -2,6 +2,7 @@ package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -48,29 +49,29 @@ public enum DataMessageType {
   STATE_RESERVED(34, false, HostingMessages.StateReserved.class),
   STATE_PART(35, false, HostingMessages.StatePart.class);
 
-  private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[256];
+  private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[TypeCode.V6_FLAG];
   private static final Map<Class<?>, DataMessageType> BY_CLASS = new LinkedHashMap<>();
 
   static {
     for (DataMessageType type : values()) {
-      BY_CODE[type.code] = type;
+      BY_CODE[type.getCode()] = type;
       BY_CLASS.put(type.messageClass, type);
     }
   }
 
-  private final int code;
+  private final TypeCode typeCode;
   private final Class<? extends DataMessage> messageClass;
   private final boolean isViewStamped;
 
   DataMessageType(int code, boolean isViewStamped, Class<? extends DataMessage> messageClass) {
-    this.code = code;
+    typeCode = TypeCode.of(code, messageClass);
     this.messageClass = messageClass;
     this.isViewStamped = isViewStamped;
   }
 
   /** Reads the first byte of a message. */
   public static DataMessageType read(WireReader reader) {
-    int code = reader.readUnsignedByte();
+    int code = TypeCode.read(reader);
     DataMessageType type = BY_CODE[code];
     if (type == null) {
       throw new MalformedMessageException("code=" + code + " is no type of data message");
@@ -83,7 +84,12 @@ public enum DataMessageType {
   }
 
   public int getCode() {
-    return code;
+    return typeCode.code();
+  }
+
+  /** Writes the first byte of a message, in the version of {@code writer}. */
+  public WireWriter write(WireWriter writer) {
+    return typeCode.write(writer);
   }
 
   /**
@@ -92,6 +98,11 @@ public enum DataMessageType {
    */
   public boolean isViewStamped() {
     return isViewStamped;
+  }
+
+  /** Returns whether a message that begins with {@code firstByte} has this type. */
+  public boolean isTypeOf(byte firstByte) {
+    return (firstByte & (TypeCode.V6_FLAG - 1)) == getCode();
   }
 
   /** Returns whether the message is an {@link Envelope}. */

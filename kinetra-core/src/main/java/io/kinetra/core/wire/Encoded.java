@@ -34,8 +34,8 @@ public @interface Encoded {
     /** Bytes or a list that end with the message, and so have no count. */
     REST,
     /**
-     * A boolean or an enum that ends the message, and is omitted if its byte is 0. A release that
-     * lacks the component ignores it.
+     * A boolean or an enum that ends the message, and is omitted if its byte is 0. Version 4 has
+     * such components; new ones are {@link Since} a version.
      */
     TRAILING,
     /** A boolean that ends the message; see {@link Padding}. */

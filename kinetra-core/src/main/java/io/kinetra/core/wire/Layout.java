@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** Both directions of the encoding of one value. */
 record Layout<T extends @Nullable Object>(
     Function<WireReader, T> decoder, BiConsumer<T, WireWriter> encoder) {
+  /** Never written, and longer than the zero value of any component. */
+  private static final byte[] ZEROS = new byte[256];
+
   T read(WireReader reader) {
     return decoder.apply(reader);
   }
@@ -39,6 +42,20 @@ record Layout<T extends @Nullable Object>(
         reader -> reader.getRemaining() == 0 ? omitted : read(reader),
         (value, writer) -> {
           if (!Objects.equals(value, omitted)) {
+            encoder.accept(value, writer);
+          }
+        });
+  }
+
+  /**
+   * Returns the layout of a component that versions before {@code version} omit. They read what
+   * zero bytes decode to, so it must not be one that ends with the message.
+   */
+  Layout<T> toAddedIn(int version) {
+    return new Layout<>(
+        reader -> read(reader.getWireVersion() < version ? new WireReader().wrap(ZEROS) : reader),
+        (value, writer) -> {
+          if (writer.getWireVersion() >= version) {
             encoder.accept(value, writer);
           }
         });

@@ -59,8 +59,8 @@ public final class Layouts {
         Envelope.class,
         reader -> Envelope.readWithType(new WireReader().wrap(reader.readBytes())),
         (envelope, writer) -> {
-          WireWriter body = new WireWriter(0).writeByte(envelope.type().getCode());
-          envelope.write(body);
+          WireWriter body = new WireWriter(0).setWireVersion(writer.getWireVersion());
+          envelope.write(envelope.type().write(body));
           writer.writeBytes(body.toByteArray());
         });
     addLayout(MemberEntry.class, MemberEntry::read, MemberEntry::write);
@@ -159,9 +159,11 @@ public final class Layouts {
           Encoded encoded = components[index].getAnnotation(Encoded.class);
           fields[index] = type.getDeclaredField(components[index].getName());
           fields[index].setAccessible(true);
-          layouts[index] =
+          Layout<?> layout =
               createLayout(
                   fields[index].getGenericType(), encoded == null ? null : encoded.value());
+          Since since = components[index].getAnnotation(Since.class);
+          layouts[index] = since == null ? layout : layout.toAddedIn(since.value());
         }
         constructor =
             type.getConstructor(Stream.of(fields).map(Field::getType).toArray(Class<?>[]::new));

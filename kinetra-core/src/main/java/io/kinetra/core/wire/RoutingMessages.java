@@ -55,7 +55,7 @@ public final class RoutingMessages {
     public void write(WireWriter writer) {
       writer.writeVarLong(suggestedSlot + 1L);
       writer.writeVarLong(suggestedGeneration);
-      envelope.write(writer.writeByte(envelope.type().getCode()));
+      envelope.write(envelope.type().write(writer));
     }
   }
 

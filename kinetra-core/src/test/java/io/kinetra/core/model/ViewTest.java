@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.model.ViewDelta.Admission;
 import io.kinetra.core.model.ViewHistory.FencedView;
 import io.kinetra.core.random.SeededRandom;
@@ -186,7 +187,7 @@ class ViewTest {
               IntList.of(),
               List.of(),
               List.of(),
-              MemberProfile.OLDEST_WIRE_VERSION,
+              WireVersions.OLDEST,
               IntList.of(),
               IntList.of(),
               0);
@@ -207,7 +208,7 @@ class ViewTest {
             IntList.of(),
             List.of(),
             List.of(),
-            MemberProfile.OLDEST_WIRE_VERSION,
+            WireVersions.OLDEST,
             IntList.of(),
             IntList.of(),
             0);
@@ -225,24 +226,9 @@ class ViewTest {
     IntList none = IntList.of();
     for (ViewDelta delta :
         List.of(
-            createRawDelta(
-                1, none, none, none, List.of(), List.of(), MemberProfile.OLDEST_WIRE_VERSION),
-            createRawDelta(
-                2,
-                IntList.of(0),
-                none,
-                none,
-                List.of(),
-                List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION),
-            createRawDelta(
-                2,
-                none,
-                IntList.of(1),
-                none,
-                List.of(),
-                List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION),
+            createRawDelta(1, none, none, none, List.of(), List.of(), WireVersions.OLDEST),
+            createRawDelta(2, IntList.of(0), none, none, List.of(), List.of(), WireVersions.OLDEST),
+            createRawDelta(2, none, IntList.of(1), none, List.of(), List.of(), WireVersions.OLDEST),
             createRawDelta(
                 2,
                 none,
@@ -250,7 +236,7 @@ class ViewTest {
                 none,
                 List.of(new Admission(0, NodeAddress.ofIpv4(0, 5), 0, 0, 0, 0)),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION),
+                WireVersions.OLDEST),
             createRawDelta(
                 2,
                 none,
@@ -258,7 +244,7 @@ class ViewTest {
                 none,
                 List.of(new Admission(1, NodeAddress.NONE, 0, 0, 0, 0)),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION),
+                WireVersions.OLDEST),
             createRawDelta(
                 2,
                 none,
@@ -266,7 +252,7 @@ class ViewTest {
                 none,
                 List.of(new Admission(1, NodeAddress.ofIpv4(0, 1_000), 0, 0, 0, 0)),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION),
+                WireVersions.OLDEST),
             createRawDelta(
                 2,
                 none,
@@ -274,7 +260,7 @@ class ViewTest {
                 none,
                 List.of(new Admission(View.MAX_SLOT_COUNT, NodeAddress.ofIpv4(0, 5), 0, 0, 0, 0)),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION))) {
+                WireVersions.OLDEST))) {
       assertThatThrownBy(() -> delta.applyTo(FOUNDER), "%s", delta)
           .isInstanceOf(MalformedMessageException.class);
     }

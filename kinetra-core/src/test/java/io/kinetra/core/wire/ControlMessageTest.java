@@ -204,9 +204,9 @@ class ControlMessageTest {
 
   @Test
   void rejectsAnUnknownCodeAndANestedRelay() {
-    assertThatThrownBy(() -> decode(new byte[] {(byte) 200}))
+    assertThatThrownBy(() -> decode(new byte[] {127}))
         .isInstanceOf(MalformedMessageException.class)
-        .hasMessageContaining("code=200");
+        .hasMessageContaining("code=127");
     assertThatThrownBy(() -> decode(HexFormat.of().parseHex("45" + VIEW_HEX + "01020345")))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("type=RELAYED");

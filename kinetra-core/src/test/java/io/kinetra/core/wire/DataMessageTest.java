@@ -154,9 +154,9 @@ class DataMessageTest {
 
   @Test
   void rejectsAnUnknownCodeAndABounceWithoutAnEnvelope() {
-    assertThatThrownBy(() -> decode(new byte[] {(byte) 200}))
+    assertThatThrownBy(() -> decode(new byte[] {127}))
         .isInstanceOf(MalformedMessageException.class)
-        .hasMessageContaining("code=200");
+        .hasMessageContaining("code=127");
     assertThatThrownBy(() -> decode(new byte[] {8, 0, 0, 8}))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("type=BOUNCE");

@@ -207,7 +207,7 @@ public final class SimulatedNode {
   }
 
   private Config createConfig() {
-    Config config = fabric.getScenario().config();
+    Config config = fabric.getScenario().createInitialConfig();
     return maxWireVersion == 0
         ? config
         : config.with(ControlConfig.MAX_WIRE_VERSION, Integer.toString(maxWireVersion));

@@ -1,10 +1,9 @@
 package io.kinetra.sim.search;
 
-import static io.kinetra.core.transport.DatagramHeader.TEST_WIRE_VERSION;
-import static io.kinetra.core.transport.DatagramHeader.WIRE_VERSION;
 import static io.kinetra.sim.search.Draws.MILLISECOND;
 import static io.kinetra.sim.search.Draws.SECOND;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.scenario.ClusterSpec;
 import io.kinetra.scenario.DiskState;
@@ -72,14 +71,14 @@ final class FaultFactory {
   }
 
   /**
-   * Returns a deploy of the test wire version on some nodes, its rollback, its deploy on all, and
+   * Returns a deploy of the newest wire version on some nodes, its rollback, its deploy on all, and
    * its activation.
    */
   List<Fault> createWireUpgrade(long atNanos) {
     List<Fault> faults = new ArrayList<>();
     Selection canaries = select(drawNodes());
     long timeNanos = atNanos;
-    for (int version : new int[] {TEST_WIRE_VERSION, WIRE_VERSION}) {
+    for (int version : new int[] {WireVersions.NEWEST, WireVersions.OLDEST}) {
       faults.add(
           new Fault(timeNanos, Fault.UNBOUNDED, 0, new FaultEffect.Wire(canaries, version, false)));
       faults.add(createRestart(timeNanos, canaries));
@@ -90,14 +89,14 @@ final class FaultFactory {
             timeNanos,
             Fault.UNBOUNDED,
             0,
-            new FaultEffect.Wire(Selection.ALL, TEST_WIRE_VERSION, false)));
+            new FaultEffect.Wire(Selection.ALL, WireVersions.NEWEST, false)));
     // The command is repeated from the start, and must take effect only after the last restart.
     faults.add(
         new Fault(
             timeNanos,
             12 * SECOND,
             SECOND,
-            new FaultEffect.Wire(new Selection.Random(1), TEST_WIRE_VERSION, true)));
+            new FaultEffect.Wire(new Selection.Random(1), WireVersions.NEWEST, true)));
     List<Integer> order = draws.drawPermutation(cluster.nodeCount());
     int batchSize = (order.size() + 3) / 4;
     for (int first = 0; first < order.size(); first += batchSize) {

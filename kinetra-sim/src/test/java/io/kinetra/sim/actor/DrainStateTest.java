@@ -15,6 +15,8 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.StopReason;
 import io.kinetra.api.Watcher;
 import io.kinetra.core.DataLoop;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.Selection;
@@ -171,10 +173,13 @@ class DrainStateTest {
 
   @Test
   void exitsIfTheClusterNoLongerAdmitsItsRelease() {
-    try (SimulatedCluster cluster = createBuilder().start()) {
+    try (SimulatedCluster cluster =
+        createBuilder()
+            .setConfig(Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "4"))
+            .start()) {
       for (int node : new int[] {0, 2}) {
         cluster
-            .perform(new TimelineEvent.SetWireVersion(0, node, 5, false))
+            .perform(new TimelineEvent.SetWireVersion(0, node, 6, false))
             .leave(node)
             .restart(node)
             .runFor(Duration.ofSeconds(3));
@@ -183,7 +188,7 @@ class DrainStateTest {
 
       cluster.pause(1).leave(1).runFor(Duration.ofSeconds(8));
       cluster
-          .perform(new TimelineEvent.SetWireVersion(0, 0, 5, true))
+          .perform(new TimelineEvent.SetWireVersion(0, 0, 6, true))
           .runFor(Duration.ofSeconds(2));
 
       assertThat(cluster.resume(1).runFor(Duration.ofSeconds(5)).isRunning(1)).isFalse();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Channel;
@@ -114,11 +115,7 @@ class DatagramDescriberTest {
   private static WireWriter beginDatagram() {
     WireWriter writer = new WireWriter();
     DatagramHeader.write(
-        writer,
-        DatagramHeader.WIRE_VERSION,
-        /* clusterId= */ 1,
-        /* generation= */ 1,
-        /* refutation= */ 0);
+        writer, WireVersions.OLDEST, /* clusterId= */ 1, /* generation= */ 1, /* refutation= */ 0);
     return writer;
   }
 

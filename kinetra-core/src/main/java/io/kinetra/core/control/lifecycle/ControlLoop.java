@@ -71,6 +71,9 @@ public final class ControlLoop implements Loop {
             events);
 
     memory = new ClusterMemory(context, hint, output);
+    context
+        .messenger()
+        .setWireVersion(Math.min(memory.getStore().getWireVersion(), profile.maxWireVersion()));
     readiness = new Readiness(nowNanos, context, config);
     pauses = new PauseMeter(nowNanos);
     lifecycle = new Lifecycle(nowNanos, context, memory, readiness, output);

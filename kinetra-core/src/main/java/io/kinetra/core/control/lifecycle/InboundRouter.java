@@ -83,6 +83,9 @@ final class InboundRouter {
 
   private @Nullable RejectReason route(long nowNanos, NodeAddress source) {
     ControlMessageType type = ControlMessageType.read(reader);
+    if (!context.identity().profile().supportsWireVersion(reader.getWireVersion())) {
+      return RejectReason.INCOMPATIBLE_VERSION;
+    }
     if (header.getGeneration() != 0 && lifecycle.getSession() == null) {
       bootstrap.recordMemberDatagram(nowNanos, source, header.getClusterId());
     }

@@ -1,5 +1,6 @@
 package io.kinetra.core.control.lifecycle;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.readiness.Readiness;
@@ -139,7 +140,7 @@ final class Lifecycle implements RecoveryHost {
                 none,
                 admissions,
                 profiles,
-                memory.getStore().getWireVersion(),
+                needsFence ? memory.getStore().getWireVersion() : findCommonVersion(reports),
                 none,
                 none,
                 isCommanded ? StoreIds.FLOOR_REQUIRED : StoreIds.FLOOR_EXPECTED)
@@ -149,6 +150,13 @@ final class Lifecycle implements RecoveryHost {
         nowNanos,
         new ViewHistory(
             new FencedView(view, needsFence ? fenceNanos : ClusterState.NO_FENCE), new byte[0]));
+  }
+
+  /** Returns the wire version of a new cluster: the newest that every responder supports. */
+  private static int findCommonVersion(Map<NodeAddress, StateReport> reports) {
+    return reports.values().stream()
+        .mapToInt(report -> report.sender().maxWireVersion())
+        .reduce(WireVersions.NEWEST, Math::min);
   }
 
   @Override

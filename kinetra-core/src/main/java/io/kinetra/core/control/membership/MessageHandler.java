@@ -1,11 +1,11 @@
 package io.kinetra.core.control.membership;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.membership.LocalHealth.Symptom;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
-import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.MemberEntry;
 import io.kinetra.core.wire.MembershipMessages.Ack;
@@ -102,7 +102,7 @@ public final class MessageHandler {
     if (table.hasSelf()
         && message instanceof Ping ping
         && ping.target().generation() == view.getGeneration(table.getSelfSlot())) {
-      sender.send(source, DatagramHeader.WIRE_VERSION, new Ack(ping.nonce(), -1));
+      sender.send(source, WireVersions.OLDEST, new Ack(ping.nonce(), -1));
       return true;
     }
     int slot = view.findSlot(source);

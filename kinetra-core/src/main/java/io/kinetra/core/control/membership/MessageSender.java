@@ -1,5 +1,6 @@
 package io.kinetra.core.control.membership;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.DatagramHeader;
@@ -61,17 +62,17 @@ final class MessageSender {
         clusterId,
         table.getView().getGeneration(selfSlot),
         table.getRefutation(selfSlot));
-    transmit(address, message);
+    transmit(address, wireVersion, message);
   }
 
   /** Sends under a generation whose view this node has not installed. */
   void sendAs(long senderClusterId, int generation, NodeAddress address, ControlMessage message) {
     DatagramHeader.write(writer.clear(), senderClusterId, generation, 0);
-    transmit(address, message);
+    transmit(address, WireVersions.OLDEST, message);
   }
 
-  private void transmit(NodeAddress address, ControlMessage message) {
-    message.writeWithType(writer);
+  private void transmit(NodeAddress address, int wireVersion, ControlMessage message) {
+    message.writeWithType(writer.setWireVersion(wireVersion));
     transport.send(address, writer.getBuffer(), 0, writer.getLength());
   }
 }

@@ -25,7 +25,7 @@ import io.kinetra.core.wire.link.StreamHeader;
  * to time. What was already cut for that length travels in two halves.
  */
 final class DatagramSender {
-  /** The timestamp of a short path test, and of any test or confirmation that 0.2.0 sends. */
+  /** The timestamp of a short path test. */
   static final int NO_TIMESTAMP = 0;
 
   /** The round trip of the slowest good path, with the margin of the failure detector's trials. */

@@ -115,7 +115,7 @@ final class RoutedStreams {
   /** Sends a message to another member through routers, unless its own link is the better path. */
   boolean trySend(int slot, byte[] buffer, int offset, int length) {
     if (table.isRemote(slot)) {
-      demand.addMessage(length > 0 && buffer[offset] == DataMessageType.REPLY.getCode());
+      demand.addMessage(length > 0 && DataMessageType.REPLY.isTypeOf(buffer[offset]));
       if (isRoutable(length)
           && sender.trySendMessage(getOrCreateStream(slot), buffer, offset, length)) {
         table.counters.routedMessageCount++;

@@ -12,12 +12,12 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Rolling a cluster between a build with wire version 4 and one that also has version 5. */
+/** Rolling a cluster between a build with wire version 4 and one that also has version 6. */
 class WireUpgradeTest {
-  private static final Config OLD_BUILD = Config.DEFAULT;
-  private static final Config NEW_BUILD = Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "5");
+  private static final Config OLD_BUILD = Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "4");
+  private static final Config NEW_BUILD = Config.DEFAULT;
 
-  private final ControlCluster cluster = ControlCluster.startFormed(1, 5);
+  private final ControlCluster cluster = new ControlCluster(1, 5, OLD_BUILD).form();
 
   private void roll(Config build, int... indexes) {
     cluster.config = build;
@@ -42,7 +42,7 @@ class WireUpgradeTest {
 
   private void upgrade() {
     roll(NEW_BUILD, 0, 1, 2, 3, 4);
-    cluster.get(2).submit(new ControlCommand.RaiseWireVersion(5));
+    cluster.get(2).submit(new ControlCommand.RaiseWireVersion(6));
     cluster.runFor(2 * SECOND);
   }
 
@@ -55,10 +55,17 @@ class WireUpgradeTest {
   }
 
   @Test
+  void foundsAClusterWithTheNewestVersionThatEverySeedSupports() {
+    assertThat(ControlCluster.startFormed(1, 5).get(0).getState().view().getWireVersion())
+        .isEqualTo(6);
+    assertThat(cluster.get(0).getState().view().getWireVersion()).isEqualTo(4);
+  }
+
+  @Test
   void dropsTheCommandWhileOneMemberLacksTheVersion() {
     Set<Integer> versions = collectSentVersions();
     roll(NEW_BUILD, 0, 1, 2, 3);
-    cluster.get(0).submit(new ControlCommand.RaiseWireVersion(5));
+    cluster.get(0).submit(new ControlCommand.RaiseWireVersion(6));
     cluster.runFor(15 * SECOND);
     roll(NEW_BUILD, 4);
     cluster.runFor(15 * SECOND);
@@ -70,7 +77,7 @@ class WireUpgradeTest {
     upgrade();
     Set<Integer> versions = collectSentVersions();
     cluster.runFor(10 * SECOND);
-    assertThat(versions).contains(5);
+    assertThat(versions).contains(6);
     assertThat(cluster.monitor.countEvictingViews()).isZero();
 
     cluster.config = OLD_BUILD;
@@ -93,7 +100,7 @@ class WireUpgradeTest {
     cluster.waitUntilConverged(10 * SECOND, index -> index > 0);
 
     assertThat(IntStream.range(1, 5))
-        .allMatch(index -> cluster.get(index).getState().view().getWireVersion() == 5);
+        .allMatch(index -> cluster.get(index).getState().view().getWireVersion() == 6);
     assertThat(cluster.get(0).getState().isMember()).isFalse();
   }
 }

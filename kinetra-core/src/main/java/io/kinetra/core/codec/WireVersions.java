@@ -1,0 +1,18 @@
+package io.kinetra.core.codec;
+
+/** The wire versions that this build supports; docs/internals/wire.md has their rules. */
+public final class WireVersions {
+  /** The version of release 0.3.0. */
+  public static final int V4 = 4;
+
+  /** Version 4 with the cluster id last in the header. Tests of release 0.3.0 activated it. */
+  public static final int V5 = 5;
+
+  /** The version of release 0.4.0. */
+  public static final int V6 = 6;
+
+  public static final int OLDEST = V4;
+  public static final int NEWEST = V6;
+
+  private WireVersions() {}
+}
