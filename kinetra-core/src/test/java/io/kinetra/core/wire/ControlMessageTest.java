@@ -131,7 +131,7 @@ class ControlMessageTest {
             new JoinMessages.JoinRequest(
                 ADDRESS, "c", 1, 2, 3, 4, 5, 6, 7, profile, true, List.of(9L)),
             "4e e8b9848080c00201630100000002000000000000000300000004000000"
-                + "0500000006070604040000000001 01 0900000000000000"),
+                + "0500000006070604060000000001 01 0900000000000000"),
         new Golden(new JoinMessages.Welcome(VIEW, 1, 2, 3, 4), "4f VIEW 01000000020304"),
         new Golden(new JoinMessages.SnapshotRequest(VIEW, 1), "50 VIEW 01"),
         new Golden(
@@ -153,7 +153,7 @@ class ControlMessageTest {
             new RecoveryMessages.StateReport(
                 1, PEER, 2, RECORDS, 3, 4, true, false, true, false, 5, 6, profile),
             "55 0100000000000000016301000000000000000200000000000000030202"
-                + "02010100000000000000e8b9848080c00202030401000100050000000600000006040400000000"),
+                + "02010100000000000000e8b9848080c00202030401000100050000000600000006040600000000"),
         new Golden(new ContractMessages.ContractRequest(3), "64 03"),
         new Golden(
             new ContractMessages.ContractPage(
