@@ -48,10 +48,8 @@ public interface Actor<M, R> {
   }
 
   /**
-   * Receives the result of {@link #saveState} on the new host, before {@link #onStart}. A starting
-   * node also calls it once on a throwaway instance, with no bytes, and ignores any exception. If
-   * it passes them to a codec of {@link Codecs#forType}, the node compares that type with the
-   * members', and keeps the components that a later release has appended until the next move.
+   * Receives the result of {@link #saveState} on the new host, before {@link #onStart}. The host
+   * refuses the state if a codec of {@link Codecs#forType} would misread it or lose a component.
    */
   default void restoreState(byte[] state) {}
 

@@ -1,13 +1,16 @@
 package io.kinetra.api;
 
 import io.kinetra.core.codec.ActorKey;
+import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A family of actors with one message type. Names are unique within a kind.
  *
  * @param isActivatedOnDemand whether a message to a name without an owner starts an actor
  * @param isParallel whether its actors may run at the same time as other application code
+ * @param stateCodec the codec of {@link #withState}, or null
  */
 public record ActorKind<M, R>(
     String name,
@@ -15,7 +18,19 @@ public record ActorKind<M, R>(
     Codec<R> replyCodec,
     Supplier<? extends Actor<M, R>> factory,
     boolean isActivatedOnDemand,
-    boolean isParallel) {
+    boolean isParallel,
+    @Nullable Codec<?> stateCodec) {
+
+  /** Defines a kind that declares no type for its moved state. */
+  public ActorKind(
+      String name,
+      Codec<M> messageCodec,
+      Codec<R> replyCodec,
+      Supplier<? extends Actor<M, R>> factory,
+      boolean isActivatedOnDemand,
+      boolean isParallel) {
+    this(name, messageCodec, replyCodec, factory, isActivatedOnDemand, isParallel, null);
+  }
 
   /** Defines a kind without parallel execution. */
   public ActorKind(
@@ -38,7 +53,7 @@ public record ActorKind<M, R>(
 
   /** Returns this kind with activation by the first message, also after the host has failed. */
   public ActorKind<M, R> withActivationOnDemand() {
-    return new ActorKind<>(name, messageCodec, replyCodec, factory, true, isParallel);
+    return new ActorKind<>(name, messageCodec, replyCodec, factory, true, isParallel, stateCodec);
   }
 
   /**
@@ -48,7 +63,24 @@ public record ActorKind<M, R>(
    * there.
    */
   public ActorKind<M, R> withParallelExecution() {
-    return new ActorKind<>(name, messageCodec, replyCodec, factory, isActivatedOnDemand, true);
+    return new ActorKind<>(
+        name, messageCodec, replyCodec, factory, isActivatedOnDemand, true, stateCodec);
+  }
+
+  /**
+   * Returns this kind with the promise that {@link Actor#saveState} returns exactly one value of
+   * {@code codec}, as {@link Codecs#toBytes} encodes it. A node whose type would misread that of
+   * the members then cannot join, and the actor may encode and decode its state at any time.
+   */
+  public ActorKind<M, R> withState(Codec<?> codec) {
+    return new ActorKind<>(
+        name,
+        messageCodec,
+        replyCodec,
+        factory,
+        isActivatedOnDemand,
+        isParallel,
+        Objects.requireNonNull(codec, "codec"));
   }
 
   /**

@@ -3,7 +3,6 @@ package io.kinetra.api;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.MalformedMessageException;
-import io.kinetra.core.codec.MissingValueException;
 import io.kinetra.core.codec.ScalarFormat;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.codec.ValueFormats;
@@ -40,9 +39,6 @@ final class DerivedCodec<T> implements Codec<T>, ValueFormats.Provider {
   @Override
   @SuppressWarnings("unchecked") // The format was derived from Class<T>.
   public T decode(WireReader reader) {
-    if (reader.getRemaining() == 0) {
-      throw new MissingValueException(schema);
-    }
     return (T) CodecInterceptor.decode(this, reader);
   }
 

@@ -106,6 +106,7 @@ public final class AdminCommands {
             runtime.control.submitCommand(
                 new ControlCommand.RaiseWireVersion(Integer.parseInt(argument))));
     addDrainCommands(runtime, handlers);
+    handlers.putAll(runtime.stateCommands.createHandlers());
     return handlers;
   }
 

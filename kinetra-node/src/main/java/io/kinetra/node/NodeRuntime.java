@@ -67,6 +67,7 @@ final class NodeRuntime {
   final LoopWatchdog watchdog;
   final AdminServer adminServer;
   final List<Service> services;
+  final StateCommands stateCommands;
   final FailureMonitor failures = new FailureMonitor();
   private final DataPortMonitor dataPort = new DataPortMonitor();
   final BlockerLog blockerLog;
@@ -133,6 +134,7 @@ final class NodeRuntime {
             : resources.register(new DataDirectory(builder.dataDirectory));
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     services = catalog.getServices();
+    stateCommands = new StateCommands(catalog, () -> clusterState, this::submitCommand);
     storeIds = new StoreIdCheck(catalog.findStore(), dataDirectory, this::drainAndFail);
     storeMonitor = catalog.fencedStores.needsMonitor() ? new OwnStoreMonitor(storeIds) : null;
     catalog.setStoreGuard(Objects.requireNonNullElse(storeMonitor, storeIds));

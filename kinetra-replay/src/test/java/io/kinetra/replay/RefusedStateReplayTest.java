@@ -20,7 +20,6 @@ import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replays an actor whose wrapped state moves in a drain. */
 class RefusedStateReplayTest {
@@ -83,9 +82,6 @@ class RefusedStateReplayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a recording lacks the schemas in the header of a move",
-      withExceptions = AssertionError.class)
   void replaysAStartThatRefusedTheState() throws IOException {
     assertReplayPasses(ReorderedWallet.class);
   }

@@ -6,6 +6,7 @@ import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.scenario.DiskState;
@@ -213,6 +214,23 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Sets the error of the clock of {@code node}; 0 ends the condition. */
   public SimulatedCluster setClockDrift(int node, int driftPpm) {
     return perform(new TimelineEvent.SetClockDrift(0, node, driftPpm));
+  }
+
+  /**
+   * Records what {@code cluster restart --discard-new-components} does, and waits for that view.
+   */
+  public SimulatedCluster discardNewComponents() {
+    SimulatedProcess member =
+        getProcesses().stream()
+            .filter(process -> process.getClusterState().isMember())
+            .findFirst()
+            .orElseThrow();
+    int viewNumber = member.getClusterState().view().getNumber();
+    member.sendCommand(new ControlCommand.DiscardNewComponents());
+    return runUntil(
+        "a view with the decision to discard components",
+        Duration.ofSeconds(10),
+        () -> member.getClusterState().view().getDiscardViewNumber() > viewNumber);
   }
 
   /** Performs one step of a fault timeline now, whatever its time says. */

@@ -8,7 +8,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.StoreClaim;
-import io.kinetra.core.codec.RecordTracker;
+import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -39,6 +39,7 @@ final class CheckpointSession implements ActorLocal {
 
   private static final long MAX_CHECK_HOLD_NANOS = 500_000_000;
   private static final Codec<long[]> TOKENS_CODEC = Codecs.forType(long[].class);
+  private static final byte[] NO_SCHEMA = {};
   private static final String TOO_LARGE = "the checkpoint exceeds actor.max_message_size";
 
   private final ActorContext<?, ?> context;
@@ -57,6 +58,11 @@ final class CheckpointSession implements ActorLocal {
   /** Whether a restore or a deletion has replaced any state that has moved here. */
   private boolean isRestored;
 
+  private final DiscardDecision decision;
+
+  /** The schema of the state in the latest attempt to move, or no bytes. */
+  private byte[] movedSchema = NO_SCHEMA;
+
   private long sequence;
   private boolean isWriting;
   private boolean isClaimConfirmed;
@@ -66,6 +72,8 @@ final class CheckpointSession implements ActorLocal {
     claim = context.getLocal(StoreClaim.class, StoreClaim::new);
     claim.checker = this::checkClaimBeforeMessages;
     claim.periodicChecker = this::checkClaimOnce;
+    claim.moveListener = this::prepareMove;
+    decision = StoreClaim.getDiscardDecision(context);
     restorerHash = decodeRestorerHash();
     writer =
         new Writer(
@@ -93,7 +101,7 @@ final class CheckpointSession implements ActorLocal {
           if (!(outcome instanceof Outcome.Ok<Loaded> ok)) {
             onFailure.accept(describeFailure(outcome));
           } else if (checkOwner(ok.value())) {
-            StateRewriter loadedRewriter = new StateRewriter(ok.value().state(), schema);
+            StateRewriter loadedRewriter = new StateRewriter(ok.value().state(), schema, decision);
             setRestoredRewriter(
                 rewriter == null || !rewriter.hasSchema(schema) ? loadedRewriter : rewriter);
             onLoaded.accept(ok.value().state(), loadedRewriter);
@@ -175,52 +183,32 @@ final class CheckpointSession implements ActorLocal {
   }
 
   StoredState addUnknownComponents(StoredState state) {
-    return rewriter == null ? state : rewriter.rewrite(state);
-  }
-
-  <S> StoredState encodeState(Codec<S> codec, S state) {
-    StoredState encoded = StoredState.encode(codec, state);
-    RecordTracker moved =
-        isRestored || restorerHash != StateRewriter.COMPLETE
-            ? null
-            : StoreClaim.findMovedTracker(context);
-    if (moved == null) {
-      return encoded.locateComponents(claim.recordTracker, codec, state);
-    }
-    // The checkpoint's components are found by location, which is right until a record moves.
-    UnknownComponents located = moved.locateComponents(codec, state);
-    return located == null || !moved.hasMovedRecord()
-        ? encoded
-        : new StoredState(
-            located.insertInto(encoded.value()),
-            located.createMergedSchema().toBytes(),
-            encoded.reminders());
-  }
-
-  void setTracker(@Nullable RecordTracker tracker) {
-    claim.recordTracker = tracker;
-  }
-
-  /** Follows the records of {@code state}, which a replay has decoded from a snapshot. */
-  void trackRecords(DurableState<?> state) {
-    if (rewriter != null) {
-      state.trackRecords(rewriter);
-    }
+    StoredState stamped = state.withDecision(decision);
+    return rewriter == null ? stamped : rewriter.rewrite(stamped);
   }
 
   void discardUnknownComponents() {
-    setTracker(null);
-    setRestoredRewriter(new StateRewriter(null, new byte[0]));
+    setRestoredRewriter(StateRewriter.createEmpty());
   }
 
   /** Records that the state in memory lacks the unknown components of {@code restored}. */
   private void setRestoredRewriter(StateRewriter restored) {
     rewriter = restored;
     isRestored = true;
-    byte[] movedSchema = StoreClaim.getMovedSchema(context);
-    claim.unknownComponents = restored.findMovableComponents(movedSchema);
     restorerHash = restored.computeRestorerHash(movedSchema);
     encodeClaim(decodeTokens());
+  }
+
+  /** See {@link StoreClaim#moveListener}. */
+  private @Nullable UnknownComponents prepareMove(byte[] schema) {
+    movedSchema = schema;
+    // A typed state that has only moved here moves on with the components that it arrived with.
+    if (rewriter == null || (!isRestored && schema.length > 0)) {
+      return null;
+    }
+    StateRewriter restored = rewriter;
+    setRestoredRewriter(restored);
+    return restored.findMovableComponents(schema);
   }
 
   void checkRewritable() {
@@ -283,7 +271,7 @@ final class CheckpointSession implements ActorLocal {
     sequence = reader.readVarLong();
     isClaimConfirmed = Arrays.equals(decodeTokens(), new long[] {writer.fencingToken()});
     restorerHash = decodeRestorerHash();
-    rewriter = reader.readBoolean() ? StateRewriter.readSnapshot(reader) : null;
+    rewriter = reader.readBoolean() ? StateRewriter.readSnapshot(reader, decision) : null;
     waitingCallbacks = List.of();
     isWriting = false;
   }
@@ -307,7 +295,7 @@ final class CheckpointSession implements ActorLocal {
             ++sequence,
             state == null ? null : addUnknownComponents(state).toBytes(),
             waitingWakeUp);
-    byte[] schema = state == null ? new byte[0] : state.schema();
+    byte[] schema = state == null ? NO_SCHEMA : state.schema();
     long[] sourceTokens = beginClaim();
     boolean hasMoved = sourceTokens.length > 0;
     Consumer<Outcome<Loaded>> onFirstSaved =
@@ -316,7 +304,8 @@ final class CheckpointSession implements ActorLocal {
             completeWrite(outcome, callbacks);
           } else if (checkOwner(ok.value())) {
             handleFirstSaved(
-                StateRewriter.createForFirstSave(ok.value().state(), schema, sentHash), hasMoved);
+                StateRewriter.createForFirstSave(ok.value().state(), schema, sentHash, decision),
+                hasMoved);
             completeWrite(outcome, callbacks);
           }
         };
@@ -349,8 +338,8 @@ final class CheckpointSession implements ActorLocal {
     if (rewriter != null) {
       return;
     }
-    if (hasMoved && StoreClaim.getMovedSchema(context).length > 0) {
-      rewriter = loaded; // The state moves on with the components that it arrived with.
+    if (hasMoved) {
+      rewriter = loaded;
     } else {
       setRestoredRewriter(loaded);
     }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One activation's access to its checkpoint. All instances of an activation share its claim and the
  * order of its writes. If another activation holds the claim, this one is stopped and the callback
- * does not run. If the stored state's schema conflicts with the codec's, the actor fails and the
- * state stays as it is.
+ * does not run. If the stored state's schema conflicts with the codec's, or a save would lose one
+ * of its components, the actor fails and the state stays as it is.
  */
 public final class Checkpoints<S> {
   static final long MIN_RETRY_NANOS = 50_000_000;
@@ -42,7 +42,7 @@ public final class Checkpoints<S> {
    * false if the store failed, in which case the write may or may not have happened.
    */
   public void save(S state, Consumer<Boolean> callback) {
-    write(session.encodeState(codec, state), callback);
+    write(StoredState.encode(codec, state), callback);
   }
 
   /** Removes the checkpoint; the callback is as for {@link #save}. */
@@ -72,9 +72,10 @@ public final class Checkpoints<S> {
   private Optional<S> decodeState(byte @Nullable [] bytes, StateRewriter rewriter) {
     try {
       rewriter.checkReadable();
+      // The state goes into the actor's memory, from where a move would take it incomplete.
+      rewriter.checkRewritable();
       S state =
           bytes == null ? null : Codecs.fromBytes(codec, StoredState.fromBytes(bytes).value());
-      session.setTracker(rewriter.createTracker(codec, state));
       return Optional.ofNullable(state);
     } catch (RuntimeException e) {
       throw new StartFailedException(e);

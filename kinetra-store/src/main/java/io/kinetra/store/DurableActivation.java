@@ -9,6 +9,7 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.SelfDescribingActor;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.codec.IncompatibleSchemaException;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The actor that the runtime sees for a {@link DurableActor}. It restores the state while messages
  * wait in the mailbox, and then passes everything to a {@link RestoredActor}.
  */
-final class DurableActivation<S, M, R> implements Actor<M, R> {
+final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingActor {
   /** Below the default {@code actor.max_mailbox_delay}, whose refusal would not name the store. */
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
@@ -236,10 +237,7 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
         if (definition.isRestarted() || reason == StartReason.CREATED) {
           rewriter.checkRewritable(); // Such a start writes, or fires a reminder.
         }
-        DurableState<S> state =
-            new DurableState<>(definition.stateCodec(), definition.initialState(), bytes);
-        state.trackRecords(rewriter);
-        return state;
+        return new DurableState<>(definition.stateCodec(), definition.initialState(), bytes);
       } catch (IncompatibleSchemaException | MalformedMessageException e) {
         throw new UnreadableStateException(e);
       }

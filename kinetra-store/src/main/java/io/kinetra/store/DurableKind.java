@@ -6,6 +6,7 @@ import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.actor.ApplicationCatalog;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ public final class DurableKind<S, M, R> {
 
     @Override
     public void configure(ApplicationBuilder builder) {
-      builder.addSharedType("the durable state of kind '" + name + "'", stateCodec);
+      builder.addSharedType(ApplicationCatalog.describeDurableState(name), stateCodec);
       builder.addSharedType(
           "the moved state of kind '" + name + "'", Codecs.forType(MovedState.class));
       WakeUpPoller poller = new WakeUpPoller(toKind(), isRestarted);

@@ -2,10 +2,8 @@ package io.kinetra.store;
 
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
-import io.kinetra.core.codec.RecordTracker;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +15,6 @@ final class DurableState<S> {
   private final Codec<S> codec;
   private final Supplier<S> initialState;
   private S value;
-  private @Nullable RecordTracker tracker;
   private boolean isAbsent;
   private long version;
 
@@ -32,11 +29,6 @@ final class DurableState<S> {
     isAbsent = stored == null;
     value = stored == null ? initialState.get() : Codecs.fromBytes(codec, stored.value());
     reminders = new Reminders(stored == null ? new byte[0] : stored.reminders());
-  }
-
-  /** Follows the records of the value, which must be as it was decoded from {@code stored}. */
-  void trackRecords(StateRewriter stored) {
-    tracker = stored.createTracker(codec, value);
   }
 
   S getValue() {
@@ -63,7 +55,6 @@ final class DurableState<S> {
 
   void delete() {
     value = initialState.get();
-    tracker = null;
     isAbsent = true;
     version++;
     if (reminders.findEarliest() != null) {
@@ -79,10 +70,6 @@ final class DurableState<S> {
 
   /** Like {@link #encode}, with the initial state for an absent checkpoint. */
   StoredState encodeValue() {
-    return encodeKnownComponents().locateComponents(tracker, codec, value);
-  }
-
-  private StoredState encodeKnownComponents() {
     return new StoredState(
         Codecs.toBytes(codec, value), StoredState.getSchema(codec), reminders.toBytes());
   }
@@ -94,14 +81,13 @@ final class DurableState<S> {
   /** Takes the value and the reminders from a result of {@link #encodeValue}. */
   void revertTo(StoredState stored) {
     value = Codecs.fromBytes(codec, stored.value());
-    tracker = RecordTracker.create(stored.unknownComponents(), codec, value, IdentityHashMap::new);
     isAbsent = false;
     reminders.replaceAll(stored.reminders());
   }
 
   void writeSnapshot(WireWriter snapshot) {
     snapshot
-        .writeBytes(encodeKnownComponents().toBytes())
+        .writeBytes(encodeValue().toBytes())
         .writeBoolean(isAbsent)
         .writeVarLong(version)
         .writeVarLong(wakeUpVersion);

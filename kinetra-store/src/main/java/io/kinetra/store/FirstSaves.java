@@ -67,7 +67,8 @@ final class FirstSaves {
       StoredState state = StoredState.fromBytes(Objects.requireNonNull(write.state()));
       try {
         StateRewriter rewriter =
-            StateRewriter.createForFirstSave(loaded.state(), state.schema(), state.keeperHash());
+            StateRewriter.createForFirstSave(
+                loaded.state(), state.schema(), state.keeperHash(), state.getDecision());
         write =
             new Write(
                 write.writer(),

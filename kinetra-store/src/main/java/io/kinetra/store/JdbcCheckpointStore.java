@@ -3,6 +3,8 @@ package io.kinetra.store;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.PartialBatchException;
 import io.kinetra.api.Service;
+import io.kinetra.core.actor.StateScan;
+import io.kinetra.core.codec.DiscardDecision;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Checkpoints in SQLite or PostgreSQL. The database is first contacted by the first operation, so a
  * node starts while it is down. Failures appear in the node's log, metrics and readiness.
  */
-public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable {
+public final class JdbcCheckpointStore implements CheckpointStore, StateScan, AutoCloseable {
   /** The environment variable from which {@link #openDefault} takes the JDBC URL. */
   public static final String URL_VARIABLE = "KINETRA_STORE_URL";
 
@@ -178,6 +180,14 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
         (dialect, connection) ->
             dialect.queryNumber(
                 connection, "SELECT max(fencing_token) FROM kinetra_checkpoint_v1"));
+  }
+
+  @Override
+  public Page scanStates(String kind, String afterName, byte[] schema, DiscardDecision decision)
+      throws SQLException {
+    return database.executeForCluster(
+        (dialect, connection) ->
+            JdbcStateScan.scanPage(connection, kind, afterName, schema, decision));
   }
 
   private static long readHighestTokenBeforeJoin(DefaultStore defaultStore) throws SQLException {

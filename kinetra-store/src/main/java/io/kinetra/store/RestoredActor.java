@@ -53,9 +53,6 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   private String claimCheckFailure = StateWriter.NO_ANSWER;
   private long lastActivityNanos;
 
-  /** The version after the last completed callback, whose callers may have seen it. */
-  private long acceptedVersion;
-
   /** The reminders that were due at the start; null once one has fired or none is near. */
   private @Nullable List<Reminders.Reminder> startReminders;
 
@@ -119,7 +116,6 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
           actor.onStart(this, StartReason.MIGRATED);
           WireReader reader = new WireReader().wrap(snapshot);
           state.readSnapshot(reader);
-          session.trackRecords(state);
           writer.readSnapshot(reader);
           lastActivityNanos = reader.readSignedVarLong();
           ActorFields.restoreFields(actor, reader.readBytes());
@@ -309,10 +305,8 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     }
     if (isPersistRequested) {
       isPersistRequested = false;
-      writer.requireCurrentVersion(
-          !hasRunStopCallback && acceptedVersion <= writer.getSecuredVersion());
+      writer.requireCurrentVersion();
     }
-    acceptedVersion = state.getVersion();
   }
 
   /**

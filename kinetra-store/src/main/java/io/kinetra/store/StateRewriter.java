@@ -1,18 +1,20 @@
 package io.kinetra.store;
 
-import io.kinetra.api.Codec;
+import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.MalformedMessageException;
-import io.kinetra.core.codec.RecordTracker;
 import io.kinetra.core.codec.Schema;
+import io.kinetra.core.codec.SchemaComparison;
 import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a stored state against this release's schema, and keeps its unknown components. */
+/**
+ * Checks a stored state against this release's schema, and keeps the unknown components of its
+ * outermost record.
+ */
 final class StateRewriter {
   /**
    * The restorer hash of a state that has every component of its checkpoint. Real hashes are odd.
@@ -20,26 +22,33 @@ final class StateRewriter {
   static final int COMPLETE = 2;
 
   private final byte[] ownSchema;
+
+  /** Null unless the outermost record has such components. */
   private @Nullable UnknownComponents unknownComponents;
+
   private @Nullable String readConflict;
   private @Nullable String rewriteConflict;
   private int keeperHash;
 
-  /** The latest state, kept for {@link #writeSnapshot} only if it has unknown components. */
+  /** The latest state, kept for {@link #writeSnapshot} only if its components affect a rewrite. */
   private byte @Nullable [] keptBytes;
 
   /** {@code storedBytes} is null for an absent checkpoint. */
-  StateRewriter(byte @Nullable [] storedBytes, byte[] ownSchema) {
+  StateRewriter(byte @Nullable [] storedBytes, byte[] ownSchema, DiscardDecision decision) {
     this.ownSchema = ownSchema;
     try {
       if (storedBytes != null) {
-        inspect(StoredState.fromBytes(storedBytes));
-        keptBytes = unknownComponents == null ? null : storedBytes;
+        inspect(StoredState.fromBytes(storedBytes), decision);
+        keptBytes = unknownComponents == null && rewriteConflict == null ? null : storedBytes;
       }
     } catch (IncompatibleSchemaException | MalformedMessageException e) {
       readConflict = e.getMessage();
       rewriteConflict = readConflict;
     }
+  }
+
+  static StateRewriter createEmpty() {
+    return new StateRewriter(null, new byte[0], DiscardDecision.NONE);
   }
 
   /**
@@ -50,8 +59,8 @@ final class StateRewriter {
    *     the checkpoint's last writer
    */
   static StateRewriter createForFirstSave(
-      byte @Nullable [] storedBytes, byte[] ownSchema, int restorerHash) {
-    StateRewriter rewriter = new StateRewriter(storedBytes, ownSchema);
+      byte @Nullable [] storedBytes, byte[] ownSchema, int restorerHash, DiscardDecision decision) {
+    StateRewriter rewriter = new StateRewriter(storedBytes, ownSchema, decision);
     int hash = restorerHash == 0 || storedBytes == null ? rewriter.keeperHash : restorerHash;
     if (hash != 0 && hash != COMPLETE && hash != rewriter.computeOwnHash()) {
       rewriter.rewriteConflict = "it has components that an older release kept; restore it first";
@@ -66,10 +75,10 @@ final class StateRewriter {
     }
   }
 
-  static StateRewriter readSnapshot(WireReader snapshot) {
+  static StateRewriter readSnapshot(WireReader snapshot, DiscardDecision decision) {
     return snapshot.getRemaining() == 0
-        ? new StateRewriter(null, new byte[0])
-        : new StateRewriter(snapshot.readBytes(), snapshot.readBytes());
+        ? createEmpty()
+        : new StateRewriter(snapshot.readBytes(), snapshot.readBytes(), decision);
   }
 
   /**
@@ -102,6 +111,11 @@ final class StateRewriter {
     }
   }
 
+  /** Returns what a rewrite of a readable state would lose, or null. */
+  @Nullable String findLoss() {
+    return readConflict == null ? rewriteConflict : null;
+  }
+
   void checkRewritable() {
     if (rewriteConflict != null) {
       throw new IncompatibleSchemaException(
@@ -115,48 +129,38 @@ final class StateRewriter {
     if (unknownComponents == null || !hasSchema(state.schema())) {
       return state;
     }
-    UnknownComponents located = state.unknownComponents();
-    UnknownComponents kept = located == null ? unknownComponents : located;
-    StoredState merged =
-        kept.isEmpty()
-            ? state
-            : new StoredState(
-                kept.insertInto(state.value()),
-                kept.createMergedSchema().toBytes(),
-                state.reminders(),
-                computeOwnHash());
-    if (located != null) {
-      keptBytes = merged.toBytes();
-      unknownComponents.retainLocations(located); // A move without a tracker inserts these.
-    }
-    return merged;
-  }
-
-  /**
-   * Returns the tracker of {@code value}, which {@code codec} has decoded from the stored state.
-   */
-  @Nullable RecordTracker createTracker(Codec<?> codec, @Nullable Object value) {
-    return RecordTracker.create(unknownComponents, codec, value, IdentityHashMap::new);
+    return new StoredState(
+        unknownComponents.appendTo(state.value()),
+        unknownComponents.getMergedSchema(),
+        state.reminders(),
+        computeOwnHash(),
+        state.decision());
   }
 
   private int computeOwnHash() {
     return Arrays.hashCode(ownSchema) | 1;
   }
 
-  private void inspect(StoredState stored) {
+  private void inspect(StoredState stored, DiscardDecision decision) {
     if (ownSchema.length == 0) {
       return;
     }
     keeperHash = stored.keeperHash();
+    if (keeperHash == 0 && hasSchema(stored.schema())) {
+      return;
+    }
     Schema schema = Schema.fromBytes(ownSchema);
     boolean hasStoredSchema = stored.schema().length > 0;
     try {
-      unknownComponents =
-          UnknownComponents.extract(
-              stored.value(), hasStoredSchema ? Schema.fromBytes(stored.schema()) : schema, schema);
-      rewriteConflict = unknownComponents.getRewriteConflict();
-      // The extraction holds a copy of the value.
-      unknownComponents = unknownComponents.isEmpty() ? null : unknownComponents;
+      UnknownComponents components =
+          new UnknownComponents(
+              new WireReader().wrap(stored.value()),
+              new SchemaComparison(
+                  hasStoredSchema ? Schema.fromBytes(stored.schema()) : schema, schema));
+      unknownComponents = components.getOutermostPath() == null ? null : components;
+      if (components.getNestedPath() != null && !decision.coversState(stored.getDecision())) {
+        rewriteConflict = UnknownComponents.describeLoss(components.getNestedPath());
+      }
     } catch (IncompatibleSchemaException | MalformedMessageException e) {
       if (hasStoredSchema) {
         throw e;

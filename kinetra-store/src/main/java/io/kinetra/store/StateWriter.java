@@ -89,23 +89,10 @@ final class StateWriter {
     return pending != null;
   }
 
-  /** Returns the latest version that a failure of the actor would not lose. */
-  long getSecuredVersion() {
-    return Math.max(requiredVersion, durableVersion);
-  }
-
-  /**
-   * Makes the current version one that is written until it is durable; throws if none can be.
-   *
-   * @param isRefusable whether an exception would lose only the running callback's changes
-   */
-  void requireCurrentVersion(boolean isRefusable) {
-    if (state.getVersion() > getSecuredVersion()) {
-      EncodedVersion encoded = encodeCurrentVersion();
-      if (isRefusable && encoded.state() != null) {
-        encoded.state().checkUnambiguous();
-      }
-      pending = encoded;
+  /** Makes the current version one that is written until it is durable; throws if none can be. */
+  void requireCurrentVersion() {
+    if (state.getVersion() > Math.max(requiredVersion, durableVersion)) {
+      pending = encodeCurrentVersion();
     }
     requiredVersion = state.getVersion();
   }

@@ -2,10 +2,9 @@ package io.kinetra.store;
 
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.codec.IncompatibleSchemaException;
-import io.kinetra.core.codec.RecordTracker;
 import io.kinetra.core.codec.Schema;
-import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.Arrays;
@@ -23,17 +22,18 @@ import org.jspecify.annotations.Nullable;
  * @param keeperHash the hash of the last writer's own schema if it kept unknown components, or 0.
  *     In the input of a first save, it is the {@code restorerHash} of {@link
  *     StateRewriter#createForFirstSave}
- * @param unknownComponents what a {@link RecordTracker} has found for {@code value}. It is not
- *     stored
+ * @param decision what the writer knew of a decision to discard components; null until the state's
+ *     session has set it. If it is present, it follows the hash, and the format version is 2
  */
 record StoredState(
     byte[] value,
     byte[] schema,
     byte[] reminders,
     int keeperHash,
-    @Nullable UnknownComponents unknownComponents) {
+    @Nullable DiscardDecision decision) {
   private static final byte[] EMPTY = {};
-  private static final int VERSION = 1;
+  private static final int PLAIN_VERSION = 1;
+  private static final int DECISION_VERSION = 2;
 
   /** No string ends with this, because 0xFF is not UTF-8. */
   private static final long MAGIC = 0xFF_C0_9D_41_52_54_4E_4BL;
@@ -41,19 +41,7 @@ record StoredState(
   private static final int FOOTER_LENGTH = Integer.BYTES + Long.BYTES;
 
   StoredState(byte[] value, byte[] schema, byte[] reminders) {
-    this(value, schema, reminders, 0);
-  }
-
-  StoredState(byte[] value, byte[] schema, byte[] reminders, int keeperHash) {
-    this(value, schema, reminders, keeperHash, null);
-  }
-
-  /** Returns this encoding of {@code state} with the components that its records have. */
-  <S> StoredState locateComponents(@Nullable RecordTracker tracker, Codec<S> codec, S state) {
-    return tracker == null
-        ? this
-        : new StoredState(
-            value, schema, reminders, keeperHash, tracker.locateComponents(codec, state));
+    this(value, schema, reminders, 0, null);
   }
 
   static <S> StoredState encode(Codec<S> codec, S state) {
@@ -71,44 +59,53 @@ record StoredState(
 
   static StoredState fromBytes(byte[] bytes) {
     if (!hasFooter(bytes)) {
-      return new StoredState(bytes, EMPTY, EMPTY);
+      return new StoredState(bytes, EMPTY, EMPTY, 0, DiscardDecision.NONE);
     }
     int footerOffset = bytes.length - FOOTER_LENGTH;
     WireReader reader = new WireReader().wrap(bytes, footerOffset, FOOTER_LENGTH);
     int valueLength = reader.readInt();
     reader.wrap(bytes, 0, footerOffset).skip(valueLength);
     int version = reader.readUnsignedByte();
-    if (version != VERSION) {
+    if (version != PLAIN_VERSION && version != DECISION_VERSION) {
       throw new IncompatibleSchemaException(
-          "the state has format version=" + version + ", but this release reads " + VERSION);
+          "the state has format version=" + version + ", but this release reads 1 and 2");
     }
     byte[] schema = reader.readBytes();
     int keeperHash = reader.readInt();
+    DiscardDecision decision =
+        version == DECISION_VERSION ? DiscardDecision.read(reader) : DiscardDecision.NONE;
     return new StoredState(
         Arrays.copyOf(bytes, valueLength),
         schema,
         reader.readRawBytes(reader.getRemaining()),
-        keeperHash);
+        keeperHash,
+        decision);
   }
 
-  /** Throws if a write would have to guess which record owns an unknown component. */
-  void checkUnambiguous() {
-    if (unknownComponents != null && unknownComponents.getRewriteConflict() != null) {
-      throw new IncompatibleSchemaException(
-          "the stored state cannot be replaced: " + unknownComponents.getRewriteConflict());
-    }
+  DiscardDecision getDecision() {
+    return decision == null ? DiscardDecision.NONE : decision;
+  }
+
+  /** Returns this state with {@code own}, unless another activation has encoded it. */
+  StoredState withDecision(DiscardDecision own) {
+    return decision == null && own.isPresent() && schema.length > 0
+        ? new StoredState(value, schema, reminders, keeperHash, own)
+        : this;
   }
 
   StoredState withKeeperHash(int hash) {
-    return new StoredState(value, schema, reminders, hash, unknownComponents);
+    return new StoredState(value, schema, reminders, hash, decision);
   }
 
   byte[] toBytes() {
-    return new WireWriter(value.length + schema.length + reminders.length + 2 * FOOTER_LENGTH)
-        .writeRawBytes(value, 0, value.length)
-        .writeByte(VERSION)
-        .writeBytes(schema)
-        .writeInt(keeperHash)
+    boolean hasDecision = getDecision().isPresent();
+    WireWriter writer =
+        new WireWriter(value.length + schema.length + reminders.length + 3 * FOOTER_LENGTH)
+            .writeRawBytes(value, 0, value.length)
+            .writeByte(hasDecision ? DECISION_VERSION : PLAIN_VERSION)
+            .writeBytes(schema)
+            .writeInt(keeperHash);
+    return (hasDecision ? getDecision().write(writer) : writer)
         .writeRawBytes(reminders, 0, reminders.length)
         .writeInt(value.length)
         .writeLong(MAGIC)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.store.CheckpointStore.Poll;
 import io.kinetra.store.CheckpointStore.Writer;
 import java.io.InputStream;
@@ -48,7 +49,7 @@ class ReleasedDurableActorsTest {
   void readsTheStateAndItsReminders(String kind, String name, long coins, Instant interestTime)
       throws Exception {
     byte[] bytes = store.load(new Writer(kind, name, store.getHighestToken() + 1, 5)).state();
-    new StateRewriter(bytes, StoredState.getSchema(CODEC)).checkRewritable();
+    new StateRewriter(bytes, StoredState.getSchema(CODEC), DiscardDecision.NONE).checkRewritable();
     DurableState<Balance> state = new DurableState<>(CODEC, () -> null, bytes);
 
     assertThat(state.getValue()).isEqualTo(new Balance(coins, 13));

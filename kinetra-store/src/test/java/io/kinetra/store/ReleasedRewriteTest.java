@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.codec.DiscardDecision;
 import java.util.HexFormat;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +29,7 @@ class ReleasedRewriteTest {
     byte[] bytes = HexFormat.of().parseHex(value + SCHEMA_AND_HASH + length + "4b4e5452419dc0ff");
     Codec<Bag> codec = Codecs.forType(Bag.class);
 
-    new StateRewriter(bytes, StoredState.getSchema(codec)).checkRewritable();
+    new StateRewriter(bytes, StoredState.getSchema(codec), DiscardDecision.NONE).checkRewritable();
 
     assertThat(new DurableState<>(codec, () -> null, bytes).getValue())
         .isEqualTo(new Bag(2, Map.of("hand", new Item("sword", level)), 700));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
 import java.io.InputStream;
@@ -91,7 +92,7 @@ class ReleasedTableTest {
 
   private <S> S restore(String kind, String name, Codec<S> codec) throws Exception {
     byte[] bytes = store.load(new Writer(kind, name, NEW_TOKEN, 5)).state();
-    new StateRewriter(bytes, StoredState.getSchema(codec)).checkRewritable();
+    new StateRewriter(bytes, StoredState.getSchema(codec), DiscardDecision.NONE).checkRewritable();
     return Codecs.fromBytes(codec, StoredState.fromBytes(bytes).value());
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.RenamedFrom;
+import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -14,8 +15,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two releases of an application take turns with one stored state. */
 class StateRewriterTest {
@@ -71,17 +75,21 @@ class StateRewriterTest {
   private static final New.Wallet NEW_WALLET =
       new New.Wallet(1, 2, New.Tier.GOLD, Set.of(new UUID(1, 2)), Instant.EPOCH, BigDecimal.TEN);
 
-  @SuppressWarnings("unchecked")
   private static <S> byte[] save(byte[] stored, S state) {
+    return save(stored, state, DiscardDecision.NONE);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <S> byte[] save(byte[] stored, S state, DiscardDecision decision) {
     Codec<S> codec = Codecs.forType((Class<S>) state.getClass());
-    return new StateRewriter(stored, StoredState.getSchema(codec))
-        .rewrite(StoredState.encode(codec, state))
+    return new StateRewriter(stored, StoredState.getSchema(codec), decision)
+        .rewrite(StoredState.encode(codec, state).withDecision(decision))
         .toBytes();
   }
 
   private static <S> S restore(byte[] stored, Class<S> type) {
     Codec<S> codec = Codecs.forType(type);
-    new StateRewriter(stored, StoredState.getSchema(codec)).checkReadable();
+    new StateRewriter(stored, StoredState.getSchema(codec), DiscardDecision.NONE).checkReadable();
     return Codecs.fromBytes(codec, StoredState.fromBytes(stored).value());
   }
 
@@ -118,65 +126,73 @@ class StateRewriterTest {
     assertThat(restore(stored, Swapped.class)).isEqualTo(new Swapped(1, 2));
   }
 
-  @Test
-  void keepsNestedComponentsByTheirLocation() {
-    byte[] stored = save(null, createPlayer(New.Tier.BASIC, new New.Item(5, 0)));
-    Old.Player changed =
-        new Old.Player(
-            Old.Tier.BASIC,
-            new Old.Item(100),
-            Optional.of(new Old.Cat(3)),
-            Map.of("c", new Old.Item(6), "b", new Old.Item(400)),
-            List.of(new Old.Item(7), new Old.Item(5)));
-
-    assertThat(restore(save(stored, changed), New.Player.class))
-        .isEqualTo(
-            new New.Player(
-                New.Tier.BASIC,
-                new New.Item(100, 10),
-                Optional.of(new New.Cat(3, "Tom")),
-                Map.of("c", new New.Item(6, 0), "b", new New.Item(400, 40)),
-                List.of(new New.Item(7, 0), new New.Item(5, 0))));
+  private static Stream<Arguments> listPlayersWithOneNewComponent() {
+    New.Item item = new New.Item(1, 7);
+    Optional<New.Pet> cat = Optional.of(new New.Cat(1, "Tom"));
+    return Stream.of(
+        Arguments.of(
+            new New.Player(null, item, Optional.empty(), Map.of(), List.of()), "state.hand.level"),
+        Arguments.of(new New.Player(null, null, cat, Map.of(), List.of()), "state.pet[].Cat.name"),
+        Arguments.of(
+            new New.Player(null, null, Optional.empty(), Map.of("a", item), List.of()),
+            "state.chest[].level"),
+        Arguments.of(
+            new New.Player(null, null, Optional.empty(), Map.of(), List.of(item)),
+            "state.bag[].level"));
   }
 
-  @Test
-  void dropsTheComponentsOfARecordThatWasRemoved() {
-    Codec<Old.Player> codec = Codecs.forType(Old.Player.class);
-    StateRewriter rewriter =
-        new StateRewriter(
-            save(null, createPlayer(New.Tier.BASIC, new New.Item(5, 0))),
-            StoredState.getSchema(codec));
-    rewriter.rewrite(
-        StoredState.encode(
-            codec, new Old.Player(null, null, Optional.of(new Old.Dog(1)), Map.of(), List.of())));
-    Old.Player refilled =
-        new Old.Player(
-            null,
-            new Old.Item(1),
-            Optional.of(new Old.Cat(1)),
-            Map.of("a", new Old.Item(1)),
-            List.of());
+  @ParameterizedTest
+  @MethodSource("listPlayersWithOneNewComponent")
+  void readsButDoesNotReplaceAStateWithANestedUnknownComponent(New.Player player, String path) {
+    byte[] stored = save(null, player);
+    Old.Player read = restore(stored, Old.Player.class);
 
-    assertThat(
-            restore(
-                rewriter.rewrite(StoredState.encode(codec, refilled)).toBytes(), New.Player.class))
-        .isEqualTo(
-            new New.Player(
-                null,
-                new New.Item(1, 0),
-                Optional.of(new New.Cat(1, null)),
-                Map.of("a", new New.Item(1, 0)),
-                List.of()));
-  }
-
-  @Test
-  void refusesARewriteThatWouldLoseAComponentOfAListElement() {
-    byte[] stored = save(null, createPlayer(New.Tier.BASIC, new New.Item(5, 50)));
-    Old.Player player = restore(stored, Old.Player.class);
-
-    assertThatThrownBy(() -> save(stored, player))
+    assertThatThrownBy(() -> save(stored, read))
         .isInstanceOf(IncompatibleSchemaException.class)
-        .hasMessageContaining("state.bag[] has the components [level]");
+        .hasMessageContainingAll("would lose " + path, "--discard-new-components");
+  }
+
+  @Test
+  void replacesAStateWhoseNestedUnknownComponentsAreEmpty() {
+    New.Player player =
+        new New.Player(
+            null, new New.Item(1, 0), Optional.of(new New.Cat(2, null)), Map.of(), List.of());
+    byte[] stored = save(null, player);
+
+    assertThat(restore(save(stored, restore(stored, Old.Player.class)), New.Player.class))
+        .isEqualTo(player);
+  }
+
+  @Test
+  void discardsOnlyFromStatesThatTheDecisionCovers() {
+    New.Player player = createPlayer(New.Tier.BASIC, new New.Item(5, 50));
+    Old.Player read = restore(save(null, player), Old.Player.class);
+    DiscardDecision reader = DiscardDecision.of(10, /* generation= */ 12);
+
+    for (DiscardDecision earlierWriter :
+        List.of(DiscardDecision.NONE, DiscardDecision.of(10, 10), DiscardDecision.of(4, 8))) {
+      byte[] rewritten = save(save(null, player, earlierWriter), read, reader);
+      assertThat(restore(rewritten, New.Player.class).bag()).containsExactly(new New.Item(5, 0));
+    }
+    for (DiscardDecision laterWriter :
+        List.of(DiscardDecision.of(10, 11), DiscardDecision.of(20, 15))) {
+      assertThatThrownBy(() -> save(save(null, player, laterWriter), read, reader))
+          .hasMessageContaining("would lose");
+    }
+  }
+
+  record OldTree(List<OldTree> children) {}
+
+  record NewTree(List<NewTree> children, int weight) {}
+
+  @Test
+  void keepsTheOutermostComponentOfARecursiveTypeButNoNestedOne() {
+    NewTree tree = new NewTree(List.of(new NewTree(List.of(), 0)), 9);
+    OldTree read = new OldTree(List.of(new OldTree(List.of())));
+
+    assertThat(restore(save(save(save(null, tree), read), read), NewTree.class)).isEqualTo(tree);
+    assertThatThrownBy(() -> save(save(null, new NewTree(List.of(tree), 0)), read))
+        .hasMessageContaining("state.children[].weight");
   }
 
   @Test
@@ -214,150 +230,12 @@ class StateRewriterTest {
         .isEqualTo(new Old.Wallet(1, 2));
   }
 
-  /** An activation of the old release, which changes one decoded state. */
-  private static final class OldActivation {
-    private final Codec<Old.Player> codec = Codecs.forType(Old.Player.class);
-    private final StateRewriter rewriter;
-    final DurableState<Old.Player> state;
-    final Map<String, Old.Item> chest;
-
-    OldActivation() {
-      byte[] stored = save(null, createPlayer(New.Tier.BASIC, new New.Item(5, 0)));
-      rewriter = new StateRewriter(stored, StoredState.getSchema(codec));
-      state = new DurableState<>(codec, () -> null, stored);
-      state.trackRecords(rewriter);
-      chest = state.getValue().chest();
-    }
-
-    New.Player persist() {
-      StoredState encoded = state.encodeValue();
-      encoded.checkUnambiguous();
-      return restore(rewriter.rewrite(encoded).toBytes(), New.Player.class);
-    }
-  }
-
-  @Test
-  void keepsTheComponentsOfRecordsThatSwapTheirKeys() {
-    OldActivation old = new OldActivation();
-    old.chest.put("a", old.chest.put("b", old.chest.get("a")));
-
-    assertThat(old.persist().chest())
-        .isEqualTo(Map.of("a", new New.Item(4, 40), "b", new New.Item(3, 30)));
-  }
-
-  @Test
-  void keepsTheComponentsOfRecordsThatExchangeTheirValues() {
-    OldActivation old = new OldActivation();
-    old.chest.putAll(Map.of("a", new Old.Item(4), "b", new Old.Item(3)));
-
-    assertThat(old.persist().chest())
-        .isEqualTo(Map.of("a", new New.Item(4, 30), "b", new New.Item(3, 40)));
-  }
-
-  @Test
-  void followsARecordFromAMapToAComponentAndThroughItsUpdate() {
-    OldActivation old = new OldActivation();
-    Old.Player player = old.state.getValue();
-    old.state.setValue(
-        new Old.Player(
-            null, old.chest.put("a", player.hand()), player.pet(), old.chest, List.of()));
-    assertThat(old.persist().hand()).isEqualTo(new New.Item(3, 30));
-    old.chest.put("a", new Old.Item(2));
-
-    assertThat(old.persist().chest()).containsEntry("a", new New.Item(2, 10));
-    assertThat(old.persist().pet()).contains(new New.Cat(2, "Tom"));
-  }
-
-  @Test
-  void givesNoComponentsToARecordThatHadNone() {
-    OldActivation old = new OldActivation();
-    old.chest.put("a", old.state.getValue().bag().remove(0));
-
-    assertThat(old.persist().chest()).containsEntry("a", new New.Item(5, 0));
-  }
-
-  @Test
-  void takesBackAMoveWithItsState() {
-    OldActivation old = new OldActivation();
-    StoredState previous = old.state.encodeValue();
-    old.chest.put("c", old.chest.remove("a"));
-    old.persist();
-    old.state.revertTo(previous);
-
-    assertThat(old.persist().chest()).containsEntry("a", new New.Item(3, 30));
-  }
-
-  @Test
-  void revertsToAStateWhoseComponentsWereAllRemoved() {
-    OldActivation old = new OldActivation();
-    old.state.setValue(new Old.Player(null, null, Optional.empty(), Map.of(), List.of()));
-    StoredState emptied = old.state.encodeValue();
-    old.state.setValue(
-        new Old.Player(null, new Old.Item(9), Optional.empty(), Map.of(), List.of()));
-    assertThat(emptied.unknownComponents().isEmpty()).isTrue();
-    old.state.revertTo(old.state.encodeValue());
-
-    assertThat(old.persist().hand()).isEqualTo(new New.Item(9, 0));
-  }
-
-  @Test
-  void givesAMoveNoComponentsOfARemovedRecord() {
-    OldActivation old = new OldActivation();
-    old.chest.remove("a");
-    old.persist();
-    old.chest.put("a", new Old.Item(9));
-
-    byte[] moved =
-        old.rewriter
-            .findMovableComponents(StoredState.getSchema(old.codec))
-            .insertInto(Codecs.toBytes(old.codec, old.state.getValue()));
-
-    assertThat(Codecs.fromBytes(Codecs.forType(New.Player.class), moved).chest())
-        .isEqualTo(Map.of("a", new New.Item(9, 0), "b", new New.Item(4, 40)));
-  }
-
-  @Test
-  void refusesANewRecordAtTheLocationOfOneThatHasJustMoved() {
-    OldActivation old = new OldActivation();
-    old.chest.put("c", old.chest.put("a", new Old.Item(9)));
-
-    assertThatThrownBy(old::persist).hasMessageContaining("may be a copy");
-  }
-
-  @Test
-  void refusesToMoveARecordThatMayBeAConstant() {
-    OldActivation old = new OldActivation();
-    old.chest.put("a", new Old.Item(9));
-    old.persist();
-    old.chest.put("b", old.chest.remove("a"));
-
-    assertThatThrownBy(old::persist).hasMessageContaining("may have moved or be a constant");
-  }
-
-  @Test
-  void refusesToMoveARecordIntoAList() {
-    OldActivation old = new OldActivation();
-    old.state.getValue().bag().add(old.chest.remove("a"));
-
-    assertThatThrownBy(old::persist).hasMessageContaining("is in a list");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "F21: a replacement is the same call as an update, which keeps the components",
-      withExceptions = AssertionError.class)
-  void givesNoComponentsToARecordThatReplacesAnother() {
-    OldActivation old = new OldActivation();
-    old.chest.put("a", new Old.Item(9));
-
-    assertThat(old.persist().chest()).containsEntry("a", new New.Item(9, 0));
-  }
-
   @Test
   void keepsNoCopyOfAStateWithoutUnknownComponents() {
     StoredState state = StoredState.encode(Codecs.forType(byte[].class), new byte[1_000]);
 
-    StateRewriter rewriter = new StateRewriter(state.toBytes(), state.schema());
+    StateRewriter rewriter =
+        new StateRewriter(state.toBytes(), state.schema(), DiscardDecision.NONE);
 
     assertThat(rewriter).extracting("unknownComponents").isNull();
   }

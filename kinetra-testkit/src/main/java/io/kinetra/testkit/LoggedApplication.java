@@ -126,6 +126,7 @@ record LoggedApplication(Application application, int node, CallLog log) impleme
         kind.replyCodec(),
         new LoggedActor.Factory<>(kind, node, log),
         kind.isActivatedOnDemand(),
-        kind.isParallel());
+        kind.isParallel(),
+        kind.stateCodec());
   }
 }

@@ -36,6 +36,12 @@ class CheckpointReleasesTest {
   private static final Codec<Coins> COINS = Codecs.forType(Coins.class);
   private static final Codec<Gems> GEMS = Codecs.forType(Gems.class);
 
+  /** Writes the bytes of {@link #COINS} without a schema. */
+  private static final Codec<Coins> HAND_WRITTEN =
+      Codecs.of(
+          (value, writer) -> writer.writeInt(1).writeSignedVarLong(value.coins()),
+          reader -> new Coins(1));
+
   private SimulatedCluster cluster;
   private ActorKind<Boolean, String> release;
 
@@ -170,7 +176,7 @@ class CheckpointReleasesTest {
 
   @Test
   void refusesANodeOnWhichAMovableKindIsDurable() {
-    startAndSave(createPlainKind(COINS, COINS), new Coins(500));
+    startAndSave(createPlainKind(COINS, COINS).withState(COINS), new Coins(500));
 
     deploy(createDurableKind(COINS, new Coins(0)), 1);
 
@@ -213,7 +219,7 @@ class CheckpointReleasesTest {
   @Test
   void savesNoStateThatAnOldReleaseRestoredAndMovedWithoutItsComponents() {
     startAndSave(createPlainKind(GEMS, GEMS), new Gems(1, 700));
-    restartAll(createPlainKind(COINS, Codecs.of(COINS::encode, reader -> new Coins(1))));
+    restartAll(createPlainKind(COINS, HAND_WRITTEN));
     exchangeState(null);
 
     deploy(createPlainKind(GEMS, GEMS), 0, 1);
@@ -252,9 +258,24 @@ class CheckpointReleasesTest {
   }
 
   @Test
+  void restoresNoCheckpointIntoAPlainActorThatCouldNotSaveIt() {
+    Codec<NewChest> newCodec = Codecs.forType(NewChest.class);
+    Codec<OldChest> oldCodec = Codecs.forType(OldChest.class);
+    startAndSave(createPlainKind(newCodec, newCodec), new NewChest(List.of(new Gems(1, 5))));
+
+    restartAll(createPlainKind(oldCodec, oldCodec));
+    assertThat(exchangeState(null)).doesNotContain("OldChest");
+    restartAll(createPlainKind(newCodec, newCodec));
+
+    assertThat(cluster.getEvents().getApplicationFailures().toString())
+        .contains("state.bags[].gems");
+    assertThat(exchangeState(null)).contains("gems=5");
+  }
+
+  @Test
   void savesNoStateThatArrivedWholeOnAnOldReleaseAndLeftWithoutItsComponents() {
     startAndSave(createPlainKind(GEMS, GEMS), new Gems(1, 700));
-    deploy(createPlainKind(COINS, Codecs.of(COINS::encode, reader -> new Coins(1))), 0, 1);
+    deploy(createPlainKind(COINS, HAND_WRITTEN), 0, 1);
     exchangeState(new Coins(2));
 
     deploy(createPlainKind(GEMS, GEMS), 0, 1);

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A moved state that consists of more than one value visits another release. */
 class CompositeStateTest {
@@ -194,17 +193,11 @@ class CompositeStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F25: a saveState whose results differ is not repeated to insert components",
-      withExceptions = AssertionError.class)
   void keepsTheAppendedComponentsOfASaveThatIsNotRepeatable() {
     assertThat(readAfterRollback(Layout.NONCE)).isEqualTo(WHOLE_STATE);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F25: only the first value of a layout's type keeps its components",
-      withExceptions = AssertionError.class)
   void keepsTheAppendedComponentsOfASecondValueOfOneType() {
     assertThat(readAfterRollback(Layout.REPEATED_TYPE)).isEqualTo(WHOLE_STATE);
   }

@@ -19,8 +19,8 @@ import java.util.Arrays;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A state visits another release, unless that release is refused, and must return unchanged. */
 class HandWrittenStateTest {
@@ -137,71 +137,22 @@ class HandWrittenStateTest {
     cluster.close();
   }
 
-  @Test
-  void doesNotMisreadAStateThatIsDecodedDirectly() {
-    assertStateSurvives(ReorderedWallet.class, Encoding.DIRECT);
+  @ParameterizedTest
+  @EnumSource
+  void doesNotMisreadAState(Encoding encoding) {
+    assertStateSurvives(ReorderedWallet.class, encoding, "START_FAILED");
   }
 
-  @Test
-  void keepsAnAppendedComponentThatIsDecodedDirectly() {
-    assertStateSurvives(OldWallet.class, Encoding.DIRECT);
+  @ParameterizedTest
+  @EnumSource(names = {"DIRECT", "DEFERRED", "INITIALIZED"})
+  void keepsAnAppendedComponentOfATypedState(Encoding encoding) {
+    assertStateSurvives(OldWallet.class, encoding, Long.toString(WALLET.coins()));
   }
 
-  @Test
-  void doesNotMisreadAStateThatIsDecodedLater() {
-    assertStateSurvives(ReorderedWallet.class, Encoding.DEFERRED);
-  }
-
-  @Test
-  void doesNotMisreadAStateBehindAPrefix() {
-    assertStateSurvives(ReorderedWallet.class, Encoding.PREFIXED);
-  }
-
-  @Test
-  void keepsAnAppendedComponentThatIsDecodedLater() {
-    assertStateSurvives(OldWallet.class, Encoding.DEFERRED);
-  }
-
-  @Test
-  void keepsAnAppendedComponentBehindAPrefix() {
-    assertStateSurvives(OldWallet.class, Encoding.PREFIXED);
-  }
-
-  @Test
-  void doesNotMisreadAStateThatReplacesAnInitialOneLater() {
-    assertStateSurvives(ReorderedWallet.class, Encoding.INITIALIZED);
-  }
-
-  @Test
-  void doesNotMisreadAStateBehindALongHeader() {
-    assertStateSurvives(ReorderedWallet.class, Encoding.LONG_HEADER, "START_FAILED");
-  }
-
-  @Test
-  void doesNotMisreadACompressedState() {
-    assertStateSurvives(ReorderedWallet.class, Encoding.COMPRESSED, "START_FAILED");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "F25: codecs are observed only during restoreState",
-      withExceptions = AssertionError.class)
-  void doesNotMisreadACompressedStateThatIsDecodedLater() {
-    assertStateSurvives(ReorderedWallet.class, Encoding.DEFERRED_COMPRESSED, "START_FAILED");
-  }
-
-  @Test
-  void keepsAnAppendedComponentBehindALongHeader() {
-    assertStateSurvives(OldWallet.class, Encoding.LONG_HEADER);
-  }
-
-  @Test
-  void keepsAnAppendedComponentOfACompressedState() {
-    assertStateSurvives(OldWallet.class, Encoding.COMPRESSED);
-  }
-
-  private void assertStateSurvives(Class<? extends Balance> otherType, Encoding encoding) {
-    assertStateSurvives(otherType, encoding, Long.toString(WALLET.coins()));
+  @ParameterizedTest
+  @EnumSource(names = {"PREFIXED", "LONG_HEADER", "COMPRESSED", "DEFERRED_COMPRESSED"})
+  void doesNotRunAWrappedStateWithAnAppendedComponent(Encoding encoding) {
+    assertStateSurvives(OldWallet.class, encoding, "START_FAILED");
   }
 
   private void assertStateSurvives(

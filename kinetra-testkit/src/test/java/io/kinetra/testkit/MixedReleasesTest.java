@@ -115,7 +115,8 @@ class MixedReleasesTest {
 
   @SimulationTest
   void refusesANodeThatWouldMisreadAMessageAReplyOrAMovedState(SimulationRun run) {
-    ActorKind<Trade, String> kind = createKind(Trade.class, BagWithGems.class);
+    ActorKind<Trade, String> kind =
+        createKind(Trade.class, BagWithGems.class).withState(Codecs.forType(BagWithGems.class));
     SimulatedCluster cluster = startCluster(run, kind).leave(1).runFor(Duration.ofSeconds(3));
 
     assertThat(deployAndGetBlocker(cluster, createKind(ReorderedTrade.class, BagWithGems.class)))
@@ -129,15 +130,20 @@ class MixedReleasesTest {
                     Codecs.LONG,
                     () -> (context, message, reply) -> {})))
         .contains("replies of kind 'bag'", "string", "long");
-    assertThat(deployAndGetBlocker(cluster, createKind(Trade.class, BagWithDebt.class)))
+    assertThat(
+            deployAndGetBlocker(
+                cluster,
+                createKind(Trade.class, BagWithDebt.class)
+                    .withState(Codecs.forType(BagWithDebt.class))))
         .contains("moved state of kind 'bag'", "'gems'", "'debt'");
   }
 
   @SimulationTest
-  void keepsAppendedComponentsThroughARollback(SimulationRun run) {
+  void keepsTheOutermostComponentsWhileItDiscardsNestedOnes(SimulationRun run) {
     SimulatedCluster cluster = startCluster(run, createKind(Trade.class, BagWithGems.class));
     exchangeState(cluster, FULL_BAG);
 
+    cluster.discardNewComponents();
     deploy(cluster, createKind(NarrowTrade.class, Bag.class), 0, 1);
     exchangeState(
         cluster,
@@ -149,19 +155,19 @@ class MixedReleasesTest {
     deploy(cluster, createKind(Trade.class, BagWithGems.class), 0, 1);
 
     assertThat(exchangeState(cluster, null))
-        .isEqualTo(
-            new BagWithGems(2, List.of(new ItemWithLevel("axe", 0), SWORD), Map.of(SWORD, BOW), 9)
-                .toString());
+        .contains("coins=2", "name=axe, level=0", "gems=9")
+        .doesNotContain("level=5", "level=7");
   }
 
   @SimulationTest
-  void keepsAStateThatARolledBackReleaseCannotDecode(SimulationRun run) {
+  void mergesNoKeysEvenIfComponentsMayBeDiscarded(SimulationRun run) {
     run.allowApplicationFailures();
     BagWithGems state = new BagWithGems(1, List.of(), new LinkedHashMap<>(Map.of(SWORD, BOW)), 9);
     state.upgrades().put(new ItemWithLevel("sword", 6), SWORD);
     SimulatedCluster cluster = startCluster(run, createKind(Trade.class, BagWithGems.class));
     exchangeState(cluster, state);
 
+    cluster.discardNewComponents();
     deploy(cluster, createKind(Trade.class, Bag.class), 0, 1, 0, 1);
     assertThat(exchangeState(cluster, null)).contains("Refused", "Bag.upgrades");
     deploy(cluster, createKind(Trade.class, BagWithGems.class), 0, 1);
@@ -170,7 +176,8 @@ class MixedReleasesTest {
   }
 
   @SimulationTest
-  void keepsNullElementsBesideAppendedComponentsThroughARollback(SimulationRun run) {
+  void holdsAStateWithNestedComponentsBesideNullElements(SimulationRun run) {
+    run.allowApplicationFailures();
     BagWithGems state =
         new BagWithGems(1, Arrays.asList(null, SWORD, null, BOW), new LinkedHashMap<>(), 9);
     state.upgrades().put(null, SWORD);
@@ -179,20 +186,25 @@ class MixedReleasesTest {
     exchangeState(cluster, state);
 
     deploy(cluster, createKind(Trade.class, Bag.class), 0, 1);
+    assertThat(exchangeState(cluster, null)).contains("Refused", "state.items[].level");
     deploy(cluster, createKind(Trade.class, BagWithGems.class), 0, 1);
 
     assertThat(exchangeState(cluster, null)).isEqualTo(state.toString());
   }
 
   @SimulationTest
-  void dropsAKeptComponentWhoseIndexALaterReleaseUsesForAnother(SimulationRun run) {
+  void dropsAKeptComponentWhoseIndexALaterReleaseReusesOnlyOnCommand(SimulationRun run) {
+    run.allowApplicationFailures();
     SimulatedCluster cluster = startCluster(run, createKind(Trade.class, BagWithGems.class));
-    exchangeState(cluster, FULL_BAG);
-
+    exchangeState(cluster, new BagWithGems(1, List.of(), Map.of(), 9));
     deploy(cluster, createKind(Trade.class, Bag.class), 0, 1);
+
+    deploy(cluster, createKind(Trade.class, BagWithDebt.class), 0, 1);
+    assertThat(exchangeState(cluster, null)).contains("Refused", "'gems'", "--discard-new");
+    cluster.discardNewComponents();
     deploy(cluster, createKind(Trade.class, BagWithDebt.class), 0, 1);
 
-    assertThat(exchangeState(cluster, null)).contains("coins=1", "name=sword", "debt=0");
+    assertThat(exchangeState(cluster, null)).contains("coins=1", "debt=0");
   }
 
   @SimulationTest

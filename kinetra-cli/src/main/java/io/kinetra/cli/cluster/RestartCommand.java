@@ -70,6 +70,12 @@ final class RestartCommand implements Callable<Integer> {
       description = "Continue after a drain that lost actors. The status is still 3.")
   boolean keepsGoing;
 
+  @Option(
+      names = "--discard-new-components",
+      description =
+          "Let the installed release discard the components of states that it does not know and cannot keep.")
+  boolean discardsNewComponents;
+
   @Mixin ApplicationOptions applicationOptions;
   @Mixin ClusterTarget target;
 
@@ -145,6 +151,8 @@ final class RestartCommand implements Callable<Integer> {
     target.requireConfiguredName(contact);
     List<NodeAddress> members = ClusterClient.listMembers(contact);
     HealthWatch watch = new HealthWatch(client, client.queryNodes(members));
+    NewComponentCheck check = createComponentCheck(client, members);
+    recordDiscard(client);
     List<NodeAddress> addresses =
         nodes.isEmpty()
             ? listRemainingNodes(client)
@@ -154,12 +162,13 @@ final class RestartCommand implements Callable<Integer> {
         for (NodeAddress address : sortUnhealthyFirst(client, watch, addresses)) {
           try (RestartLock lock = new RestartLock(client, address)) {
             restartSupervisedNode(client, lock, address);
-            watchNode(watch, address);
+            watchNode(watch, check, address);
           }
         }
         // A node that was evicted at the start may have returned with the previous release.
         addresses = nodes.isEmpty() ? listRemainingNodes(client) : List.of();
       }
+      check.repeatSearches();
     } catch (IOException e) {
       throw restarted.isEmpty()
           ? e
@@ -220,8 +229,19 @@ final class RestartCommand implements Callable<Integer> {
         .toList();
   }
 
-  private void watchNode(HealthWatch watch, NodeAddress address)
+  private NewComponentCheck createComponentCheck(ClusterClient client, List<NodeAddress> members) {
+    return new NewComponentCheck(client, discardsNewComponents ? List.of() : members);
+  }
+
+  private void recordDiscard(ClusterClient client) throws IOException {
+    if (discardsNewComponents) {
+      NewComponentCheck.recordDiscard(client);
+    }
+  }
+
+  private void watchNode(HealthWatch watch, NewComponentCheck check, NodeAddress address)
       throws IOException, InterruptedException {
+    check.checkNode(address);
     if (!watchPeriod.isZero()) {
       watch.watchNode(
           address,
@@ -263,10 +283,12 @@ final class RestartCommand implements Callable<Integer> {
       }
     }
     HealthWatch watch = new HealthWatch(client, client.queryNodes(client.seeds()));
+    NewComponentCheck check = createComponentCheck(client, client.seeds());
     // Together, because one of them may not make a quorum.
     startNodes(client, cluster, stoppedIndexes);
+    recordDiscard(client);
     for (int index : stoppedIndexes) {
-      watchNode(watch, client.seeds().get(index));
+      watchNode(watch, check, client.seeds().get(index));
     }
     for (NodeAddress address :
         sortUnhealthyFirst(
@@ -282,9 +304,10 @@ final class RestartCommand implements Callable<Integer> {
         cluster.waitForExit(index, process);
         checkAfterDrain(client, watch, cluster, index, previous);
         startNodes(client, cluster, List.of(index));
-        watchNode(watch, address);
+        watchNode(watch, check, address);
       }
     }
+    check.repeatSearches();
   }
 
   /**

@@ -50,7 +50,8 @@ class ReleasedOutputTest {
   private static final Path RECORDINGS = Path.of("../kinetra-replay/src/test/resources/format-2");
 
   /** The exported fields that the release did not have. */
-  private static final Pattern NEW_FIELDS = Pattern.compile(",\"wall_time\":\"[^\"]*\"");
+  private static final Pattern NEW_FIELDS =
+      Pattern.compile(",\"wall_time\":\"[^\"]*\"|,\"(min_)?discard_view_number\":0");
 
   @TempDir Path directory;
 

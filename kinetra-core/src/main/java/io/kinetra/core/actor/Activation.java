@@ -13,8 +13,6 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.SavedState;
-import io.kinetra.core.codec.StateRestorer;
 import io.kinetra.core.random.SeededRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,10 +42,10 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     @Nullable ActivationObserver observer;
     @Nullable HandOver handOver;
     @Nullable StoreClaim claim;
-    @Nullable StateRestorer restorer;
+    StateImport.@Nullable Remainder importRemainder;
 
     /** Passes to the data loop with {@link Output.Stopped}. */
-    @Nullable SavedState savedState;
+    @Nullable StateExport stateExport;
 
     int holdCount;
     int messageHoldCount;
@@ -489,10 +487,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     Actor<M, R> created = Objects.requireNonNull(kind.factory().get(), "the factory returned null");
     actor = created;
     if (start.state != null) {
-      actor = UndecodedActor.restoreOrReplace(this, created, start.state, start.restorer);
-      if (start.restorer != null && (actor != created || start.restorer.isNeededForSave())) {
-        getExtras().restorer = start.restorer;
-      }
+      actor = StateImport.restoreState(this, created, start.state, start.arrival);
     }
     if (start.claim != null) {
       getLocal(StoreClaim.class, StoreClaim::new).encoded = start.claim;
@@ -503,6 +498,11 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
         && (extras == null || extras.claim == null || !extras.claim.isStartDeferred)) {
       emit(new Output.Started());
     }
+  }
+
+  /** Forgets an actor whose state is refused, so that it gets no stop callback. */
+  void discardActor() {
+    actor = null;
   }
 
   void end(
@@ -534,7 +534,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
       // A pending call or a departure still references this activation.
       extras.locals.clear();
       extras.claim = null;
-      extras.restorer = null;
+      extras.importRemainder = null;
       extras.observer = null;
       extras.deferredInputs = null;
     }

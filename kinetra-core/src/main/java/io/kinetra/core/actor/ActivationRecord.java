@@ -1,6 +1,7 @@
 package io.kinetra.core.actor;
 
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.DiscardDecision;
 
 /** The data loop's record of an activation. No value changes once the activation has started. */
 public interface ActivationRecord {
@@ -8,8 +9,8 @@ public interface ActivationRecord {
 
   long getFencingToken();
 
-  /** Returns the encoded schema of the kind's moved state, or no bytes if it is unknown. */
-  default byte[] getMovedSchema() {
-    return new byte[0];
+  /** Returns the operator's decision that applies to this activation's checkpoint. */
+  default DiscardDecision getDiscardDecision() {
+    return DiscardDecision.NONE;
   }
 }

@@ -24,7 +24,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -175,14 +174,8 @@ public final class ApplicationCatalog {
       if (existing == null) {
         addSharedType("the messages of kind '" + kind.name() + "'", kind.messageCodec());
         addSharedType("the replies of kind '" + kind.name() + "'", kind.replyCodec());
-        StateLayout layout = StateLayout.probeKind(kind);
-        if (layout != null) {
-          // Another prefix, such as a higher version, may stand for another type.
-          String prefix = HexFormat.of().formatHex(layout.prefix());
-          schemas.put(
-              describeMovedState(kind) + (prefix.isEmpty() ? "" : " after the bytes " + prefix),
-              layout.schema());
-          stateLayouts.put(kind.name(), layout);
+        if (kind.stateCodec() != null) {
+          addSharedType("the moved state of kind '" + kind.name() + "'", kind.stateCodec());
         }
       }
       if (existing == null && kind.factory() instanceof Application parts) {
@@ -261,7 +254,6 @@ public final class ApplicationCatalog {
 
   private final List<BiConsumer<ActorSystem, DeadLetter>> deadLetterHandlers = new ArrayList<>();
   private final Map<String, Schema> schemas = new TreeMap<>();
-  private final TreeMap<String, StateLayout> stateLayouts = new TreeMap<>();
   private final List<String> versions = new ArrayList<>();
   private final List<Service> services = new ArrayList<>();
   public final FencedStores fencedStores = new FencedStores();
@@ -351,10 +343,18 @@ public final class ApplicationCatalog {
     return contracts;
   }
 
-  /** Returns how {@code kind} restores a moved state, if components can be appended to that. */
-  public @Nullable StateLayout findStateLayout(ActorKind<?, ?> kind) {
-    StateLayout layout = stateLayouts.get(kind.name());
-    return layout != null && layout.isExtensible() ? layout : null;
+  /** Returns the name under which a durable kind shares the type of its state. */
+  public static String describeDurableState(String kindName) {
+    return "the durable state of kind '" + kindName + "'";
+  }
+
+  /** Returns the schemas of the durable kinds' states by the kinds' names. */
+  public Map<String, Schema> listDurableSchemas() {
+    Map<String, Schema> durableSchemas = new TreeMap<>();
+    for (ActorKind<?, ?> kind : getKinds()) {
+      durableSchemas.computeIfAbsent(kind.name(), name -> schemas.get(describeDurableState(name)));
+    }
+    return durableSchemas;
   }
 
   /** Returns the kinds in the order of their names. */
@@ -397,9 +397,5 @@ public final class ApplicationCatalog {
 
   private Binding<?, ?> getBinding(String name) {
     return Objects.requireNonNull(bindings.get(name), name);
-  }
-
-  private static String describeMovedState(ActorKind<?, ?> kind) {
-    return "the moved state of kind '" + kind.name() + "'";
   }
 }

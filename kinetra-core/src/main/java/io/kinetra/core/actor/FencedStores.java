@@ -5,6 +5,7 @@ import io.kinetra.api.FencedStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** All fenced stores of a node as one. Tokens must exceed the highest of each. */
 public final class FencedStores implements FencedStore {
@@ -49,6 +50,13 @@ public final class FencedStores implements FencedStore {
   /** Returns false if the checkpoint store does not implement wake-ups. */
   public boolean hasWakeUps() {
     return !hasCheckpoints() || ((CheckpointHandler) stores.get(0)).hasWakeUps();
+  }
+
+  /** Returns the checkpoint store if it can be searched. */
+  public @Nullable StateScan findStateScan() {
+    return hasCheckpoints() && ((CheckpointHandler) stores.get(0)).store() instanceof StateScan scan
+        ? scan
+        : null;
   }
 
   /** Returns whether the node must report the failures of the checkpoint store. */

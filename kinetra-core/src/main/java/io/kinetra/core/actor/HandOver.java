@@ -3,7 +3,6 @@ package io.kinetra.core.actor;
 import io.kinetra.api.Actor;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.HandOverRequest.Urgency;
-import io.kinetra.core.codec.SavedState;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -196,23 +195,17 @@ public final class HandOver extends Input {
       return;
     }
     Actor<?, ?> actor = Objects.requireNonNull(activation.getActor());
-    Activation.Extras extras = activation.getExtras();
-    SavedState saved;
+    StateExport saved;
     boolean isDurable;
     try {
-      saved =
-          SavedState.saveState(
-              actor::saveState,
-              extras.restorer,
-              extras.claim == null ? null : extras.claim.recordTracker,
-              activation.executor.environment.threads().getCodecSupport());
+      saved = StateExport.saveState(activation, actor);
       isDurable = actor.isStateDurable();
     } catch (Throwable failure) {
       activation.reportFailure(activation.toString(), failure);
       refuseState(activation, "saveState threw " + failure.getClass().getName());
       return;
     }
-    byte[] state = saved.getMergedState() == null ? saved.getState() : saved.getMergedState();
+    byte[] state = saved.getSentState();
     if (state == null) {
       refuseState(activation, OUTCOME_LOSS.equals(loss) ? null : loss); // No state lacks them.
     } else if (request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITHOUT_HOST) {
@@ -225,15 +218,15 @@ public final class HandOver extends Input {
               ? loss
               : "state length=" + state.length + " exceeds " + getMaxStateLength(activation));
     } else {
-      extras.savedState = saved;
-      activation.end(StopReason.MIGRATED, null, saved.getState(), loss);
+      activation.getExtras().stateExport = saved;
+      activation.end(StopReason.MIGRATED, null, saved.getOwnState(), loss);
     }
   }
 
   /** Returns the details of the state in an activation's {@link Output.Stopped}, once. */
-  public static @Nullable SavedState takeSavedState(Activation<?, ?> activation) {
-    SavedState saved = activation.getExtras().savedState;
-    activation.getExtras().savedState = null;
+  public static @Nullable StateExport takeStateExport(Activation<?, ?> activation) {
+    StateExport saved = activation.getExtras().stateExport;
+    activation.getExtras().stateExport = null;
     return saved;
   }
 

@@ -4,7 +4,6 @@ import io.kinetra.api.ActorContext;
 import io.kinetra.api.Owner;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
-import io.kinetra.core.codec.StateRestorer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -88,10 +87,19 @@ public abstract class Input {
     /** The content of the {@link StoreClaim} that has moved with {@code state}. */
     public final byte @Nullable [] claim;
 
-    /** Set if {@code state} may have another release's types. It is not recorded. */
-    public @Nullable StateRestorer restorer;
+    /** Null without {@code state}, and in a recording of 0.3.0 or earlier. */
+    public final @Nullable StateArrival arrival;
 
     public Start(StartReason reason, byte @Nullable [] state, byte @Nullable [] claim) {
+      this(reason, state, claim, null);
+    }
+
+    public Start(
+        StartReason reason,
+        byte @Nullable [] state,
+        byte @Nullable [] claim,
+        @Nullable StateArrival arrival) {
+      this.arrival = arrival;
       size += state == null ? 0 : state.length;
       this.claim = claim;
       this.reason = reason;

@@ -3,11 +3,11 @@ package io.kinetra.core.actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
 import io.kinetra.api.StopReason;
-import io.kinetra.core.codec.RecordTracker;
-import io.kinetra.core.codec.StateRestorer;
+import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.codec.UnknownComponents;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The claims in a store that an actor's state in memory continues. They move with that state. */
@@ -38,11 +38,11 @@ public final class StoreClaim implements ActorLocal {
   /** Why a stop for a drain has lost changes, if it has. */
   public @Nullable String loss;
 
-  /** What a restore has left out of the state in memory, which a move puts back. */
-  public @Nullable UnknownComponents unknownComponents;
-
-  /** Follows the records of the restored state, if that has unknown components. */
-  public @Nullable RecordTracker recordTracker;
+  /**
+   * Receives the schema of a typed state that is about to move, or no bytes for another state. It
+   * returns what a restore has left out of that state, if the move can put it back.
+   */
+  public Function<byte[], @Nullable UnknownComponents> moveListener = schema -> null;
 
   /** Whether the start is complete only at {@link #confirmStart}, and not after its callback. */
   boolean isStartDeferred;
@@ -105,18 +105,11 @@ public final class StoreClaim implements ActorLocal {
     }
   }
 
-  /** Returns the encoded schema with which the actor's state moves, or no bytes if it has none. */
-  public static byte[] getMovedSchema(ActorContext<?, ?> context) {
+  /** See {@link ActivationRecord#getDiscardDecision}. */
+  public static DiscardDecision getDiscardDecision(ActorContext<?, ?> context) {
     return context instanceof Activation<?, ?> activation
-        ? activation.getRecord().getMovedSchema()
-        : new byte[0];
-  }
-
-  /** Returns what follows the records of a moved state that has unknown components, or null. */
-  public static @Nullable RecordTracker findMovedTracker(ActorContext<?, ?> context) {
-    StateRestorer restorer =
-        context instanceof Activation<?, ?> activation ? activation.getExtras().restorer : null;
-    return restorer == null ? null : restorer.findRewritableTracker();
+        ? activation.getRecord().getDiscardDecision()
+        : DiscardDecision.NONE;
   }
 
   /** Throws unless the calling thread may use {@code context}. */

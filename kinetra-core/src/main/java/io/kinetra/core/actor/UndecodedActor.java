@@ -4,13 +4,12 @@ import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
-import io.kinetra.core.codec.StateRestorer;
 import io.kinetra.core.codec.UnsupportedValueException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces an actor whose moved state this release cannot hold. It refuses every message, and its
- * next move passes on the state unchanged.
+ * Replaces an actor whose moved state this release refuses, and whose sender cannot keep it. It
+ * refuses every message, and its next move passes on the state unchanged.
  */
 final class UndecodedActor<M, R> implements Actor<M, R> {
   private final byte[] state;
@@ -21,27 +20,11 @@ final class UndecodedActor<M, R> implements Actor<M, R> {
     this.detail = detail;
   }
 
-  /** Returns {@code actor} with {@code state} restored, or its replacement. */
-  static <M, R> Actor<M, R> restoreOrReplace(
-      Activation<M, R> activation,
-      Actor<M, R> actor,
-      byte[] state,
-      @Nullable StateRestorer restorer) {
-    try {
-      if (restorer == null) {
-        actor.restoreState(state);
-      } else {
-        restorer.restoreState(
-            state,
-            actor::restoreState,
-            activation.executor.environment.threads().getCodecSupport());
-      }
-      return actor;
-    } catch (UnsupportedValueException e) {
-      activation.reportFailure(activation.toString(), e);
-      return new UndecodedActor<>(
-          state, "this release cannot decode the actor's state: " + e.getMessage());
-    }
+  /** Reports {@code refusal}, and returns the actor that holds {@code state}. */
+  static <M, R> Actor<M, R> replaceActor(
+      Activation<M, R> activation, byte[] state, String refusal) {
+    activation.reportFailure(activation.toString(), new UnsupportedValueException(refusal));
+    return new UndecodedActor<>(state, "this release cannot decode the actor's state: " + refusal);
   }
 
   @Override

@@ -4,10 +4,7 @@ import java.util.ServiceLoader;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Receives the calls of all derived codecs on one thread, so it finds the values of a state
- * wherever the actor puts their bytes.
- */
+/** Observes the calls of all derived codecs on one thread. It never changes their results. */
 public abstract class CodecInterceptor {
   /** Null if no driver is on the class path; no thread then has an interceptor. */
   private static final @Nullable CodecSupport SUPPORT =
@@ -15,61 +12,51 @@ public abstract class CodecInterceptor {
           .findFirst()
           .orElse(null);
 
-  CodecInterceptor() {}
+  protected CodecInterceptor() {}
 
   private static @Nullable CodecInterceptor getCurrent() {
     return SUPPORT == null ? null : SUPPORT.getInterceptor();
   }
 
-  /** Encodes {@code value} through this thread's interceptor, if it has one. */
+  /** Encodes {@code value}, and then tells this thread's interceptor. */
   public static void encode(ValueFormats.Provider codec, Object value, WireWriter writer) {
+    int start = writer.getLength();
+    codec.getFormats().getFormat().write(value, writer, 0);
     CodecInterceptor interceptor = getCurrent();
-    if (interceptor == null) {
-      codec.getFormats().getFormat().write(value, writer, 0);
-      return;
+    if (interceptor != null) {
+      interceptor.handleEncoded(codec, writer, start);
     }
-    // An accessor may use a codec too.
-    runWith(
-        SUPPORT,
-        null,
-        () -> {
-          int start = writer.getLength();
-          codec.getFormats().getFormat().write(value, writer, 0);
-          interceptor.handleEncoded(codec, value, writer, start);
-          return value;
-        });
   }
 
-  /** Decodes a value through this thread's interceptor, if it has one. */
+  /** Tells this thread's interceptor, and then decodes a value. */
   public static Object decode(ValueFormats.Provider codec, WireReader reader) {
     CodecInterceptor interceptor = getCurrent();
-    return interceptor == null
-        ? readValue(codec, reader)
-        : runWith(SUPPORT, null, () -> interceptor.decodeValue(codec, reader));
-  }
-
-  static Object readValue(ValueFormats.Provider codec, WireReader reader) {
+    if (interceptor != null) {
+      interceptor.handleDecoding(codec, reader);
+    }
+    if (reader.getRemaining() == 0) {
+      throw new MalformedMessageException("the value has length=0");
+    }
     return codec.getFormats().getFormat().read(reader, 0);
   }
 
-  static <T extends @Nullable Object> T runWith(
-      @Nullable CodecSupport support, @Nullable CodecInterceptor interceptor, Supplier<T> task) {
-    if (support == null) {
+  /** Runs {@code task} with this object as the calling thread's interceptor. */
+  protected final <T extends @Nullable Object> T runObserved(Supplier<T> task) {
+    if (SUPPORT == null) {
       return task.get();
     }
-    CodecInterceptor outer = support.getInterceptor();
-    support.setInterceptor(interceptor);
+    CodecInterceptor outer = SUPPORT.getInterceptor();
+    SUPPORT.setInterceptor(this);
     try {
       return task.get();
     } finally {
-      support.setInterceptor(outer);
+      SUPPORT.setInterceptor(outer);
     }
   }
 
-  /** May replace the encoding of {@code value}, which begins at offset {@code start}. */
-  void handleEncoded(ValueFormats.Provider codec, Object value, WireWriter writer, int start) {}
+  /** Follows the encoding of a value, which begins at offset {@code start} of {@code writer}. */
+  protected abstract void handleEncoded(ValueFormats.Provider codec, WireWriter writer, int start);
 
-  Object decodeValue(ValueFormats.Provider codec, WireReader reader) {
-    return readValue(codec, reader);
-  }
+  /** Precedes the decoding of the next value in {@code reader}, which it must not advance. */
+  protected void handleDecoding(ValueFormats.Provider codec, WireReader reader) {}
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * What a {@link CodecInterceptor} needs from a driver. Codecs are static, so they find it as a
  * service, whose state all drivers of a JVM must share.
  */
-public interface CodecSupport extends IdentityMaps {
+public interface CodecSupport {
   /** Returns the calling thread's interceptor. */
   @Nullable CodecInterceptor getInterceptor();
 

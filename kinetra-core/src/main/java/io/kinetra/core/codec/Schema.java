@@ -1,10 +1,7 @@
 package io.kinetra.core.codec;
 
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -103,63 +100,6 @@ public record Schema(List<Node> nodes) {
 
   Node getRoot() {
     return nodes.get(0);
-  }
-
-  /** Returns {@code indexes} and the indexes of all nodes that can contain one of those nodes. */
-  BitSet findEnclosingNodes(BitSet indexes) {
-    BitSet enclosing = (BitSet) indexes.clone();
-    for (int previousCount = 0; enclosing.cardinality() > previousCount; ) {
-      previousCount = enclosing.cardinality();
-      for (int index = nodes.size() - 1; index >= 0; index--) {
-        if (nodes.get(index).members().stream().anyMatch(m -> enclosing.get(m.nodeIndex()))) {
-          enclosing.set(index);
-        }
-      }
-    }
-    return enclosing;
-  }
-
-  /** Returns the indexes of the nodes that have only one possible location in a value. */
-  BitSet findSingleLocationNodes() {
-    int[] referenceCounts = new int[nodes.size()];
-    referenceCounts[0] = 1;
-    nodes.forEach(node -> node.members().forEach(member -> referenceCounts[member.nodeIndex()]++));
-    BitSet indexes = new BitSet(0);
-    addSingleLocationNodes(0, referenceCounts, indexes);
-    return indexes;
-  }
-
-  private void addSingleLocationNodes(int index, int[] referenceCounts, BitSet indexes) {
-    Node node = nodes.get(index);
-    if (referenceCounts[index] == 1) {
-      indexes.set(index);
-      if (node.kind() != Kind.LIST && node.kind() != Kind.SET && node.kind() != Kind.MAP) {
-        node.members()
-            .forEach(m -> addSingleLocationNodes(m.nodeIndex(), referenceCounts, indexes));
-      }
-    }
-  }
-
-  /** Returns whether two nodes of this schema describe the same encoding. */
-  boolean hasEqualLayout(Node first, @Nullable Node second) {
-    return second != null
-        && (first == second || hasEqualLayout(first, second, new LinkedHashSet<>()));
-  }
-
-  private boolean hasEqualLayout(Node first, Node second, Set<List<Integer>> comparedIndexes) {
-    if (first.kind() != second.kind() || first.members().size() != second.members().size()) {
-      return false;
-    }
-    for (int index = 0; index < first.members().size(); index++) {
-      Member left = first.members().get(index);
-      Member right = second.members().get(index);
-      if (!left.matches(right)
-          || (comparedIndexes.add(List.of(left.nodeIndex(), right.nodeIndex()))
-              && !hasEqualLayout(getNode(left), getNode(right), comparedIndexes))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Returns this schema without enum constants, which may be thousands and never conflict. */

@@ -16,18 +16,15 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaComparison {
   private static final int NO_NODE = -1;
 
-  /** Whether a record of the writer has components that the reader lacks. */
-  boolean hasUnknownComponents;
-
-  /** Whether such a record is within a key, or an element of a list or set. */
-  boolean hasUnknownElementComponents;
-
-  private final Schema writer;
+  final Schema writer;
   final Schema reader;
   private final List<Node> mergedNodes = new ArrayList<>();
   private final Long2IntOpenHashMap mergedIndexes = new Long2IntOpenHashMap();
   private final List<String> conflicts = new ArrayList<>();
   private final List<String> restrictions = new ArrayList<>();
+  private final List<String> nestedPaths = new ArrayList<>();
+  private @Nullable String outermostPath;
+  private volatile byte @Nullable [] encodedMergedSchema;
 
   public SchemaComparison(Schema writer, Schema reader) {
     this.writer = writer;
@@ -45,9 +42,24 @@ public final class SchemaComparison {
     return restrictions;
   }
 
-  /** Returns the reader's schema with the components that only the writer has appended. */
-  Schema getMergedSchema() {
-    return new Schema(mergedNodes);
+  /** Returns the components of the writer's nested records that the reader lacks. */
+  public List<String> getUnknownNestedPaths() {
+    return nestedPaths;
+  }
+
+  /** Returns any component of the writer that the reader lacks, or null. */
+  public @Nullable String findUnknownPath() {
+    return nestedPaths.isEmpty() ? outermostPath : nestedPaths.get(0);
+  }
+
+  /** Returns the reader's schema with what the writer has appended to the outermost record. */
+  byte[] getEncodedMergedSchema() {
+    byte[] encoded = encodedMergedSchema;
+    if (encoded == null) {
+      encoded = new Schema(mergedNodes).toBytes();
+      encodedMergedSchema = encoded;
+    }
+    return encoded;
   }
 
   /** Returns why values of {@code written} cannot be read as {@code read}, ignoring their parts. */
@@ -74,10 +86,10 @@ public final class SchemaComparison {
   }
 
   /** Merges two nodes, of which either may be {@link #NO_NODE}, and returns the result's index. */
-  private int mergeNodes(int writtenIndex, int readIndex, String path, boolean isElement) {
+  private int mergeNodes(int writtenIndex, int readIndex, String path, boolean isNested) {
     long pair =
         (long) writtenIndex << Integer.SIZE
-            | Integer.toUnsignedLong(2 * readIndex + (isElement ? 1 : 0));
+            | Integer.toUnsignedLong(2 * readIndex + (isNested ? 1 : 0));
     int index = mergedIndexes.getOrDefault(pair, NO_NODE);
     if (index != NO_NODE) {
       return index;
@@ -92,7 +104,7 @@ public final class SchemaComparison {
       Node written = writer.nodes().get(writtenIndex);
       String conflict = findConflict(written, read, path);
       if (conflict == null) {
-        mergeMembers(written, read, members, path, isElement);
+        mergeMembers(written, read, members, path, isNested);
         return index;
       }
       conflicts.add(conflict);
@@ -104,7 +116,7 @@ public final class SchemaComparison {
   }
 
   private void mergeMembers(
-      Node written, Node read, List<Member> members, String path, boolean isElement) {
+      Node written, Node read, List<Member> members, String path, boolean isNested) {
     Set<Member> unknownMembers = new ObjectLinkedOpenHashSet<>(written.members());
     Int2ObjectOpenHashMap<Member> alternativesByTag = new Int2ObjectOpenHashMap<>(0);
     if (read.kind() == Kind.CHOICE) {
@@ -123,7 +135,7 @@ public final class SchemaComparison {
                   counterpart == null ? NO_NODE : counterpart.nodeIndex(),
                   member.nodeIndex(),
                   extendPath(path, member),
-                  isElement || !hasIdentity(read, position))));
+                  true)));
     }
     if (written.kind().compareTo(read.kind()) > 0) {
       restrictions.add(path + " may not fit in " + describe(read));
@@ -133,11 +145,12 @@ public final class SchemaComparison {
         restrictions.add(path + " may be " + member.name() + ", which the reader does not have");
         continue;
       }
-      members.add(copyMember(member, true));
-      hasUnknownComponents = true;
-      hasUnknownElementComponents |= isElement;
-      if (isElement) {
+      if (isNested) {
+        nestedPaths.add(extendPath(path, member));
         restrictions.add(extendPath(path, member) + " cannot be kept by the reader's rewrite");
+      } else {
+        members.add(copyMember(member, true));
+        outermostPath = outermostPath == null ? extendPath(path, member) : outermostPath;
       }
     }
   }
@@ -145,17 +158,7 @@ public final class SchemaComparison {
   private Member copyMember(Member member, boolean isWriters) {
     int index = member.nodeIndex();
     return member.withNodeIndex(
-        mergeNodes(isWriters ? index : NO_NODE, isWriters ? NO_NODE : index, "", false));
-  }
-
-  /**
-   * Returns whether the member at {@code position} can be found again after the value has changed.
-   * A map's value has its key for that, but a key or an element of a list or set has nothing.
-   */
-  static boolean hasIdentity(Node node, int position) {
-    return node.kind() != Kind.LIST
-        && node.kind() != Kind.SET
-        && (node.kind() != Kind.MAP || position == 1);
+        mergeNodes(isWriters ? index : NO_NODE, isWriters ? NO_NODE : index, "", true));
   }
 
   static String extendPath(String path, Member member) {

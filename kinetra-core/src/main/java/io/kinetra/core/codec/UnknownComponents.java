@@ -1,105 +1,91 @@
 package io.kinetra.core.codec;
 
-import java.util.BitSet;
-import java.util.Map;
+import io.kinetra.core.codec.Schema.Kind;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The record components of a stored value that a later release appended. {@link #extract} verifies
- * that this release can read the value, and {@link #insertInto} puts them back into a rewrite. The
- * unknown components of a record end when a rewrite has no record at its location. A {@link
- * RecordTracker} moves them with their records.
+ * The components of a value that a later release appended and set to other than zero, null or
+ * empty. Only those of the outermost record can be kept, because that record is the actor's
+ * identity. No rewrite shows whether a nested record was updated or replaced; see
+ * journal/typed-state.md.
  */
 public final class UnknownComponents {
-  final Schema storedSchema;
-  final Schema ownSchema;
-  final boolean tracksElements;
-  final Map<String, byte[]> tails;
-
-  /** See {@link ValueCopier#nodesWithTails}. */
-  final BitSet nodesWithTails;
-
-  private final @Nullable String rewriteConflict;
-
-  private UnknownComponents(
-      Schema storedSchema,
-      Schema ownSchema,
-      boolean tracksElements,
-      Map<String, byte[]> tails,
-      BitSet nodesWithTails,
-      @Nullable String rewriteConflict) {
-    this.storedSchema = storedSchema;
-    this.ownSchema = ownSchema;
-    this.tracksElements = tracksElements;
-    this.tails = tails;
-    this.nodesWithTails = nodesWithTails;
-    this.rewriteConflict = rewriteConflict;
-  }
-
-  UnknownComponents withTails(Map<String, byte[]> newTails, @Nullable String conflict) {
-    return new UnknownComponents(
-        storedSchema, ownSchema, tracksElements, newTails, nodesWithTails, conflict);
-  }
+  private final SchemaComparison comparison;
+  private final byte[] outermostBytes;
+  private final @Nullable String outermostPath;
+  private final @Nullable String nestedPath;
 
   /**
-   * Reads {@code value}, which {@code storedSchema} describes.
+   * Scans the next value in {@code source}, without advancing it.
    *
-   * @throws IncompatibleSchemaException if {@code ownSchema} would misread or reject it
+   * @throws IncompatibleSchemaException if the reader of {@code comparison} would misread or reject
+   *     that value
    */
-  public static UnknownComponents extract(byte[] value, Schema storedSchema, Schema ownSchema) {
-    return extract(
-        value, new ValueCopier(storedSchema, ownSchema, !storedSchema.equals(ownSchema)));
+  public UnknownComponents(WireReader source, SchemaComparison comparison) {
+    ValueScanner scanner =
+        new ValueScanner(
+            comparison.writer,
+            comparison.reader,
+            new WireReader().wrap(source.getBuffer(), source.getPosition(), source.getRemaining()));
+    this.comparison = comparison;
+    outermostBytes = scanner.outermostBytes;
+    outermostPath = scanner.outermostPath;
+    nestedPath = scanner.nestedPath;
   }
 
-  /** Leaves out the components within keys, lists and sets, which have a cost for each element. */
-  static UnknownComponents extractOutsideElements(
-      byte[] value, Schema storedSchema, Schema ownSchema) {
-    ValueCopier copier = new ValueCopier(storedSchema, ownSchema, false);
-    copier.dropsElementTails = true;
-    return extract(value, copier);
+  /** Returns the text of a refusal because of the component at {@code path}. */
+  public static String describeLoss(String path) {
+    return "this release would lose "
+        + path
+        + "; `kinetra cluster restart --discard-new-components` allows that";
   }
 
-  private static UnknownComponents extract(byte[] value, ValueCopier copier) {
-    byte[] unused = copier.copy(new WireReader().wrap(value));
-    return new UnknownComponents(
-        copier.storedSchema,
-        copier.ownSchema,
-        copier.tracksElements,
-        copier.removedTails,
-        copier.nodesWithTails,
-        copier.rewriteConflict);
+  /** Returns whether {@code bytes} are exactly one value of {@code schema}. */
+  public static boolean isSingleValue(byte[] bytes, Schema schema) {
+    try {
+      WireReader reader = new WireReader().wrap(bytes);
+      ValueSkipper.skipValue(schema, schema.getRoot(), reader);
+      return reader.getRemaining() == 0;
+    } catch (MalformedMessageException e) {
+      return false;
+    }
   }
 
-  /** Returns {@code value} without the components that {@code schema} lacks. */
-  public static byte[] removeFrom(byte[] value, Schema schema) {
-    return new ValueCopier(schema, schema, false).copy(new WireReader().wrap(value));
+  /** Returns {@code value} without the components of its outermost record that it lacks. */
+  public static byte[] removeOutermost(byte[] value, Schema schema) {
+    if (schema.getRoot().kind() != Kind.RECORD) {
+      return value;
+    }
+    int count =
+        new ValueScanner(schema, schema, new WireReader().wrap(value)).outermostBytes.length;
+    return setRecordLength(Arrays.copyOf(value, value.length - count));
   }
 
-  public boolean isEmpty() {
-    return tails.isEmpty();
+  /** Returns the path of a component that {@link #appendTo} keeps, or null if there is none. */
+  public @Nullable String getOutermostPath() {
+    return outermostPath;
   }
 
-  /** Removes the components at the locations where {@code later} has none. */
-  public void retainLocations(UnknownComponents later) {
-    tails.keySet().retainAll(later.tails.keySet());
+  /** Returns the path of a component that every rewrite loses, or null if there is none. */
+  public @Nullable String getNestedPath() {
+    return nestedPath;
   }
 
-  /** Returns why a rewrite may lose components, or null. */
-  public @Nullable String getRewriteConflict() {
-    return rewriteConflict;
+  /** Returns the encoded schema of the results of {@link #appendTo}. */
+  public byte[] getMergedSchema() {
+    return comparison.getEncodedMergedSchema();
   }
 
-  /** Returns the schema of the results of {@link #insertInto}. */
-  public Schema createMergedSchema() {
-    return new SchemaComparison(storedSchema, ownSchema).getMergedSchema();
+  /** Returns {@code record}, which the reader's type encoded, with the outermost components. */
+  public byte[] appendTo(byte[] record) {
+    byte[] merged = Arrays.copyOf(record, record.length + outermostBytes.length);
+    System.arraycopy(outermostBytes, 0, merged, record.length, outermostBytes.length);
+    return setRecordLength(merged);
   }
 
-  /** Returns {@code value}, which this release encoded, with the unknown components. */
-  public byte[] insertInto(byte[] value) {
-    ValueCopier copier = new ValueCopier(ownSchema, ownSchema, tracksElements);
-    copier.pendingTails.putAll(tails);
-    byte[] result = copier.copy(new WireReader().wrap(value));
-    tails.keySet().removeAll(copier.pendingTails.keySet());
-    return result;
+  private static byte[] setRecordLength(byte[] record) {
+    WireWriter.INT.set(record, 0, record.length - Integer.BYTES);
+    return record;
   }
 }

@@ -4,7 +4,7 @@ package io.kinetra.core.codec;
 public final class UnsupportedValueException extends MalformedMessageException {
   private static final long serialVersionUID = 1;
 
-  UnsupportedValueException(String message) {
+  public UnsupportedValueException(String message) {
     super(message);
   }
 }

@@ -13,6 +13,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,10 +22,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Derives the {@link ValueFormat} and the {@link Schema} of a declared type. No class name is ever
- * read from the wire.
+ * Derives the {@link ValueFormat} and the {@link Schema} of a declared type. No value contains a
+ * class name.
  */
 public final class ValueFormats {
   /** Implemented by a derived codec. */
@@ -53,6 +55,12 @@ public final class ValueFormats {
   private final List<ValueFormat> formats = new ArrayList<>();
 
   private final List<Node> nodes = new ArrayList<>();
+  private final String className;
+
+  private record CachedComparison(byte[] writerSchema, SchemaComparison comparison) {}
+
+  /** Most actors of a deploy compare the same two schemas, on any thread, and share the result. */
+  private volatile @Nullable CachedComparison lastComparison;
 
   /**
    * Derives the format of {@code type}.
@@ -67,6 +75,7 @@ public final class ValueFormats {
       Function<RecordComponent, String> formerNames) {
     scalars = Stream.concat(ScalarFormat.BUILT_IN.stream(), extraScalars.stream()).toList();
     this.formerNames = formerNames;
+    className = type.getName();
     try {
       addType(type, type.getName());
     } catch (ReflectiveOperationException e) {
@@ -80,6 +89,22 @@ public final class ValueFormats {
 
   public Schema getSchema() {
     return new Schema(nodes);
+  }
+
+  public String getClassName() {
+    return className;
+  }
+
+  /** Compares the encoded {@code writerSchema} with this type as the reader. */
+  public SchemaComparison compareWithWriter(byte[] writerSchema) {
+    CachedComparison cached = lastComparison;
+    if (cached == null || !Arrays.equals(cached.writerSchema(), writerSchema)) {
+      cached =
+          new CachedComparison(
+              writerSchema, new SchemaComparison(Schema.fromBytes(writerSchema), getSchema()));
+      lastComparison = cached;
+    }
+    return cached.comparison();
   }
 
   /** Returns the index of {@code type}, which {@code location} declares. */

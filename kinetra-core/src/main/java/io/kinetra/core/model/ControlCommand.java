@@ -57,6 +57,12 @@ public sealed interface ControlCommand {
   /** Asks for a view in which {@code version} is active; every member must support it. */
   record RaiseWireVersion(int version) implements ControlCommand {}
 
+  /**
+   * Records that a release may discard the components that it cannot keep from the states of the
+   * present members and of all earlier ones. It needs wire version 6.
+   */
+  record DiscardNewComponents() implements ControlCommand {}
+
   /** From the driver: the first {@code count} hints of this process, or a later one, are synced. */
   record ConfirmHints(long count) implements ControlCommand {}
 

@@ -11,12 +11,15 @@ public final class SnapshotAssembler {
   private final ViewRef ref;
   private final int wireVersion;
   private final long storeId;
+  private final int discardViewNumber;
   private final SlotTable slots;
   private final @Nullable MemberProfile[] profilesBySlot;
   private List<MemberProfile> dictionary = List.of();
   private int nextSlot;
 
-  public SnapshotAssembler(ViewRef ref, int slotCount, int wireVersion, long storeId) {
+  public SnapshotAssembler(
+      ViewRef ref, int slotCount, int wireVersion, long storeId, int discardViewNumber) {
+    this.discardViewNumber = discardViewNumber;
     this.storeId = storeId;
     this.wireVersion = wireVersion;
     this.ref = ref;
@@ -54,6 +57,7 @@ public final class SnapshotAssembler {
   }
 
   public View build() {
-    return new View(ref, slots, new ProfileColumn(profilesBySlot), wireVersion, storeId);
+    return new View(
+        ref, slots, new ProfileColumn(profilesBySlot), wireVersion, storeId, discardViewNumber);
   }
 }

@@ -36,6 +36,7 @@ public final class View {
   final ProfileColumn profiles;
   private final int wireVersion;
   private final long storeId;
+  private final int discardViewNumber;
   private final boolean isAwaitingFloor;
 
   /** Open addressing from an address to its slot plus one; vacant slots are included. */
@@ -62,10 +63,18 @@ public final class View {
         SlotTable.of(slotCount, members),
         ProfileColumn.of(slotCount, members),
         WireVersions.OLDEST,
-        StoreIds.UNIDENTIFIED);
+        StoreIds.UNIDENTIFIED,
+        0);
   }
 
-  View(ViewRef ref, SlotTable slots, ProfileColumn profiles, int wireVersion, long storeId) {
+  View(
+      ViewRef ref,
+      SlotTable slots,
+      ProfileColumn profiles,
+      int wireVersion,
+      long storeId,
+      int discardViewNumber) {
+    this.discardViewNumber = discardViewNumber;
     this.wireVersion = wireVersion;
     this.profiles = profiles;
     this.ref = ref;
@@ -140,6 +149,11 @@ public final class View {
   /** Returns the id of the store that all members must use, or a value of {@link StoreIds}. */
   public long getStoreId() {
     return storeId;
+  }
+
+  /** Returns the latest view that recorded a {@link ControlCommand.DiscardNewComponents}, or 0. */
+  public int getDiscardViewNumber() {
+    return discardViewNumber;
   }
 
   /** Returns whether a member's store may hold tokens above this view's. */
@@ -273,7 +287,7 @@ public final class View {
   public View withoutMember(int slot) {
     SlotTable copy = new SlotTable(slots, slots.size());
     copy.vacate(slot, getNumber(), /* hasLeft= */ false);
-    return new View(ref, copy, profiles, wireVersion, storeId);
+    return new View(ref, copy, profiles, wireVersion, storeId, discardViewNumber);
   }
 
   /** Encodes up to {@code maxCount} slots from {@code firstSlot} for {@link SnapshotAssembler}. */

@@ -3,6 +3,7 @@ package io.kinetra.core.model;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * @param startingSlots admitted members that begin without shards
  * @param promotedSlots starting members that advance by one shard step
  * @param storeId the successor's {@link View#getStoreId}, or 0 for its parent's
+ * @param discardViewNumber the successor's {@link View#getDiscardViewNumber}, or 0 for its parent's
  */
 public record ViewDelta(
     int number,
@@ -34,7 +36,8 @@ public record ViewDelta(
     int wireVersion,
     IntList startingSlots,
     IntList promotedSlots,
-    long storeId) {
+    long storeId,
+    int discardViewNumber) {
   /** Set in the encoded wire version if {@code storeId} follows it. */
   private static final int STORE_ID_FLAG = 0x80;
 
@@ -96,7 +99,8 @@ public record ViewDelta(
         flaggedVersion % STORE_ID_FLAG,
         flaggedCount < SLOW_START_FLAG ? new IntArrayList() : SlotLists.read(reader),
         flaggedCount < SLOW_START_FLAG ? new IntArrayList() : SlotLists.read(reader),
-        storeId);
+        storeId,
+        flaggedVersion % STORE_ID_FLAG < WireVersions.V6 ? 0 : ViewRef.readNumber(reader));
   }
 
   public WireWriter write(WireWriter writer) {
@@ -113,6 +117,9 @@ public record ViewDelta(
     if (hasSlowStart) {
       SlotLists.write(startingSlots, writer);
       SlotLists.write(promotedSlots, writer);
+    }
+    if (wireVersion >= WireVersions.V6) {
+      writer.writeVarLong(discardViewNumber);
     }
     return writer;
   }
@@ -142,7 +149,8 @@ public record ViewDelta(
         wireVersion,
         startingSlots,
         promotedSlots,
-        storeId);
+        storeId,
+        discardViewNumber == number ? newNumber : discardViewNumber);
   }
 
   /**
@@ -207,7 +215,8 @@ public record ViewDelta(
             slots,
             parent.profiles.admit(slotCount, admissions, profiles),
             wireVersion,
-            storeId == 0 ? parent.getStoreId() : storeId);
+            storeId == 0 ? parent.getStoreId() : storeId,
+            Math.max(discardViewNumber, parent.getDiscardViewNumber()));
     require(view.getMemberCount() > 0, "memberCount", view.getMemberCount());
     return view;
   }

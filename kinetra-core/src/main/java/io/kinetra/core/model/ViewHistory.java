@@ -35,7 +35,8 @@ public final class ViewHistory {
       byte[] slots,
       ProfileColumn profiles,
       int wireVersion,
-      long storeId) {}
+      long storeId,
+      int discardViewNumber) {}
 
   /** Newest first. */
   private final ArrayDeque<Step> steps = new ArrayDeque<>();
@@ -102,7 +103,8 @@ public final class ViewHistory {
             parent.slots.encodeDifferingSlots(next.view().slots),
             parent.profiles,
             parent.getWireVersion(),
-            parent.getStoreId());
+            parent.getStoreId(),
+            parent.getDiscardViewNumber());
     steps.addFirst(new Step(parent.getRef(), delta.encode(), undoLog));
     byteCount += steps.getFirst().countBytes();
     current = next;
@@ -164,7 +166,9 @@ public final class ViewHistory {
         (isInRange ? slots : discarded).readSlot(isInRange ? slot : 0, reader);
       }
     }
-    View view = new View(ref, slots, log.profiles(), log.wireVersion(), log.storeId());
+    View view =
+        new View(
+            ref, slots, log.profiles(), log.wireVersion(), log.storeId(), log.discardViewNumber());
     return new FencedView(view, log.fenceNanos());
   }
 

@@ -8,6 +8,7 @@ import static io.kinetra.core.wire.Encoded.Form.SLOT;
 import static io.kinetra.core.wire.Encoded.Form.TIME;
 import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
@@ -144,6 +145,7 @@ public final class JoinMessages {
       boolean hasFence,
       @Encoded(SIGNED) long fenceRemainingNanos,
       byte[] slots,
-      byte[] earlierSteps)
+      byte[] earlierSteps,
+      @Since(WireVersions.V6) @Encoded(VIEW_NUMBER) int discardViewNumber)
       implements ControlMessage {}
 }

@@ -3,11 +3,17 @@ package io.kinetra.core.wire;
 import static io.kinetra.core.wire.Encoded.Form.BYTE;
 import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
 
+import io.kinetra.core.codec.WireVersions;
+
 /**
  * Asks the leader for a view whose number exceeds {@code floorViewNumber}, and whose active wire
- * version is at least {@code wireVersion}. It also proposes {@code storeId}, unless that is 0. A
+ * version is at least {@code wireVersion}. It also proposes {@code storeId}, unless that is 0, and
+ * a view from {@code minDiscardViewNumber} on that records the decision to discard components. A
  * member repeats it until its view satisfies it.
  */
 public record ViewRequest(
-    @Encoded(VIEW_NUMBER) int floorViewNumber, @Encoded(BYTE) int wireVersion, long storeId)
+    @Encoded(VIEW_NUMBER) int floorViewNumber,
+    @Encoded(BYTE) int wireVersion,
+    long storeId,
+    @Since(WireVersions.V6) @Encoded(VIEW_NUMBER) int minDiscardViewNumber)
     implements ControlMessage {}

@@ -82,7 +82,7 @@ class ShardTableTest {
             .mapToObj(slot -> new Admission(slot, NodeAddress.ofIpv4(0, slot + 1), slot, 1, 1, 1))
             .toList();
     View view =
-        new ViewDelta(1, none, none, none, admissions, profiles, 9, IntList.of(3), none, 0)
+        new ViewDelta(1, none, none, none, admissions, profiles, 9, IntList.of(3), none, 0, 0)
             .applyTo(View.EMPTY);
 
     for (int expectedCount : new int[] {0, 1_024, 2_048}) {
@@ -100,6 +100,7 @@ class ShardTableTest {
                   9,
                   none,
                   IntList.of(3),
+                  0,
                   0)
               .applyTo(view);
     }

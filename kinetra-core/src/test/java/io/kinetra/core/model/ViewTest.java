@@ -73,7 +73,8 @@ class ViewTest {
         IntArrayList.toList(
             IntStream.range(0, view.getSlotCount())
                 .filter(slot -> view.isStarting(slot) && random.nextInt(2) == 0)),
-        random.nextInt(6));
+        random.nextInt(6),
+        0);
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -97,7 +98,8 @@ class ViewTest {
               expected.getRef(),
               expected.getSlotCount(),
               expected.getWireVersion(),
-              expected.getStoreId());
+              expected.getStoreId(),
+              expected.getDiscardViewNumber());
       while (!assembler.isComplete()) {
         assembler.append(actual.view().encodeSlots(assembler.getNextSlot(), 16));
       }
@@ -129,7 +131,8 @@ class ViewTest {
             4,
             IntList.of(1),
             IntList.of(),
-            300);
+            300,
+            0);
     byte[] expected =
         HexFormat.of()
             .parseHex("0200010100" + "84ac02" + "01" + "0100" + "0700000000" + "808001" + "010100");
@@ -190,6 +193,7 @@ class ViewTest {
               WireVersions.OLDEST,
               IntList.of(),
               IntList.of(),
+              0,
               0);
       history.append(delta, new FencedView(delta.applyTo(history.getView()), 0));
     }
@@ -211,6 +215,7 @@ class ViewTest {
             WireVersions.OLDEST,
             IntList.of(),
             IntList.of(),
+            0,
             0);
     View view =
         ViewDelta.read(new WireReader().wrap(delta.encode()))
@@ -284,6 +289,7 @@ class ViewTest {
         wireVersion,
         IntList.of(),
         IntList.of(),
+        0,
         0);
   }
 

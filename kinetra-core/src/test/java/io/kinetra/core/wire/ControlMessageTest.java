@@ -42,6 +42,7 @@ class ControlMessageTest {
           2,
           IntList.of(),
           IntList.of(),
+          0,
           0);
   private static final RecoveryMessages.PeerInfo PEER =
       new RecoveryMessages.PeerInfo("c", 1, 2, 3, 2, 2);
@@ -136,7 +137,7 @@ class ControlMessageTest {
         new Golden(new JoinMessages.SnapshotRequest(VIEW, 1), "50 VIEW 01"),
         new Golden(
             new JoinMessages.SnapshotPage(
-                VIEW, 2, 9, 3, 1, true, -4, new byte[] {0x55}, new byte[] {0x66}),
+                VIEW, 2, 9, 3, 1, true, -4, new byte[] {0x55}, new byte[] {0x66}, 0),
             "51 VIEW 02090301010701550166"),
         new Golden(
             new RecoveryMessages.DiscoveryRequest(PEER),
@@ -159,7 +160,7 @@ class ControlMessageTest {
             new ContractMessages.ContractPage(
                 1, 3, 2, List.of(new Contract("c", true, new byte[] {0x55}))),
             "65 0100000000000000 030201 0163 01 0155"),
-        new Golden(new ViewRequest(9, 2, 3), "56 090203"));
+        new Golden(new ViewRequest(9, 2, 3, 0), "56 090203"));
   }
 
   private static byte[] encode(ControlMessage message) {

@@ -1,6 +1,5 @@
 package io.kinetra.node.loop;
 
-import io.kinetra.config.JvmCodecSupport;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.actor.ActorExecutor;
@@ -8,7 +7,6 @@ import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.CodecSupport;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.data.hosting.ExecutorDriver;
@@ -165,11 +163,6 @@ final class ActorThreads implements ExecutorDriver {
 
   static long getCheckIntervalNanos(Config config) {
     return config.get(LoopConfig.BLOCKED_LOOP_THRESHOLD) / LoopWatchdog.CHECKS_PER_THRESHOLD;
-  }
-
-  @Override
-  public CodecSupport getCodecSupport() {
-    return JvmCodecSupport.INSTANCE;
   }
 
   @Override

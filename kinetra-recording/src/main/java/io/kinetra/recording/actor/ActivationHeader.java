@@ -1,5 +1,6 @@
 package io.kinetra.recording.actor;
 
+import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 
@@ -20,7 +21,8 @@ public record ActivationHeader(
     long inputCount,
     long recordCount,
     long nowNanos,
-    long wallOffsetNanos) {
+    long wallOffsetNanos,
+    DiscardDecision discardDecision) {
   void write(WireWriter writer) {
     writer.writeString(kindName).writeString(name).writeVarLong(fencingToken).writeLong(clusterId);
     writer
@@ -28,6 +30,9 @@ public record ActivationHeader(
         .writeVarLong(recordCount)
         .writeSignedVarLong(nowNanos)
         .writeSignedVarLong(wallOffsetNanos);
+    if (discardDecision.isPresent()) {
+      discardDecision.write(writer);
+    }
   }
 
   public static ActivationHeader read(WireReader reader) {
@@ -39,6 +44,7 @@ public record ActivationHeader(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readSignedVarLong(),
-        reader.readSignedVarLong());
+        reader.readSignedVarLong(),
+        reader.getRemaining() == 0 ? DiscardDecision.NONE : DiscardDecision.read(reader));
   }
 }

@@ -153,7 +153,8 @@ public final class ActivationRecorder implements ActivationObserver {
               inputCount,
               recordCount,
               lastNanos,
-              wallOffsetNanos)
+              wallOffsetNanos,
+              activation.getRecord().getDiscardDecision())
           .write(stripe.beginRecord(RecordType.HEADER, id));
       stripe.endRecord();
     }

@@ -9,6 +9,7 @@ import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.StateArrival;
 import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.MalformedMessageException;
@@ -83,10 +84,14 @@ public record RecordedInput(
       case TELL, ASK -> new Input.Message(body.readRawBytes(body.getRemaining()), type == Type.ASK);
       case START -> {
         random.setState(body.readLong());
+        StartReason reason = StartReason.valueOf(body.readString());
+        byte[] state = body.readBoolean() ? body.readBytes() : null;
+        byte[] claim = body.getRemaining() == 0 ? new byte[0] : body.readBytes();
         yield new Input.Start(
-            StartReason.valueOf(body.readString()),
-            body.readBoolean() ? body.readBytes() : null,
-            body.getRemaining() == 0 ? null : body.readBytes());
+            reason,
+            state,
+            claim.length == 0 ? null : claim,
+            body.getRemaining() == 0 ? null : StateArrival.read(body));
       }
       case SUSPEND -> new Input.Suspend();
       case RESUME -> new Input.Resume();
@@ -184,8 +189,11 @@ public record RecordedInput(
       if (start.state != null) {
         writer.writeBytes(start.state);
       }
-      if (start.claim != null) {
-        writer.writeBytes(start.claim);
+      if (start.claim != null || start.arrival != null) {
+        writer.writeBytes(start.claim == null ? new byte[0] : start.claim);
+      }
+      if (start.arrival != null) {
+        start.arrival.write(writer);
       }
     } else if (input instanceof Input.Stop stop) {
       writeOwner(writer.writeString(stop.reason.name()), stop.winner);

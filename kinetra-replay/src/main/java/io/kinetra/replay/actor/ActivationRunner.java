@@ -18,6 +18,7 @@ import io.kinetra.core.actor.ThreadSupport;
 import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
 import io.kinetra.core.data.DataConfig;
@@ -95,9 +96,20 @@ final class ActivationRunner
         };
     // A kind without parallel execution asks this port whether each tell is accepted.
     ActorKind<M, R> replayed =
-        ActorKind.of(kind.name(), kind.messageCodec(), kind.replyCodec(), factory);
-    return new Activation<>(
-        kind.isActivatedOnDemand() ? replayed.withActivationOnDemand() : replayed, this, executor);
+        new ActorKind<>(
+            kind.name(),
+            kind.messageCodec(),
+            kind.replyCodec(),
+            factory,
+            kind.isActivatedOnDemand(),
+            false,
+            kind.stateCodec());
+    return new Activation<>(replayed, this, executor);
+  }
+
+  @Override
+  public DiscardDecision getDiscardDecision() {
+    return header.discardDecision();
   }
 
   Activation<?, ?> getActivation() {

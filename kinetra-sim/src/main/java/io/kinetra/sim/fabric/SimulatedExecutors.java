@@ -1,12 +1,10 @@
 package io.kinetra.sim.fabric;
 
-import io.kinetra.config.JvmCodecSupport;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.actor.ActorExecutor;
 import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.Turn;
-import io.kinetra.core.codec.CodecSupport;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.data.hosting.ExecutorDriver;
@@ -84,11 +82,6 @@ final class SimulatedExecutors implements ExecutorDriver {
       long remainingNanos = endNanosByTurn.getOrDefault(turn, 0L) - node.getNowNanos();
       scheduleFinish(turn, (long) (remainingNanos * ratio));
     }
-  }
-
-  @Override
-  public CodecSupport getCodecSupport() {
-    return JvmCodecSupport.INSTANCE;
   }
 
   @Override

@@ -93,7 +93,8 @@ final class AdmissionService {
               hasFence,
               hasFence ? snapshot.fenceNanos() - nowNanos : 0,
               slots,
-              isLast ? history.encodeStepsBefore(request.view().number()) : new byte[0]));
+              isLast ? history.encodeStepsBefore(request.view().number()) : new byte[0],
+              snapshot.view().getDiscardViewNumber()));
     }
   }
 

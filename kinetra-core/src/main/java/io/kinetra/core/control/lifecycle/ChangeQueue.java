@@ -1,5 +1,6 @@
 package io.kinetra.core.control.lifecycle;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.recovery.ContractExchange;
 import io.kinetra.core.model.MemberProfile;
@@ -63,6 +64,7 @@ final class ChangeQueue {
   private long nextFloorNanos;
   private int wireVersion;
   private long storeId;
+  private boolean isDiscardRequested;
 
   ChangeQueue(View view, int selfSlot) {
     this.view = view;
@@ -95,6 +97,7 @@ final class ChangeQueue {
     floorViewNumber = 0;
     wireVersion = 0;
     storeId = 0;
+    isDiscardRequested = false;
     drainingSlots.clear();
     leavingSlots.clear();
     promotedSlots.clear();
@@ -184,11 +187,21 @@ final class ChangeQueue {
       noteChange(nowNanos, true);
       wireVersion = request.wireVersion();
     }
+    if (!isDiscardRequested
+        && request.minDiscardViewNumber() > view.getDiscardViewNumber()
+        && view.getWireVersion() >= WireVersions.V6) {
+      noteChange(nowNanos, true);
+      isDiscardRequested = true;
+    }
   }
 
   /** Returns whether {@code delta}, a result of {@link #createDelta}, grants any request. */
   boolean isRequested(ViewDelta delta) {
-    return delta.countChanges() > 0 || floorViewNumber != 0 || wireVersion != 0 || storeId != 0;
+    return delta.countChanges() > 0
+        || floorViewNumber != 0
+        || wireVersion != 0
+        || storeId != 0
+        || isDiscardRequested;
   }
 
   /** Returns when the batch is complete, or {@code NEVER} if it is empty. */
@@ -231,7 +244,8 @@ final class ChangeQueue {
         getNextWireVersion(),
         new IntArrayList(startingSlots),
         new IntArrayList(promotedSlots),
-        storeId);
+        storeId,
+        isDiscardRequested ? floorNumber + 1 : 0);
   }
 
   private int getNextWireVersion() {

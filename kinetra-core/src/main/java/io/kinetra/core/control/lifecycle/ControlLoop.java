@@ -112,6 +112,8 @@ public final class ControlLoop implements Loop {
       requester.raiseFloor(nowNanos, ViewNumbers.toViewFloor(raise.tokenFloor()));
     } else if (command instanceof ControlCommand.RaiseWireVersion raise) {
       requester.raiseWireVersion(nowNanos, raise.version());
+    } else if (command instanceof ControlCommand.DiscardNewComponents && session != null) {
+      requester.requestDiscard(nowNanos, session.getView().getNumber());
     } else if (session != null) {
       handleMemberCommand(nowNanos, command, session);
     }

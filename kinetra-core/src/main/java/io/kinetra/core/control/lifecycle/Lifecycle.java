@@ -143,7 +143,8 @@ final class Lifecycle implements RecoveryHost {
                 needsFence ? memory.getStore().getWireVersion() : findCommonVersion(reports),
                 none,
                 none,
-                isCommanded ? StoreIds.FLOOR_REQUIRED : StoreIds.FLOOR_EXPECTED)
+                isCommanded ? StoreIds.FLOOR_REQUIRED : StoreIds.FLOOR_EXPECTED,
+                0)
             .applyTo(new View(0, context.random().nextLong(), 0, List.of()));
     long fenceNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
     becomeMember(

@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 final class ViewRequester {
   private static final long INTERVAL_NANOS = 200 * Durations.MILLISECOND;
 
-  /** A refused version must not become active much later, when the last old member leaves. */
-  private static final long WIRE_VERSION_TIMEOUT_NANOS = 10 * Durations.SECOND;
+  /** A refused command must not take effect much later, as when the last old member leaves. */
+  private static final long COMMAND_TIMEOUT_NANOS = 10 * Durations.SECOND;
 
   private int floorViewNumber;
   private int wireVersion;
   private long wireVersionEndNanos;
+  private int minDiscardViewNumber;
+  private long discardEndNanos;
   private int storeIdGeneration;
   private long storeId;
   private long deadlineNanos = Durations.NEVER;
@@ -29,7 +31,14 @@ final class ViewRequester {
 
   void raiseWireVersion(long nowNanos, int version) {
     wireVersion = version;
-    wireVersionEndNanos = nowNanos + WIRE_VERSION_TIMEOUT_NANOS;
+    wireVersionEndNanos = nowNanos + COMMAND_TIMEOUT_NANOS;
+    deadlineNanos = nowNanos;
+  }
+
+  /** Asks for a view after {@code viewNumber} that records the decision to discard components. */
+  void requestDiscard(long nowNanos, int viewNumber) {
+    minDiscardViewNumber = viewNumber + 1;
+    discardEndNanos = nowNanos + COMMAND_TIMEOUT_NANOS;
     deadlineNanos = nowNanos;
   }
 
@@ -49,6 +58,7 @@ final class ViewRequester {
     }
     deadlineNanos = nowNanos + INTERVAL_NANOS;
     wireVersion = nowNanos < wireVersionEndNanos ? wireVersion : 0;
+    minDiscardViewNumber = nowNanos < discardEndNanos ? minDiscardViewNumber : 0;
     if (session != null) {
       View view = session.getView();
       boolean proposesId =
@@ -56,11 +66,14 @@ final class ViewRequester {
               && StoreIds.canReplace(view.getStoreId(), storeId);
       if (!proposesId
           && view.getNumber() > floorViewNumber
-          && view.getWireVersion() >= wireVersion) {
+          && view.getWireVersion() >= wireVersion
+          && view.getDiscardViewNumber() >= minDiscardViewNumber) {
         deadlineNanos = Durations.NEVER;
       } else {
         session.sendViewRequest(
-            nowNanos, new ViewRequest(floorViewNumber, wireVersion, proposesId ? storeId : 0));
+            nowNanos,
+            new ViewRequest(
+                floorViewNumber, wireVersion, proposesId ? storeId : 0, minDiscardViewNumber));
       }
     }
   }

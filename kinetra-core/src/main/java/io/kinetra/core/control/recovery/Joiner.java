@@ -218,7 +218,12 @@ public final class Joiner {
     }
     if (assembler == null) {
       assembler =
-          new SnapshotAssembler(page.view(), page.slotCount(), page.wireVersion(), page.storeId());
+          new SnapshotAssembler(
+              page.view(),
+              page.slotCount(),
+              page.wireVersion(),
+              page.storeId(),
+              page.discardViewNumber());
     }
     if (page.firstSlot() != assembler.getNextSlot()) {
       return null;

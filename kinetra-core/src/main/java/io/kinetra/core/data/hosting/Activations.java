@@ -9,6 +9,7 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.StateArrival;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.BufferedMessage;
@@ -20,6 +21,7 @@ import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.wire.Predecessor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -50,11 +52,26 @@ final class Activations extends DataComponent {
   }
 
   /** Lets a new, registered actor receive messages, which wait for its start callback. */
-  void start(HostedActor actor, StartReason reason, byte @Nullable [] state) {
+  void start(HostedActor actor, StartReason reason, @Nullable PendingStart cause) {
     actor.hostedKind.actorCount++;
     setPhase(actor, HostedActor.RUNNING, ActorEvent.STARTED);
     mailboxes.getMailbox(actor).isStarting = true;
-    mailboxes.add(actor, actor.hostedKind.movedStates.createStart(actor, reason, state));
+    mailboxes.add(actor, createStart(reason, cause));
+  }
+
+  private Input.Start createStart(StartReason reason, @Nullable PendingStart cause) {
+    if (cause == null || cause.getState() == null) {
+      return new Input.Start(reason, null, null);
+    }
+    MovedStates.Content content = MovedStates.decodeContent(cause.getState());
+    Predecessor origin = cause.getOrigin();
+    boolean mayDiscard =
+        origin != null && origin.generation() <= cluster.getView().getDiscardViewNumber();
+    return new Input.Start(
+        reason,
+        content.state(),
+        content.claim(),
+        new StateArrival(content.types(), cause.isRefusable(), mayDiscard));
   }
 
   /** Starts or resumes the actor if it is registered and the node is leased. */
@@ -64,7 +81,7 @@ final class Activations extends DataComponent {
     }
     if (actor.phase == HostedActor.NEW) {
       PendingStart cause = Objects.requireNonNull(mailboxes.getMailbox(actor).pendingStart);
-      start(actor, cause.getReason(), cause.getState());
+      start(actor, cause.getReason(), cause);
       cause.onStarting(actor);
     } else if (actor.phase == HostedActor.SUSPENDED) {
       setPhase(actor, HostedActor.RUNNING, ActorEvent.RESUMED);
@@ -175,7 +192,6 @@ final class Activations extends DataComponent {
                 ? cause
                 : "the actor stopped as " + reason + " without a reply",
             true));
-    actor.hostedKind.movedStates.forgetActor(actor);
     actor.hostedKind.runtime.scheduleStopHandler(actor);
     boolean hasFailed = reason == StopReason.FAILED;
     ActorMailbox mailbox = mailboxes.getMailbox(actor);

@@ -11,6 +11,7 @@ import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
@@ -74,6 +75,10 @@ public final class ActorRuntime extends DataComponent {
   final OutboundMigrations outbound;
   public final PlacementPolicy placement;
   private final Drain drain;
+
+  /** Read by the executors. */
+  volatile DiscardDecision discardDecision = DiscardDecision.NONE;
+
   private boolean isRunning;
   private boolean hasRunStartTasks;
 
@@ -237,6 +242,9 @@ public final class ActorRuntime extends DataComponent {
     stateReceiver.handleView(previous);
     if (cluster.getState().isMember()) {
       activations.setGeneration(cluster.getState().generation());
+      discardDecision =
+          DiscardDecision.of(
+              cluster.getView().getDiscardViewNumber(), cluster.getState().generation());
       registrar.handleView(previous, hasLostShards);
       outbound.handleView();
       drain.handleView(previous);

@@ -7,8 +7,10 @@ import io.kinetra.core.actor.ActivationRecord;
 import io.kinetra.core.actor.ActorExecutor;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.data.placement.PlacedActor;
+import io.kinetra.core.model.ViewNumbers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +70,12 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   }
 
   @Override
-  public byte[] getMovedSchema() {
-    return hostedKind.movedStates.encodedSchema;
+  public DiscardDecision getDiscardDecision() {
+    // A recording has one decision for each activation, so a later one does not apply.
+    DiscardDecision decision = hostedKind.runtime.discardDecision;
+    return getFencingToken() < ViewNumbers.toLowestToken(decision.viewNumber())
+        ? DiscardDecision.NONE
+        : decision;
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.core.actor.Input;
-import io.kinetra.core.actor.StateLayout;
 import io.kinetra.core.data.DurationHistogram;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +11,6 @@ final class HostedKind {
   final ActorKind<?, ?> kind;
   final ActorRuntime runtime;
   final boolean isParallel;
-  final MovedStates movedStates;
   final @Nullable RunQueue[] queues = new RunQueue[RunQueues.QUEUES_PER_KIND];
 
   /** The mean time of an input, which an activation without a history is assumed to take. */
@@ -32,8 +30,7 @@ final class HostedKind {
   private final DurationHistogram mailboxDelays = new DurationHistogram();
   private final DurationHistogram tickLateness = new DurationHistogram();
 
-  HostedKind(ActorKind<?, ?> kind, @Nullable StateLayout stateLayout, ActorRuntime runtime) {
-    movedStates = new MovedStates(stateLayout);
+  HostedKind(ActorKind<?, ?> kind, ActorRuntime runtime) {
     this.kind = kind;
     this.runtime = runtime;
     isParallel = kind.isParallel();

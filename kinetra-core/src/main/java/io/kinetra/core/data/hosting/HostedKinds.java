@@ -36,7 +36,7 @@ final class HostedKinds implements ActorHost {
     admission = runtime.admission;
     effects = runtime.effects;
     for (ActorKind<?, ?> kind : catalog.getKinds()) {
-      HostedKind hosted = new HostedKind(kind, catalog.findStateLayout(kind), runtime);
+      HostedKind hosted = new HostedKind(kind, runtime);
       kindsById.put(ActorKey.computeKindId(kind.name()), hosted);
     }
   }

@@ -1,205 +1,134 @@
 package io.kinetra.core.data.hosting;
 
-import com.dynatrace.hash4j.hashing.Hashing;
-import io.kinetra.api.StartReason;
-import io.kinetra.core.actor.Input;
-import io.kinetra.core.actor.StateLayout;
-import io.kinetra.core.codec.IncompatibleSchemaException;
+import io.kinetra.core.actor.StateExport;
+import io.kinetra.core.actor.StateTypes;
 import io.kinetra.core.codec.MalformedMessageException;
-import io.kinetra.core.codec.SavedState;
 import io.kinetra.core.codec.Schema;
-import io.kinetra.core.codec.SchemaPool;
-import io.kinetra.core.codec.StateRestorer;
 import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends each moved state of one kind with its schema, and keeps the components that a later release
- * appended until the actor moves on. Layout: the {@code StoreClaim}, the state's schema, and the
- * sender's own if that differs (each with a length prefix); then the state. For a state of unknown
- * layout, the first schema is empty, and the second is replaced by {@link
- * SavedState#getDescriptions}, which release 0.2.0 ignores. If a state of known layout also has
- * values of other types, their descriptions follow the first schema within its field, where 0.2.0
- * ignores them too.
+ * The header of a moved state. It begins with the {@code StoreClaim} and a schema field, each with
+ * a length prefix. A state can be in transit while the wire version rises, so that field tells the
+ * layout:
+ *
+ * <ul>
+ *   <li>Version 6: the field is {@link #VERSION_6_MARKER}, and the {@link StateTypes} follow.
+ *   <li>Version 4, for a typed state: the field is its schema, and the sender's own schema follows
+ *       if that differs. Release 0.3.0 also uses this for a value behind a prefix or before others,
+ *       and then appends their descriptions within the field.
+ *   <li>Version 4, otherwise: the field is empty, and the descriptions of the types follow.
+ * </ul>
  */
 final class MovedStates {
+  /** A decoded header, and the state behind it. */
+  record Content(byte @Nullable [] claim, StateTypes types, byte[] state) {}
+
   private static final byte[] NO_BYTES = {};
 
-  /** How a state arrived. It leaves with the same schemas if its bytes are unchanged. */
-  private record Arrival(
-      long stateHash,
-      byte[] stateSchema,
-      byte[] senderSchema,
-      @Nullable UnknownComponents components) {}
+  /** No schema begins with this, its number of nodes. */
+  private static final byte[] VERSION_6_MARKER = {0};
 
-  private final @Nullable Schema schema;
-  private final byte[] prefix;
-  private final SchemaPool schemaPool = new SchemaPool();
-  final byte[] encodedSchema;
-  private final Object2ObjectOpenHashMap<Object, Arrival> keptByActor =
-      new Object2ObjectOpenHashMap<>(0);
+  private MovedStates() {}
 
-  MovedStates(@Nullable StateLayout layout) {
-    schema = layout == null ? null : layout.schema();
-    prefix = layout == null ? NO_BYTES : layout.prefix();
-    encodedSchema = schema == null ? NO_BYTES : schema.toBytes();
-  }
-
-  /**
-   * Returns what to send for {@code state}; {@code restored} is what its checkpoint had beyond it.
-   */
-  byte @Nullable [] wrapState(
-      Object actor,
-      byte @Nullable [] state,
-      byte @Nullable [] claim,
-      @Nullable UnknownComponents restored,
-      @Nullable SavedState saved) {
-    Arrival arrival = keptByActor.isEmpty() ? null : keptByActor.remove(actor);
-    if (state == null) {
-      return null;
+  static byte[] encodeContent(Content content, int wireVersion) {
+    StateTypes types = content.types();
+    WireWriter header =
+        new WireWriter(64).writeBytes(content.claim() == null ? NO_BYTES : content.claim());
+    if (wireVersion >= WireVersions.V6) {
+      types.write(header.writeBytes(VERSION_6_MARKER));
+    } else if (types.isTyped()) {
+      header.writeBytes(types.types().get(0).schema()).writeBytes(types.senderSchema());
+    } else {
+      header.writeBytes(NO_BYTES).writeBytes(encodeDescriptions(types.types()));
     }
-    byte[] body = saved == null || saved.getMergedState() == null ? state : saved.getMergedState();
-    if (schema == null || !hasPrefix(body) || (saved != null && saved.isLayoutUnknown())) {
-      return addHeader(claim, NO_BYTES, saved == null ? NO_BYTES : saved.getDescriptions(), body);
-    }
-    byte[] descriptions = saved == null ? NO_BYTES : saved.getDescriptionsBesideLayout();
-    if (arrival != null && arrival.stateHash() == computeHash(body)) {
-      return addHeader(
-          claim,
-          concatenateBytes(arrival.stateSchema(), descriptions),
-          arrival.senderSchema(),
-          body);
-    }
-    UnknownComponents kept =
-        arrival == null || arrival.components() == null ? restored : arrival.components();
-    if (kept != null && saved != null && saved.getLayoutComponents() != null) {
-      kept = saved.getLayoutComponents();
-    }
-    try {
-      return kept == null
-          ? addHeader(claim, concatenateBytes(encodedSchema, descriptions), NO_BYTES, body)
-          : addHeader(
-              claim,
-              concatenateBytes(kept.createMergedSchema().toBytes(), descriptions),
-              encodedSchema,
-              addPrefix(kept.insertInto(removePrefix(body))));
-
-    } catch (MalformedMessageException e) {
-      return wrapState(actor, state, claim, null, null); // The actor has saved with another codec.
-    }
-  }
-
-  Input.Start createStart(Object actor, StartReason reason, byte @Nullable [] bytes) {
-    if (bytes == null) {
-      return new Input.Start(reason, null, null);
-    }
-    WireReader reader = new WireReader().wrap(bytes);
-    byte[] claim = reader.readBytes();
-    byte[] schemaField = reader.readBytes();
-    byte[] stateSchema = Arrays.copyOf(schemaField, getSchemaLength(schemaField));
-    byte[] descriptions = Arrays.copyOfRange(schemaField, stateSchema.length, schemaField.length);
-    byte[] senderSchema = reader.readBytes();
-    byte[] state =
-        adaptState(actor, stateSchema, senderSchema, reader.readRawBytes(reader.getRemaining()));
-    Input.Start start = new Input.Start(reason, state, claim.length == 0 ? null : claim);
-    Arrival arrival = keptByActor.isEmpty() ? null : keptByActor.get(actor);
-    UnknownComponents components = arrival == null ? null : arrival.components();
-    if (components != null || descriptions.length > 0) {
-      start.restorer =
-          StateRestorer.createForLayout(
-              hasPrefix(state) ? encodedSchema : NO_BYTES, components, descriptions, schemaPool);
-    } else if (stateSchema.length == 0 && senderSchema.length > 0) {
-      start.restorer = StateRestorer.createForDescriptions(senderSchema, schemaPool);
-    }
-    return start;
-  }
-
-  /** Returns the length of the schema at the start of {@code field}. */
-  private int getSchemaLength(byte[] field) {
-    try {
-      return field.length == 0 || Arrays.equals(field, encodedSchema)
-          ? field.length
-          : Schema.fromBytes(field).toBytes().length;
-    } catch (MalformedMessageException e) {
-      return field.length; // A later release has kinds that this one lacks.
-    }
-  }
-
-  /** Returns the state for {@code actor}. */
-  private byte[] adaptState(Object actor, byte[] stateSchema, byte[] senderSchema, byte[] state) {
-    if (schema == null
-        || !hasPrefix(state)
-        || stateSchema.length == 0
-        || Arrays.equals(stateSchema, encodedSchema)) {
-      return state;
-    }
-    try {
-      UnknownComponents kept =
-          UnknownComponents.extract(removePrefix(state), Schema.fromBytes(stateSchema), schema);
-      if (!kept.isEmpty()) {
-        keptByActor.put(actor, new Arrival(computeHash(state), stateSchema, encodedSchema, kept));
-      }
-      return state;
-    } catch (IncompatibleSchemaException | MalformedMessageException e) {
-      // Admission has compared the sender's own components, but not those that it kept for a
-      // release that was rolled back. The codec rejects any other value that it cannot read.
-      byte[] known =
-          senderSchema.length == 0
-              ? state
-              : addPrefix(
-                  UnknownComponents.removeFrom(
-                      removePrefix(state), Schema.fromBytes(senderSchema)));
-      keptByActor.put(
-          actor,
-          new Arrival(
-              computeHash(known),
-              senderSchema.length == 0 ? stateSchema : senderSchema,
-              NO_BYTES,
-              null));
-      return known;
-    }
-  }
-
-  private boolean hasPrefix(byte[] state) {
-    return Arrays.equals(prefix, 0, prefix.length, state, 0, Math.min(state.length, prefix.length));
-  }
-
-  private byte[] removePrefix(byte[] state) {
-    return prefix.length == 0 ? state : Arrays.copyOfRange(state, prefix.length, state.length);
-  }
-
-  private byte[] addPrefix(byte[] value) {
-    return concatenateBytes(prefix, value);
-  }
-
-  private static byte[] concatenateBytes(byte[] first, byte[] second) {
-    byte[] bytes = Arrays.copyOf(first, first.length + second.length);
-    System.arraycopy(second, 0, bytes, first.length, second.length);
+    // A state can take a quarter of the heap, so it is copied only once.
+    byte[] state = content.state();
+    byte[] bytes = Arrays.copyOf(header.getBuffer(), header.getLength() + state.length);
+    System.arraycopy(state, 0, bytes, header.getLength(), state.length);
     return bytes;
   }
 
-  private static long computeHash(byte[] state) {
-    return Hashing.komihash5_0().hashBytesToLong(state);
+  static Content decodeContent(byte[] bytes) {
+    WireReader reader = new WireReader().wrap(bytes);
+    byte[] claim = reader.readBytes();
+    byte[] firstField = reader.readBytes();
+    StateTypes types = Arrays.equals(firstField, VERSION_6_MARKER) ? StateTypes.read(reader) : null;
+    byte[] secondField = types == null ? reader.readBytes() : NO_BYTES;
+    byte[] state = reader.readRawBytes(reader.getRemaining());
+    return new Content(
+        claim.length == 0 ? null : claim,
+        types == null ? decodeVersion4(firstField, secondField, state) : types,
+        state);
   }
 
-  void forgetActor(Object actor) {
-    keptByActor.remove(actor);
+  private static StateTypes decodeVersion4(byte[] firstField, byte[] secondField, byte[] state) {
+    if (firstField.length == 0) {
+      return new StateTypes(decodeDescriptions(secondField), false, NO_BYTES);
+    }
+    Schema schema;
+    try {
+      schema = Schema.fromBytes(firstField);
+    } catch (MalformedMessageException e) {
+      // The restore decodes the schema again, and fails only this actor's start.
+      return new StateTypes(List.of(createType(firstField, NO_BYTES)), false, NO_BYTES);
+    }
+    byte[] encodedSchema = schema.toBytes();
+    List<StateTypes.Type> types =
+        new ArrayList<>(
+            decodeDescriptions(
+                Arrays.copyOfRange(firstField, encodedSchema.length, firstField.length)));
+    boolean isTyped = types.isEmpty() && UnknownComponents.isSingleValue(state, schema);
+    // The description of the first value lacks the components that its sender has kept.
+    types.removeIf(
+        type ->
+            Arrays.equals(type.schema(), encodedSchema)
+                || Arrays.equals(type.schema(), secondField));
+    types.add(0, createType(encodedSchema, NO_BYTES));
+    return new StateTypes(types, isTyped, isTyped ? secondField : NO_BYTES);
   }
 
-  private static byte[] addHeader(
-      byte @Nullable [] claim, byte[] stateSchema, byte[] senderSchema, byte[] state) {
-    WireWriter header =
-        new WireWriter(0)
-            .writeBytes(claim == null ? NO_BYTES : claim)
-            .writeBytes(stateSchema)
-            .writeBytes(senderSchema);
-    // A state can take a quarter of the heap, so it is copied only once.
-    byte[] wrapped = Arrays.copyOf(header.getBuffer(), header.getLength() + state.length);
-    System.arraycopy(state, 0, wrapped, header.getLength(), state.length);
-    return wrapped;
+  private static byte[] encodeDescriptions(List<StateTypes.Type> types) {
+    return types.isEmpty()
+        ? NO_BYTES
+        : new WireWriter()
+            .writeList(
+                types,
+                (type, writer) -> {
+                  // The fingerprint of no bytes stands for a value that this node has only held.
+                  byte[] fingerprint =
+                      type.fingerprint().length > 0
+                          ? type.fingerprint()
+                          : StateExport.computeFingerprint(NO_BYTES, 0, 0);
+                  writer.writeRawBytes(fingerprint, 0, fingerprint.length);
+                  writer.writeBytes(type.schema()).writeBytes(NO_BYTES);
+                })
+            .toByteArray();
+  }
+
+  private static List<StateTypes.Type> decodeDescriptions(byte[] bytes) {
+    return bytes.length == 0
+        ? List.of()
+        : new WireReader().wrap(bytes).readList(MovedStates::readDescription);
+  }
+
+  private static StateTypes.Type readDescription(WireReader reader) {
+    int start = reader.getPosition();
+    int unusedLength = reader.readVarInt();
+    reader.skip(2 * Long.BYTES);
+    byte[] fingerprint = Arrays.copyOfRange(reader.getBuffer(), start, reader.getPosition());
+    StateTypes.Type type = createType(reader.readBytes(), fingerprint);
+    byte[] unusedSenderSchema = reader.readBytes();
+    return type;
+  }
+
+  private static StateTypes.Type createType(byte[] schema, byte[] fingerprint) {
+    return new StateTypes.Type("", schema, fingerprint);
   }
 }

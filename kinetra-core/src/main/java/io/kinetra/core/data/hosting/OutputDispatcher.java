@@ -10,11 +10,12 @@ import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Output;
+import io.kinetra.core.actor.StateExport;
+import io.kinetra.core.actor.StateTypes;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.SavedState;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
@@ -230,16 +231,22 @@ final class OutputDispatcher extends DataComponent {
   private void endActivation(HostedActor actor, Output.Stopped stopped) {
     StoreClaim claim = stopped.claim() == null ? new StoreClaim() : stopped.claim();
     byte[] state = claim.finalState == null ? stopped.state() : claim.finalState;
-    SavedState saved = state == null ? null : HandOver.takeSavedState(actor.activation);
+    StateExport export = state == null ? null : HandOver.takeStateExport(actor.activation);
+    StateTypes types = StateTypes.NONE;
     if (claim.finalState != null) {
       effects.finalWrites.markRedundant(actor);
-      saved = null;
+    } else if (export != null) {
+      state = export.getSentState();
+      types = export.getTypes();
     }
     activations.end(
         actor,
         stopped.reason(),
-        actor.hostedKind.movedStates.wrapState(
-            actor, state, claim.encoded, claim.unknownComponents, saved),
+        state == null
+            ? null
+            : MovedStates.encodeContent(
+                new MovedStates.Content(claim.encoded, types, state),
+                cluster.getView().getWireVersion()),
         stopped.cause() == null ? claim.loss : stopped.cause());
   }
 

@@ -42,6 +42,7 @@ public final class InboundMigrations extends DataComponent {
     private final Consumer<@Nullable Refusal> listener;
     private @Nullable Predecessor origin;
     private boolean hasPredecessorRestored;
+    private boolean isLastOffer;
 
     InboundMigration(
         byte @Nullable [] state,
@@ -72,6 +73,11 @@ public final class InboundMigrations extends DataComponent {
     @Override
     public @Nullable Predecessor getOrigin() {
       return origin;
+    }
+
+    @Override
+    public boolean isRefusable() {
+      return origin != null && !isLastOffer;
     }
 
     @Override
@@ -164,6 +170,7 @@ public final class InboundMigrations extends DataComponent {
           .forEach(moved -> messages.add(new BufferedMessage(moved, time.getNowNanos())));
       InboundMigration migration =
           new InboundMigration(message.state(), message.watermarks(), messages, listener);
+      migration.isLastOffer = cluster.getView().isDraining(slot);
       migration.origin =
           returnFailureListener == null && message.state() != null ? predecessor : null;
       claim(key, predecessor, migration);

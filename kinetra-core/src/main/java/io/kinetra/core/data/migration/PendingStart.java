@@ -24,6 +24,11 @@ public interface PendingStart {
     return null;
   }
 
+  /** Returns whether the {@link #getOrigin} keeps the actor running if its state is refused. */
+  default boolean isRefusable() {
+    return false;
+  }
+
   /** Runs when the actor has its name and takes messages, before its start callback. */
   default void onStarting(MovableActor actor) {}
 

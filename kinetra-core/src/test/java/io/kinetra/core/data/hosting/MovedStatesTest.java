@@ -2,34 +2,87 @@ package io.kinetra.core.data.hosting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.api.StartReason;
-import io.kinetra.core.actor.Input;
-import io.kinetra.core.actor.StateLayout;
-import io.kinetra.core.codec.Schema;
+import io.kinetra.core.actor.StateTypes;
+import io.kinetra.core.codec.WireVersions;
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Pins wire version 4. A change of these bytes needs a new version. */
+/** Pins the headers. Those of wire version 4 are what release 0.3.0 has sent. */
 class MovedStatesTest {
   private static final HexFormat HEX = HexFormat.of();
 
-  /** The schema and a value of {@code record Sword(int damage, float weight)}. */
-  private static final String SCHEMA =
-      "030b020664616d616765000100067765696768740002000300" + "0600";
+  /** {@code record Wallet(long coins, long gems)}, and its predecessor without {@code gems}. */
+  private static final String WALLET = "020b0205636f696e730001000467656d730001000400";
 
-  private static final String STATE = "05000000120000c03f";
+  private static final String OLD_WALLET = "020b0105636f696e730001000400";
+  private static final String MERGED_WALLET = "030b0205636f696e730001000467656d7300020004000400";
+  private static final String HEADER = "020b01056f776e65720001010800";
+  private static final String VALUE = "020000000a12";
+  private static final String DESCRIPTION = "0683dcda52bb9c56d083dcda52bb9c56d016" + WALLET + "00";
+
+  private static final String TYPED = "017716" + WALLET + "00" + VALUE;
+  private static final String KEPT = "017718" + MERGED_WALLET + "0e" + OLD_WALLET + "020000000c12";
+  private static final String BASE64 = "0177002a01" + DESCRIPTION + "4167414141416f53";
+  private static final String HAND_WRITTEN = "0177000055";
+
+  private static MovedStates.Content decodeContent(String digits) {
+    return MovedStates.decodeContent(HEX.parseHex(digits));
+  }
+
+  private static List<String> listSchemas(MovedStates.Content content) {
+    return content.types().types().stream().map(type -> HEX.formatHex(type.schema())).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TYPED, KEPT, BASE64, HAND_WRITTEN})
+  void writesVersion4AsItWasRead(String digits) {
+    assertThat(HEX.formatHex(MovedStates.encodeContent(decodeContent(digits), WireVersions.OLDEST)))
+        .isEqualTo(digits);
+  }
 
   @Test
-  void writesAndReadsTheGoldenBytes() {
-    MovedStates states =
-        new MovedStates(new StateLayout(Schema.fromBytes(HEX.parseHex(SCHEMA)), new byte[0], true));
-    byte[] claim = {0x77};
-    String expected = "0177" + "1b" + SCHEMA + "00" + STATE;
+  void readsKeptComponentsAsTyped() {
+    MovedStates.Content content = decodeContent(KEPT);
 
-    assertThat(HEX.formatHex(states.wrapState(this, HEX.parseHex(STATE), claim, null, null)))
-        .isEqualTo(expected);
-    assertThat(states.createStart(this, StartReason.MIGRATED, HEX.parseHex(expected)))
-        .usingRecursiveComparison()
-        .isEqualTo(new Input.Start(StartReason.MIGRATED, HEX.parseHex(STATE), claim));
+    assertThat(content.claim()).containsExactly(0x77);
+    assertThat(content.types().isTyped()).isTrue();
+    assertThat(listSchemas(content)).containsExactly(MERGED_WALLET);
+    assertThat(HEX.formatHex(content.types().senderSchema())).isEqualTo(OLD_WALLET);
+  }
+
+  @Test
+  void readsAValueBehindAPrefixAsWrapped() {
+    MovedStates.Content content = decodeContent("017716" + WALLET + "0001" + VALUE);
+
+    assertThat(content.types().isTyped()).isFalse();
+    assertThat(listSchemas(content)).containsExactly(WALLET);
+    assertThat(HEX.formatHex(content.state())).isEqualTo("01" + VALUE);
+  }
+
+  @Test
+  void readsAllTypesOfAValueBeforeAnother() {
+    String descriptions = "02092a6bdc8aa9dbd0572a6bdc8aa9dbd0570e" + HEADER + "00" + DESCRIPTION;
+
+    MovedStates.Content content =
+        decodeContent("017761" + WALLET + descriptions + "00" + VALUE + "050000000103616e6e");
+
+    assertThat(content.types().isTyped()).isFalse();
+    assertThat(listSchemas(content)).containsExactly(WALLET, HEADER);
+  }
+
+  @Test
+  void writesAndReadsVersion6() {
+    StateTypes.Type type = new StateTypes.Type("W", HEX.parseHex(WALLET), new byte[0]);
+    MovedStates.Content content =
+        new MovedStates.Content(
+            null, new StateTypes(List.of(type), true, new byte[0]), HEX.parseHex(VALUE));
+    String digits = "00" + "0100" + "01015716" + WALLET + "0100" + VALUE;
+
+    assertThat(HEX.formatHex(MovedStates.encodeContent(content, WireVersions.V6)))
+        .isEqualTo(digits);
+    assertThat(decodeContent(digits)).usingRecursiveComparison().isEqualTo(content);
   }
 }

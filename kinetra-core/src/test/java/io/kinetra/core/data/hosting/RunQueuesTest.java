@@ -17,7 +17,7 @@ class RunQueuesTest {
   private static final ActorKind<Long, Long> KIND =
       ActorKind.of("kind", Codecs.LONG, Codecs.LONG, () -> (context, message, reply) -> {});
 
-  private final HostedKind hostedKind = new HostedKind(KIND, null, null);
+  private final HostedKind hostedKind = new HostedKind(KIND, null);
   private final RunQueues queues = new RunQueues(250_000);
 
   @Test

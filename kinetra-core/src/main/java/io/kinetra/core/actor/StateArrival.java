@@ -1,0 +1,20 @@
+package io.kinetra.core.actor;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+
+/**
+ * All facts from which a host judges a moved state. A recording has them, so a replay judges alike.
+ *
+ * @param isRefusable whether the sender keeps the actor running if this host refuses the state
+ * @param mayDiscard whether an operator has allowed the loss of the sender's new components
+ */
+public record StateArrival(StateTypes types, boolean isRefusable, boolean mayDiscard) {
+  public static StateArrival read(WireReader reader) {
+    return new StateArrival(StateTypes.read(reader), reader.readBoolean(), reader.readBoolean());
+  }
+
+  public void write(WireWriter writer) {
+    types.write(writer).writeBoolean(isRefusable).writeBoolean(mayDiscard);
+  }
+}

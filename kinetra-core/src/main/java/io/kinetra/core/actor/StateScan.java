@@ -1,0 +1,20 @@
+package io.kinetra.core.actor;
+
+import io.kinetra.core.codec.DiscardDecision;
+
+/** A checkpoint store that can search its states for components that a release would lose. */
+public interface StateScan {
+  /**
+   * The result for a few consecutive names.
+   *
+   * @param lastName the last name that was read, or empty if none was left
+   * @param conflict why the state of {@code lastName} cannot be replaced, or empty
+   */
+  record Page(String lastName, String conflict) {}
+
+  /**
+   * Reads the states of {@code kind} after {@code afterName} as {@code schema}, without a claim.
+   */
+  Page scanStates(String kind, String afterName, byte[] schema, DiscardDecision decision)
+      throws Exception;
+}
