@@ -258,6 +258,19 @@ class CheckpointReleasesTest {
   }
 
   @Test
+  void remembersADecisionToDiscardThroughRestartsOfAllNodes() {
+    NewChest chest = new NewChest(List.of(new Gems(1, 5)));
+    startAndSave(createDurableKind(Codecs.forType(NewChest.class), chest), chest);
+    OldChest changed = new OldChest(List.of(new Coins(2)));
+
+    cluster.discardNewComponents().runFor(Duration.ofSeconds(2));
+    restartAll(createDurableKind(Codecs.forType(OldChest.class), changed));
+    restartAll(release);
+
+    assertThat(exchangeState(changed)).isEqualTo(changed.toString());
+  }
+
+  @Test
   void restoresNoCheckpointIntoAPlainActorThatCouldNotSaveIt() {
     Codec<NewChest> newCodec = Codecs.forType(NewChest.class);
     Codec<OldChest> oldCodec = Codecs.forType(OldChest.class);

@@ -24,7 +24,8 @@ import java.util.stream.Stream;
  * @param startingSlots admitted members that begin without shards
  * @param promotedSlots starting members that advance by one shard step
  * @param storeId the successor's {@link View#getStoreId}, or 0 for its parent's
- * @param discardViewNumber the successor's {@link View#getDiscardViewNumber}, or 0 for its parent's
+ * @param discardViewNumber the successor's {@link View#getDiscardViewNumber}. Every delta repeats
+ *     it, so a data directory has it in its last step
  */
 public record ViewDelta(
     int number,
@@ -216,7 +217,7 @@ public record ViewDelta(
             parent.profiles.admit(slotCount, admissions, profiles),
             wireVersion,
             storeId == 0 ? parent.getStoreId() : storeId,
-            Math.max(discardViewNumber, parent.getDiscardViewNumber()));
+            discardViewNumber);
     require(view.getMemberCount() > 0, "memberCount", view.getMemberCount());
     return view;
   }

@@ -81,6 +81,15 @@ public final class ViewHistory {
     return current.view();
   }
 
+  /**
+   * Returns the {@link View#getDiscardViewNumber}, also of a history that has only stored steps.
+   */
+  public int getDiscardViewNumber() {
+    return steps.isEmpty()
+        ? getView().getDiscardViewNumber()
+        : ViewDelta.read(new WireReader().wrap(steps.getFirst().encodedDelta)).discardViewNumber();
+  }
+
   public long getFenceNanos() {
     return current.fenceNanos();
   }

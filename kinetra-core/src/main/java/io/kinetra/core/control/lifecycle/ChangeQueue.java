@@ -245,7 +245,7 @@ final class ChangeQueue {
         new IntArrayList(startingSlots),
         new IntArrayList(promotedSlots),
         storeId,
-        isDiscardRequested ? floorNumber + 1 : 0);
+        isDiscardRequested ? floorNumber + 1 : view.getDiscardViewNumber());
   }
 
   private int getNextWireVersion() {

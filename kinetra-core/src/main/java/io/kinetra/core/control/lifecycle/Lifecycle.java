@@ -144,7 +144,7 @@ final class Lifecycle implements RecoveryHost {
                 none,
                 none,
                 isCommanded ? StoreIds.FLOOR_REQUIRED : StoreIds.FLOOR_EXPECTED,
-                0)
+                needsFence ? memory.getStore().getDiscardViewNumber() : 0)
             .applyTo(new View(0, context.random().nextLong(), 0, List.of()));
     long fenceNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
     becomeMember(

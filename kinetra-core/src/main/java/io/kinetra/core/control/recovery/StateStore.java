@@ -330,6 +330,10 @@ public final class StateStore implements ProposalLog {
         .toList();
   }
 
+  public int getDiscardViewNumber() {
+    return history.getDiscardViewNumber();
+  }
+
   private static ViewHistory restoreHistory(byte[] steps) {
     return new ViewHistory(new FencedView(View.EMPTY, 0), steps);
   }
