@@ -1,4 +1,6 @@
-# A client's older messages were handled after a newer one (partly fixed)
+# A client's older messages were handled after a newer one (0.3.0)
+
+[Stream watermarks](stream-watermarks.md) have replaced this mechanism and its tests, and closed what is open below.
 
 **Found by** an independent model-run test of the clients and connectors.
 

@@ -1,4 +1,6 @@
-# A connected client with a slow uplink had its messages refused (partly fixed)
+# A connected client with a slow uplink had its messages refused (0.3.0)
+
+[Stream watermarks](stream-watermarks.md) have replaced this mechanism and its tests, and closed what is open below.
 
 **Found by** an independent model-run test of the fix in `bug-client-order-across-gateways.md`, which caused it. Of 50 messages of 10 KB at 256 kbit/s,
 35 were refused. With an uplink queue of 3.7 s, all 200 were. The client never failed over.

@@ -6,12 +6,14 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { WebSocket } from "ws";
 import { KinetraClient } from "../../clients/javascript/src/index.js";
-import { directory, findGuideCommand, runShell } from "./support.js";
+import { directory, findGuideCommand, runShell, startExtraNode } from "./support.js";
 
 const BASE_PORT = 7470;
 const FIRST_GATEWAY_PORT = BASE_PORT + 2;
 const SECOND_GATEWAY_PORT = BASE_PORT + 5;
+const THIRD_GATEWAY_PORT = BASE_PORT + 8;
 const PROXY_PORT = BASE_PORT + 9;
+const FROZEN_NODE_PORT = BASE_PORT + 10;
 const ACTOR = "match/order";
 const CALL_TIMEOUT_MS = 60_000;
 const OBSERVATION_MS = 20_000;
@@ -22,14 +24,18 @@ await runShell(`${findGuideCommand("./kinetra cluster up")} --base-port ${BASE_P
 /**
  * Forwards connections to the first gateway, and those that open after `holdBytes` to the second.
  * Held bytes outlive the client's socket, like those that a kernel retransmits.
+ *
+ * @param {number} gatewayPort The port of the first gateway.
  */
-async function startProxy() {
+async function startProxy(gatewayPort) {
   /** @type {import("node:net").Socket[]} */
   const upstreams = [];
-  let gatewayPort = FIRST_GATEWAY_PORT;
+  /** @type {import("node:net").Socket[]} */
+  const downstreams = [];
   const server = createServer((downstream) => {
     const upstream = connect(gatewayPort, "127.0.0.1");
     upstreams.push(upstream);
+    downstreams.push(downstream);
     upstream.on("data", (bytes) => downstream.write(bytes)).on("error", () => {});
     downstream.on("data", (bytes) => upstream.write(bytes)).on("error", () => {});
   });
@@ -37,6 +43,11 @@ async function startProxy() {
   return {
     holdBytes() {
       upstreams.forEach((upstream) => upstream.cork());
+      gatewayPort = SECOND_GATEWAY_PORT;
+    },
+    /** Ends the client's side of each connection, as a load balancer does that removes a gateway. */
+    resetClients() {
+      downstreams.forEach((downstream) => downstream.resetAndDestroy());
       gatewayPort = SECOND_GATEWAY_PORT;
     },
     releaseBytes: () => upstreams.forEach((upstream) => upstream.uncork()),
@@ -69,8 +80,12 @@ async function callUntilConfirmed(client, method, body) {
   }
 }
 
-test("an older message never overwrites a confirmed call", async (context) => {
-  const proxy = await startProxy();
+/**
+ * @param {import("node:test").TestContext} context
+ * @param {number} gatewayPort
+ */
+async function connectThroughProxy(context, gatewayPort) {
+  const proxy = await startProxy(gatewayPort);
   const client = new KinetraClient({
     urls: [`http://127.0.0.1:${PROXY_PORT}`],
     player: "ada",
@@ -82,6 +97,21 @@ test("an older message never overwrites a confirmed call", async (context) => {
     proxy.close();
   });
   await callUntilConfirmed(client, "steer", { x: 0, y: 0 });
+  return { proxy, client };
+}
+
+/** Returns the number of one-way messages that the hosts have dropped as unavailable. */
+async function countDeadLetters() {
+  let count = 0;
+  for (const port of [FIRST_GATEWAY_PORT, SECOND_GATEWAY_PORT, THIRD_GATEWAY_PORT]) {
+    const metrics = await (await fetch(`http://127.0.0.1:${port}/metrics`)).text();
+    count += Number(/dead_letters_total{.*"unavailable".*} (\S+)/i.exec(metrics)?.[1] ?? 0);
+  }
+  return count;
+}
+
+test("an older message never overwrites a confirmed call", async (context) => {
+  const { proxy, client } = await connectThroughProxy(context, FIRST_GATEWAY_PORT);
 
   proxy.holdBytes();
   client.tell(ACTOR, "steer", { x: -1, y: 0 });
@@ -97,4 +127,42 @@ test("an older message never overwrites a confirmed call", async (context) => {
     directionX = await callUntilConfirmed(client, "show");
   }
   assert.equal(directionX, 1, "an older message was handled last");
+});
+
+test("a host drops the messages of a gateway that was frozen", async (context) => {
+  const gateway = startExtraNode(FROZEN_NODE_PORT, "--roles=gateway");
+  const exit = once(gateway, "exit");
+  context.after(async () => {
+    gateway.kill("SIGCONT");
+    gateway.kill("SIGTERM"); // It leaves the view, so that the cluster's stop does not await it.
+    await exit;
+  });
+  const readinessUrl = `http://127.0.0.1:${FROZEN_NODE_PORT + 2}/health/ready`;
+  while (!(await fetch(readinessUrl).catch(() => undefined))?.ok) {
+    assert.equal(gateway.exitCode, null);
+    await sleep(100);
+  }
+  const { proxy, client } = await connectThroughProxy(context, FROZEN_NODE_PORT + 2);
+  const initialCount = await countDeadLetters();
+
+  // The pause is too short for an eviction, so the gateway then passes on what it finds.
+  gateway.kill("SIGSTOP");
+  await sleep(50);
+  for (let index = 0; index < 5; index++) {
+    client.tell(ACTOR, "steer", { x: -1, y: 0 });
+  }
+  await sleep(50);
+  proxy.resetClients();
+  let directionX = await callUntilConfirmed(client, "steer", { x: 1, y: 0 });
+  client.watch(ACTOR, { onUpdate() {} });
+  gateway.kill("SIGCONT");
+
+  const deadlineMs = Date.now() + OBSERVATION_MS;
+  let droppedCount = 0;
+  while (directionX === 1 && droppedCount < 5 && Date.now() < deadlineMs) {
+    await sleep(100);
+    droppedCount = (await countDeadLetters()) - initialCount;
+    directionX = await callUntilConfirmed(client, "show");
+  }
+  assert.deepEqual({ directionX, droppedCount }, { directionX: 1, droppedCount: 5 });
 });

@@ -48,14 +48,16 @@ export async function runShell(commandLine) {
  * Starts a node that joins the local cluster at a new address, and runs until the file's last test.
  *
  * @param {number} port
+ * @param {string[]} extraOptions
  */
-export function startExtraNode(port) {
+export function startExtraNode(port, ...extraOptions) {
   const options = [
     `--config=${directory}/cluster/node.yaml`,
     `--bind=127.0.0.1:${port}`,
     `--gateway-bind=127.0.0.1:${port + 2}`,
     `--data-directory=${directory}/node-${port}`,
     `--machine=extra-${port}`,
+    ...extraOptions,
   ];
   const node = spawn("./kinetra", ["node", ...options], { cwd: ROOT, stdio: "ignore" });
   extraNodes.set(node, once(node, "exit"));

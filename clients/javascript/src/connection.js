@@ -1,7 +1,7 @@
 import { addJsonForm } from "./fence.js";
 import { parseJson, stringifyJson } from "./json.js";
 
-/** @import { ClosingMessage, GatewaysMessage, LateMessage, Outcome, Refused, ResultMessage, Socket, WatchMessage } from "./types.js" */
+/** @import { ClosingMessage, GatewaysMessage, Outcome, Refused, ResultMessage, Socket, WatchMessage } from "./types.js" */
 
 /**
  * @typedef {object} ConnectionListener
@@ -15,12 +15,7 @@ import { parseJson, stringifyJson } from "./json.js";
  */
 
 const CHECKS_PER_SILENCE_TIMEOUT = 4;
-
-/** The share of the time until the closing check that a deadline uses; timers can be early. */
-const DEADLINE_SHARE = 0.95;
-
-/** How much faster than the gateway's clock the client's may run. */
-const MAX_CLOCK_DRIFT = 0.0002;
+const MAX_BYTES_PER_CODE_UNIT = 3;
 
 /** Before it closes with this code, a gateway answers every request that it has accepted. */
 const UNAVAILABLE_CLOSE_CODE = 4503;
@@ -30,9 +25,7 @@ const LAST_PART_FLAG = 1;
 const UPDATE_STREAM_FLAG = 2;
 
 /**
- * One WebSocket: it matches results to requests, and closes itself when the gateway is silent. Each
- * message has a deadline before which that does not happen, so the gateway can tell which messages
- * may have been overtaken through another connection.
+ * One WebSocket: it matches results to requests, and closes itself when the gateway is silent.
  */
 export class Connection {
   #socket;
@@ -47,16 +40,14 @@ export class Connection {
   #readTellCount = Infinity;
   #silentCheckCount = 0;
   #checkIntervalMillis;
-  #lastCheckMillis = performance.now();
-  /** The latest deadline that was sent, on the client's clock. */
-  #deadlineMillis = 0;
-  /** @type {{ gatewayMillis: number, clientMillis: number } | undefined} */
-  #clockSample;
   #isOpen = false;
   #areRequestsEnded = false;
   #isClosed = false;
   #closesWhenIdle = false;
   #usesCloseHandshake = false;
+
+  /** The limit on the bytes of a message, beyond which the gateway would close the connection. */
+  maxRequestSize = Infinity;
 
   /**
    * @param {Socket} socket
@@ -91,56 +82,37 @@ export class Connection {
    * @param {object} message
    */
   sendTell(message) {
-    this.#send(message);
-    this.#tellCount++;
-  }
-
-  /**
-   * @param {object} message
-   * @param {number} [extensionMillis] How much longer than usual the client stays with a silent gateway.
-   */
-  #send(message, extensionMillis = 0) {
-    const nowMillis = performance.now();
-    const remainingMillis =
-      Math.max(0, this.#lastCheckMillis + this.#checkIntervalMillis - nowMillis) +
-      Math.max(0, CHECKS_PER_SILENCE_TIMEOUT - this.#silentCheckCount) * this.#checkIntervalMillis;
-    const deadlineMillis = Math.max(
-      this.#deadlineMillis,
-      nowMillis + DEADLINE_SHARE * remainingMillis + extensionMillis,
-    );
-    const deadline = this.#toGatewayMillis(deadlineMillis);
-    if (Number.isSafeInteger(deadline)) {
-      this.#deadlineMillis = deadlineMillis;
-      this.#socket.send(stringifyJson({ ...message, deadline }));
+    const refusal = this.#trySend(message);
+    if (refusal === undefined) {
+      this.#tellCount++;
     } else {
-      this.#socket.send(stringifyJson(message));
+      // Later, so that a listener which sends again does not recurse.
+      setTimeout(() => this.#listener.onRefused(refusal));
     }
   }
 
   /**
-   * Notes that the gateway's clock for this connection has reached `gatewayMillis`.
+   * Sends `message`, or returns why it did not.
    *
-   * @param {number} gatewayMillis
+   * @param {object} message
+   * @returns {Refused | undefined}
    */
-  handleClock(gatewayMillis) {
-    const clientMillis = performance.now();
-    if (gatewayMillis > this.#toGatewayMillis(clientMillis)) {
-      this.#clockSample = { gatewayMillis, clientMillis };
+  #trySend(message) {
+    let text;
+    try {
+      text = stringifyJson(message);
+    } catch (error) {
+      return toRefusal(error);
     }
-  }
-
-  /**
-   * Returns a lower bound on the gateway's clock at `clientMillis`.
-   *
-   * @param {number} clientMillis
-   */
-  #toGatewayMillis(clientMillis) {
-    const sample = this.#clockSample;
-    return sample === undefined
-      ? -Infinity
-      : Math.floor(
-          sample.gatewayMillis + (clientMillis - sample.clientMillis) * (1 - MAX_CLOCK_DRIFT),
-        );
+    if (
+      text.length * MAX_BYTES_PER_CODE_UNIT > this.maxRequestSize &&
+      new TextEncoder().encode(text).length > this.maxRequestSize
+    ) {
+      const explanation = `the limit is ${this.maxRequestSize} bytes per message`;
+      return { outcome: "refused", reason: "too_large", message: explanation };
+    }
+    this.#socket.send(text);
+    return undefined;
   }
 
   /**
@@ -152,7 +124,11 @@ export class Connection {
    */
   sendRequest(message, timeoutMillis, callback) {
     const id = this.#nextId++;
-    this.#send({ id, ...message });
+    const refusal = this.#trySend({ id, ...message });
+    if (refusal !== undefined) {
+      callback(refusal);
+      return;
+    }
     /** @param {Outcome<unknown>} outcome */
     const resolve = (outcome) => {
       clearTimeout(timer);
@@ -243,14 +219,10 @@ export class Connection {
   /** Counts checks instead of time, so that a paused page does not blame the gateway. */
   #checkSilence() {
     this.#silentCheckCount++;
-    this.#lastCheckMillis = performance.now();
-    if (
-      this.#silentCheckCount > CHECKS_PER_SILENCE_TIMEOUT &&
-      this.#lastCheckMillis >= this.#deadlineMillis
-    ) {
+    if (this.#silentCheckCount > CHECKS_PER_SILENCE_TIMEOUT) {
       this.close("the gateway is silent");
     } else if (this.#silentCheckCount === 2 && this.#isOpen) {
-      this.#send({ op: "ping", id: 0 });
+      this.#trySend({ op: "ping", id: 0 });
     }
   }
 
@@ -273,16 +245,12 @@ export class Connection {
       return;
     }
     this.#silentCheckCount = 0;
-    /** @type {ResultMessage | WatchMessage | GatewaysMessage | LateMessage | ClosingMessage} */
+    /** @type {ResultMessage | WatchMessage | GatewaysMessage | ClosingMessage} */
     const message = parseJson(text);
     if (message.op === "update" || message.op === "detached" || message.op === "ended") {
       this.#listener.onWatchMessage(message);
     } else if (message.op === "gateways") {
       this.#listener.onGateways(message.other_gateways);
-    } else if (message.op === "late") {
-      this.handleClock(message.clock);
-      // The ping takes as long as the held messages did, so the usual deadline may never suffice.
-      this.#send({ op: "ping", id: 0 }, message.held);
     } else if (message.op === "closing") {
       this.#readTellCount = message.tell_count;
       if (message.updates_follow) {
@@ -297,6 +265,19 @@ export class Connection {
       }
     }
   }
+}
+
+/**
+ * Converts the error of a number that JSON lacks, and throws any other.
+ *
+ * @param {unknown} error
+ * @returns {Refused}
+ */
+export function toRefusal(error) {
+  if (error instanceof RangeError) {
+    return { outcome: "refused", reason: "malformed", message: error.message };
+  }
+  throw error;
 }
 
 /**

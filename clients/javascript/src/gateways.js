@@ -110,8 +110,22 @@ export class GatewayList {
 /** @param {string} gatewayUrl */
 function toWebSocketUrl(gatewayUrl) {
   const baseUrl = gatewayUrl.trim().replace(/\/?$/, "/");
-  if (!/^(http|ws)s?:\/\//i.test(baseUrl) || !URL.canParse(baseUrl)) {
+  if (!/^(http|ws)s?:\/\//i.test(baseUrl) || !isUrl(baseUrl)) {
     throw new RangeError(`gateway "${gatewayUrl}" must be a URL such as https://game.example:7402`);
   }
   return new URL("v1/websocket", baseUrl).href.replace(/^http/, "ws");
+}
+
+/**
+ * Safari 16 and Chrome 119 have no `URL.canParse`.
+ *
+ * @param {string} text
+ */
+function isUrl(text) {
+  try {
+    new URL(text);
+    return true;
+  } catch {
+    return false;
+  }
 }

@@ -1,7 +1,9 @@
-import { Connection } from "./connection.js";
+import { Connection, toRefusal } from "./connection.js";
 import { addJsonForm, Fence, UpdateFilter } from "./fence.js";
 import { GatewayList } from "./gateways.js";
 import { parseJson, stringifyJson } from "./json.js";
+
+export { Decimal } from "./json.js";
 
 /**
  * @template T
@@ -34,6 +36,10 @@ export class KinetraClient {
   #gateways;
   #failureCount = 0;
   #isClosed = false;
+  /** Names this client among those of its player. It is no secret. */
+  #stream = Math.random().toString(36).slice(2) + Math.random().toString(36).slice(2);
+  /** The number of accepted connections. A host refuses an earlier one's message after a later one's. */
+  #epoch = 0;
   #fence = new Fence();
   /** @type {Connection | undefined} */
   #connection;
@@ -129,8 +135,8 @@ export class KinetraClient {
       return false;
     }
     this.#leaveConnection();
-    // Its result shows that the gateway has read all earlier one-way messages.
-    connection.sendRequest({ op: "ping" }, this.#options.requestTimeoutMillis, () => {});
+    // Its result shows that the next connection can overtake no one-way message.
+    connection.sendRequest({ op: "flush" }, this.#options.requestTimeoutMillis, () => {});
     connection.closeWhenIdle();
     return true;
   }
@@ -177,8 +183,13 @@ export class KinetraClient {
    */
   #request(message) {
     const timeoutMillis = this.#options.requestTimeoutMillis;
-    // A copy, so that a waiting request sends the body as it was at the time of the call.
-    const request = this.isConnected ? message : parseJson(stringifyJson(message));
+    let request = message;
+    try {
+      // A copy, so that a waiting request sends the body as it was at the time of the call.
+      request = this.isConnected ? message : parseJson(stringifyJson(message));
+    } catch (error) {
+      return Promise.resolve(toRefusal(error));
+    }
     return new Promise((resolve) => {
       const send = () => {
         if (this.#readyConnection === undefined) {
@@ -330,6 +341,8 @@ export class KinetraClient {
       const hello = {
         op: "hello",
         player,
+        stream: this.#stream,
+        epoch: this.#epoch,
         accept_parts: true,
         count_tells: true,
         watch_gateways: this.#options.discoversGateways,
@@ -384,7 +397,8 @@ export class KinetraClient {
       const otherUrls = this.#options.discoversGateways ? hello?.other_gateways : [];
       this.#gateways.handleHello(hello?.gateway);
       this.#gateways.addNamedUrls(otherUrls ?? []);
-      connection.handleClock(0);
+      connection.maxRequestSize = hello?.max_request_size ?? Infinity;
+      this.#epoch++;
       this.#readyConnection = connection;
       this.#failureCount = 0;
       this.#filtersByActor.forEach((filter, actor) => this.#sendWatch(actor, filter));

@@ -80,9 +80,9 @@
  * @typedef {{ op: "update", actor: string, fencing_token: string, sequence: number, value: unknown }
  *   | { op: "detached", actor: string } | { op: "ended", actor: string } & Refused} WatchMessage
  * @typedef {{ op: "gateways", other_gateways: string[] }} GatewaysMessage
- * @typedef {{ op: "late", clock: number, held?: number }} LateMessage
  * @typedef {{ op: "closing", tell_count: number, updates_follow?: boolean }} ClosingMessage
- * @typedef {{ caller: string, gateway?: string, other_gateways?: string[] }} Hello
+ * @typedef {{ caller: string, gateway?: string, other_gateways?: string[],
+ *   max_request_size?: number }} Hello
  */
 
 export {};

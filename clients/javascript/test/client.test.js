@@ -6,7 +6,7 @@ import { WebSocket, WebSocketServer } from "ws";
 import { GatewayList } from "../src/gateways.js";
 import { KinetraClient } from "../src/index.js";
 
-/** @typedef {{ op: string, id?: number, token?: string, body?: unknown, deadline?: number }} Request */
+/** @typedef {{ op: string, id?: number, token?: string, body?: unknown, stream?: string, epoch?: number }} Request */
 
 /** Above 2^53, where neighbouring integers are equal as JavaScript numbers. */
 const TOKEN = 2n ** 60n;
@@ -16,6 +16,8 @@ class ScriptedGateway {
   server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
   /** @type {Request[]} */
   requests = [];
+  /** @type {Request[]} */
+  hellos = [];
   isSilent = false;
   url = "";
   /** @type {object} */
@@ -36,6 +38,9 @@ class ScriptedGateway {
 
   /** @param {Request} request */
   #handleRequest(request) {
+    if (request.op === "hello") {
+      this.hellos.push(request);
+    }
     if (this.isSilent) {
       return;
     }
@@ -131,39 +136,46 @@ test("renews a watch on the next gateway and never goes back", async (context) =
   assert.deepEqual(events, ["old activation", "successor", "detached", "later"]);
 });
 
-test("sends deadlines on the gateway's clock, and pings when one was missed", async (context) => {
-  const { first, client } = await startFixture(context, { silenceTimeoutMillis: 40_000 });
+test("names one stream in each hello, with the number of accepted connections", async (context) => {
+  const tokens = ["expired", "valid", "valid"];
+  const { first, second, client } = await startFixture(context, {
+    token: () => `${tokens.shift()}`,
+  });
   await waitUntil(() => client.isConnected);
-  const [socket] = first.server.clients;
-  assert.ok(socket);
-  client.tell("match/a", "move");
-  const { deadline = NaN } = await first.takeRequest();
-  assert.ok(deadline > 30_000 && deadline < 3_600_000, `deadline=${deadline}`);
+  second.stop();
+  await waitUntil(() => first.hellos.length === 2);
 
-  // The second clock was delayed on its way, so the first stays the better bound.
-  for (const clock of [3_600_000, 1]) {
-    const received = once(socket, "message");
-    first.send({ op: "late", clock });
-    const ping = JSON.parse(String((await received)[0]));
-    assert.equal(ping.op, "ping");
-    assert.ok(ping.deadline > 3_630_000, `deadline=${ping.deadline}`);
-  }
+  const hellos = [first.hellos[0], second.hellos[0], first.hellos[1]];
+  assert.deepEqual(
+    hellos.map((hello) => hello?.epoch),
+    [0, 0, 1],
+  );
+  assert.equal(new Set(hellos.map((hello) => hello?.stream)).size, 1);
+  const other = await startFixture(context);
+  await waitUntil(() => other.client.isConnected);
+  assert.notEqual(other.first.hellos[0]?.stream, first.hellos[0]?.stream);
 });
 
-test("extends its deadline by the time for which its messages were held", async (context) => {
-  const { first, second, client } = await startFixture(context, { silenceTimeoutMillis: 1_000 });
-  await waitUntil(() => client.isConnected);
-  const [socket] = first.server.clients;
-  assert.ok(socket);
-  const startMillis = performance.now();
-  first.isSilent = true;
-  let deadline = 0;
-  socket.on("message", (data) => (deadline = JSON.parse(String(data)).deadline));
-  first.send({ op: "late", clock: 3_600_000, held: 3_000 });
+test("refuses an oversized message or NaN itself, and stays connected", async (context) => {
+  /** @type {string[]} */
+  const reasons = [];
+  const { first, client } = await startFixture(context, {
+    onRefused: ({ reason }) => reasons.push(reason),
+  });
+  first.helloValue = { max_request_size: 1_000 };
+  const bodies = [{ x: NaN }, "語".repeat(400), [-Infinity]];
+  for (const body of bodies) {
+    // The first call waits for the connection.
+    const result = await client.call("match/a", "move", body);
+    reasons.push(result.outcome === "refused" ? result.reason : result.outcome);
+  }
+  bodies.forEach((body) => client.tell("match/a", "move", body));
+  client.tell("match/a", "move", "x".repeat(900));
 
-  await waitUntil(() => second.server.clients.size > 0);
-  assert.ok(deadline > 3_603_000, `deadline=${deadline}`);
-  assert.ok(performance.now() - startMillis > 3_000);
+  assert.equal((await first.takeRequest()).body, "x".repeat(900));
+  await waitUntil(() => reasons.length === 6);
+  const expected = ["malformed", "too_large", "malformed"];
+  assert.deepEqual(reasons, [...expected, ...expected]);
 });
 
 /**
@@ -337,6 +349,9 @@ test("moves near an actor once its pending calls have ended", async (context) =>
   first.sendResult(await first.takeRequest(), { outcome: "ok", value: { gateway: second.url } });
   assert.equal(await move, true);
   const repeatedMove = client.moveNear("match/a");
+  const flush = await first.takeRequest();
+  assert.equal(flush.op, "flush");
+  first.sendResult(flush, { outcome: "ok" });
   first.sendResult(slowRequest, { outcome: "ok", value: 1, fencing_token: "0" });
 
   assert.equal((await pending).outcome, "ok");

@@ -56,7 +56,7 @@ test("installs from a tarball and from a git URL of a checkout without node_modu
     runCommand(project, "npm", "install", "--offline", "--no-audit", source);
     const script =
       'import("@kinetra/client").then((client) => console.log(Object.keys(client).join()))';
-    assert.equal(runCommand(project, process.execPath, "-e", script), "KinetraClient");
+    assert.equal(runCommand(project, process.execPath, "-e", script), "Decimal,KinetraClient");
     const types = join(
       project,
       "node_modules/@kinetra/client",

@@ -15,12 +15,12 @@ export type ConnectionListener = {
     onSocketClose: () => void;
 };
 /**
- * One WebSocket: it matches results to requests, and closes itself when the gateway is silent. Each
- * message has a deadline before which that does not happen, so the gateway can tell which messages
- * may have been overtaken through another connection.
+ * One WebSocket: it matches results to requests, and closes itself when the gateway is silent.
  */
 export declare class Connection {
     #private;
+    /** The limit on the bytes of a message, beyond which the gateway would close the connection. */
+    maxRequestSize: number;
     /**
      * @param {Socket} socket
      * @param {number} silenceTimeoutMillis
@@ -33,12 +33,6 @@ export declare class Connection {
      * @param {object} message
      */
     sendTell(message: object): void;
-    /**
-     * Notes that the gateway's clock for this connection has reached `gatewayMillis`.
-     *
-     * @param {number} gatewayMillis
-     */
-    handleClock(gatewayMillis: number): void;
     /**
      * Sends a request. `callback` runs once, in the order of the gateway's messages.
      *
@@ -61,3 +55,10 @@ export declare class Connection {
      */
     close(cause: string, areRequestsRefused?: boolean): void;
 }
+/**
+ * Converts the error of a number that JSON lacks, and throws any other.
+ *
+ * @param {unknown} error
+ * @returns {Refused}
+ */
+export declare function toRefusal(error: unknown): Refused;

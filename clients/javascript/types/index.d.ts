@@ -1,3 +1,4 @@
+export { Decimal } from "./json.js";
 export type Outcome<T> = import("./types.js").Outcome<T>;
 export type Update<T> = import("./types.js").Update<T>;
 export type WatchListener<T> = import("./types.js").WatchListener<T>;

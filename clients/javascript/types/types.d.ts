@@ -114,11 +114,6 @@ export type GatewaysMessage = {
     op: "gateways";
     other_gateways: string[];
 };
-export type LateMessage = {
-    op: "late";
-    clock: number;
-    held?: number;
-};
 export type ClosingMessage = {
     op: "closing";
     tell_count: number;
@@ -128,6 +123,7 @@ export type Hello = {
     caller: string;
     gateway?: string;
     other_gateways?: string[];
+    max_request_size?: number;
 };
 /**
  * @typedef {"unavailable" | "not_found" | "already_exists" | "overloaded" | "too_large"
@@ -196,8 +192,8 @@ export type Hello = {
  * @typedef {{ op: "update", actor: string, fencing_token: string, sequence: number, value: unknown }
  *   | { op: "detached", actor: string } | { op: "ended", actor: string } & Refused} WatchMessage
  * @typedef {{ op: "gateways", other_gateways: string[] }} GatewaysMessage
- * @typedef {{ op: "late", clock: number, held?: number }} LateMessage
  * @typedef {{ op: "closing", tell_count: number, updates_follow?: boolean }} ClosingMessage
- * @typedef {{ caller: string, gateway?: string, other_gateways?: string[] }} Hello
+ * @typedef {{ caller: string, gateway?: string, other_gateways?: string[],
+ *   max_request_size?: number }} Hello
  */
 export {};

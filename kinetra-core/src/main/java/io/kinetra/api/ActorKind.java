@@ -86,7 +86,7 @@ public record ActorKind<M, R>(
   /**
    * Returns a reference to whichever activation owns {@code actorName}.
    *
-   * @throws IllegalArgumentException unless the name is 1 to 255 bytes of well-formed UTF-8
+   * @throws IllegalArgumentException unless the name is 1 to 255 characters of well-formed text
    */
   public ActorRef<M, R> getRef(String actorName) {
     return new ActorRef<>(this, ActorKey.of(name, actorName), 0);

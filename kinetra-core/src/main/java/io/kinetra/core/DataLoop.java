@@ -38,6 +38,7 @@ import io.kinetra.core.transport.Transport;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.RegistryMessages;
 import io.kinetra.core.wire.RoutingMessages;
 import io.kinetra.core.wire.WatchMessages;
 import java.util.List;
@@ -312,6 +313,9 @@ public final class DataLoop implements Loop {
 
     @Override
     public void handle(int slot, int senderView, DataMessage message) {
+      if (message instanceof RegistryMessages.Claim claim) {
+        actors.streamWatermarks.sendWatermarks(claim.key(), slot);
+      }
       try {
         switch (message.type()) {
           case GRANT, DENY, MIGRATE, MIGRATED -> actors.handleMessage(slot, message);

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every valid player id can open a WebSocket that is connected to the player's own actor. */
 @Timeout(90)
@@ -64,11 +63,13 @@ class PlayerIdTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F73: a player id has up to 255 characters, but an actor name only 255 bytes",
-      withExceptions = AssertionError.class)
   void acceptsAnIdOf100CjkCharacters() throws Exception {
     assertAccepted("語".repeat(100));
+  }
+
+  @Test
+  void acceptsTheLongestId() throws Exception {
+    assertAccepted("語".repeat(255));
   }
 
   /**
@@ -87,5 +88,6 @@ class PlayerIdTest {
   private void assertAccepted(String playerId) throws Exception {
     JsonNode result = gateway.openWebSocket().request("'op':'hello','player':'" + playerId + "'");
     assertThat(result.path("outcome").asText()).as("%s", result).isEqualTo("ok");
+    EmbeddedCluster.waitUntil(() -> playerId.equals(NAMES_BY_PLAYER.get(playerId)));
   }
 }

@@ -7,7 +7,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.core.config.Config;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
+import java.io.OutputStream;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -185,6 +188,28 @@ class WebSocketTest {
     assertThat(client.request("'op':'ping'").path("outcome").asText()).isEqualTo("ok");
     client.send("x".repeat(70_000));
     assertThat(client.takeMessage("close").path("code").asInt()).isEqualTo(1009);
+  }
+
+  /** The gateway cannot read the client's close frame, and a browser waits for the socket's end. */
+  @Test
+  void endsItsOutputAfterAnOversizedFrameWithoutClosingItsInput() throws Exception {
+    try (Socket socket = gateway.connect()) {
+      OutputStream output = socket.getOutputStream();
+      output.write(
+          ("GET /v1/websocket HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\n"
+                  + "Connection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
+                  + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+              .getBytes(StandardCharsets.US_ASCII));
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+      output.write(ByteBuffer.allocate(14).putShort((short) 0x81FF).putLong(70_000).array());
+
+      assertThat(socket.getInputStream().readAllBytes())
+          .asString(StandardCharsets.ISO_8859_1)
+          .endsWith("bytes per message");
+      for (int index = 0; index < 70; index++) {
+        output.write(new byte[1_000]); // A closed socket would answer with a reset.
+      }
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
+import io.kinetra.core.wire.StreamStamp;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ public final class Call<T> extends Input implements Output {
 
   /** The encoded message or input, until it is taken. */
   public byte[] payload = NO_PAYLOAD;
+
+  /** Present if the node makes this call for a client's stream. */
+  public @Nullable StreamStamp stamp;
 
   /**
    * Null until the executor or the data loop has decided it. The value of an {@code Ok} is still

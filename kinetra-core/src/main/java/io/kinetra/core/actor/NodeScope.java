@@ -2,8 +2,10 @@ package io.kinetra.core.actor;
 
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.StreamStamp;
 import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -45,16 +47,34 @@ public final class NodeScope extends Scope {
     }
   }
 
-  /** Like {@link #tell}, but returns null if {@code message} is accepted, or else the reason. */
-  public <M> @Nullable Refusal sendOneWay(ActorRef<M, ?> target, M message) {
+  /**
+   * Like {@link #tell}, but returns null if {@code message} is accepted, or else the reason.
+   *
+   * @param stamp the stream for which this node sends, or null
+   */
+  public <M> @Nullable Refusal sendOneWay(
+      ActorRef<M, ?> target, M message, @Nullable StreamStamp stamp) {
     checkAccess();
     Refusal refusal = encode(target.kind().messageCodec(), message);
     if (refusal != null) {
       return refusal;
     }
-    return emit(new Output.Tell(target, executor.takeEncoded(), false))
+    return emit(new Output.Tell(target, executor.takeEncoded(), false, stamp))
         ? null
         : port.getLastNodeRefusal();
+  }
+
+  /** Like {@link #ask}, for the stream of {@code stamp} unless that is null. */
+  public <M, R> void sendRequest(
+      ActorRef<M, R> target,
+      M message,
+      @Nullable StreamStamp stamp,
+      Consumer<Outcome<R>> callback) {
+    long timeoutNanos = executor.environment.requestTimeoutNanos();
+    Call<R> call =
+        new Call<>(Call.Type.ASK, target, timeoutNanos, target.kind().replyCodec(), callback);
+    call.stamp = stamp;
+    startCall(call, target.kind().messageCodec(), message);
   }
 
   /** Reads the clock only when asked, because no lease check precedes the node's callbacks. */

@@ -4,6 +4,7 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.wire.StreamStamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,13 @@ import org.jspecify.annotations.Nullable;
 public interface Output {
 
   /** A one-way message; {@code isAccepted} if its sender does not learn of a refusal. */
-  record Tell(ActorRef<?, ?> target, byte[] payload, boolean isAccepted) implements Output {}
+  record Tell(
+      ActorRef<?, ?> target, byte[] payload, boolean isAccepted, @Nullable StreamStamp stamp)
+      implements Output {
+    Tell(ActorRef<?, ?> target, byte[] payload, boolean isAccepted) {
+      this(target, payload, isAccepted, null);
+    }
+  }
 
   /** The reply to {@code request}. */
   record Answer(Input.Message request, byte[] payload) implements Output {}

@@ -232,7 +232,7 @@ abstract class Scope implements ActorSystem {
         message);
   }
 
-  private <P> void startCall(Call<?> call, Codec<P> codec, P payload) {
+  final <P> void startCall(Call<?> call, Codec<P> codec, P payload) {
     checkAccess();
     long maxBytes = executor.environment.maxMessageBytes() + call.getExtraBytes();
     Refusal refusal = canSend() ? encode(codec, payload, maxBytes) : Refusal.UNAVAILABLE;

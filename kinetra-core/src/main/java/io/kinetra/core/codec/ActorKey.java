@@ -7,10 +7,14 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster-wide identity of a name. Wire layout: kind id (int32), length (uint8), UTF-8 bytes.
+ * The cluster-wide identity of a name. Wire layout: kind id (int32), length (uint8), UTF-8 bytes. A
+ * length above 255 is a zero byte and a varint, which needs wire version 6.
  */
 public final class ActorKey {
+  /** In UTF-16 code units, each of which takes at most three bytes. */
   public static final int MAX_NAME_LENGTH = 255;
+
+  private static final int MAX_SHORT_LENGTH = 255;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   /** The leading bytes of a name are fields, which saves a cache miss on each use of a key. */
@@ -59,12 +63,17 @@ public final class ActorKey {
     return word;
   }
 
-  /** Creates a key; the name must be 1 to {@link #MAX_NAME_LENGTH} bytes of well-formed UTF-8. */
+  /**
+   * Creates a key; the name must be 1 to {@link #MAX_NAME_LENGTH} characters of well-formed text.
+   */
   public static ActorKey of(String kindName, String actorName) {
     byte[] name = actorName.getBytes(StandardCharsets.UTF_8);
-    if (name.length == 0 || name.length > MAX_NAME_LENGTH) {
+    if (actorName.isEmpty() || actorName.length() > MAX_NAME_LENGTH) {
       throw new IllegalArgumentException(
-          "actor name length=" + name.length + " bytes must be between 1 and " + MAX_NAME_LENGTH);
+          "actor name length="
+              + actorName.length()
+              + " characters must be between 1 and "
+              + MAX_NAME_LENGTH);
     }
     // The encoder replaces an unpaired surrogate with '?', which would merge distinct names.
     if (Wtf8.findUnpairedSurrogate(actorName, 0) >= 0) {
@@ -81,11 +90,18 @@ public final class ActorKey {
   public static ActorKey read(WireReader reader) {
     int kindId = reader.readInt();
     int length = reader.readUnsignedByte();
+    length = length == 0 ? reader.readVarInt() : length;
     return new ActorKey(kindId, reader.getBuffer(), reader.skip(length), length);
   }
 
   public void write(WireWriter writer) {
-    writeName(writer.writeInt(kindId).writeByte(length));
+    writer.writeInt(kindId);
+    writeName(hasLongName() ? writer.writeByte(0).writeVarLong(length) : writer.writeByte(length));
+  }
+
+  /** Returns whether the name has over 255 bytes, which release 0.3.0 cannot read. */
+  public boolean hasLongName() {
+    return length > MAX_SHORT_LENGTH;
   }
 
   private WireWriter writeName(WireWriter writer) {

@@ -47,7 +47,8 @@ public enum DataMessageType {
   LOAD_TRANSFER(32, false, PlacementMessages.LoadTransfer.class),
   RESERVE_STATE(33, false, HostingMessages.ReserveState.class),
   STATE_RESERVED(34, false, HostingMessages.StateReserved.class),
-  STATE_PART(35, false, HostingMessages.StatePart.class);
+  STATE_PART(35, false, HostingMessages.StatePart.class),
+  STREAM_EPOCHS(60, false, HostingMessages.StreamEpochs.class);
 
   private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[TypeCode.V6_FLAG];
   private static final Map<Class<?>, DataMessageType> BY_CLASS = new LinkedHashMap<>();

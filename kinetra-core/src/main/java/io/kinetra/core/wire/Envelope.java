@@ -4,10 +4,11 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message to a name. Layout: id, attempt and flags, first id if attempt &gt; 0, timeout if
- * flagged, pinned token, key, payload. The payload of a watch is its id.
+ * flagged, stamp if flagged, pinned token, key, payload. The payload of a watch is its id.
  *
  * @param id unique and increasing for each transmission by one node
  * @param attempt the number of earlier transmissions
@@ -15,6 +16,7 @@ import io.kinetra.core.codec.WireWriter;
  * @param timeoutMillis what is left of a request's timeout, or 0 for all of {@code
  *     actor.request_timeout}
  * @param flags a sum of this class's public flags
+ * @param stamp present only under wire version 6
  */
 public record Envelope(
     DataMessageType type,
@@ -25,7 +27,8 @@ public record Envelope(
     int flags,
     long pinnedToken,
     ActorKey key,
-    byte[] payload)
+    byte[] payload,
+    @Nullable StreamStamp stamp)
     implements DataMessage {
   /** The primary has just found the name free, and chose the receiver to start its actor. */
   public static final int NAME_FREE = 2;
@@ -42,21 +45,42 @@ public record Envelope(
   private static final int HAS_TIMEOUT = 1;
   private static final int FLAG_BITS = 5;
 
+  /** Lies above the attempt, which stays below 2^15. */
+  private static final int HAS_STAMP = 1 << 20;
+
+  /** Creates a message without a stamp. */
+  public Envelope(
+      DataMessageType type,
+      long id,
+      int attempt,
+      long firstId,
+      int timeoutMillis,
+      int flags,
+      long pinnedToken,
+      ActorKey key,
+      byte[] payload) {
+    this(type, id, attempt, firstId, timeoutMillis, flags, pinnedToken, key, payload, null);
+  }
+
   /** Reads the fields that follow the type byte. */
   public static Envelope read(DataMessageType type, WireReader reader) {
     long id = reader.readVarLong();
     int bits = reader.readVarInt();
-    int attempt = bits >>> FLAG_BITS;
+    int attempt = (bits & ~HAS_STAMP) >>> FLAG_BITS;
+    long firstId = attempt == 0 ? id : reader.readVarLong();
+    int timeoutMillis = (bits & HAS_TIMEOUT) == 0 ? 0 : reader.readVarInt();
+    StreamStamp stamp = (bits & HAS_STAMP) == 0 ? null : StreamStamp.read(reader);
     return new Envelope(
         type,
         id,
         attempt,
-        attempt == 0 ? id : reader.readVarLong(),
-        (bits & HAS_TIMEOUT) == 0 ? 0 : reader.readVarInt(),
+        firstId,
+        timeoutMillis,
         bits & ((1 << FLAG_BITS) - 1) & ~HAS_TIMEOUT,
         reader.readVarLong(),
         ActorKey.read(reader),
-        reader.readRawBytes(reader.getRemaining()));
+        reader.readRawBytes(reader.getRemaining()),
+        stamp);
   }
 
   /** Reads the type byte too. */
@@ -70,15 +94,16 @@ public record Envelope(
 
   @Override
   public void write(WireWriter writer) {
-
-    writer
-        .writeVarLong(id)
-        .writeVarLong(attempt << FLAG_BITS | flags | (timeoutMillis == 0 ? 0 : HAS_TIMEOUT));
+    int optionalFields = (timeoutMillis == 0 ? 0 : HAS_TIMEOUT) | (stamp == null ? 0 : HAS_STAMP);
+    writer.writeVarLong(id).writeVarLong(attempt << FLAG_BITS | flags | optionalFields);
     if (attempt != 0) {
       writer.writeVarLong(firstId);
     }
     if (timeoutMillis != 0) {
       writer.writeVarLong(timeoutMillis);
+    }
+    if (stamp != null) {
+      stamp.write(writer);
     }
     key.write(writer.writeVarLong(pinnedToken));
     writer.writeRawBytes(payload, 0, payload.length);
@@ -87,6 +112,11 @@ public record Envelope(
   /** Returns whether this message starts an actor whose kind is activated on demand. */
   public boolean isActivating() {
     return pinnedToken == 0 && (type == DataMessageType.TELL || type == DataMessageType.ASK);
+  }
+
+  /** Returns whether this message must also follow those of its stream through other nodes. */
+  public boolean isSuperseding() {
+    return stamp != null && stamp.retentionSeconds() > 0;
   }
 
   public boolean hasFlag(int flag) {
@@ -104,7 +134,8 @@ public record Envelope(
         (flags & ~OVERTAKING) | newFlags,
         pinnedToken,
         key,
-        payload);
+        payload,
+        stamp);
   }
 
   /** Returns the share of a request's timeout that is over {@code waitNanos} after its arrival. */
@@ -127,11 +158,12 @@ public record Envelope(
         timeoutMillis == 0 ? flags | PARTIAL_TIMEOUT : flags,
         pinnedToken,
         key,
-        payload);
+        payload,
+        stamp);
   }
 
   public Envelope withFlags(int newFlags) {
     return new Envelope(
-        type, id, attempt, firstId, timeoutMillis, newFlags, pinnedToken, key, payload);
+        type, id, attempt, firstId, timeoutMillis, newFlags, pinnedToken, key, payload, stamp);
   }
 }

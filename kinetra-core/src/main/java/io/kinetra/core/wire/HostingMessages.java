@@ -4,6 +4,7 @@ import static io.kinetra.core.wire.Encoded.Form.OPTIONAL;
 import static io.kinetra.core.wire.Encoded.Form.REST;
 
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireVersions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,11 @@ public final class HostingMessages {
 
   /** The actor refuses this caller's messages whose first id is lower. */
   public record Watermark(int slot, int generation, long firstId) {}
+
+  /** The highest epochs of streams that have sent to {@code key}; the receiver keeps a copy. */
+  @Since(WireVersions.V6)
+  public record StreamEpochs(ActorKey key, @Encoded(REST) List<StreamStamp> stamps)
+      implements DataMessage {}
 
   /** A message of the caller in {@code slot}, whose {@code generation} is 0 if it has left. */
   public record MovedMessage(int slot, int generation, Envelope envelope) {}

@@ -37,9 +37,15 @@ class WireFormatTest {
   }
 
   @Test
-  void limitsNamesByEncodedLength() {
+  void limitsNamesTo255Characters() {
     assertThat(ActorKey.of("kind", "x".repeat(255)).getName()).hasSize(255);
-    assertThatThrownBy(() -> ActorKey.of("kind", "\u00e9".repeat(128)))
+    for (String name : new String[] {"\u00e9".repeat(128), "語".repeat(255)}) {
+      WireWriter writer = new WireWriter();
+      ActorKey.of("kind", name).write(writer);
+      assertThat(ActorKey.read(new WireReader().wrap(writer.toByteArray())).getName())
+          .isEqualTo(name);
+    }
+    assertThatThrownBy(() -> ActorKey.of("kind", "x".repeat(256)))
         .hasMessageContaining("length=256");
     assertThatThrownBy(() -> ActorKey.of("kind", "")).hasMessageContaining("length=0");
     assertThatThrownBy(() -> ActorKey.of("kind", "a\ud800")).hasMessageContaining("surrogate");

@@ -53,6 +53,15 @@ class DataMessageTest {
                 PAYLOAD),
             false,
             "01 09 53 04 8827 07 KEY 5566"),
+        new Golden(
+            new Envelope(
+                DataMessageType.ASK, 9, 1, 4, 0, 0, 0, KEY, PAYLOAD, new StreamStamp(-2, 3, 300)),
+            false,
+            "01 09 a08040 04 feffffffffffffff 03 ac02 00 KEY 5566"),
+        new Golden(
+            new HostingMessages.StreamEpochs(KEY, List.of(new StreamStamp(-2, 3, 300))),
+            false,
+            "3c KEY feffffffffffffff 03 ac02"),
         new Golden(createEnvelope(DataMessageType.CREATE), false, "02 ac02 00 00 KEY 5566"),
         new Golden(createEnvelope(DataMessageType.LOOKUP), false, "03 ac02 00 00 KEY 5566"),
         new Golden(createEnvelope(DataMessageType.WATCH), false, "04 ac02 00 00 KEY 5566"),

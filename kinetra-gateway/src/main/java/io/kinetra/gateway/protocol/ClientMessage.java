@@ -12,8 +12,7 @@ public final class ClientMessage {
   /** The id of a message that wants no result unless it is refused. */
   public static final long NO_ID = -1;
 
-  /** The deadline of a message that has none. */
-  public static final long NO_DEADLINE = -1;
+  private static final int MAX_STREAM_LENGTH = 64;
 
   private static final List<String> FIELD_NAMES =
       List.of(
@@ -27,12 +26,13 @@ public final class ClientMessage {
           "watch_gateways",
           "accept_parts",
           "count_tells",
-          "deadline");
+          "stream",
+          "epoch");
 
   private int seenFields;
-  private int length;
   private long id = NO_ID;
-  private long deadlineMillis = NO_DEADLINE;
+  private int epoch;
+  private String stream = "";
   private String operation = "";
   private String actor = "";
   private String method = "";
@@ -45,7 +45,6 @@ public final class ClientMessage {
 
   /** Reads {@code json}. After a {@link RefusedException}, the fields before the error are set. */
   public void read(byte[] json) {
-    length = json.length;
     // Jackson would decode UTF-16 too, but then it has no byte offsets for the body.
     if (json.length < 2 || json[0] <= 0 || json[1] == 0) {
       throw new RefusedException(Reason.MALFORMED, "a message must be one JSON object in UTF-8");
@@ -77,7 +76,8 @@ public final class ClientMessage {
     parser.nextToken();
     switch (name) {
       case "id" -> id = readNonNegative(parser);
-      case "deadline" -> deadlineMillis = readNonNegative(parser);
+      case "stream" -> stream = readStream(parser);
+      case "epoch" -> epoch = readEpoch(parser);
       case "op" -> operation = readText(parser);
       case "actor" -> actor = readText(parser);
       case "method" -> method = readText(parser);
@@ -103,6 +103,22 @@ public final class ClientMessage {
     return parser.getLongValue();
   }
 
+  private static int readEpoch(JsonParser parser) throws IOException {
+    if (readNonNegative(parser) > Integer.MAX_VALUE) {
+      throw new RefusedException(Reason.MALFORMED, "epoch must be below 2^31");
+    }
+    return parser.getIntValue();
+  }
+
+  private static String readStream(JsonParser parser) throws IOException {
+    String text = readText(parser);
+    if (text.length() > MAX_STREAM_LENGTH) {
+      throw new RefusedException(
+          Reason.MALFORMED, "stream must have at most " + MAX_STREAM_LENGTH + " characters");
+    }
+    return text;
+  }
+
   private static String readText(JsonParser parser) throws IOException {
     if (parser.currentToken() != JsonToken.VALUE_STRING) {
       throw new RefusedException(Reason.MALFORMED, parser.currentName() + " must be a string");
@@ -121,14 +137,14 @@ public final class ClientMessage {
     return id;
   }
 
-  /** Returns the length of the JSON in bytes. */
-  public int getLength() {
-    return length;
+  /** Returns the name that a client gives in the hello of each of its connections. */
+  public String getStream() {
+    return stream;
   }
 
-  /** Returns the time on the connection's clock before which the client does not fail over. */
-  public long getDeadlineMillis() {
-    return deadlineMillis;
+  /** Returns the number of the connection within its stream. */
+  public int getEpoch() {
+    return epoch;
   }
 
   public String getOperation() {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
@@ -31,6 +32,9 @@ public final class Json {
                   .streamReadConstraints(
                       StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
                   .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                  // The shortest digits, as in JavaScript, which JDK 17 does not always write.
+                  .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+                  .addDecorator((factory, generator) -> new FiniteNumberGenerator(generator))
                   .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
                   .build())
           .annotationIntrospector(

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Explains invalid JSON in the client's terms: by field and JSON type, never by Java class. */
 final class JsonErrors {
   static final String NULL_MESSAGE = "must not be null";
+  static final String INEXACT_MESSAGE = "has digits that a double cannot hold";
 
   private static final Map<Class<?>, String> EXPECTATIONS =
       Map.of(
@@ -63,6 +64,8 @@ final class JsonErrors {
               .toList();
     } else if (failure instanceof InvalidNullException || message.startsWith(NULL_MESSAGE)) {
       return NULL_MESSAGE;
+    } else if (message.startsWith(INEXACT_MESSAGE)) {
+      return INEXACT_MESSAGE;
     } else if (failure instanceof ValueInstantiationException) {
       return failure.getCause() instanceof IllegalArgumentException cause
           ? String.valueOf(cause.getMessage())

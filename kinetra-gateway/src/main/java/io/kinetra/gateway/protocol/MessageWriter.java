@@ -91,16 +91,6 @@ public final class MessageWriter {
         });
   }
 
-  /** Returns the message that asks a client for one within its deadline. */
-  public static byte[] writeLate(long clockMillis, long heldMillis) {
-    return writeObject(
-        generator -> {
-          generator.writeStringField("op", "late");
-          generator.writeNumberField("clock", clockMillis);
-          generator.writeNumberField("held", heldMillis);
-        });
-  }
-
   /**
    * Returns the message after the last result, with the number of messages without an id that were
    * read.

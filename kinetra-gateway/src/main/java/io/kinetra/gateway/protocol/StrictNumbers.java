@@ -12,25 +12,35 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.deser.std.JsonNodeDeserializer;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.type.ArrayType;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the numbers that Jackson accepts although their type cannot hold them: {@code "NaN"},
- * {@code 1e999}, and 200 as a byte. It also bounds the exponent of a {@link BigDecimal}, on which
- * the cost of arithmetic depends.
+ * {@code 1e999}, 200 as a byte, and digits that a double loses. It also bounds the exponent of a
+ * {@link BigDecimal}, on which the cost of arithmetic depends.
  */
 final class StrictNumbers extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
   private static final int MAX_DECIMAL_SCALE = 1_000;
+
+  /** A normal double keeps every decimal of this many digits. */
+  private static final int EXACT_DIGIT_COUNT = 15;
+
+  private static final Pattern NONZERO_SIGNIFICAND = Pattern.compile("[-0.]*[1-9]");
   private static final Set<Class<?>> CHECKED_TYPES =
       Set.of(
           byte.class,
@@ -42,11 +52,20 @@ final class StrictNumbers extends BeanDeserializerModifier {
           Number.class,
           BigDecimal.class,
           OptionalDouble.class,
-          Object.class,
-          JsonNode.class);
+          Object.class);
 
   static SimpleModule createModule() {
-    return new SimpleModule().setDeserializerModifier(new StrictNumbers());
+    SimpleModule module = new SimpleModule().setDeserializerModifier(new StrictNumbers());
+    List.of(JsonNode.class, ObjectNode.class, ArrayNode.class)
+        .forEach(type -> addTreeCheck(module, type));
+    return module;
+  }
+
+  /** Jackson passes the deserializers of trees to no modifier. */
+  @SuppressWarnings("unchecked") // A RangeCheck returns what its delegate does.
+  private static <T> void addTreeCheck(SimpleModule module, Class<T> type) {
+    module.addDeserializer(
+        type, (JsonDeserializer<T>) new RangeCheck(JsonNodeDeserializer.getDeserializer(type)));
   }
 
   @Override
@@ -105,6 +124,21 @@ final class StrictNumbers extends BeanDeserializerModifier {
     return true;
   }
 
+  /**
+   * Returns whether {@code value}, the double nearest to {@code text}, differs from it by a unit of
+   * its last significant digit. No text that was printed from a double does, at any precision.
+   */
+  private static boolean losesDigits(String text, double value) {
+    if (text.length() <= EXACT_DIGIT_COUNT && Math.abs(value) >= Double.MIN_NORMAL) {
+      return false;
+    }
+    if (value == 0) { // The exponent may exceed the range of a BigDecimal.
+      return NONZERO_SIGNIFICAND.matcher(text).lookingAt();
+    }
+    BigDecimal decimal = new BigDecimal(text).stripTrailingZeros();
+    return decimal.subtract(new BigDecimal(value)).abs().compareTo(decimal.ulp()) >= 0;
+  }
+
   private static final class RangeCheck extends DelegatingDeserializer {
     private static final long serialVersionUID = 1;
 
@@ -148,13 +182,28 @@ final class StrictNumbers extends BeanDeserializerModifier {
     }
 
     @Override
+    public double getDoubleValue() throws IOException {
+      double value = super.getDoubleValue();
+      if (!Double.isFinite(value)) {
+        throw MismatchedInputException.from(this, double.class, "out of range");
+      }
+      if (losesDigits(getText(), value)) {
+        throw MismatchedInputException.from(this, double.class, JsonErrors.INEXACT_MESSAGE);
+      }
+      return value;
+    }
+
+    @Override
+    public Number getNumberValue() throws IOException {
+      Number value = super.getNumberValue();
+      return value instanceof Double ? Double.valueOf(getDoubleValue()) : value;
+    }
+
+    @Override
     public JsonToken nextToken() throws IOException {
       super.nextToken();
       if (isUntyped && hasToken(JsonToken.VALUE_NULL)) {
         throw MismatchedInputException.from(this, Object.class, JsonErrors.NULL_MESSAGE);
-      }
-      if (hasToken(JsonToken.VALUE_NUMBER_FLOAT) && !Double.isFinite(getDoubleValue())) {
-        throw MismatchedInputException.from(this, double.class, "out of range");
       }
       return currentToken();
     }

@@ -7,6 +7,7 @@ import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.NodeScope;
+import io.kinetra.core.wire.StreamStamp;
 import io.kinetra.gateway.auth.AccessRequest;
 import io.kinetra.gateway.auth.Authenticator;
 import io.kinetra.gateway.auth.Caller;
@@ -51,7 +52,12 @@ final class ActorCalls {
   }
 
   <M, R> void ask(
-      Caller caller, Target<M, R> target, String method, Payload body, Consumer<Result> callback) {
+      Caller caller,
+      Target<M, R> target,
+      String method,
+      Payload body,
+      @Nullable StreamStamp stamp,
+      Consumer<Result> callback) {
     M message = target.route().createMessage(method, caller, body);
     Consumer<Outcome<R>> handler =
         createHandler(
@@ -63,7 +69,10 @@ final class ActorCalls {
               callback.accept(result);
             },
             value -> target.route().render(caller, value));
-    submitTask(callback, system -> system.ask(target.ref(), message, handler));
+    // Each task of a node runs in its NodeScope.
+    submitTask(
+        callback,
+        system -> ((NodeScope) system).sendRequest(target.ref(), message, stamp, handler));
   }
 
   /**
@@ -75,14 +84,14 @@ final class ActorCalls {
       Target<M, ?> target,
       String method,
       Payload body,
+      @Nullable StreamStamp stamp,
       boolean reportsAcceptance,
       Consumer<Result> callback) {
     M message = target.route().createMessage(method, caller, body);
     submitTask(
         callback,
         system -> {
-          // Each task of a node runs in its NodeScope.
-          Refusal refusal = ((NodeScope) system).sendOneWay(target.ref(), message);
+          Refusal refusal = ((NodeScope) system).sendOneWay(target.ref(), message, stamp);
           if (refusal != null) {
             ioThread.execute(() -> callback.accept(new Result.Refused(Reason.of(refusal))));
           } else if (reportsAcceptance) {
@@ -104,6 +113,22 @@ final class ActorCalls {
     Consumer<Outcome<Owner>> handler =
         createHandler(caller, callback, owner -> describeOwner(caller, owner));
     submitTask(callback, system -> system.lookup(target.ref(), handler));
+  }
+
+  /** Runs {@code callback} after any outcome of a lookup, also while the node drains. */
+  void probeHost(ActorRef<?, ?> target, Runnable callback) {
+    ioThread.submitToNode(
+        new IoThread.NodeTask() {
+          @Override
+          public void accept(ActorSystem system) {
+            system.lookup(target, outcome -> ioThread.execute(callback));
+          }
+
+          @Override
+          public void handleRefusal() {
+            callback.run();
+          }
+        });
   }
 
   private Object describeOwner(Caller caller, Owner owner) {

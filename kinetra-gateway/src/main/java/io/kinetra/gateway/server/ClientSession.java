@@ -36,9 +36,13 @@ final class ClientSession {
   private final Runnable admission;
   private final Grants grants;
   private final Watches watches;
-  private final LateMessages lateMessages;
+  private final ClientStream stream;
+  private final TellBarrier tellBarrier;
   private int pendingRequestCount;
   private boolean isClosed;
+
+  /** The flush that awaits its result, or null. */
+  private @Nullable ClientMessage pendingFlush;
 
   /** The latest target, because most messages of a client go to one actor. */
   private @Nullable Target<?, ?> cachedTarget;
@@ -46,7 +50,8 @@ final class ClientSession {
   /** The other gateways that the client was last told of; null unless it watches them. */
   private @Nullable List<String> namedGatewayUrls;
 
-  private ClientSession(Connection<?> connection, Output output, Caller identity) {
+  private ClientSession(
+      Connection<?> connection, Output output, Caller identity, ClientMessage hello) {
     this.output = output;
     gateway = connection.gateway;
     calls = connection.calls;
@@ -55,8 +60,9 @@ final class ClientSession {
     admission = gateway.getAdmission(identity);
     grants = new Grants(connection, caller, this::handleDecision);
     watches = new Watches(connection, caller, grants, output::sendUpdate);
-    lateMessages =
-        new LateMessages(output, this::handleReleased, gateway.limits.requestTimeoutNanos());
+    stream =
+        new ClientStream(caller.id(), hello, gateway.limits.idleTimeoutNanos(), System.nanoTime());
+    tellBarrier = new TellBarrier(calls, this::reportIfIdle);
   }
 
   /** Answers {@code hello} and returns its session, or throws a refusal. */
@@ -66,7 +72,8 @@ final class ClientSession {
         new ClientSession(
             connection,
             output,
-            gateway.authenticator.authenticate(hello.getToken(), hello.getPlayer()));
+            gateway.authenticator.authenticate(hello.getToken(), hello.getPlayer()),
+            hello);
     session.admission.run();
     connection.calls.checkReady();
     if (session.isPlayer) {
@@ -83,6 +90,7 @@ final class ClientSession {
     Map<String, Object> value = new TreeMap<>();
     value.put("caller", session.caller.id());
     gateway.node.getGatewayUrls().findOwn().ifPresent(url -> value.put("gateway", url));
+    value.put("max_request_size", gateway.limits.maxRequestSize());
     value.put("other_gateways", otherUrls);
     output.sendResult(hello.getId(), new Result.Ok(value, 0));
     return session;
@@ -93,7 +101,6 @@ final class ClientSession {
    * free, because its start was counted.
    */
   void admitRequest(ClientMessage message) {
-    lateMessages.releaseIfTimely(message); // Those were counted when they were read.
     if (!isUnwatch(message) || !watches.isWatching(message.getActor())) {
       admission.run();
     }
@@ -103,27 +110,16 @@ final class ClientSession {
     return message.getOperation().equals("unwatch");
   }
 
-  boolean hasPendingRequests() {
-    return pendingRequestCount > 0;
+  /**
+   * Returns whether no request is pending and the hosts have the one-way messages. Otherwise {@link
+   * Output#handleIdle} follows.
+   */
+  boolean tryFlush() {
+    return tellBarrier.tryFlush() && pendingRequestCount == 0;
   }
 
   /** Handles {@code message}, or throws a refusal. */
   void handleMessage(ClientMessage message) {
-    if (!lateMessages.tryHold(message)) {
-      dispatchMessage(message);
-    }
-  }
-
-  private void handleReleased(ClientMessage message) {
-    gateway.failures.runUnlessRefused(
-        null, () -> dispatchMessage(message), cause -> output.sendResult(message.getId(), cause));
-  }
-
-  void refuseLateMessages() {
-    lateMessages.refuseAll();
-  }
-
-  private void dispatchMessage(ClientMessage message) {
     switch (message.getOperation()) {
       case "call", "tell", "create", "lookup", "watch" -> {
         Target<?, ?> target = resolveTarget(message.getActor());
@@ -143,11 +139,12 @@ final class ClientSession {
           waitForGrant(target, message);
         }
       }
+      case "flush" -> startFlush(message);
       case "ping" -> output.sendResult(message.getId(), Result.DONE);
       default ->
           throw new RefusedException(
               Reason.MALFORMED,
-              "op must be one of call, tell, create, lookup, watch, unwatch, ping");
+              "op must be one of call, tell, create, lookup, watch, unwatch, flush, ping");
     }
   }
 
@@ -183,13 +180,7 @@ final class ClientSession {
     } else if (message.getOperation().equals("unwatch")) {
       unwatchActor(message);
     } else if (id == ClientMessage.NO_ID && message.getOperation().equals("tell")) {
-      calls.tell(
-          caller,
-          target,
-          message.getMethod(),
-          message.getBody(),
-          /* reportsAcceptance= */ false,
-          refusal -> output.sendResult(id, refusal));
+      sendTell(target, message, refusal -> output.sendResult(id, refusal));
     } else {
       startRequest(target, message);
     }
@@ -205,19 +196,34 @@ final class ClientSession {
           reportIfIdle();
         };
     switch (message.getOperation()) {
-      case "call" -> calls.ask(caller, target, message.getMethod(), message.getBody(), callback);
-      case "tell" ->
-          calls.tell(
-              caller,
-              target,
-              message.getMethod(),
-              message.getBody(),
-              /* reportsAcceptance= */ true,
-              callback);
+      case "call" ->
+          calls.ask(
+              caller, target, message.getMethod(), message.getBody(), stream.getStamp(), callback);
+      case "tell" -> sendTell(target, message, callback);
       case "create" -> calls.create(caller, target, callback);
       default -> calls.lookup(caller, target, callback);
     }
     pendingRequestCount++;
+  }
+
+  private void sendTell(Target<?, ?> target, ClientMessage message, Consumer<Result> callback) {
+    calls.tell(
+        caller,
+        target,
+        message.getMethod(),
+        message.getBody(),
+        stream.getStamp(),
+        /* reportsAcceptance= */ message.getId() != ClientMessage.NO_ID,
+        callback);
+    tellBarrier.addTell(target.ref());
+  }
+
+  private void startFlush(ClientMessage message) {
+    if (pendingFlush != null) {
+      throw new RefusedException(Reason.OVERLOADED, "an earlier flush is pending");
+    }
+    pendingFlush = message;
+    reportIfIdle();
   }
 
   private void checkPendingLimit() {
@@ -231,6 +237,10 @@ final class ClientSession {
   }
 
   private void reportIfIdle() {
+    if (pendingFlush != null && tryFlush()) {
+      output.sendResult(pendingFlush.getId(), Result.DONE);
+      pendingFlush = null;
+    }
     if (pendingRequestCount == 0) {
       output.handleIdle();
     }
@@ -259,7 +269,7 @@ final class ClientSession {
   /** Runs about once a second. */
   void runPeriodicTasks(long nowNanos) {
     sendGatewaysIfOutdated();
-    lateMessages.refuseIfExpired(nowNanos);
+    stream.updateRetention(nowNanos);
     watches.sendWaitingUpdates();
     watches.renewPresences(nowNanos);
     grants.removeExpiredGrants(nowNanos);
@@ -283,7 +293,6 @@ final class ClientSession {
   void close() {
     if (!isClosed) {
       isClosed = true;
-      lateMessages.refuseAll();
       watches.removeAll();
       if (isPlayer) {
         gateway.removeWebSocket(caller.id());

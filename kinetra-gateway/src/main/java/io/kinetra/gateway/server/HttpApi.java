@@ -154,7 +154,13 @@ final class HttpApi {
     Runnable action =
         () -> {
           if (isCall) {
-            calls.ask(caller, target, segments[2], new Payload(body, 0, body.length), callback);
+            calls.ask(
+                caller,
+                target,
+                segments[2],
+                new Payload(body, 0, body.length),
+                /* stamp= */ null,
+                callback);
           } else if (method.equals(HttpMethod.PUT)) {
             calls.create(caller, target, callback);
           } else {

@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
@@ -17,6 +18,7 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.ssl.SslHandler;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -190,9 +192,6 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
 
   private void sendClose(int code, String explanation) {
     if (!isClosing) {
-      if (session != null) {
-        session.refuseLateMessages();
-      }
       // Requests get no result from now on, so the close frame waits only if `closing` can tell the
       // client to send them to another gateway.
       boolean doUpdatesFollow =
@@ -258,7 +257,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   }
 
   private void closeIfLeaving() {
-    if (isLeaving && (session == null || !session.hasPendingRequests())) {
+    if (isLeaving && (session == null || session.tryFlush())) {
       if (session != null) {
         session.sendGatewaysIfOutdated();
         List<FrameWriter.UnrenderedUpdates> unsentUpdates = session.sendLastUpdates();
@@ -309,6 +308,25 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
     } else {
       super.exceptionCaught(context, failure);
     }
+    if (failure instanceof CorruptedWebSocketFrameException) {
+      shutDownOutput();
+    }
+  }
+
+  /**
+   * After a corrupted frame, Netty discards all input, including the client's close frame. A close
+   * with unread input would reset the socket, so only the output ends, after what is queued.
+   */
+  private void shutDownOutput() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    var unused =
+        (tls == null ? channel.writeAndFlush(Unpooled.EMPTY_BUFFER) : tls.closeOutbound())
+            .addListener(
+                write -> {
+                  if (channel instanceof DuplexChannel duplex) {
+                    var unusedShutdown = duplex.shutdownOutput();
+                  }
+                });
   }
 
   @Override

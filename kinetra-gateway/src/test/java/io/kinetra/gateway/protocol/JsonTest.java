@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.io.NumberOutput;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.charset.StandardCharsets;
@@ -22,7 +25,9 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalInt;
+import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +51,8 @@ class JsonTest {
       byte @Nullable [] bytes,
       @Nullable Color color,
       @Nullable Object any,
+      @Nullable JsonNode tree,
+      @Nullable Number number,
       @Nullable BigDecimal price,
       @Nullable Map<Byte, Integer> counts,
       @Nullable Point point,
@@ -102,6 +109,15 @@ class JsonTest {
           {'any':1e999}                            | any: must be a finite number
           {'any':{'a':[1e999]}}                    | any: must be a finite number
           {'price':1e999999999}                    | price: must be a finite number
+          {'real':1234567890123456.78}             | real: has digits that a double cannot hold
+          {'real':9007199254740993}                | real: has digits that a double cannot hold
+          {'real':1e-99999999999}                  | real: has digits that a double cannot hold
+          {'reals':[9007199254740993]}             | reals.0: has digits that a double cannot hold
+          {'any':1234567890123456.78}              | any: has digits that a double cannot hold
+          {'any':[{'a':1234567890123456.78}]}      | any: has digits that a double cannot hold
+          {'tree':[1234567890123456.78]}           | tree: has digits that a double cannot hold
+          {'tree':{'a':1e999}}                     | tree: must be a finite number
+          {'number':1234567890123456.78}           | number: has digits that a double cannot hold
           {'small':200}                            | small: must be an integer from -128 to 127
           {'small':300}                            | small: must be an integer from -128 to 127
           {'bytes':[200]}                          | bytes.0: must be an integer from -128 to 127
@@ -157,6 +173,50 @@ class JsonTest {
     assertThat(body.bytes()).containsExactly(-1);
     assertThat(body.price()).isEqualTo(new BigDecimal("0.10"));
     assertThat(body.any()).isEqualTo(Map.of("a", List.of(1.5)));
+  }
+
+  @Test
+  void acceptsEveryPrintedDouble() {
+    Random random = new Random(1);
+    for (int index = 0; index < 20_000; index++) {
+      double value =
+          index < 2_098
+              ? Math.scalb(1.0, index - 1_074)
+              : Double.longBitsToDouble(random.nextLong());
+      if (Double.isFinite(value)) {
+        String shortest = NumberOutput.toString(value, /* useFastWriter= */ true);
+        String seventeenDigits = new BigDecimal(value).round(new MathContext(17)).toString();
+        for (String text : List.of(Double.toString(value), shortest, seventeenDigits)) {
+          assertThat(readBody(double.class, text)).as(text).isEqualTo(value);
+        }
+      }
+    }
+  }
+
+  @Test
+  void passesLongNumbersWithAllTheirDigits() throws Exception {
+    String digits = "123456789012345678901234567890";
+    List<Object> values =
+        List.of(
+            readBody(BigDecimal.class, digits + ".10"), readBody(BigInteger.class, digits), 2e23);
+    assertThat(Json.MAPPER.writeValueAsString(values))
+        .isEqualTo("[" + digits + ".10," + digits + ",2.0E23]");
+  }
+
+  @Test
+  void writesNoNumberThatIsNotFinite() {
+    for (Object value :
+        List.of(
+            Double.NaN,
+            Float.POSITIVE_INFINITY,
+            new double[] {1, Double.NEGATIVE_INFINITY},
+            new float[] {Float.NaN},
+            OptionalDouble.of(Double.NaN),
+            Json.MAPPER.createArrayNode().add(Double.NaN),
+            List.of(new Point(Double.NaN, (byte) 0, "")))) {
+      assertThatThrownBy(() -> MessageWriter.writeResult(new Result.Ok(value, 0)))
+          .hasMessageContaining("is not a JSON number");
+    }
   }
 
   @Test

@@ -53,6 +53,7 @@ final class Ledger implements Application {
   final List<DeadLetter> deadLetters = new ArrayList<>();
 
   private final List<LedgerActor> actors = new ArrayList<>();
+  private final Map<String, List<Long>> appendedValuesByName = new TreeMap<>();
 
   final class LedgerActor implements Actor<Command, Long> {
     final List<Long> values = new ArrayList<>();
@@ -75,6 +76,7 @@ final class Ledger implements Application {
     public void onMessage(ActorContext<Command, Long> context, Command message, Reply<Long> reply) {
       if (message instanceof Append append) {
         values.add(append.value());
+        appendedValuesByName.computeIfAbsent(name, unused -> new ArrayList<>()).add(append.value());
       } else {
         scripts.get(((Run) message).scriptIndex()).accept(context);
       }
@@ -139,6 +141,11 @@ final class Ledger implements Application {
   /** Returns the activations of a name in the order of their start. */
   List<LedgerActor> findActors(ActorRef<?, ?> ref) {
     return actors.stream().filter(actor -> actor.name.equals(ref.getName())).toList();
+  }
+
+  /** Returns the values that all activations of a name have handled, in that order. */
+  List<Long> getAppendedValues(ActorRef<?, ?> ref) {
+    return appendedValuesByName.getOrDefault(ref.getName(), List.of());
   }
 
   LedgerActor getLatestActor(ActorRef<?, ?> ref) {

@@ -61,6 +61,7 @@ public final class ActorRuntime extends DataComponent {
   public final Effects effects;
   final Watches watches;
   final Subscriptions subscriptions;
+  public final StreamWatermarks streamWatermarks;
 
   final Activations activations;
   final HostedKinds kinds;
@@ -107,6 +108,7 @@ public final class ActorRuntime extends DataComponent {
     effects = new Effects(context, catalog, driver, environment.nodeAddress());
     watches = new Watches(context, router, mailboxes, admission);
     subscriptions = new Subscriptions(context, router.getResponder());
+    streamWatermarks = new StreamWatermarks(context);
 
     kinds = new HostedKinds(cluster, catalog, this);
     hosts = new HostSelector(cluster);
@@ -186,6 +188,7 @@ public final class ActorRuntime extends DataComponent {
       case PROPOSAL, INVITATION, LOAD_REPORT, LOAD_REQUEST, LOAD_TRANSFER ->
           placement.handleMessage(slot, message);
 
+      case STREAM_EPOCHS -> streamWatermarks.handleMessage((HostingMessages.StreamEpochs) message);
       case QUARANTINE -> quarantine.handleMessage((HostingMessages.Quarantine) message);
       default ->
           throw new IllegalArgumentException("type=" + message.type() + " is not a host's message");
@@ -250,6 +253,7 @@ public final class ActorRuntime extends DataComponent {
       drain.handleView(previous);
       placement.handleView(previous, hasLostShards);
       quarantine.handleView(previous);
+      streamWatermarks.handleView();
       claimChecks.handleView(previous);
       if (catalog.hasStore()) {
         ClusterState state = cluster.getState();

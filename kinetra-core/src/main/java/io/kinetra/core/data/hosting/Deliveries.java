@@ -16,6 +16,7 @@ import io.kinetra.core.data.registry.Resolution;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.StreamStamp;
 import io.kinetra.core.wire.WatchMessages;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class Deliveries extends DataComponent {
   private final Subscriptions subscriptions;
   private final Mailboxes mailboxes;
   private final Admission admission;
+  private final StreamWatermarks streamWatermarks;
 
   Deliveries(DataContext context, ActorRuntime runtime) {
     super(context);
@@ -72,6 +74,7 @@ public final class Deliveries extends DataComponent {
     subscriptions = runtime.subscriptions;
     mailboxes = runtime.mailboxes;
     admission = runtime.admission;
+    streamWatermarks = runtime.streamWatermarks;
   }
 
   public void handleEnvelope(int slot, Envelope envelope) {
@@ -105,6 +108,11 @@ public final class Deliveries extends DataComponent {
 
   /** Returns null, or the refusal that the caller must get. */
   private @Nullable Refusal route(int slot, Envelope envelope) {
+    StreamStamp stamp = envelope.stamp();
+    if (stamp != null && !streamWatermarks.tryAdvance(envelope.key(), stamp)) {
+      responder.reject(slot, envelope, StreamWatermarks.SUPERSEDED);
+      return null;
+    }
     HostedActor actor = registrar.find(envelope.key());
     boolean isBlocked = responder.isBlocked(slot, envelope.key());
     Delivery message = new Delivery(cluster.getState(), slot, envelope, true);

@@ -100,6 +100,11 @@ final class HostedKinds implements ActorHost {
   }
 
   @Override
+  public void sendStreamWatermarks(ActorKey key, int slot) {
+    getKind(key).runtime.streamWatermarks.sendWatermarks(key, slot);
+  }
+
+  @Override
   public boolean isStoreResponsive() {
     return effects.isStoreResponsive();
   }

@@ -164,7 +164,7 @@ final class OutputDispatcher extends DataComponent {
   private boolean sendOneWay(@Nullable HostedActor source, Output.Tell tell, boolean canSend) {
     Refusal refusal =
         canSend
-            ? router.sendOneWay(tell.target(), tell.payload(), getKey(source))
+            ? router.sendOneWay(tell.target(), tell.payload(), tell.stamp(), getKey(source))
             : Refusal.UNAVAILABLE;
     observe(source, tell.target());
     if (refusal == null) {
@@ -279,6 +279,7 @@ final class OutputDispatcher extends DataComponent {
     } else if (call.type == Call.Type.CREATE_LOCALLY
         && cluster.isLeased()
         && !cluster.isDraining()
+        && router.canEncode(call.getTarget().key())
         && kinds.canHost(call.getTarget().key())) {
       new LocalCreation(context, kinds, router, call).tryClaim();
     } else {

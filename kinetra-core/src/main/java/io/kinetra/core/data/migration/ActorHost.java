@@ -29,6 +29,9 @@ public interface ActorHost {
    */
   void claim(ActorKey key, @Nullable Predecessor predecessor, PendingStart start);
 
+  /** Sends the watermarks of the clients' streams to {@code key} ahead of an offer. */
+  void sendStreamWatermarks(ActorKey key, int slot);
+
   /** Returns whether this node awaits no effect. */
   boolean areEffectsComplete();
 

@@ -267,9 +267,13 @@ public final class MigrationBuffers extends DataComponent {
    */
   private void deliverInOrder(OutboundMigration migration, BufferedMessage message) {
     boolean isUrgent = migration.request.urgency() != HandOverRequest.Urgency.NORMAL;
+    boolean isOrderedAcrossNodes =
+        migration.messages.stream().anyMatch(buffered -> buffered.envelope().isSuperseding());
     for (int count = migration.messages.size(); count > 0; count--) {
       BufferedMessage earlier = migration.messages.remove();
-      if (earlier.slot() != message.slot() && earlier.hasCaller(cluster.getView())) {
+      if (!isOrderedAcrossNodes
+          && earlier.slot() != message.slot()
+          && earlier.hasCaller(cluster.getView())) {
         migration.messages.add(earlier);
       } else if (earlier.isPending(cluster.getView()) && !(isUrgent && tryRefuseRequest(earlier))) {
         migration.actor.deliverBuffered(earlier);

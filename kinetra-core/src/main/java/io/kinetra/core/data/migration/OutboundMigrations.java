@@ -475,6 +475,7 @@ public final class OutboundMigrations extends DataComponent {
     if (progress == Progress.REJECTED) {
       migration.rejectingSlots.add(target);
     } else if (links.hasCapacity(target, offerLength)) {
+      host.sendStreamWatermarks(migration.actor.getKey(), target);
       sender.send(
           target,
           migration.createOffer(time.getNowNanos(), config.get(DataConfig.REQUEST_TIMEOUT)));

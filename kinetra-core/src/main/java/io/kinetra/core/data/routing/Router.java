@@ -5,6 +5,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
@@ -13,6 +14,7 @@ import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
+import io.kinetra.core.wire.StreamStamp;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -61,8 +63,11 @@ public final class Router extends DataComponent {
    * Sends a one-way message from the actor {@code source} or the node; returns null, or why not.
    */
   public @Nullable Refusal sendOneWay(
-      ActorRef<?, ?> target, byte[] payload, @Nullable ActorKey source) {
-    return submit(DataMessageType.TELL, target, payload, source, null);
+      ActorRef<?, ?> target,
+      byte[] payload,
+      @Nullable StreamStamp stamp,
+      @Nullable ActorKey source) {
+    return submit(DataMessageType.TELL, target, payload, stamp, source, null);
   }
 
   /**
@@ -72,6 +77,11 @@ public final class Router extends DataComponent {
   public void sendRequest(Call<?> request) {
     request.deadlineNanos = time.getNowNanos() + request.timeoutNanos;
     submitRequest(request, request.caller == null ? null : request.caller.getKey());
+  }
+
+  /** Returns whether every member can read {@code key}. */
+  public boolean canEncode(ActorKey key) {
+    return !key.hasLongName() || isVersion6Active();
   }
 
   /** Returns whether code outside actors awaits the outcome of a request. */
@@ -204,6 +214,10 @@ public final class Router extends DataComponent {
     }
   }
 
+  private boolean isVersion6Active() {
+    return cluster.getView().getWireVersion() >= WireVersions.V6;
+  }
+
   private int getTimeoutMillis(@Nullable Call<?> request) {
     return request == null || request.timeoutNanos == defaultTimeoutNanos
         ? 0
@@ -234,7 +248,8 @@ public final class Router extends DataComponent {
     Refusal refusal =
         requests.getCount() >= maxPendingCount
             ? Refusal.OVERLOADED
-            : submit(type, request.getTarget(), request.takePayload(), source, request);
+            : submit(
+                type, request.getTarget(), request.takePayload(), request.stamp, source, request);
     if (refusal != null) {
       requests.refuseUnsent(request, refusal);
     }
@@ -245,12 +260,16 @@ public final class Router extends DataComponent {
       DataMessageType type,
       ActorRef<?, ?> target,
       byte[] payload,
+      @Nullable StreamStamp stamp,
       @Nullable ActorKey source,
       @Nullable Call<?> request) {
     if (!cluster.isLeased() || outputs.isLeaving()) {
       return Refusal.UNAVAILABLE;
     }
     ActorKey key = target.key();
+    if (!canEncode(key)) {
+      return Refusal.MALFORMED;
+    }
     int slot = selectSlot(key);
     if (slot >= 0 && cluster.isMarkedDead(slot)) {
       return Refusal.UNAVAILABLE;
@@ -259,7 +278,16 @@ public final class Router extends DataComponent {
     int flags = routes.getFlags(key) | (source == null ? 0 : Envelope.FROM_ACTOR);
     Envelope envelope =
         new Envelope(
-            type, id, 0, id, getTimeoutMillis(request), flags, target.pinnedToken(), key, payload);
+            type,
+            id,
+            0,
+            id,
+            getTimeoutMillis(request),
+            flags,
+            target.pinnedToken(),
+            key,
+            payload,
+            isVersion6Active() ? stamp : null);
     Refusal refusal;
     if (slot < 0) {
       refusal = routeChanges.hold(envelope, OutputLog.getSourceId(source));
@@ -271,7 +299,7 @@ public final class Router extends DataComponent {
       refusal = transmit(slot, envelope);
       if (refusal != null && routes.tryDivert(key, slot, /* isNewRequest= */ request != null)) {
 
-        return submit(type, target, payload, source, request);
+        return submit(type, target, payload, stamp, source, request);
       }
     }
     if (refusal == null && slot >= 0) {

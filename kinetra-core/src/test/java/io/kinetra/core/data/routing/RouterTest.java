@@ -50,7 +50,7 @@ class RouterTest {
   }
 
   private void tell(int value) {
-    assertThat(router.sendOneWay(target, new byte[] {(byte) value}, null)).isNull();
+    assertThat(router.sendOneWay(target, new byte[] {(byte) value}, null, null)).isNull();
   }
 
   private void ask() {
@@ -197,8 +197,8 @@ class RouterTest {
 
   @Test
   void waitsOnlyForThePeersOfOneActorAndFollowsItsBounces() {
-    router.sendOneWay(KIND.getRef(fixture.findName(3, 0)), new byte[0], target.key());
-    router.sendOneWay(target, new byte[0], SOURCE);
+    router.sendOneWay(KIND.getRef(fixture.findName(3, 0)), new byte[0], null, target.key());
+    router.sendOneWay(target, new byte[0], null, SOURCE);
     Envelope sent = take(PRIMARY, Envelope.class).get(0);
     router.getOutputs().awaitAllOutput(SOURCE, () -> isAccepted = true);
     Sync sync = take(PRIMARY, Sync.class).get(0);

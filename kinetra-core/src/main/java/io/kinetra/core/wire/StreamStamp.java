@@ -1,0 +1,25 @@
+package io.kinetra.core.wire;
+
+import static io.kinetra.core.wire.Encoded.Form.FIXED;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+
+/**
+ * The origin of a message whose sender reaches the cluster through one node after another, such as
+ * a client through its gateways. Routing orders the messages of one epoch.
+ *
+ * @param streamId identifies the sender
+ * @param epoch increases each time that the sender changes its node or connection
+ * @param retentionSeconds for how long messages of lower epochs may still arrive; with 0, this
+ *     stamp is only checked, and sets no watermark
+ */
+public record StreamStamp(@Encoded(FIXED) long streamId, int epoch, int retentionSeconds) {
+  static StreamStamp read(WireReader reader) {
+    return new StreamStamp(reader.readLong(), reader.readVarInt(), reader.readVarInt());
+  }
+
+  void write(WireWriter writer) {
+    writer.writeLong(streamId).writeVarLong(epoch).writeVarLong(retentionSeconds);
+  }
+}

@@ -1,0 +1,58 @@
+package io.kinetra.gateway.server;
+
+import io.kinetra.core.wire.StreamStamp;
+import io.kinetra.gateway.protocol.ClientMessage;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the stamps by which hosts order one WebSocket after its client's earlier ones. */
+final class ClientStream {
+  /**
+   * A gateway closes an abandoned connection after {@code gateway.idle_timeout}. This covers its
+   * last bytes, their authorization and their routing.
+   */
+  private static final long RETENTION_MARGIN_NANOS = TimeUnit.MINUTES.toNanos(4);
+
+  private final long retentionEndNanos;
+  private @Nullable StreamStamp stamp;
+
+  ClientStream(String callerId, ClientMessage hello, long idleTimeoutNanos, long nowNanos) {
+    retentionEndNanos =
+        nowNanos + (hello.getEpoch() == 0 ? 0 : idleTimeoutNanos + RETENTION_MARGIN_NANOS);
+    if (!hello.getStream().isEmpty()) {
+      long streamId = computeStreamId(callerId, hello.getStream());
+      stamp = new StreamStamp(streamId, hello.getEpoch(), getRetentionSeconds(nowNanos));
+    }
+  }
+
+  /** Returns null if the client has named no stream. */
+  @Nullable StreamStamp getStamp() {
+    return stamp;
+  }
+
+  /** Runs about once a second. */
+  void updateRetention(long nowNanos) {
+    if (stamp != null && stamp.retentionSeconds() > 0) {
+      stamp = new StreamStamp(stamp.streamId(), stamp.epoch(), getRetentionSeconds(nowNanos));
+    }
+  }
+
+  private int getRetentionSeconds(long nowNanos) {
+    long seconds = TimeUnit.NANOSECONDS.toSeconds(retentionEndNanos - nowNanos);
+    return (int) Math.max(0, Math.min(Integer.MAX_VALUE, seconds));
+  }
+
+  /** The id depends on the caller, so that no player can supersede another's connection. */
+  private static long computeStreamId(String callerId, String stream) {
+    byte[] text = (callerId.length() + ":" + callerId + stream).getBytes(StandardCharsets.UTF_8);
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text)).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}
