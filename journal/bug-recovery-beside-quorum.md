@@ -34,4 +34,4 @@ run, so it does in the second. That run rolls back the disks of a quorum of a vi
 | Detect a restored directory by its inode or change time | A snapshot of the volume keeps both, and a directory that was only moved would need an operator |
 | Never recover a view of one by itself | Every single node, and every graceful stop of a cluster, would need an operator |
 
-These were judged on paper. The two expected failures stay, as a record of the limit.
+These were judged on paper. The command has since come to [need a confirmation](confirmed-recovery.md), and tests of the refusals replace the two expected failures.

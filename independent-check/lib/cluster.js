@@ -175,8 +175,9 @@ export class Cluster {
         const exitStatus = await this.#processes.stop(nodeNames, signal, durationMs);
         nodes.forEach((node) => this.#startNode(node, disk));
         if (kind === "majority-loss" && !omitsRecover) {
+          const dead = nodes.map((node) => this.addresses[node]);
           await this.#waitUntilLive();
-          await this.#runClusterCommand("recover");
+          await this.#runClusterCommand("recover", `--dead=${dead.join()}`);
         }
         return { exitStatus };
       }
@@ -193,11 +194,14 @@ export class Cluster {
     await this.#processes.run("key", subcommand, KEY_FILE);
   }
 
-  /** @param {string} subcommand */
-  async #runClusterCommand(subcommand) {
+  /**
+   * @param {string} subcommand
+   * @param {string[]} extraOptions
+   */
+  async #runClusterCommand(subcommand, ...extraOptions) {
     const seeds = this.nodes.map((node) => `127.0.0.1:${this.basePort + PORTS_PER_NODE * node}`);
     const options = ["--seeds", seeds.join(), "--key-file", KEY_FILE];
-    await this.#processes.run("cluster", subcommand, ...options);
+    await this.#processes.run("cluster", subcommand, ...options, ...extraOptions);
   }
 
   /**

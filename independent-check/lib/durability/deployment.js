@@ -69,7 +69,11 @@ export class Deployment {
     }
     this.#writers.gateways = nodes.map((node) => this.getGateway(node));
     await this.waitForPath(nodes, "/health/live");
-    if (command !== "none") {
+    if (command === "recover") {
+      const dead = NODES.filter((node) => disks[node] !== "current");
+      const options = dead.map((node) => `--dead=${this.getAddress(node)}`);
+      await this.runClusterCommand(command, ...options);
+    } else if (command === "init") {
       await this.runClusterCommand(command);
     }
     await this.waitForPath(nodes, "/health/ready");

@@ -1,6 +1,6 @@
 package io.kinetra.node;
 
-import io.kinetra.core.control.recovery.Blocker;
+import io.kinetra.core.control.recovery.MissingMembers;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminHandler;
@@ -8,12 +8,15 @@ import io.kinetra.recording.Recorder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The commands that every node serves on its admin endpoint. */
 public final class AdminCommands {
@@ -26,10 +29,14 @@ public final class AdminCommands {
   /** Starts {@link KinetraNode#initialize}; the argument is empty or the token floor. */
   public static final String INITIALIZE = "initialize";
 
-  /** Starts {@link KinetraNode#recover}; the argument is empty or the token floor. */
+  /** Starts {@link KinetraNode#recover}, with the argument of {@link #encodeRecovery}. */
   public static final String RECOVER = "recover";
 
-  /** Responds with some of the members that a recovery waits for, in the form of a status. */
+  /**
+   * Responds with the {@link MissingMembers} as {@code members}, in the form of a status, and
+   * {@code coordinator}, which is empty for this node. Release 0.3.0 lists at most eight, and no
+   * coordinator.
+   */
   public static final String MISSING_MEMBERS = "missing-members";
 
   /** Asks for a view whose active wire version is the argument. */
@@ -62,6 +69,13 @@ public final class AdminCommands {
   private static final int CANARY_COUNT_PER_KIND = 4;
 
   private AdminCommands() {}
+
+  /** Returns the argument of {@link #RECOVER}: the floor and the addresses, separated by commas. */
+  public static String encodeRecovery(long tokenFloor, List<NodeAddress> deadAddresses) {
+    return Stream.concat(Stream.of(tokenFloor), deadAddresses.stream())
+        .map(Object::toString)
+        .collect(Collectors.joining(","));
+  }
 
   static Map<String, AdminHandler> create(NodeRuntime runtime) {
     Map<String, AdminHandler> handlers = new TreeMap<>();
@@ -97,7 +111,7 @@ public final class AdminCommands {
           }
         });
     handlers.put(INITIALIZE, (argument, response) -> runtime.initialize(parseTokenFloor(argument)));
-    handlers.put(RECOVER, (argument, response) -> runtime.recover(parseTokenFloor(argument)));
+    handlers.put(RECOVER, (argument, response) -> recover(runtime, argument));
     handlers.put(
         MISSING_MEMBERS, (argument, response) -> response.write(encodeMissingMembers(runtime)));
     handlers.put(
@@ -110,14 +124,22 @@ public final class AdminCommands {
     return handlers;
   }
 
+  private static void recover(NodeRuntime runtime, String argument) {
+    List<String> parts = List.of(argument.split(",", -1));
+    runtime.recover(
+        parts.stream().skip(1).map(NodeAddress::parse).toList(), parseTokenFloor(parts.get(0)));
+  }
+
   private static byte[] encodeMissingMembers(NodeRuntime runtime)
       throws IOException, InterruptedException {
-    Blocker blocker =
-        awaitResult(runtime.control.requestStatus().orTimeout(5, TimeUnit.SECONDS)).blocker();
+    MissingMembers missing =
+        awaitResult(runtime.requestMissingMembers().orTimeout(5, TimeUnit.SECONDS));
     return StatusJson.write(
         Map.of(
+            "coordinator",
+            missing.coordinator().isNone() ? "" : missing.coordinator().toString(),
             "members",
-            blocker.addresses().stream()
+            missing.addresses().stream()
                 .map(address -> Map.of("address", address.toString()))
                 .toList()));
   }

@@ -4,6 +4,8 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.node.log.LogText;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,9 @@ final class DrainMonitor implements EventSink {
   private final List<String> listedLosses = new ArrayList<>();
   private volatile boolean isDraining;
   private int lossCount;
+
+  /** The actors with lower tokens were lost before the drain began, although they stop later. */
+  private long lowestResumableToken;
 
   /** The activations that have started and not ended. */
   private int actorCount;
@@ -64,12 +69,22 @@ final class DrainMonitor implements EventSink {
       actorCount--;
     } else if (event == ActorEvent.LOST) {
       actorCount--;
-      onMoveFailure(
-          nowNanos,
-          kindName,
-          key,
-          fencingToken,
-          "its node was evicted or cut off, and lost the name");
+      if (fencingToken >= lowestResumableToken) {
+        onMoveFailure(
+            nowNanos,
+            kindName,
+            key,
+            fencingToken,
+            "its node was evicted or cut off, and lost the name");
+      }
+    }
+  }
+
+  /** A view without any earlier member, as after a recovery, resumes no suspended actor. */
+  @Override
+  public synchronized void onView(long nowNanos, View previous, View view) {
+    if (!isDraining() && view.getGeneration(view.getOldestSlot()) > previous.getNumber()) {
+      lowestResumableToken = ViewNumbers.toLowestToken(previous.getNumber() + 1);
     }
   }
 

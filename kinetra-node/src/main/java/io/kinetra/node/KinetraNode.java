@@ -8,6 +8,7 @@ import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Service;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminHandler;
 import io.kinetra.node.support.DaemonThreads;
@@ -279,14 +280,39 @@ public final class KinetraNode implements AutoCloseable {
     runtime.initialize(tokenFloor);
   }
 
-  /** States that every member that does not answer is down for good, and continues without them. */
+  /**
+   * Returns the {@code host:port} of each member that a cluster without a quorum waits for. It
+   * blocks, so it is not for actors.
+   */
+  public List<String> listMissingMembers() {
+    return runtime.requestMissingMembers().join().addresses().stream()
+        .map(NodeAddress::toString)
+        .toList();
+  }
+
+  /**
+   * States that {@code deadMembers} are down for good, and continues without them. Nothing happens
+   * while any other member is missing. If they still run, names get two owners.
+   *
+   * @param tokenFloor a value that later fencing tokens exceed, or 0
+   */
+  public void recover(List<String> deadMembers, long tokenFloor) {
+    runtime.recover(deadMembers.stream().map(NodeAddress::parse).toList(), tokenFloor);
+  }
+
+  /** Declares every member that does not answer now dead, which the caller must know to be true. */
   public void recover() {
     recover(0);
   }
 
   /** Like {@link #recover()}, with fencing tokens above {@code tokenFloor}. */
   public void recover(long tokenFloor) {
-    runtime.recover(tokenFloor);
+    runtime.control.submitCommand(new ControlCommand.RaiseTokenFloor(tokenFloor));
+    var unused =
+        runtime
+            .control
+            .requestMissingMembers()
+            .thenAccept(missing -> runtime.recover(missing.addresses(), tokenFloor));
   }
 
   /** Moves this node's actors to other nodes, leaves and stops; returns {@link #getTermination}. */

@@ -7,6 +7,7 @@ import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.control.recovery.Blocker;
+import io.kinetra.core.control.recovery.MissingMembers;
 import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.event.CompositeEventSink;
@@ -372,13 +373,21 @@ final class NodeRuntime {
             .thenAccept(this::submitCommand);
   }
 
-  void recover(long tokenFloor) {
+  /** Returns whom an operator would have to declare dead: nobody while this node holds a lease. */
+  CompletableFuture<MissingMembers> requestMissingMembers() {
+    return clusterState.isLeased(clock.getAsLong())
+        ? CompletableFuture.completedFuture(new MissingMembers(NodeAddress.NONE, List.of()))
+        : control.requestMissingMembers();
+  }
+
+  void recover(List<NodeAddress> deadAddresses, long tokenFloor) {
+    ControlCommand declaration = new ControlCommand.DeclareDead(deadAddresses);
     submitCommand(new ControlCommand.RaiseTokenFloor(tokenFloor));
     var unused =
         storeFloors
             .readForRecovery()
             .thenApply(storeFloor -> new ControlCommand.Recover(Math.max(tokenFloor, storeFloor)))
-            .thenAccept(this::submitCommand);
+            .thenAccept(recovery -> control.submitCommands(List.of(declaration, recovery)));
   }
 
   /** Starts a drain, which ends in a stop request at the latest after the drain timeout. */

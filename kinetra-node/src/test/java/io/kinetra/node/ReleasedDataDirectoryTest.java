@@ -8,23 +8,33 @@ import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewHistory;
+import io.kinetra.node.admin.AdminClient;
+import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.node.storage.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The directories of clusters that release 0.1.0 (format 1) and build 5c0f94f (format 2) ran. */
+/**
+ * The directories of clusters that release 0.1.0 (format 1), build 5c0f94f (format 2) and release
+ * 0.3.0 ran.
+ */
 class ReleasedDataDirectoryTest {
   private static final Path FIXTURES = Path.of("src/test/resources/release-0.1.0");
   private static final long CLUSTER_ID = 0xb683e09fa4bab20fL;
   private static final Path FORMAT_2_FIXTURES = Path.of("src/test/resources/data-directories-2");
   private static final long FORMAT_2_CLUSTER_ID = -129_575_544_037_870_647L;
+
+  /** Of four nodes, the last was killed and evicted, and the others then stopped together. */
+  private static final Path FULL_STOP_FIXTURES =
+      Path.of("src/test/resources/release-0.3.0/full-stop");
 
   @TempDir Path directory;
 
@@ -107,5 +117,51 @@ class ReleasedDataDirectoryTest {
     StoredState state = DataDirectory.readState(directory.resolve("copy/node-1"));
     assertThat(state.clusterId()).isEqualTo(FORMAT_2_CLUSTER_ID);
     assertThat(state.highestViewNumber()).isGreaterThan(10);
+  }
+
+  @Test
+  void readsTheMembersOfAFullStopOfRelease030() {
+    StoredState state = DataDirectory.readState(FULL_STOP_FIXTURES.resolve("node-0"));
+
+    assertThat(state.clusterId()).isEqualTo(0x908406a351da7897L);
+    assertThat(state.members())
+        .extracting(member -> member.address().toString())
+        .containsExactly("127.0.0.1:21000", "127.0.0.1:21003", "127.0.0.1:21006");
+    assertThat(state.lostAddresses())
+        .extracting(Object::toString)
+        .containsExactly("127.0.0.1:21009");
+  }
+
+  @Test
+  void writesTheBytesOfRelease030UntilTheUpgrade() throws IOException {
+    byte[] file = Files.readAllBytes(FULL_STOP_FIXTURES.resolve("node-1/hint"));
+    byte[] expected = Arrays.copyOfRange(file, Integer.BYTES, file.length);
+    expected[expected.length - 1] = 0; // The view in which the process began to stop.
+
+    assertThat(DataDirectory.readState(FULL_STOP_FIXTURES.resolve("node-1")).encode())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void continuesAFullStopOfRelease030AndRaisesTheFormatWithTheUpgrade() throws Exception {
+    FileTrees.copy(FULL_STOP_FIXTURES, directory.resolve("copy"));
+    Path versionFile = directory.resolve("copy/node-0/version");
+    try (EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> {})) {
+      List<KinetraNode> nodes = new ArrayList<>();
+      for (int index = 0; index < 3; index++) {
+        Path dataDirectory = directory.resolve("copy/node-" + index);
+        nodes.add(cluster.startNode(index, builder -> builder.dataDirectory(dataDirectory)));
+      }
+      waitUntil(() -> nodes.stream().allMatch(KinetraNode::isReady));
+      assertThat(versionFile).hasContent("2");
+
+      new AdminClient(KeyRing.LOOPBACK).call(nodes.get(0).getAddress(), AdminCommands.UPGRADE, "6");
+      waitUntil(() -> DataDirectory.readState(versionFile.getParent()).wireVersion() == 6);
+    }
+    assertThat(versionFile).hasContent("3");
+    new DataDirectory(versionFile.getParent()).close();
+    assertThat(versionFile).hasContent("3");
+    assertThat(DataDirectory.readState(versionFile.getParent()).clusterId())
+        .isEqualTo(0x908406a351da7897L);
   }
 }

@@ -80,6 +80,11 @@ class StoreFloorTest {
     cluster.crash(1, 2).runFor(Duration.ofSeconds(6));
     storeHighTokenAndFail();
 
+    cluster
+        .getProcess(0)
+        .sendCommand(
+            new ControlCommand.DeclareDead(
+                cluster.getProcess(0).getControlLoop().findMissingMembers().addresses()));
     cluster.getProcess(0).sendCommand(new ControlCommand.Recover());
 
     assertTokensAwaitTheStore(cluster);

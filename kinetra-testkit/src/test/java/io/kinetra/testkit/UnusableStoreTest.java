@@ -109,6 +109,11 @@ class UnusableStoreTest {
     deployment.install(otherStore, 2);
 
     cluster.crash(1, 2).runFor(Duration.ofSeconds(6));
+    cluster
+        .getProcess(0)
+        .sendCommand(
+            new ControlCommand.DeclareDead(
+                cluster.getProcess(0).getControlLoop().findMissingMembers().addresses()));
     cluster.getProcess(0).sendCommand(new ControlCommand.Recover());
     cluster
         .runUntilConverged(TIMEOUT)

@@ -4,17 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.core.model.NodePhase;
 import io.kinetra.node.AdminCommands;
 import io.kinetra.node.socket.HostPort;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -29,6 +25,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       UpCommand.class,
       DownCommand.class,
+      RecoverCommand.class,
       RestartCommand.class,
       UpgradeCommand.class,
       TopCommand.class,
@@ -37,18 +34,12 @@ import picocli.CommandLine.Spec;
       FaultCommands.Resume.class
     })
 public final class ClusterCommand {
-  private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration LEASE_TIMEOUT = Duration.ofSeconds(60);
 
   /** Longer than a starting seed stays silent, and than an automatic recovery takes. */
   private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(15);
 
-  /** Above the longest {@code lease.duration}. */
-  private static final Duration LEASE_EXPIRY_TIMEOUT = Duration.ofSeconds(61);
-
   private static final long POLL_INTERVAL_MILLIS = 200;
-
-  /** A random sample of this size misses a quorum with a probability of 2^-56 or less. */
-  private static final int MEMBER_SAMPLE_SIZE = 64;
 
   @Spec CommandSpec spec;
 
@@ -86,7 +77,7 @@ public final class ClusterCommand {
       return;
     }
     client.admin().call(contact.address(), AdminCommands.INITIALIZE, floor.toArgument());
-    waitUntilServing(client, contact, floor.getViewNumber(), BLOCKED_TIMEOUT);
+    waitUntilServing(spec, client, contact.address(), floor.getViewNumber(), BLOCKED_TIMEOUT);
   }
 
   /** Returns a contact that knows a cluster, or else one once every seed has answered. */
@@ -113,106 +104,32 @@ public final class ClusterCommand {
     }
   }
 
-  @Command(
-      name = "recover",
-      description = {
-        "Continue after a majority of the nodes is gone for good.",
-        "Use it only when every member that does not answer is certainly down. If those members still"
-            + " run behind a partition, names get two owners."
-      })
-  void recoverCluster(@Mixin ClusterTarget target, @Mixin TokenFloorOption floor)
-      throws IOException, InterruptedException {
-    ClusterClient seedClient = target.createClient();
-    ClusterClient.Contact contact = waitForLeaseOutcome(seedClient);
-    ClusterClient client = addLeasedMembers(seedClient, contact);
-    contact = client.equals(seedClient) ? contact : waitForLeaseOutcome(client);
-    ClusterReport.requireOneCluster(client, contact);
-    if (ClusterClient.isLeased(contact.status())
-        && ClusterClient.getViewNumber(contact.status()) > floor.getViewNumber()) {
-      getOut().println("The cluster has a quorum; there is nothing to recover");
-      return;
-    }
-    if (!ClusterClient.remembersCluster(contact.status())) {
-      throw new BadInputException(
-          "no seed remembers a cluster; add a node that does to --seeds, or if there is none, found one with `kinetra cluster init`");
-    }
-    client.admin().call(contact.address(), AdminCommands.RECOVER, floor.toArgument());
-    waitUntilServing(client, contact, floor.getViewNumber(), LEASE_TIMEOUT);
-  }
-
   /**
-   * Returns a contact that takes part in no recovery, and has no lease left over from a lost
-   * quorum.
-   */
-  private static ClusterClient.Contact waitForLeaseOutcome(ClusterClient client)
-      throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    ClusterClient.Contact contact = client.findContact();
-    while ((ClusterClient.isLeased(contact.status())
-            ? !isMajorityRunning(client, contact.status())
-            : contact.status().path("phase").asText().equalsIgnoreCase(NodePhase.RECOVERING.name()))
-        && System.nanoTime() - startNanos < LEASE_EXPIRY_TIMEOUT.toNanos()) {
-      Thread.sleep(POLL_INTERVAL_MILLIS);
-      contact = client.findContact();
-    }
-    return contact;
-  }
-
-  /**
-   * Adds the members that hold a lease to the seeds, unless {@code contact} holds one. A partition
-   * between them and the seeds need not affect this command.
-   */
-  private static ClusterClient addLeasedMembers(
-      ClusterClient client, ClusterClient.Contact contact) {
-    if (ClusterClient.isLeased(contact.status())) {
-      return client;
-    }
-    JsonNode missing =
-        client.queryNodes(List.of(contact.address()), AdminCommands.MISSING_MEMBERS, "").get(0);
-    List<NodeAddress> members = new ArrayList<>(ClusterClient.listMembers(contact.status()));
-    Collections.shuffle(members);
-    members.addAll(0, ClusterClient.listMembers(missing));
-    String clusterId = ClusterClient.getClusterId(contact.status());
-    Stream<NodeAddress> leasedMembers =
-        client.queryNodes(members.stream().distinct().limit(MEMBER_SAMPLE_SIZE).toList()).stream()
-            .filter(ClusterClient::isLeased)
-            .filter(status -> ClusterClient.getClusterId(status).equals(clusterId))
-            .map(ClusterClient::getAddress);
-    return new ClusterClient(
-        client.admin(), Stream.concat(client.seeds().stream(), leasedMembers).toList());
-  }
-
-  private static boolean isMajorityRunning(ClusterClient client, JsonNode status) {
-    List<JsonNode> members = client.queryNodes(ClusterClient.listMembers(status));
-    return 2 * members.stream().filter(ClusterClient::isLeased).count() > members.size();
-  }
-
-  /**
-   * Waits until the contact serves above {@code floorViewNumber}, or has a blocker after {@code
+   * Waits until {@code address} serves above {@code floorViewNumber}, or has a blocker after {@code
    * blockedTimeout}.
    */
-  private void waitUntilServing(
+  static void waitUntilServing(
+      CommandSpec spec,
       ClusterClient client,
-      ClusterClient.Contact contact,
+      NodeAddress address,
       int floorViewNumber,
       Duration blockedTimeout)
       throws IOException, InterruptedException {
-    String address = contact.address().toString();
     spec.commandLine().getErr().println("Waiting for " + address + " to hold a lease");
     Predicate<JsonNode> isServing =
         status ->
             ClusterClient.isServingNames(status)
                 && ClusterClient.getViewNumber(status) > floorViewNumber;
-    JsonNode status = client.waitUntil(contact.address(), isServing, blockedTimeout);
+    JsonNode status = client.waitUntil(address, isServing, blockedTimeout);
     if (!isServing.test(status) && ClusterClient.getBlocker(status).isEmpty()) {
-      status = client.waitUntil(contact.address(), isServing, LEASE_TIMEOUT.minus(blockedTimeout));
+      status = client.waitUntil(address, isServing, LEASE_TIMEOUT.minus(blockedTimeout));
     }
     if (!isServing.test(status)) {
       String blocker = ClusterClient.getBlocker(status);
       throw new IOException(
           address + " is not serving: " + (blocker.isEmpty() ? "see its log" : blocker));
     }
-    ClusterReport.collect(client).print(getOut());
+    ClusterReport.collect(client).print(spec.commandLine().getOut());
   }
 
   @Command(

@@ -25,6 +25,10 @@ final class TokenFloorOption {
 
   /** Returns the checked argument of an admin command. */
   String toArgument() {
-    return Long.toString(ViewNumbers.toLowestToken(getViewNumber()));
+    return Long.toString(getLowestToken());
+  }
+
+  long getLowestToken() {
+    return ViewNumbers.toLowestToken(getViewNumber());
   }
 }

@@ -9,6 +9,7 @@ import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.config.PrivateFiles;
 import io.kinetra.core.control.recovery.StoredState;
+import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.node.AdminCommands;
@@ -22,14 +23,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -132,16 +135,32 @@ final class UpCommand implements Callable<Integer> {
       throws IOException {
     int highestNumber =
         storedStates.stream().mapToInt(StoredState::highestViewNumber).max().orElse(0);
-    OptionalInt coordinatorIndex =
-        IntStream.range(0, Math.min(nodeCount, storedStates.size()))
-            .filter(index -> storedStates.get(index).clusterId() != 0)
-            .findFirst();
+    long tokenFloor = ViewNumbers.toLowestToken(highestNumber);
+    Optional<StoredState> newest =
+        storedStates.stream()
+            .limit(nodeCount)
+            .filter(state -> state.clusterId() != 0)
+            .max(
+                Comparator.comparingInt(StoredState::recoveryEpoch)
+                    .thenComparingInt(StoredState::viewNumber));
+    if (newest.isEmpty()) {
+      client
+          .admin()
+          .call(client.seeds().get(0), AdminCommands.INITIALIZE, Long.toString(tokenFloor));
+      return;
+    }
+    List<NodeAddress> earlierAddresses =
+        storedStates.stream()
+            .flatMap(state -> Stream.concat(state.members().stream(), state.candidates().stream()))
+            .map(MemberRecord::address)
+            .distinct()
+            .toList();
     client
         .admin()
         .call(
-            client.seeds().get(coordinatorIndex.orElse(0)),
-            coordinatorIndex.isPresent() ? AdminCommands.RECOVER : AdminCommands.INITIALIZE,
-            Long.toString(ViewNumbers.toLowestToken(highestNumber)));
+            client.seeds().get(storedStates.indexOf(newest.get())),
+            AdminCommands.RECOVER,
+            AdminCommands.encodeRecovery(tokenFloor, earlierAddresses));
   }
 
   private List<Integer> selectPorts() throws IOException {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -112,8 +113,17 @@ class ClusterCommandTest {
               "unreachable",
               "do not answer with their data directories",
               "kinetra cluster recover");
-      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "recover", target))
-          .contains("1 members, serving");
+      List<String> dead = Stream.of(0, 1).map(cluster::getAddress).toList();
+      assertThat(runCommand(ExitStatus.BAD_INPUT, "cluster", "recover", target))
+          .contains("--dead=")
+          .contains(dead);
+      runCommand(ExitStatus.BAD_INPUT, "cluster", "recover", target, "--dead=" + dead.get(0));
+      assertThat(survivor.isLeased()).isFalse();
+      assertThat(survivor.listMissingMembers()).hasSameElementsAs(dead);
+
+      String option = "--dead=" + String.join(",", dead);
+      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "recover", target, option))
+          .contains("Declaring dead", "1 members, serving");
     }
   }
 

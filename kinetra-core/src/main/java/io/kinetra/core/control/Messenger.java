@@ -8,7 +8,9 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Transport;
 import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.EpochMessage;
 import io.kinetra.core.wire.Fragment;
+import io.kinetra.core.wire.RecoveryMessages.InEpoch;
 import io.kinetra.core.wire.ViewMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +32,7 @@ public final class Messenger {
   private final WireWriter writer = new WireWriter();
   private long clusterId;
   private int generation;
+  private int recoveryEpoch;
   private int wireVersion = WireVersions.OLDEST;
 
   /** The time at which the paced bytes sent so far would have left at the configured rate. */
@@ -55,8 +58,22 @@ public final class Messenger {
     wireVersion = version;
   }
 
+  public void setRecoveryEpoch(int epoch) {
+    recoveryEpoch = epoch;
+  }
+
   /** Sends {@code message} once, in fragments if it exceeds a datagram. */
   public void send(NodeAddress destination, ControlMessage message) {
+    boolean hasEpoch = recoveryEpoch != 0 && wireVersion >= WireVersions.V6;
+    sendWithoutEpoch(
+        destination,
+        hasEpoch && message instanceof EpochMessage content
+            ? new InEpoch(recoveryEpoch, content)
+            : message);
+  }
+
+  /** Like {@link #send}, for a receiver that may not support wire version 6. */
+  public void sendWithoutEpoch(NodeAddress destination, ControlMessage message) {
     writeDatagram(message, message);
     if (writer.getLength() <= Transport.BASE_DATAGRAM_LENGTH) {
       transport.send(destination, writer.getBuffer(), 0, writer.getLength());

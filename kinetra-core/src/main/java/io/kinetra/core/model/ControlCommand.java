@@ -29,8 +29,16 @@ public sealed interface ControlCommand {
     }
   }
 
+  /** States, for the next {@link Recover} only, that the nodes at {@code addresses} are down. */
+  record DeclareDead(List<NodeAddress> addresses) implements ControlCommand {
+    public DeclareDead {
+      addresses = List.copyOf(addresses);
+    }
+  }
+
   /**
-   * States that every member that does not answer is down for good.
+   * Continues a cluster without a quorum, unless a member is missing that was not declared dead.
+   * Other builds read this layout in recordings.
    *
    * @param tokenFloor a value that the recovered cluster's fencing tokens exceed
    */

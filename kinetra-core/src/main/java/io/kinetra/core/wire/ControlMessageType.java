@@ -50,7 +50,9 @@ public enum ControlMessageType {
   EVIDENCE(87, LeaseMessages.Evidence.class),
   NOTICE_REQUEST(88, JoinMessages.NoticeRequest.class),
   CONTRACT_REQUEST(100, ContractMessages.ContractRequest.class),
-  CONTRACT_PAGE(101, ContractMessages.ContractPage.class);
+  CONTRACT_PAGE(101, ContractMessages.ContractPage.class),
+  IN_EPOCH(108, RecoveryMessages.InEpoch.class),
+  RECOVERY_REQUEST(109, RecoveryMessages.RecoveryRequest.class);
 
   /** Lower codes belong to the failure detector. */
   private static final int FIRST_VIEW_CODE = 64;

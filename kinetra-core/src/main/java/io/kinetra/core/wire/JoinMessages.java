@@ -43,7 +43,7 @@ public final class JoinMessages {
       @Encoded(VIEW_NUMBER) int removalViewNumber,
       List<NodeAddress> members,
       @Encoded(PADDING) boolean isPadded)
-      implements ControlMessage {
+      implements EpochMessage {
 
     /** Returns whether the sender's view has the receiver's {@code generation}. */
     public boolean containsReceiver(int generation) {
@@ -123,7 +123,7 @@ public final class JoinMessages {
       @Encoded(VIEW_NUMBER) int previousGeneration,
       @Encoded(VIEW_NUMBER) int removalViewNumber,
       @Encoded(SLOT) int joinerCount)
-      implements ControlMessage {}
+      implements EpochMessage {}
 
   /** Asks for the page of {@code view} that begins at {@code firstSlot}. */
   public record SnapshotRequest(ViewRef view, @Encoded(SLOT) int firstSlot)

@@ -63,6 +63,7 @@ public final class Layouts {
           envelope.write(envelope.type().write(body));
           writer.writeBytes(body.toByteArray());
         });
+    addLayout(EpochMessage.class, EpochMessage::read, ControlMessage::writeWithType);
     addLayout(MemberEntry.class, MemberEntry::read, MemberEntry::write);
     addLayout(MemberProfile.class, MemberProfile::read, MemberProfile::write);
     addLayout(MemberRecord.class, MemberRecord::read, MemberRecord::write);

@@ -6,6 +6,7 @@ import static io.kinetra.core.wire.Encoded.Form.SLOT;
 import static io.kinetra.core.wire.Encoded.Form.TRAILING;
 import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
@@ -37,7 +38,7 @@ public final class RecoveryMessages {
   }
 
   /** Announces a process without a lease, and asks for a {@link DiscoveryReply}. */
-  public record DiscoveryRequest(PeerInfo sender) implements ControlMessage {}
+  public record DiscoveryRequest(PeerInfo sender) implements EpochMessage {}
 
   /**
    * Describes a process. A leader also sends it unasked to each seed outside its view, with {@code
@@ -53,7 +54,7 @@ public final class RecoveryMessages {
       NodeAddress coordinator,
       int missingCount,
       List<NodeAddress> missingAddresses)
-      implements ControlMessage {}
+      implements EpochMessage {}
 
   /** What a {@link StateRequest} prepares. */
   public enum Purpose {
@@ -109,5 +110,18 @@ public final class RecoveryMessages {
       @Encoded(FIXED) int machineId,
       @Encoded(FIXED) int joinId,
       MemberProfile profile)
+      implements EpochMessage {}
+
+  /** A message of a process that knows of {@code recoveryEpoch} recoveries by an operator. */
+  @Since(WireVersions.V6)
+  public record InEpoch(int recoveryEpoch, EpochMessage message) implements ControlMessage {}
+
+  /** Passes an operator's command to a process that can carry it out. */
+  @Since(WireVersions.V6)
+  public record RecoveryRequest(
+      String clusterName,
+      @Encoded(FIXED) long clusterId,
+      @Encoded(VIEW_NUMBER) int floorViewNumber,
+      List<NodeAddress> deadAddresses)
       implements ControlMessage {}
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.Contract;
@@ -155,6 +156,12 @@ class ControlMessageTest {
                 1, PEER, 2, RECORDS, 3, 4, true, false, true, false, 5, 6, profile),
             "55 0100000000000000016301000000000000000200000000000000030202"
                 + "02010100000000000000e8b9848080c00202030401000100050000000600000006040600000000"),
+        new Golden(
+            new RecoveryMessages.InEpoch(2, new RecoveryMessages.DiscoveryRequest(PEER)),
+            "ec 02 52 0163 0100000000000000 0200000000000000 030202"),
+        new Golden(
+            new RecoveryMessages.RecoveryRequest("c", 1, 2, List.of(RECORDS.get(0).address())),
+            "ed 0163 0100000000000000 02 01e8b9848080c002"),
         new Golden(new ContractMessages.ContractRequest(3), "64 03"),
         new Golden(
             new ContractMessages.ContractPage(
@@ -164,7 +171,9 @@ class ControlMessageTest {
   }
 
   private static byte[] encode(ControlMessage message) {
-    WireWriter writer = new WireWriter();
+    Since since = message.getClass().getAnnotation(Since.class);
+    WireWriter writer =
+        new WireWriter().setWireVersion(since == null ? WireVersions.OLDEST : since.value());
     message.writeWithType(writer);
     return writer.toByteArray();
   }

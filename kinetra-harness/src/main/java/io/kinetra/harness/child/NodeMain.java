@@ -206,7 +206,7 @@ public final class NodeMain {
   private void recover(long tokenFloor, boolean mayInitialize) {
     String advice = getNode().getStatus().blocker();
     if (advice.contains("cluster recover")) {
-      getNode().recover(tokenFloor);
+      getNode().recover(getNode().listMissingMembers(), tokenFloor);
     } else if (advice.contains("cluster init") && mayInitialize) {
       getNode().initialize(tokenFloor);
     }

@@ -5,6 +5,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.control.lifecycle.ControlLoop;
 import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.control.lifecycle.ControlStatus;
+import io.kinetra.core.control.recovery.MissingMembers;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeIdentity;
@@ -65,6 +66,10 @@ public final class ControlDriver {
 
   public CompletableFuture<ControlStatus> requestStatus() {
     return stack.runQuery(loop::getStatus);
+  }
+
+  public CompletableFuture<MissingMembers> requestMissingMembers() {
+    return stack.runQuery(nowNanos -> loop.findMissingMembers());
   }
 
   private record ObservedOutput(ControlOutput next, LoopObserver observer)

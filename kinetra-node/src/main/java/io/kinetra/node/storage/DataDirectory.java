@@ -28,14 +28,18 @@ public final class DataDirectory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String VERSION = "2";
 
-  /** Format 1 differs only in its hint, which the first write replaces. */
-  private static final List<String> READABLE_VERSIONS = List.of("1", VERSION);
+  /** The version from the first hint of format 3 on, which release 0.3.0 would take for damaged. */
+  private static final String UPGRADED_VERSION = "3";
+
+  /** The versions differ only in the format of the hint. */
+  private static final List<String> READABLE_VERSIONS = List.of("1", VERSION, UPGRADED_VERSION);
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Write(byte[] hint, Runnable onSynced) {}
 
   private final HintFile hintFile;
   private final Path storeIdFile;
+  private final Path versionFile;
   private final DirectoryLock lock;
   private final ScheduledExecutorService writer;
   private final AtomicReference<@Nullable Write> pendingWrite = new AtomicReference<>();
@@ -43,14 +47,18 @@ public final class DataDirectory implements Closeable {
   /** The next attempt after a failed write. Only the writer uses it. */
   private @Nullable Future<?> retry;
 
+  /** The content of {@link #versionFile}, or an empty string. Only the writer changes it later. */
+  private String version = "";
+
   /** Creates or opens {@code path}; fails if another node or format version uses it. */
   public DataDirectory(Path path) throws IOException {
     PrivateFiles.createDirectories(path);
     hintFile = new HintFile(path);
     storeIdFile = path.resolve("store_id");
+    versionFile = path.resolve("version");
     lock = new DirectoryLock(path);
     try {
-      upgradeVersion(path.resolve("version"));
+      checkVersion();
     } catch (IOException e) {
       lock.close();
       throw e;
@@ -68,21 +76,29 @@ public final class DataDirectory implements Closeable {
     return StoredState.decode(new HintFile(path).read());
   }
 
-  private static void upgradeVersion(Path file) throws IOException {
-    String version = Files.exists(file) ? PrivateFiles.readText(file).strip() : null;
-    if (version != null && !READABLE_VERSIONS.contains(version)) {
-      throw new IOException(
-          file
-              + " must contain "
-              + String.join(" or ", READABLE_VERSIONS)
-              + ", the data directory formats of this build; use an empty directory");
-    }
-    try {
-      if (!VERSION.equals(version)) {
-        PrivateFiles.replace(file, (VERSION + "\n").getBytes(StandardCharsets.UTF_8));
+  private void checkVersion() throws IOException {
+    if (Files.exists(versionFile)) {
+      version = PrivateFiles.readText(versionFile).strip();
+      if (!READABLE_VERSIONS.contains(version)) {
+        throw new IOException(
+            versionFile
+                + " must contain "
+                + String.join(" or ", READABLE_VERSIONS)
+                + ", the data directory formats of this build; use an empty directory");
       }
-    } catch (IOException e) {
-      LOGGER.warn("Cannot write {}; the node continues without it: {}", file, e.toString());
+    }
+    raiseVersion(VERSION);
+  }
+
+  private void raiseVersion(String newVersion) {
+    if (version.compareTo(newVersion) < 0) {
+      version = newVersion;
+      try {
+        PrivateFiles.replace(versionFile, (version + "\n").getBytes(StandardCharsets.UTF_8));
+      } catch (IOException e) {
+        LOGGER.warn(
+            "Cannot write {}; the node continues without it: {}", versionFile, e.toString());
+      }
     }
   }
 
@@ -115,6 +131,9 @@ public final class DataDirectory implements Closeable {
   }
 
   private void writeUntilStored(Write write) {
+    if (StoredState.getFormat(write.hint()) == 3) {
+      raiseVersion(UPGRADED_VERSION);
+    }
     if (hintFile.write(write.hint())) {
       write.onSynced().run();
     }

@@ -46,8 +46,9 @@ class DataDirectoryTest {
     assertThatThrownBy(() -> new DataDirectory(path))
         .hasMessageContaining("in use by another node");
     first.close();
-    Files.writeString(path.resolve("version"), "3\n");
-    assertThatThrownBy(() -> new DataDirectory(path)).hasMessageContaining("must contain 1 or 2");
+    Files.writeString(path.resolve("version"), "4\n");
+    assertThatThrownBy(() -> new DataDirectory(path))
+        .hasMessageContaining("must contain 1 or 2 or 3");
   }
 
   @Test
@@ -81,7 +82,7 @@ class DataDirectoryTest {
   void keepsTheClusterButNotTheMemberIdOfAHintThatMissedAWrite() throws IOException {
     try (DataDirectory directory = new DataDirectory(path)) {
       directory.storeHint(
-          new StoredState(7, 90, 11, 0, 0, 90, 2, List.of(), List.of(), new byte[0], new byte[0])
+          new StoredState(7, 90, 11, 0, 0, 90, 2, List.of(), List.of(), new byte[0], List.of(), 0)
               .encode(),
           () -> {});
     }

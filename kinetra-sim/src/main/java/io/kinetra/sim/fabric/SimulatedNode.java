@@ -200,6 +200,9 @@ public final class SimulatedNode {
     long localNanos = running.getClock().toLocalNanos(getNowNanos());
     Blocker.Reason reason = running.getControlLoop().getStatus(localNanos).blocker().reason();
     if (reason == Blocker.Reason.MISSING_MEMBERS || reason == Blocker.Reason.UNKNOWN_MEMBERS) {
+      running.sendCommand(
+          new ControlCommand.DeclareDead(
+              running.getControlLoop().findMissingMembers().addresses()));
       running.sendCommand(new ControlCommand.Recover(step.tokenFloor()));
     } else if (reason == Blocker.Reason.NO_CLUSTER && step.isFirst()) {
       running.sendCommand(new ControlCommand.Initialize(step.tokenFloor()));

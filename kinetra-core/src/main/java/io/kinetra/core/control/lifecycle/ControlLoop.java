@@ -10,6 +10,7 @@ import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.control.recovery.Bootstrap;
 import io.kinetra.core.control.recovery.ClusterMemory;
+import io.kinetra.core.control.recovery.MissingMembers;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.Contract;
@@ -105,6 +106,8 @@ public final class ControlLoop implements Loop {
     } else if (command instanceof ControlCommand.Initialize initialize) {
       bootstrap.initialize(nowNanos, initialize);
       requester.raiseFloor(nowNanos, ViewNumbers.toViewFloor(initialize.tokenFloor()));
+    } else if (command instanceof ControlCommand.DeclareDead declaration) {
+      bootstrap.declareDead(declaration.addresses());
     } else if (command instanceof ControlCommand.Recover recover) {
       bootstrap.recover(nowNanos, ViewNumbers.toViewFloor(recover.tokenFloor()));
       requester.raiseFloor(nowNanos, ViewNumbers.toViewFloor(recover.tokenFloor()));
@@ -167,6 +170,11 @@ public final class ControlLoop implements Loop {
         Math.min(
             readiness.getNextDeadlineNanos(),
             Math.min(lifecycle.getNextDeadlineNanos(), bootstrap.getNextDeadlineNanos())));
+  }
+
+  /** Returns whom an operator must declare dead; the cost is proportional to the members. */
+  public MissingMembers findMissingMembers() {
+    return bootstrap.findMissingMembers();
   }
 
   /** Returns a report whose cost is proportional to the number of members. */

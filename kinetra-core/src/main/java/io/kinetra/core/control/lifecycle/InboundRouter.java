@@ -17,12 +17,14 @@ import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.wire.ContractMessages;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.ControlMessageType;
+import io.kinetra.core.wire.EpochMessage;
 import io.kinetra.core.wire.Fragment;
 import io.kinetra.core.wire.JoinMessages.JoinRequest;
 import io.kinetra.core.wire.JoinMessages.SnapshotPage;
 import io.kinetra.core.wire.JoinMessages.ViewNotice;
 import io.kinetra.core.wire.JoinMessages.Welcome;
 import io.kinetra.core.wire.MembershipMessages.Ping;
+import io.kinetra.core.wire.RecoveryMessages.InEpoch;
 import io.kinetra.core.wire.ViewMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +96,10 @@ final class InboundRouter {
     }
     if (header.getGeneration() == 0) {
       ControlMessage message = readMessage(source, type);
-      return message == null ? null : routeAnonymous(nowNanos, source, message);
+      if (message instanceof InEpoch inEpoch) {
+        return routeAnonymous(nowNanos, source, inEpoch.recoveryEpoch(), inEpoch.message());
+      }
+      return message == null ? null : routeAnonymous(nowNanos, source, 0, message);
     }
     MemberSession session = lifecycle.getSession();
     if (memory.getClusterId() != 0 && header.getClusterId() != memory.getClusterId()) {
@@ -129,7 +134,10 @@ final class InboundRouter {
   private @Nullable RejectReason routeNonMemberProbe(
       long nowNanos, NodeAddress source, ControlMessageType type) {
     if (memory.getClusterId() != 0 && header.getClusterId() != memory.getClusterId()) {
-      return RejectReason.FOREIGN_CLUSTER;
+      // A founder answers pings before it has learned the id of its new cluster.
+      return header.getClusterId() == 0
+          ? RejectReason.WRONG_GENERATION
+          : RejectReason.FOREIGN_CLUSTER;
     }
     Joiner joiner = lifecycle.getJoiner();
     ControlMessage message = type.readBody(reader);
@@ -164,16 +172,19 @@ final class InboundRouter {
   }
 
   private @Nullable RejectReason routeAnonymous(
-      long nowNanos, NodeAddress source, ControlMessage message) {
+      long nowNanos, NodeAddress source, int epoch, ControlMessage message) {
     if (!lifecycle.isActive()) {
       return RejectReason.WRONG_GENERATION;
     }
-    if (bootstrap.tryHandle(nowNanos, source, message)) {
+    if (bootstrap.tryHandle(nowNanos, source, epoch, message)) {
       return null;
     }
     if (!isOwnCluster(message)) {
       // A new node is invited by the leader before it has asked its seeds.
       return memory.getClusterId() == 0 ? null : RejectReason.FOREIGN_CLUSTER;
+    }
+    if (message instanceof EpochMessage && !bootstrap.checkEpoch(source, epoch)) {
+      return null;
     }
     if (!isCompatible(message)) {
       handleOtherSettings(nowNanos, source, message);

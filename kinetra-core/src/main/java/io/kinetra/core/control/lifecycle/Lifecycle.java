@@ -189,9 +189,6 @@ final class Lifecycle implements RecoveryHost {
 
   /** Asks for a view that marks this node as draining, or that removes it. */
   void requestStop(long nowNanos, Intent intent) {
-    if (!isStopping) {
-      memory.getStore().recordStop();
-    }
     isStopping = true;
     if (intent == Intent.LEAVE) {
       hostingGeneration = 0;

@@ -34,7 +34,7 @@ final class StatePublisher {
     View view = history.getView();
     context.events().onView(nowNanos, state.view(), view);
     context.messenger().setWireVersion(view.getWireVersion());
-    memory.getStore().recordView(nowNanos, memory.getClusterId(), history);
+    memory.getStore().recordView(memory.getClusterId(), history);
   }
 
   /** Publishes a member's state if it has changed. */

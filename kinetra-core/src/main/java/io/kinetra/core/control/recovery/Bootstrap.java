@@ -1,5 +1,6 @@
 package io.kinetra.core.control.recovery;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.ClusterState;
@@ -10,6 +11,7 @@ import io.kinetra.core.wire.RecoveryMessages.DiscoveryReply;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryRequest;
 import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import io.kinetra.core.wire.RecoveryMessages.Purpose;
+import io.kinetra.core.wire.RecoveryMessages.RecoveryRequest;
 import io.kinetra.core.wire.RecoveryMessages.StateReport;
 import io.kinetra.core.wire.RecoveryMessages.StateRequest;
 import java.util.List;
@@ -23,7 +25,9 @@ public final class Bootstrap {
   private static final long REFUSAL_TIMEOUT_NANOS = 5 * Durations.SECOND;
 
   private final ControlContext context;
+  private final ClusterMemory memory;
   private final RecoveryHost host;
+  private final RecoveryEpochs epochs;
   private final ContractExchange contracts;
   private final ClusterEvidence evidence;
   private final ClusterSelector selector;
@@ -33,28 +37,41 @@ public final class Bootstrap {
   private final RecoveryCoordinator coordinator;
   private Blocker refusal = Blocker.NONE;
   private long refusalNanos = Durations.DISTANT_PAST;
+  private List<NodeAddress> declaredAddresses = List.of();
 
   /** Whether members have refused this process since it was last a member. */
   private boolean wasRefused;
 
   public Bootstrap(long nowNanos, ControlContext context, ClusterMemory memory, RecoveryHost host) {
     this.context = context;
+    this.memory = memory;
     this.host = host;
+    epochs = new RecoveryEpochs(context, memory, host);
     contracts = memory.getContracts();
     evidence = new ClusterEvidence(context, memory);
     selector = new ClusterSelector(nowNanos, context, memory, host, evidence);
     responder = new StateResponder(context, memory, host, evidence);
     election = new CoordinatorElection(context, memory);
     initializer = new Initializer(nowNanos, context, memory, host, responder, evidence);
-    coordinator = new RecoveryCoordinator(nowNanos, context, memory, host, responder, election);
+    coordinator = new RecoveryCoordinator(context, memory, host, responder, election);
   }
 
   public void initialize(long nowNanos, ControlCommand.Initialize command) {
     initializer.initialize(nowNanos, command);
   }
 
+  /** Lets the next {@link #recover}, and no later one, continue without {@code addresses}. */
+  public void declareDead(List<NodeAddress> addresses) {
+    declaredAddresses = addresses;
+  }
+
   public void recover(long nowNanos, int floorViewNumber) {
-    coordinator.recover(nowNanos, floorViewNumber);
+    coordinator.recover(nowNanos, floorViewNumber, declaredAddresses);
+    declaredAddresses = List.of();
+  }
+
+  public MissingMembers findMissingMembers() {
+    return coordinator.findMissingMembers();
   }
 
   public boolean isSealed(long nowNanos) {
@@ -91,19 +108,25 @@ public final class Bootstrap {
         .orElse(Blocker.NONE);
   }
 
-  /** Handles {@code message} from a process of any cluster; false if it is of another protocol. */
-  public boolean tryHandle(long nowNanos, NodeAddress source, ControlMessage message) {
+  /** Returns whether a notice or a welcome of this cluster, sent in {@code epoch}, counts. */
+  public boolean checkEpoch(NodeAddress source, int epoch) {
+    return epochs.checkEpoch(source, epoch);
+  }
+
+  /**
+   * Handles {@code message} from a process of any cluster, which sent it in {@code epoch}; false if
+   * it is of another protocol.
+   */
+  public boolean tryHandle(long nowNanos, NodeAddress source, int epoch, ControlMessage message) {
     if (message instanceof DiscoveryRequest request) {
-      evidence.handleRequest(nowNanos, source, request.sender());
-      selector.handlePeer(nowNanos, source, request.sender());
-      election.handlePeer(nowNanos, source, request.sender());
-      notifyOtherView(nowNanos, source, request.sender(), /* isLeased= */ false);
-      context.send(source, election.createReply(host.getState().isLeased(nowNanos)));
+      handleDiscoveryRequest(nowNanos, source, epoch, request.sender());
     } else if (message instanceof DiscoveryReply reply) {
-      evidence.handleReply(nowNanos, source, reply);
-      selector.handlePeer(nowNanos, source, reply.sender());
-      election.handleReply(nowNanos, source, reply);
-      notifyOtherView(nowNanos, source, reply.sender(), reply.isLeased());
+      if (epochs.checkPeer(nowNanos, source, epoch, reply.sender())) {
+        evidence.handleReply(nowNanos, source, reply);
+        selector.handlePeer(nowNanos, source, reply.sender());
+        election.handleReply(nowNanos, source, reply);
+        notifyOtherView(nowNanos, source, reply.sender(), reply.isLeased());
+      }
     } else if (message instanceof StateRequest request) {
       if (request.purpose() == Purpose.INITIALIZE) {
         selector.addFounder(source);
@@ -113,12 +136,35 @@ public final class Bootstrap {
         context.send(source, report);
       }
     } else if (message instanceof StateReport report) {
-      initializer.handleReport(source, report);
-      coordinator.handleReport(source, report);
+      if (epochs.checkPeer(nowNanos, source, epoch, report.sender())) {
+        initializer.handleReport(source, report);
+        coordinator.handleReport(source, report);
+      }
+    } else if (message instanceof RecoveryRequest request) {
+      if (request.clusterId() == memory.getClusterId()
+          && request.clusterName().equals(context.identity().clusterName())) {
+        coordinator.recover(nowNanos, request.floorViewNumber(), request.deadAddresses());
+      }
     } else {
       return false;
     }
     return true;
+  }
+
+  private void handleDiscoveryRequest(long nowNanos, NodeAddress source, int epoch, PeerInfo peer) {
+    if (epochs.checkPeer(nowNanos, source, epoch, peer)) {
+      evidence.handleRequest(nowNanos, source, peer);
+      selector.handlePeer(nowNanos, source, peer);
+      election.handlePeer(nowNanos, source, peer);
+      notifyOtherView(nowNanos, source, peer, /* isLeased= */ false);
+    }
+    DiscoveryReply reply = election.createReply(host.getState().isLeased(nowNanos));
+    if (peer.maxWireVersion() < WireVersions.V6) {
+      // The reply tells an earlier release why it cannot join.
+      context.messenger().sendWithoutEpoch(source, reply);
+    } else {
+      context.send(source, reply);
+    }
   }
 
   /**

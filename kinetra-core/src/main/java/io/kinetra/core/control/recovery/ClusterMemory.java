@@ -91,6 +91,9 @@ public final class ClusterMemory {
   }
 
   void setClusterId(long newClusterId) {
+    if (newClusterId != clusterId && store.getClusterId() == 0) {
+      store.forgetCluster();
+    }
     clusterId = newClusterId;
     context.messenger().setClusterId(newClusterId);
   }

@@ -7,7 +7,9 @@ import io.kinetra.core.wire.RecoveryMessages.DiscoveryReply;
 import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Lets the processes without a lease find one coordinator, even if all their addresses are new: the
@@ -18,6 +20,7 @@ import java.util.List;
 final class CoordinatorElection {
   static final long INTERVAL_NANOS = 700 * Durations.MILLISECOND;
   private static final long PEER_TIMEOUT_NANOS = 3 * Durations.SECOND;
+  private static final int MAX_ANNOUNCEMENT_COUNT = 64;
 
   private record Peer(long memberId, long heardNanos) {}
 
@@ -36,6 +39,7 @@ final class CoordinatorElection {
   private long nextAnnouncementNanos = Durations.NEVER;
   private boolean mayFollowReferral;
   private int activeWireVersion;
+  private int missingCursor;
   private Blocker blocker = Blocker.NONE;
   private Blocker sealBlocker = Blocker.NONE;
 
@@ -66,6 +70,18 @@ final class CoordinatorElection {
       return Blocker.of(Blocker.Reason.WIRE_VERSION, List.of());
     }
     return isClusterServing(nowNanos) ? Blocker.NONE : blocker;
+  }
+
+  /** A reply names only the first nodes, so this process adds those that its own disk lists. */
+  MissingMembers findMissingMembers(RecoveryCondition condition) {
+    Set<NodeAddress> addresses = new LinkedHashSet<>();
+    if (!isCoordinator() && blocker.reason() == Blocker.Reason.MISSING_MEMBERS) {
+      addresses.addAll(blocker.addresses());
+    }
+    if (addresses.isEmpty() || addresses.size() < blocker.nodeCount()) {
+      addresses.addAll(condition.listMissing(listMemberIds()));
+    }
+    return new MissingMembers(coordinator, List.copyOf(addresses));
   }
 
   /** Names {@code addresses} as the reason why the recoveries of this coordinator fail. */
@@ -157,8 +173,8 @@ final class CoordinatorElection {
         || isClusterServing(nowNanos)) {
       return false;
     }
-    blocker = condition.findBlocker(nowNanos, listMemberIds());
-    blocker.addresses().forEach(this::announce);
+    blocker = condition.findBlocker(listMemberIds());
+    announceToMissingNodes(condition);
     boolean mayRecover = blocker.reason() == Blocker.Reason.NONE;
     blocker = mayRecover ? sealBlocker : blocker;
     return mayRecover;
@@ -166,6 +182,21 @@ final class CoordinatorElection {
 
   long getNextDeadlineNanos() {
     return nextAnnouncementNanos;
+  }
+
+  /**
+   * Takes the nodes in turn: if the seeds are gone too, the survivors may know no other way here.
+   */
+  private void announceToMissingNodes(RecoveryCondition condition) {
+    if (blocker.nodeCount() == blocker.addresses().size()) {
+      blocker.addresses().forEach(this::announce);
+      return;
+    }
+    List<NodeAddress> missing = condition.listMissing(listMemberIds());
+    for (int count = 0; count < Math.min(missing.size(), MAX_ANNOUNCEMENT_COUNT); count++) {
+      missingCursor = (missingCursor + 1) % missing.size();
+      announce(missing.get(missingCursor));
+    }
   }
 
   private static Blocker createBlocker(

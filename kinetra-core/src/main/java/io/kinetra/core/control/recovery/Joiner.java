@@ -153,7 +153,7 @@ public final class Joiner {
     return joinId;
   }
 
-  /** Starts over with the cluster that {@code seed} belongs to. */
+  /** Starts over with the cluster and epoch that {@code seed} belongs to. */
   void switchCluster(long nowNanos, NodeAddress seed) {
     contact = seed;
     hasContactAnswered = false;

@@ -1,5 +1,6 @@
 package io.kinetra.core.control.recovery;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.MemberRecord;
@@ -7,12 +8,15 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewNumbers;
+import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import io.kinetra.core.wire.RecoveryMessages.Purpose;
+import io.kinetra.core.wire.RecoveryMessages.RecoveryRequest;
 import io.kinetra.core.wire.RecoveryMessages.StateReport;
 import io.kinetra.core.wire.RecoveryMessages.StateRequest;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -26,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * equal reports, which then describe one instant between them. The inspection shows that no quorum
  * exists. The seal shows that no responder is a member, and that all but a minority with failed
  * disks have synced the founders of the next view. If the responders satisfy the {@link
- * RecoveryCondition}, or an operator declares the others down, no earlier view can continue.
+ * RecoveryCondition}, or an operator has declared each missing node dead, no earlier view can
+ * continue.
  */
 final class RecoveryCoordinator {
   private static final int MAX_ROUND_COUNT = 4;
@@ -51,12 +56,16 @@ final class RecoveryCoordinator {
   private final StateResponder responder;
   private final CoordinatorElection election;
   private final RecoveryCondition condition;
+  private final RecoveryEpochs epochs;
   private @Nullable StateQuery query;
   private @Nullable StateQuery previousQuery;
   private int roundCount;
   private List<NodeAddress> unsyncedAddresses = List.of();
   private boolean isForced;
   private boolean isCommanded;
+
+  /** The nodes that the operator's last command has declared dead. */
+  private List<NodeAddress> deadAddresses = List.of();
 
   /** When every lease that was issued before the operator's command has ended. */
   private long earlierLeaseEndNanos = Durations.DISTANT_PAST;
@@ -70,7 +79,6 @@ final class RecoveryCoordinator {
   private int unusedSealNumber;
 
   RecoveryCoordinator(
-      long nowNanos,
       ControlContext context,
       ClusterMemory memory,
       RecoveryHost host,
@@ -81,11 +89,19 @@ final class RecoveryCoordinator {
     this.host = host;
     this.responder = responder;
     this.election = election;
-    condition = new RecoveryCondition(memory, context.identity().isSeedListComplete(), nowNanos);
+    condition = new RecoveryCondition(memory, context.identity().isSeedListComplete());
+    epochs = new RecoveryEpochs(context, memory, host);
   }
 
-  /** Starts a recovery that treats every node that does not answer as down for good. */
-  void recover(long nowNanos, int floorNumber) {
+  MissingMembers findMissingMembers() {
+    return election.findMissingMembers(condition);
+  }
+
+  /**
+   * Starts a recovery that continues only if every missing node is in {@code declaredAddresses}.
+   */
+  void recover(long nowNanos, int floorNumber, List<NodeAddress> declaredAddresses) {
+    deadAddresses = declaredAddresses;
     floorViewNumber = Math.max(floorViewNumber, floorNumber);
     earlierLeaseEndNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
     retryNanos = nowNanos;
@@ -201,18 +217,28 @@ final class RecoveryCoordinator {
       return;
     }
     if (ended.isContended()
-        || (isSeal ? !ended.isComplete() : isQuorumPossible(reports.values()))
-        || !(isForced
-            ? !isCommanded || knowsCluster(reports.values())
-            : includesEveryMember(nowNanos, reports))) {
+        || (isSeal ? !ended.isComplete() : isQuorumPossible(reports.values()))) {
       return;
     }
+    if (isCommanded && (nowNanos < yieldEndNanos || !hasNewestView(reports.values()))) {
+      forwardCommand(nowNanos, reports);
+    } else if (isCommanded ? isConfirmed(reports) : isForced || includesEveryMember(reports)) {
+      advanceStep(nowNanos, ended);
+    }
+  }
+
+  /** Repeats the round {@code ended}, or ends its step if it equals the previous one. */
+  private void advanceStep(long nowNanos, StateQuery ended) {
+    Map<NodeAddress, StateReport> reports = ended.getReports();
     if (previousQuery != null && hasSameMemberships(previousQuery.getReports(), reports)) {
-      if (isSeal) {
+      if (ended.hasPurpose(Purpose.SEAL)) {
         foundView(nowNanos, ended);
       } else if (mustYield(reports.values())) {
         yieldEndNanos = nowNanos + YIELD_NANOS;
         nextAutomaticNanos = yieldEndNanos;
+        if (isCommanded) {
+          forwardCommand(nowNanos, reports);
+        }
       } else {
         startSeal(nowNanos, ended);
       }
@@ -227,10 +253,40 @@ final class RecoveryCoordinator {
    * responders if their types or settings, which differ from its own, conflict with them.
    */
   private boolean mustYield(Collection<StateReport> reports) {
-    return !isForced
+    return (!isForced || (isCommanded && memory.getStore().getWireVersion() >= WireVersions.V6))
         && yieldEndNanos == Durations.DISTANT_PAST
         && !memory.getStore().hasJoined()
         && 2 * reports.stream().filter(StateReport::isCompatible).count() < reports.size();
+  }
+
+  /**
+   * Passes the operator's command to the responder with the newest view, which alone knows who is
+   * missing. While this process yields, only those with other types or settings count.
+   */
+  private void forwardCommand(long nowNanos, Map<NodeAddress, StateReport> reports) {
+    boolean isYielding = nowNanos < yieldEndNanos;
+    NodeAddress target = NodeAddress.NONE;
+    int targetViewNumber = -1;
+    for (Map.Entry<NodeAddress, StateReport> entry : reports.entrySet()) {
+      PeerInfo peer = entry.getValue().sender();
+      if (peer.viewNumber() > targetViewNumber
+          && peer.wireVersion() >= WireVersions.V6
+          && !(isYielding && entry.getValue().isCompatible())) {
+        target = entry.getKey();
+        targetViewNumber = peer.viewNumber();
+      }
+    }
+    if (!target.isNone() && context.identity().profile().supportsWireVersion(WireVersions.V6)) {
+      // With an empty disk, this process has not known the active version until now.
+      context.messenger().setWireVersion(WireVersions.V6);
+      context.send(
+          target,
+          new RecoveryRequest(
+              context.identity().clusterName(),
+              memory.getClusterId(),
+              floorViewNumber,
+              deadAddresses));
+    }
   }
 
   private void repeatRound(long nowNanos, StateQuery ended) {
@@ -289,6 +345,9 @@ final class RecoveryCoordinator {
         && responder.isSealedBy(context.selfAddress(), request.sealNumber())) {
       retryNanos = Durations.NEVER;
       previousQuery = null;
+      if (isCommanded) {
+        epochs.beginNextEpoch();
+      }
       host.foundView(
           nowNanos, request.founders(), seal.getReports(), /* needsFence= */ true, isCommanded);
     }
@@ -305,21 +364,32 @@ final class RecoveryCoordinator {
   }
 
   /** A cluster that this process has only heard of may have lost every disk since. */
-  private static boolean knowsCluster(Collection<StateReport> reports) {
-    return reports.stream().anyMatch(report -> report.sender().clusterId() != 0);
+  private boolean isConfirmed(Map<NodeAddress, StateReport> reports) {
+    return reports.values().stream().anyMatch(report -> report.sender().clusterId() != 0)
+        && new ObjectOpenHashSet<>(deadAddresses)
+            .containsAll(condition.listMissing(collectMemberIds(reports)));
   }
 
-  private boolean includesEveryMember(long nowNanos, Map<NodeAddress, StateReport> reports) {
-    StateStore store = memory.getStore();
+  private boolean includesEveryMember(Map<NodeAddress, StateReport> reports) {
+    Object2LongOpenHashMap<NodeAddress> memberIds = collectMemberIds(reports);
+    return hasNewestView(reports.values())
+        && condition.findBlocker(memberIds).reason() == Blocker.Reason.NONE;
+  }
+
+  private boolean hasNewestView(Collection<StateReport> reports) {
+    int viewNumber = memory.getStore().getViewNumber();
+    return reports.stream().allMatch(report -> report.sender().viewNumber() <= viewNumber);
+  }
+
+  /** Returns the responders' member ids, and adds their candidates to this process's. */
+  private Object2LongOpenHashMap<NodeAddress> collectMemberIds(
+      Map<NodeAddress, StateReport> reports) {
     Object2LongOpenHashMap<NodeAddress> memberIds = new Object2LongOpenHashMap<>();
     for (Map.Entry<NodeAddress, StateReport> entry : reports.entrySet()) {
-      NodeAddress address = entry.getKey();
-      memberIds.put(address, entry.getValue().sender().memberId());
-      store.addCandidates(entry.getValue().candidates());
+      memberIds.put(entry.getKey(), entry.getValue().sender().memberId());
+      memory.getStore().addCandidates(entry.getValue().candidates());
     }
-    return reports.values().stream()
-            .allMatch(report -> report.sender().viewNumber() <= store.getViewNumber())
-        && condition.findBlocker(nowNanos, memberIds).reason() == Blocker.Reason.NONE;
+    return memberIds;
   }
 
   /** Returns whether each responder is in the same view, or the same join attempt, in both. */

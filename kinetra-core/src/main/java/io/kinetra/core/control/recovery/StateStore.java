@@ -1,8 +1,8 @@
 package io.kinetra.core.control.recovery;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.control.ControlContext;
-import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.consensus.ProposalLog;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
@@ -30,11 +30,6 @@ public final class StateStore implements ProposalLog {
   /** Bounds the addresses of nodes that are gone for good, which each recovery would add to. */
   private static final int MAX_EARLIER_ADDRESS_COUNT = 32;
 
-  /**
-   * A view that has lasted this long was no step of a shutdown, whose drains take up to 30 s each.
-   */
-  private static final long STABLE_VIEW_NANOS = 300 * Durations.SECOND;
-
   private final ControlContext context;
   private final HintWriter writer;
   private final ObjectLinkedOpenHashSet<MemberRecord> candidates;
@@ -42,19 +37,18 @@ public final class StateStore implements ProposalLog {
   /** The state at the start, whose view counts until this process installs one. */
   private StoredState initial;
 
-  private StoredExtension initialExtension;
-
   /** The addresses from before the last recovery that no view since has listed. */
   private List<NodeAddress> unlistedAddresses;
 
   private View view = View.EMPTY;
-  private long viewStartNanos;
 
-  /** The last view of several members that has lasted {@link #STABLE_VIEW_NANOS}, or 0. */
-  private int stableViewNumber;
+  /** The first of the latest views in which every member drains, or 0 if a member stays. */
+  private int fullStopViewNumber;
 
-  /** See {@link StoredExtension#stopViewNumber}. */
-  private int stopViewNumber;
+  /** Whether the last view belongs to an earlier epoch than {@link #recoveryEpoch}. */
+  private boolean isViewSuperseded;
+
+  private int recoveryEpoch;
 
   /** The steps that led to the last installed view. */
   private ViewHistory history;
@@ -72,8 +66,8 @@ public final class StateStore implements ProposalLog {
     this.context = context;
     this.writer = writer;
     initial = StoredState.decode(hint);
-    initialExtension = StoredExtension.decode(initial.extension());
-    unlistedAddresses = initialExtension.lostAddresses();
+    unlistedAddresses = initial.lostAddresses();
+    setRecoveryEpoch(initial.recoveryEpoch());
     history = restoreHistory(initial.lastSteps());
     candidates = new ObjectLinkedOpenHashSet<>(initial.candidates());
     memberId = initial.memberId();
@@ -102,8 +96,26 @@ public final class StateStore implements ProposalLog {
     return view.getNumber() > 0;
   }
 
+  /** Returns the number of the last view, or 0 if there is none in the present epoch. */
   int getViewNumber() {
+    if (isViewSuperseded) {
+      return 0;
+    }
     return hasJoined() ? view.getNumber() : initial.viewNumber();
+  }
+
+  /** Returns the highest epoch that this process knows, to which any view of its own belongs. */
+  int getRecoveryEpoch() {
+    return recoveryEpoch;
+  }
+
+  /** Enters {@code epoch}, after which the members of the last view are only contacts. */
+  void enterRecoveryEpoch(int epoch) {
+    setRecoveryEpoch(epoch);
+    context.messenger().setWireVersion(getWireVersion());
+    isViewSuperseded = true;
+    history = restoreHistory(StoredState.EMPTY.lastSteps());
+    isDirty = true;
   }
 
   /**
@@ -127,8 +139,9 @@ public final class StateStore implements ProposalLog {
 
   /** Returns the active wire version of the last view, or the lowest that this process supports. */
   public int getWireVersion() {
+    // Only a cluster that has activated version 6 has epochs.
     return Math.max(
-        context.identity().profile().minWireVersion(),
+        recoveryEpoch == 0 ? context.identity().profile().minWireVersion() : WireVersions.V6,
         hasJoined() ? view.getWireVersion() : initial.wireVersion());
   }
 
@@ -138,34 +151,23 @@ public final class StateStore implements ProposalLog {
     return lockId != 0 && lockId == initial.lockId() ? initial.joinId() : 0;
   }
 
+  /**
+   * Returns the members of the last view. Those that have left during a full stop still count, so
+   * that the disk of the last one to stop is no quorum.
+   */
   List<MemberRecord> listMembers() {
-    return hasJoined() ? MemberRecord.listMembers(view) : initial.members();
-  }
-
-  /** Returns the members removed since the last stable view, if the last view has one member. */
-  List<MemberRecord> listFormerMembers() {
-    if (view.getMemberCount() != 1) {
-      return hasJoined() ? List.of() : initialExtension.formerMembers();
+    if (!hasJoined()) {
+      return initial.members();
     }
-    return IntStream.range(0, view.getSlotCount())
-        .filter(slot -> !view.isOccupied(slot) && !view.getLastAddress(slot).isNone())
-        .filter(slot -> view.getRemovalViewNumber(slot) > stableViewNumber)
-        .mapToObj(
-            slot ->
-                new MemberRecord(
-                    view.getMemberId(slot),
-                    view.getLastAddress(slot),
-                    view.getRemovalViewNumber(slot)))
-        .toList();
-  }
-
-  /** Records that this process begins a graceful stop in the last view. */
-  public void recordStop() {
-    stopViewNumber = view.getMemberCount() > 1 ? view.getNumber() : 0;
-  }
-
-  int getStopViewNumber() {
-    return hasJoined() ? stopViewNumber : initialExtension.stopViewNumber();
+    List<MemberRecord> members = MemberRecord.listMembers(view);
+    for (int slot = 0; fullStopViewNumber != 0 && slot < view.getSlotCount(); slot++) {
+      if (view.getRemovalViewNumber(slot) >= fullStopViewNumber
+          && view.getEvictedAddress(slot).isNone()) {
+        members.add(
+            new MemberRecord(view.getMemberId(slot), view.getLastAddress(slot), view.getNumber()));
+      }
+    }
+    return members;
   }
 
   /** Returns the addresses of earlier members that a recovery has left out of the views. */
@@ -221,7 +223,7 @@ public final class StateStore implements ProposalLog {
     flush();
   }
 
-  public void recordView(long nowNanos, long viewClusterId, ViewHistory installedHistory) {
+  public void recordView(long viewClusterId, ViewHistory installedHistory) {
     View installed = installedHistory.getView();
     if (installed.getNumber() <= getViewNumber()) {
       throw new IllegalStateException(
@@ -237,11 +239,13 @@ public final class StateStore implements ProposalLog {
               listMembers().stream().map(MemberRecord::address), listLostAddresses().stream());
     }
     unlistedAddresses = addresses.filter(address -> installed.findLastSlot(address) < 0).toList();
-    if (view.getMemberCount() > 1 && nowNanos - viewStartNanos >= STABLE_VIEW_NANOS) {
-      stableViewNumber = view.getNumber();
+    if (!installed.listSlots(slot -> !installed.isDraining(slot)).isEmpty()) {
+      fullStopViewNumber = 0;
+    } else if (fullStopViewNumber == 0) {
+      fullStopViewNumber = installed.getNumber();
     }
     view = installed;
-    viewStartNanos = nowNanos;
+    isViewSuperseded = false;
     history = installedHistory;
     clusterId = viewClusterId;
     highestViewNumber = Math.max(highestViewNumber, installed.getNumber());
@@ -255,9 +259,9 @@ public final class StateStore implements ProposalLog {
    * accepted there. It keeps its highest number, so that tokens keep rising.
    */
   void forgetCluster() {
+    setRecoveryEpoch(0);
     if (clusterId != 0) {
       initial = StoredState.EMPTY;
-      initialExtension = StoredExtension.EMPTY;
       unlistedAddresses = List.of();
       history = restoreHistory(initial.lastSteps());
       clusterId = 0;
@@ -316,8 +320,8 @@ public final class StateStore implements ProposalLog {
                 listMembers(),
                 listCandidates(),
                 history.encodeStepsBefore(View.MAX_NUMBER),
-                new StoredExtension(listFormerMembers(), listLostAddresses(), getStopViewNumber())
-                    .encode())
+                listLostAddresses(),
+                recoveryEpoch)
             .encode());
   }
 
@@ -336,6 +340,11 @@ public final class StateStore implements ProposalLog {
 
   private static ViewHistory restoreHistory(byte[] steps) {
     return new ViewHistory(new FencedView(View.EMPTY, 0), steps);
+  }
+
+  private void setRecoveryEpoch(int epoch) {
+    recoveryEpoch = epoch;
+    context.messenger().setRecoveryEpoch(epoch);
   }
 
   private void drawMemberId() {

@@ -10,13 +10,13 @@ import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recovery from the members' disks, with three seeds that are not declared complete. */
 class AutomaticRecoveryTest {
@@ -103,7 +103,7 @@ class AutomaticRecoveryTest {
     cluster.start(4, NO_HINT);
     assertBlockedBy(cluster, 4);
 
-    cluster.get(2).submit(new ControlCommand.Recover());
+    cluster.get(2).confirmRecovery();
     cluster.waitUntilConverged(5 * SECOND);
   }
 
@@ -294,22 +294,6 @@ class AutomaticRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F67: just after half of the nodes have left, a graceful stop needs every seed",
-      withExceptions = AssertionError.class)
-  void continuesAfterAGracefulStopWithoutHalfOfItsFormerMembers() {
-    ControlCluster cluster = ControlCluster.startFormed(1, 4);
-    for (int index = 3; index >= 0; index--) {
-      cluster.get(index).submit(new ControlCommand.Drain());
-      cluster.runFor(2 * SECOND);
-    }
-
-    restartWithOwnDisk(cluster, IntStream.of(0, 1));
-
-    cluster.waitUntilConverged(30 * SECOND);
-  }
-
-  @Test
   void recoversNoHalfOfAStoppedClusterBesideTheForcedRecoveryOfTheOther() {
     ControlCluster cluster = ControlCluster.startFormed(1, 4);
     for (int index = 3; index >= 0; index--) {
@@ -317,7 +301,7 @@ class AutomaticRecoveryTest {
       cluster.runFor(2 * SECOND);
     }
     restartWithOwnDisk(cluster, IntStream.of(2, 3));
-    cluster.get(2).submit(new ControlCommand.Recover());
+    cluster.get(2).confirmRecovery();
     cluster.waitUntilConverged(15 * SECOND);
 
     cluster.split(index -> index < 2);
@@ -325,22 +309,6 @@ class AutomaticRecoveryTest {
     cluster.runFor(20 * SECOND);
 
     assertThat(cluster.listRunning(index -> index < 2)).noneMatch(ControlProcess::isLeased);
-  }
-
-  @Test
-  void continuesAfterAGracefulStopThatFollowsAScaleIn() {
-    ControlCluster cluster = ControlCluster.startFormed(1, 7);
-    for (int index = 6; index >= 0; index--) {
-      cluster.get(index).submit(new ControlCommand.Drain());
-      cluster.runFor(index == 2 ? 310 * SECOND : 2 * SECOND);
-    }
-    restartWithOwnDisk(cluster, IntStream.of(0));
-    cluster.runFor(20 * SECOND);
-    assertThat(cluster.get(0).getState().isMember()).isFalse();
-
-    restartWithOwnDisk(cluster, IntStream.of(1));
-
-    cluster.waitUntilConverged(8 * SECOND);
   }
 
   @Test
@@ -359,12 +327,14 @@ class AutomaticRecoveryTest {
       cluster.runFor(5 * SECOND);
       int lastIndex =
           IntStream.range(0, 5)
-              .filter(index -> StoredState.decode(cluster.get(index).hint).members().size() == 1)
-              .findFirst()
+              .boxed()
+              .max(
+                  Comparator.comparingInt(
+                      index -> StoredState.decode(cluster.get(index).hint).viewNumber()))
               .orElseThrow();
       int seedIndex = lastIndex == 1 ? 2 : 1;
       restartWithOwnDisk(cluster, IntStream.of(seedIndex));
-      cluster.get(seedIndex).submit(new ControlCommand.Recover());
+      cluster.get(seedIndex).confirmRecovery();
       cluster.waitUntilConverged(15 * SECOND);
 
       cluster.split(index -> index == seedIndex);
@@ -376,21 +346,5 @@ class AutomaticRecoveryTest {
           .filteredOn(ControlProcess::isLeased)
           .containsExactly(cluster.get(seedIndex));
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "F67: just after a seed has left, a stop of one node after another needs that seed",
-      withExceptions = AssertionError.class)
-  void continuesAfterASequentialStopWithoutASeedThatHasLeft() {
-    ControlCluster cluster = ControlCluster.startFormed(1, 5);
-    for (int index = 0; index < 5; index++) {
-      cluster.get(index).submit(new ControlCommand.Drain());
-      cluster.runFor(2 * SECOND);
-    }
-
-    restartWithOwnDisk(cluster, IntStream.range(1, 5));
-
-    cluster.waitUntilConverged(30 * SECOND);
   }
 }

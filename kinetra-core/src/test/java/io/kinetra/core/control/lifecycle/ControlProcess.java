@@ -116,6 +116,20 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
     enqueue(() -> loop.handleCommand(getLocalNanos(), command));
   }
 
+  List<NodeAddress> listMissingMembers() {
+    return loop.findMissingMembers().addresses();
+  }
+
+  /** Acts as an operator who confirms whatever this process lists. */
+  void confirmRecovery(long tokenFloor) {
+    submit(new ControlCommand.DeclareDead(listMissingMembers()));
+    submit(new ControlCommand.Recover(tokenFloor));
+  }
+
+  void confirmRecovery() {
+    confirmRecovery(0);
+  }
+
   void deliver(NodeAddress source, byte[] datagram) {
     enqueue(() -> loop.handleDatagram(getLocalNanos(), source, datagram, 0, datagram.length));
   }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewNumbers;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,7 +46,7 @@ class DivergedViewTest {
     IntStream.range(0, cluster.size())
         .forEach(index -> cluster.start(index, cluster.get(index).hint));
     cluster.runFor(5 * SECOND);
-    cluster.get(1).submit(new ControlCommand.Recover());
+    cluster.get(1).confirmRecovery();
 
     assertMergeAfterHeal(cluster);
   }
@@ -55,7 +57,7 @@ class DivergedViewTest {
     ControlCluster cluster = startCluster(1, nodeCount, "exclusive");
     cluster.split(index -> index == 0);
     cluster.runFor(10 * SECOND);
-    cluster.get(0).submit(new ControlCommand.Recover());
+    cluster.get(0).confirmRecovery();
 
     assertMergeAfterHeal(cluster);
   }
@@ -88,7 +90,7 @@ class DivergedViewTest {
     cluster.start(3, cluster.get(3).hint);
     cluster.runFor(5 * SECOND);
 
-    cluster.get(3).submit(new ControlCommand.Recover());
+    cluster.get(3).confirmRecovery();
     cluster.runFor(20 * SECOND);
 
     assertThat(cluster.get(3).isLeased()).isTrue();
@@ -98,7 +100,22 @@ class DivergedViewTest {
 
   @Test
   void givesAnAddressDifferentGenerationsOnTwoSides() {
-    ControlCluster cluster = startCluster(1, 5, "available");
+    assertDifferentGenerationsOnTwoSides(1, 50_000);
+  }
+
+  /** Near the highest number a side skips at most 35, which makes the rare case frequent. */
+  @Test
+  @ExpectedToFail(
+      value = "Under `available`, two sides can admit one address with the same random number",
+      withExceptions = AssertionError.class)
+  void givesAnAddressDifferentGenerationsOnTwoSidesWithEverySeed() {
+    for (int seed = 1; seed <= 500; seed++) {
+      assertDifferentGenerationsOnTwoSides(seed, View.MAX_NUMBER - (1 << 20));
+    }
+  }
+
+  private static void assertDifferentGenerationsOnTwoSides(int seed, int floorViewNumber) {
+    ControlCluster cluster = startCluster(seed, 5, "available");
     cluster.get(4).crash();
     cluster.split(index -> index < 2 || index == 4);
     cluster.runFor(20 * SECOND);
@@ -107,7 +124,8 @@ class DivergedViewTest {
         .forEach(
             process ->
                 process.submit(
-                    new ControlCommand.RaiseTokenFloor(ViewNumbers.toLowestToken(50_000))));
+                    new ControlCommand.RaiseTokenFloor(
+                        ViewNumbers.toLowestToken(floorViewNumber))));
     cluster.runFor(5 * SECOND);
     cluster.start(4, new byte[0]);
     cluster.runFor(5 * SECOND);
@@ -119,36 +137,38 @@ class DivergedViewTest {
     cluster.start(4, new byte[0]);
     cluster.runFor(5 * SECOND);
 
-    assertThat(cluster.get(4).getState().generation()).isNotEqualTo(generation);
+    assertThat(cluster.get(4).getState().generation()).as("seed=%d", seed).isNotEqualTo(generation);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "F3: a forced recovery cannot tell members behind a split from dead ones",
-      withExceptions = AssertionError.class)
-  void servesNothingBesideARunningQuorumBeforeTheHeal() {
+  @ParameterizedTest(name = "declaredCount={0}")
+  @ValueSource(ints = {0, 1})
+  void refusesARecoveryBesideARunningQuorumThatIsNotDeclaredDead(int declaredCount) {
     ControlCluster cluster = startCluster(1, 3, "exclusive");
     cluster.split(index -> index == 0);
     cluster.runFor(10 * SECOND);
+    List<NodeAddress> missing = cluster.get(0).listMissingMembers();
+    assertThat(missing)
+        .containsExactlyInAnyOrder(ControlCluster.getAddress(1), ControlCluster.getAddress(2));
 
+    cluster.get(0).submit(new ControlCommand.DeclareDead(missing.subList(0, declaredCount)));
     cluster.get(0).submit(new ControlCommand.Recover());
-    cluster.runFor(10 * SECOND);
+    cluster.runFor(30 * SECOND);
 
-    assertThat(cluster.get(0).isLeased()).isFalse();
+    assertThat(cluster.listRunning())
+        .filteredOn(ControlProcess::isLeased)
+        .containsExactly(cluster.get(1), cluster.get(2));
   }
 
+  /** With node 0 as the only seed, its disk and inputs would be those of a cluster of one. */
   @Test
-  @ExpectedToFail(
-      value = "F3: a directory that is rolled back to a view of one recovers beside its cluster",
-      withExceptions = AssertionError.class)
-  void servesNothingFromARolledBackViewOfOneBesideARunningQuorum() {
+  void refusesARolledBackViewOfOneWhileASeedIsSilent() {
     ControlCluster cluster = new ControlCluster(1, 3, Config.DEFAULT);
     cluster.seeds = List.of(ControlCluster.getAddress(0));
-    cluster.monitor.isEnabled = false;
     cluster.start(0, new byte[0]);
     cluster.get(0).submit(new ControlCommand.Initialize());
     cluster.runFor(5 * SECOND);
     byte[] backup = cluster.get(0).hint;
+    cluster.seeds = List.of(ControlCluster.getAddress(0), ControlCluster.getAddress(1));
     IntStream.of(1, 2).forEach(index -> cluster.start(index, new byte[0]));
     cluster.runFor(5 * SECOND);
 
@@ -156,6 +176,7 @@ class DivergedViewTest {
     cluster.start(0, backup);
     cluster.runFor(20 * SECOND);
 
+    assertThat(cluster.get(0).listMissingMembers()).containsExactly(ControlCluster.getAddress(1));
     assertThat(cluster.listRunning())
         .filteredOn(ControlProcess::isLeased)
         .containsExactly(cluster.get(1), cluster.get(2));

@@ -32,7 +32,7 @@ class IdentityTest {
     cluster.runFor(SECOND);
     cluster.get(2).crash();
     IntStream.of(0, 1).forEach(index -> cluster.start(index, cluster.get(index).hint));
-    cluster.get(0).submit(new ControlCommand.Recover());
+    cluster.get(0).confirmRecovery();
     cluster.waitUntilConverged(5 * SECOND);
     int firstNumber = getViewNumber(cluster, 0);
 
@@ -40,10 +40,7 @@ class IdentityTest {
     cluster.start(1, NO_HINT);
     cluster.start(2, cluster.get(2).hint);
     cluster.runFor(5 * SECOND);
-    cluster
-        .get(2)
-        .submit(
-            new ControlCommand.Recover(suppliesFloor ? ViewNumbers.toLowestToken(firstNumber) : 0));
+    cluster.get(2).confirmRecovery(suppliesFloor ? ViewNumbers.toLowestToken(firstNumber) : 0);
     cluster.waitUntilConverged(5 * SECOND);
     return List.of(firstNumber, getViewNumber(cluster, 2));
   }

@@ -20,11 +20,12 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Damaged datagrams of every message type, against the decoders and against running nodes. */
 class MalformedDatagramTest {
-  /** Takes a cluster through founding, joins, an eviction, a missed view and a recovery. */
+  /** Takes a cluster through founding, joins, an eviction, a missed view and two recoveries. */
   private static void runEveryProtocol(ControlCluster cluster) {
     cluster.contracts = index -> List.of(new Contract(index == 4 ? "a" : "b", false, new byte[1]));
     cluster.startAll();
@@ -39,6 +40,14 @@ class MalformedDatagramTest {
       cluster.start(index, cluster.get(index).hint);
     }
     cluster.runFor(8 * SECOND);
+    // Node 0 has no view, so it passes the command on.
+    cluster.get(2).crash();
+    for (int index : IntStream.range(0, cluster.size()).filter(index -> index != 2).toArray()) {
+      cluster.start(index, index == 0 ? new byte[0] : cluster.get(index).hint);
+    }
+    cluster.runFor(5 * SECOND);
+    cluster.get(0).confirmRecovery();
+    cluster.runFor(10 * SECOND);
   }
 
   private static byte[] mutate(byte[] datagram, SeededRandom random) {
@@ -65,6 +74,7 @@ class MalformedDatagramTest {
           ControlMessageType type = ControlMessageType.read(reader);
           if (!type.isMembership()) {
             WireWriter writer = new WireWriter().writeRawBytes(datagram, 0, reader.getPosition());
+            writer.setWireVersion(reader.getWireVersion());
             ControlMessage message = type.readBody(reader);
             message.write(writer);
             assertThat(Arrays.equals(writer.toByteArray(), datagram)).as("%s", message).isTrue();

@@ -72,6 +72,20 @@ class OneClusterTest {
   }
 
   @Test
+  void takesNoFounderThatHasYetToLearnTheClusterIdForAForeignNode() {
+    ControlCluster cluster = new ControlCluster(1, 3, Config.DEFAULT);
+    cluster.rules.add(
+        (from, to, datagram) ->
+            ControlCluster.describeType(datagram).equals("discovery_reply") ? SECOND : 0);
+
+    cluster.form();
+
+    assertThat(cluster.listRunning())
+        .flatExtracting(process -> process.rejections)
+        .doesNotContain(RejectReason.FOREIGN_CLUSTER);
+  }
+
+  @Test
   void recoversNoClusterThatEveryDiskHasForgotten() {
     ControlCluster cluster = ControlCluster.startFormed(1, 3);
     cluster.monitor.isEnabled = false;
@@ -80,7 +94,7 @@ class OneClusterTest {
     cluster.start(2, NO_HINT);
     cluster.runFor(SECOND);
 
-    cluster.get(1).submit(new ControlCommand.Recover());
+    cluster.get(1).confirmRecovery();
     cluster.runFor(20 * SECOND);
 
     assertThat(cluster.listRunning())

@@ -124,7 +124,7 @@ class ReadOnlyDiskTest {
 
     cluster.waitUntil(
         "unsealed", 10 * SECOND, () -> cluster.get(1).getStatus().phase() == NodePhase.JOINING);
-    cluster.get(1).submit(new ControlCommand.Recover());
+    cluster.get(1).confirmRecovery();
 
     cluster.waitUntilConverged(15 * SECOND);
   }

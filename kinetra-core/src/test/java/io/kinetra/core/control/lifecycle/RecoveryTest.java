@@ -81,7 +81,7 @@ class RecoveryTest {
 
     cluster
         .listRunning(index -> index >= 7 - coordinatorCount)
-        .forEach(process -> process.submit(new ControlCommand.Recover()));
+        .forEach(process -> process.confirmRecovery());
     cluster.waitUntilConverged(6 * SECOND);
 
     cluster.start(0, cluster.get(0).hint);
@@ -92,7 +92,7 @@ class RecoveryTest {
   void ignoresRecoverInAWorkingCluster() {
     ControlCluster cluster = ControlCluster.startFormed(1, 5);
     int viewNumber = cluster.get(0).getState().view().getNumber();
-    cluster.get(3).submit(new ControlCommand.Recover());
+    cluster.get(3).confirmRecovery();
     cluster.runFor(10 * SECOND);
     assertThat(cluster.listRunning())
         .allMatch(process -> process.getState().view().getNumber() == viewNumber);
@@ -106,7 +106,7 @@ class RecoveryTest {
     cluster.listRunning(index -> index < 4).forEach(ControlProcess::crash);
     cluster.runFor(delayMillis * MILLISECOND);
 
-    cluster.get(6).submit(new ControlCommand.Recover());
+    cluster.get(6).confirmRecovery();
 
     cluster.waitUntilConverged(12 * SECOND);
   }
@@ -114,7 +114,7 @@ class RecoveryTest {
   @Test
   void dropsTheCommandOnceAQuorumHasRenewedTheLease() {
     ControlCluster cluster = ControlCluster.startFormed(1, 5);
-    cluster.get(3).submit(new ControlCommand.Recover());
+    cluster.get(3).confirmRecovery();
     cluster.runFor(2 * SECOND);
 
     cluster.split(index -> index == 3);

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 2 restarts under {@code available}, with settings that differ from the members'. */
 class RefusedNodeTest {
@@ -134,9 +133,6 @@ class RefusedNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A forced recovery continues with the settings of the node that gets the command",
-      withExceptions = AssertionError.class)
   void recoversWithTheSettingsOfMostNodesOnCommand() {
     ControlCluster cluster = ControlCluster.startFormed(1, 5);
     cluster.runFor(SECOND);
@@ -146,7 +142,7 @@ class RefusedNodeTest {
     cluster.start(0, cluster.get(0).hint);
     cluster.runFor(5 * SECOND);
 
-    cluster.get(0).submit(new ControlCommand.Recover());
+    cluster.get(0).confirmRecovery();
     cluster.runFor(30 * SECOND);
 
     assertThat(cluster.listRunning(index -> index > 0)).allMatch(ControlProcess::isLeased);

@@ -7,16 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.recovery.Blocker;
+import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
-import io.kinetra.core.model.ViewNumbers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** There is one cluster after its seeds have lost their disks. */
 class ReplacedSeedTest {
@@ -86,7 +86,7 @@ class ReplacedSeedTest {
         .extracting(process -> process.getStatus().blocker().reason())
         .containsOnly(Blocker.Reason.MISSING_MEMBERS);
 
-    cluster.get(0).submit(new ControlCommand.Recover());
+    cluster.get(0).confirmRecovery();
 
     cluster.waitUntilConverged(8 * SECOND);
     assertThat(cluster.get(0).getState().clusterId()).isEqualTo(before.clusterId());
@@ -130,7 +130,7 @@ class ReplacedSeedTest {
     cluster.rules.clear();
     cluster.runFor(10 * SECOND);
 
-    cluster.get(3).submit(new ControlCommand.Recover());
+    cluster.get(3).confirmRecovery();
     cluster.runFor(20 * SECOND);
 
     assertThat(cluster.listRunning(index -> index >= 3))
@@ -157,17 +157,32 @@ class ReplacedSeedTest {
     cluster.waitUntilConverged(3 * SECOND);
   }
 
+  /** Nothing remembers the earlier generations, so only the cluster id tells the members apart. */
   @Test
-  @ExpectedToFail(
-      value = "F5: a founder without the store learns the store's floor only from a member",
-      withExceptions = AssertionError.class)
-  void givesTheFoundersOfANewClusterAGenerationAboveTheFloorOfTheStore() {
-    ControlCluster cluster = startCluster(3, 3, "exclusive");
-    replaceCluster(cluster);
+  void refusesAnEqualGenerationOfTheEarlierCluster() {
+    ControlCluster cluster = new ControlCluster(1, 3, Config.DEFAULT);
+    List<byte[]> earlierDatagrams = new ArrayList<>();
+    cluster.form().runFor(SECOND);
+    cluster.rules.add(
+        (from, to, datagram) -> {
+          if (from == 1 && to == 0) {
+            earlierDatagrams.add(datagram);
+          }
+          return 0;
+        });
+    cluster.runFor(3 * SECOND);
+    cluster.rules.clear();
+    ClusterState earlier = cluster.get(1).getState();
+    long clusterId = replaceCluster(cluster);
+    assertThat(clusterId).isNotEqualTo(earlier.clusterId());
+    assertThat(cluster.get(1).getState().generation()).isEqualTo(earlier.generation());
+    cluster.get(0).rejections.clear();
 
-    cluster.get(0).submit(new ControlCommand.RaiseTokenFloor(ViewNumbers.toLowestToken(50_000)));
-    cluster.runFor(10 * SECOND);
+    earlierDatagrams.forEach(
+        datagram -> cluster.get(0).deliver(ControlCluster.getAddress(1), datagram));
 
-    assertThat(cluster.get(0).getState().generation()).isGreaterThan(50_000);
+    assertThat(cluster.get(0).rejections)
+        .hasSameSizeAs(earlierDatagrams)
+        .containsOnly(RejectReason.FOREIGN_CLUSTER);
   }
 }

@@ -1,0 +1,166 @@
+package io.kinetra.core.control.recovery;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.MemberRecord;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.ViewRef;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The encodings of a {@link StoredState}. Each begins with its format (uint8), and has a hash of
+ * all preceding bytes (int64).
+ *
+ * <ul>
+ *   <li>Format 3, once wire version 6 is active: all components in their order, and the hash.
+ *   <li>Format 2, which release 0.3.0 opens after a rollback: the components up to {@code
+ *       lastSteps}, the hash, and since 0.3.0 the former members of a view of one, {@code
+ *       lostAddresses}, and the view in which the process began to stop.
+ *   <li>Format 1, which is only read: {@code clusterId}, {@code highestViewNumber}, some addresses
+ *       that become members without an id, and the hash.
+ * </ul>
+ */
+final class HintFormats {
+  private HintFormats() {}
+
+  static byte[] encode(StoredState state) {
+    int format = state.wireVersion() >= WireVersions.V6 ? 3 : 2;
+    WireWriter writer = new WireWriter().writeByte(format);
+    writer.writeLong(state.clusterId()).writeVarLong(state.highestViewNumber());
+    writer.writeLong(state.memberId()).writeLong(state.lockId()).writeInt(state.joinId());
+    writer.writeVarLong(state.viewNumber()).writeByte(state.wireVersion());
+    writeMembers(state.members(), writer);
+    writeMembers(state.candidates(), writer);
+    writer.writeBytes(state.lastSteps());
+    if (format == 3) {
+      writeAddresses(state.lostAddresses(), writer);
+      writeHash(writer.writeVarLong(state.recoveryEpoch()));
+    } else {
+      writeHash(writer);
+      writeMembers(List.of(), writer);
+      writeAddresses(state.lostAddresses(), writer);
+      writer.writeVarLong(0);
+    }
+    return writer.toByteArray();
+  }
+
+  static StoredState decode(byte[] bytes) {
+    WireReader reader = new WireReader().wrap(bytes);
+    try {
+      int format = reader.readUnsignedByte();
+      return switch (format) {
+        case 1 -> readFormat1(reader);
+        case 2, 3 -> readLaterFormat(format, reader);
+        default -> StoredState.EMPTY;
+      };
+    } catch (MalformedMessageException e) {
+      return StoredState.EMPTY;
+    }
+  }
+
+  private static StoredState readFormat1(WireReader reader) {
+    long clusterId = reader.readLong();
+    int highestViewNumber = ViewRef.readNumber(reader);
+    List<MemberRecord> contacts =
+        reader.readList(input -> new MemberRecord(0, NodeAddress.read(input), 0));
+    checkHash(reader);
+    return new StoredState(
+        clusterId,
+        highestViewNumber,
+        0,
+        0,
+        0,
+        0,
+        0,
+        contacts,
+        List.of(),
+        new byte[0],
+        List.of(),
+        0);
+  }
+
+  private static StoredState readLaterFormat(int format, WireReader reader) {
+    long clusterId = reader.readLong();
+    int highestViewNumber = ViewRef.readNumber(reader);
+    long memberId = reader.readLong();
+    long lockId = reader.readLong();
+    int joinId = reader.readInt();
+    int viewNumber = ViewRef.readNumber(reader);
+    int wireVersion = reader.readUnsignedByte();
+    List<MemberRecord> members = new ArrayList<>(reader.readList(MemberRecord::read));
+    List<MemberRecord> candidates = reader.readList(MemberRecord::read);
+    byte[] lastSteps = reader.readBytes();
+    List<NodeAddress> lostAddresses = format == 3 ? reader.readList(NodeAddress::read) : List.of();
+    int recoveryEpoch = format == 3 ? reader.readVarInt() : 0;
+    checkHash(reader);
+    if (format == 2) {
+      lostAddresses = readExtension(reader, viewNumber, members);
+    }
+    return new StoredState(
+        clusterId,
+        highestViewNumber,
+        memberId,
+        lockId,
+        joinId,
+        viewNumber,
+        wireVersion,
+        members,
+        candidates,
+        lastSteps,
+        lostAddresses,
+        recoveryEpoch);
+  }
+
+  /**
+   * Returns the lost addresses that follow the hash of format 2, and adds to {@code members} those
+   * that left after the process had begun to stop. Release 0.2.0 wrote nothing there.
+   */
+  private static List<NodeAddress> readExtension(
+      WireReader reader, int viewNumber, List<MemberRecord> members) {
+    try {
+      List<MemberRecord> formerMembers = reader.readList(MemberRecord::read);
+      List<NodeAddress> lostAddresses = reader.readList(NodeAddress::read);
+      int stopViewNumber = reader.readVarInt();
+      for (MemberRecord former : formerMembers) {
+        // A former member has the number of the view that removed it.
+        if (stopViewNumber != 0
+            && former.viewNumber() > stopViewNumber
+            && !lostAddresses.contains(former.address())) {
+          members.add(new MemberRecord(former.memberId(), former.address(), viewNumber));
+        }
+      }
+      return lostAddresses;
+    } catch (MalformedMessageException e) {
+      return List.of();
+    }
+  }
+
+  private static void writeMembers(List<MemberRecord> members, WireWriter writer) {
+    writer.writeVarLong(members.size());
+    members.forEach(member -> member.write(writer));
+  }
+
+  private static void writeAddresses(List<NodeAddress> addresses, WireWriter writer) {
+    writer.writeVarLong(addresses.size());
+    addresses.forEach(address -> address.write(writer));
+  }
+
+  private static void writeHash(WireWriter writer) {
+    writer.writeLong(computeHash(writer.getBuffer(), writer.getLength()));
+  }
+
+  private static void checkHash(WireReader reader) {
+    int length = reader.getPosition();
+    if (computeHash(reader.getBuffer(), length) != reader.readLong()) {
+      throw new MalformedMessageException("the hash does not match the first " + length + " bytes");
+    }
+  }
+
+  private static long computeHash(byte[] bytes, int length) {
+    return Hashing.komihash5_0().hashBytesToLong(bytes, 0, length);
+  }
+}
