@@ -5,6 +5,9 @@
  * crashed or paused node is one that takes no step. Rival ballots evict different members at any
  * time, whether or not those are alive, or admit joiners. Time advances in ticks; a lease lasts LEASE_TICKS.
  *
+ * HOSTS and UPGRADE_VIEW model a design that the code does not have yet: from that view on, only the
+ * hosts of a view vote, or all its members if it has no host (journal/only-hosts-vote.md).
+ *
  * Checked: one successor per view; and when a node's fence has passed, no lease remains of any view
  * before the eviction that set it.
  */
@@ -20,6 +23,12 @@
 #ifndef BALLOT_COUNT
 #define BALLOT_COUNT 2
 #endif
+#ifndef HOSTS
+#define HOSTS ((1 << NODE_COUNT) - 1)
+#endif
+#ifndef UPGRADE_VIEW
+#define UPGRADE_VIEW 0
+#endif
 #define LEASE_TICKS 2
 #define VIEW_COUNT (DECISION_COUNT + 1)
 #define JOINERS (((1 << NODE_COUNT) - 1) & ~FIRST_MEMBERS)
@@ -30,11 +39,22 @@
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
 /* Nodes join in index order, so the oldest member is the lowest bit. */
 #define OLDEST(set) ((set) & -(set))
-#ifdef MUTATE_ANY_HALF
-#define IS_QUORUM(set, view) (2 * COUNT(set) >= COUNT(members[view]))
+#ifdef MUTATE_NO_VOTERS_WITHOUT_HOSTS
+#define VOTERS(view) ((view) >= UPGRADE_VIEW -> members[view] & HOSTS : members[view])
 #else
-#define IS_QUORUM(set, view) (2 * COUNT(set) > COUNT(members[view]) \
-  || (2 * COUNT(set) == COUNT(members[view]) && ((set) & OLDEST(members[view])) != 0))
+#define VOTERS(view) ((view) >= UPGRADE_VIEW && (members[view] & HOSTS) != 0 -> members[view] & HOSTS : members[view])
+#endif
+#define IS_MAJORITY(set, voters) (2 * COUNT(set) > COUNT(voters) \
+  || (2 * COUNT(set) == COUNT(voters) && ((set) & OLDEST(voters)) != 0))
+#if defined(MUTATE_ANY_HALF)
+#define IS_QUORUM(set, view) (2 * COUNT(set) >= COUNT(members[view]))
+#elif defined(MUTATE_COUNT_NON_VOTERS)
+#define IS_QUORUM(set, view) IS_MAJORITY(set, VOTERS(view))
+#elif defined(MUTATE_RULE_OF_BUILD) /* Upgraded nodes apply the new rule before a view has activated it. */
+#define IS_QUORUM(set, view) (IS_MAJORITY((set) & VOTERS(view), VOTERS(view)) \
+  || IS_MAJORITY((set) & HOSTS, members[view] & HOSTS))
+#else
+#define IS_QUORUM(set, view) IS_MAJORITY((set) & VOTERS(view), VOTERS(view))
 #endif
 #define AT(view, node) ((view) * NODE_COUNT + (node))
 #define BALLOT(view, number) ((view) * BALLOT_COUNT + (number) - 1)
@@ -149,6 +169,7 @@ end:
        :: IS_QUORUM(acceptors[j], OWN) ->
           assert(members[OWN + 1] == 0 || members[OWN + 1] == proposal[j]);
           members[OWN + 1] = proposal[j];
+          assert(IS_QUORUM(proposal[j], OWN + 1)); /* The view can have a successor. */
           lastEviction[OWN + 1] = ((members[OWN] & ~proposal[j]) != 0 -> OWN + 1 : lastEviction[OWN])
        :: else
        fi
@@ -163,7 +184,9 @@ end:
        node == sponsor && IS_DECIDING && HAS(members[OWN + 1], node) ->
        view = OWN + 1;
        install(node, view);
-#ifndef MUTATE_NO_FENCE
+#if defined(MUTATE_NO_FENCE_FOR_NON_VOTERS)
+       fenceTicks[node] = ((VOTERS(view - 1) & ~members[view]) != 0 -> LEASE_TICKS : fenceTicks[node]);
+#elif !defined(MUTATE_NO_FENCE)
        fenceTicks[node] = (lastEviction[view] == view -> LEASE_TICKS : fenceTicks[node]);
 #endif
        checkFences(); skip
