@@ -17,8 +17,8 @@ import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.SlowStart;
 import io.kinetra.core.data.ViewGate;
-import io.kinetra.core.data.hosting.ActorLoad;
 import io.kinetra.core.data.hosting.ActorRuntime;
+import io.kinetra.core.data.hosting.ActorScan;
 import io.kinetra.core.data.hosting.ExecutorDriver;
 import io.kinetra.core.data.hosting.ExecutorStatus;
 import io.kinetra.core.data.link.LinkCounters;
@@ -41,7 +41,7 @@ import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RegistryMessages;
 import io.kinetra.core.wire.RoutingMessages;
 import io.kinetra.core.wire.WatchMessages;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
@@ -63,6 +63,9 @@ public final class DataLoop implements Loop {
   private final ProgressReporter progress;
   private final DataPathProber prober;
   private final SlowStart slowStart;
+
+  /** The snapshots that wait until every actor has left the previous generation. */
+  private final ArrayDeque<ClusterState> pendingStates = new ArrayDeque<>(1);
 
   public DataLoop(
       NodeIdentity identity,
@@ -103,10 +106,8 @@ public final class DataLoop implements Loop {
   /** Installs the next snapshot of the control loop. */
   public void handleClusterState(long nowNanos, ClusterState state) {
     advanceTime(nowNanos);
-    if (cluster.getState().isMember() && state.generation() != cluster.getState().generation()) {
-      installState(ClusterState.INITIAL);
-    }
-    installState(state);
+    pendingStates.add(state);
+    installPendingStates();
   }
 
   /** Accepts the result of an effect that {@link DataOutput#startEffect} started. */
@@ -183,6 +184,7 @@ public final class DataLoop implements Loop {
     prober.poll();
     router.poll();
     time.runDue(nowNanos);
+    installPendingStates();
     transfers.sendDue();
     actors.runTurns();
     actors.poll();
@@ -204,9 +206,9 @@ public final class DataLoop implements Loop {
     return Math.min(deadline, actors.getNextDeadlineNanos());
   }
 
-  /** Reports each running activation to {@code sink} as started, and changes nothing. */
-  public void reportRunningActors(EventSink sink) {
-    actors.reportRunningActors(sink);
+  /** Returns a pass over the actors that changes nothing. */
+  public ActorScan startActorScan() {
+    return actors.startActorScan();
   }
 
   /** Returns the number of hosted names; another thread may read a stale value. */
@@ -237,14 +239,18 @@ public final class DataLoop implements Loop {
     return actors.placement.tryMoveCanaries(target, countPerKind);
   }
 
-  /** Returns at most {@code count} actors, by descending handler time in the last few seconds. */
-  public List<ActorLoad> findHottestActors(int count) {
-    return actors.findHottestActors(count);
-  }
-
   private void advanceTime(long nowNanos) {
     time.advanceTo(nowNanos);
     actors.checkLease();
+  }
+
+  private void installPendingStates() {
+    while (!pendingStates.isEmpty() && !actors.isEndingGeneration()) {
+      ClusterState current = cluster.getState();
+      boolean endsGeneration =
+          current.isMember() && pendingStates.element().generation() != current.generation();
+      installState(endsGeneration ? ClusterState.INITIAL : pendingStates.remove());
+    }
   }
 
   private void installState(ClusterState state) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,8 @@ final class BlockQueue {
   private volatile @Nullable SegmentHeader fullSegment;
 
   private volatile @Nullable SegmentHeader brokenSegment;
+
+  private volatile boolean hasDeferredBlock;
 
   /** The last segment that overflowed the queue; only the loop's thread uses it. */
   private @Nullable SegmentHeader overflowedSegment;
@@ -63,8 +66,32 @@ final class BlockQueue {
     } else {
       isOverflowing = false;
       queuedBytes.addAndGet(block.length);
-      submit(() -> write(segment, block));
+      submit(
+          () -> {
+            write(segment, block);
+            queuedBytes.addAndGet(-block.length);
+          });
     }
+  }
+
+  /**
+   * Queues a block that the writer thread builds. It may exceed the limit, so it does not count,
+   * and the caller queues no other while {@link #hasDeferredBlock} is true.
+   */
+  void offerDeferred(SegmentHeader segment, Supplier<byte[]> block) {
+    hasDeferredBlock = true;
+    submit(
+        () -> {
+          try {
+            write(segment, block.get());
+          } finally {
+            hasDeferredBlock = false;
+          }
+        });
+  }
+
+  boolean hasDeferredBlock() {
+    return hasDeferredBlock;
   }
 
   void close() {
@@ -97,8 +124,6 @@ final class BlockQueue {
       isFailing = true;
       brokenSegment = segment;
       closeSegment();
-    } finally {
-      queuedBytes.addAndGet(-block.length);
     }
   }
 

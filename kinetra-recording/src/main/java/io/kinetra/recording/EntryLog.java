@@ -5,6 +5,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Channel;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one loop's entries into blocks and segments, on that loop's thread. */
@@ -59,6 +60,25 @@ final class EntryLog implements EntrySink {
     if (block.getLength() >= BLOCK_LENGTH) {
       flush();
     }
+  }
+
+  /** Appends an entry as a block of its own, whose {@code payload} the writer thread builds. */
+  void appendDeferred(EntryType type, Supplier<WireWriter> payload) {
+    flush();
+    long elapsedNanos = nowNanos - lastEntryNanos;
+    lastEntryNanos = nowNanos;
+    entryCount++;
+    queue.offerDeferred(
+        Objects.requireNonNull(header),
+        () -> {
+          WireWriter entry = new WireWriter();
+          Entry.write(entry, type, elapsedNanos, payload.get());
+          return entry.toByteArray();
+        });
+  }
+
+  boolean hasDeferredEntry() {
+    return queue.hasDeferredBlock();
   }
 
   boolean hasUnflushedEntries() {

@@ -1,7 +1,6 @@
 package io.kinetra.recording;
 
 import io.kinetra.api.StopReason;
-import io.kinetra.core.DataLoop;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.control.lifecycle.ControlStatus;
@@ -113,15 +112,6 @@ public class EventEncoder implements EventSink {
       sink.append(
           EntryType.DATAGRAM_REJECTED, source.write(payload.clear()).writeString(reason.name()));
     }
-  }
-
-  /** Encodes the activations that a reader needs if this segment is the first one that it has. */
-  void writeBaseline(DataLoop loop) {
-    WireWriter actors = new WireWriter();
-    loop.reportRunningActors(
-        new EventEncoder(
-            (type, actor) -> actors.writeRawBytes(actor.getBuffer(), 0, actor.getLength())));
-    sink.append(EntryType.RUNNING_ACTORS, actors);
   }
 
   /** Encodes the membership that a reader needs if this segment is the first one that it has. */

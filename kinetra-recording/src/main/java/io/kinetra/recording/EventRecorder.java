@@ -7,6 +7,7 @@ import io.kinetra.core.LoopObserver;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.data.hosting.ActorScan;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.NodeAddress;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class EventRecorder implements LoopObserver, EventSink {
   private static final long COUNT_PERIOD_NANOS = 5_000_000_000L;
 
+  /** The preparation of the next segment. */
+  private record Rotation(ActorScan scan, ActorBaseline baseline) {}
+
   private final EntryLog log;
   private final EventEncoder encoder;
   private final boolean hasDatagrams;
@@ -26,6 +30,7 @@ final class EventRecorder implements LoopObserver, EventSink {
   private final WireWriter payload = new WireWriter();
   private long countStartNanos;
   private long requestCount;
+  private @Nullable Rotation rotation;
 
   EventRecorder(EntryLog log, boolean hasDatagrams, ActorLog actors, CallerLog callers) {
     this.actors = actors;
@@ -72,15 +77,26 @@ final class EventRecorder implements LoopObserver, EventSink {
     if (nowNanos - countStartNanos >= COUNT_PERIOD_NANOS) {
       writeRequestCount(nowNanos, ((DataLoop) loop).getStatus());
     }
-    if (log.isRotationDue()) {
-      log.rotate();
-      callers.beginSegment();
-      encoder.writeBaseline((DataLoop) loop);
+    if (rotation == null && log.isRotationDue() && !log.hasDeferredEntry()) {
+      rotation = new Rotation(((DataLoop) loop).startActorScan(), new ActorBaseline());
+    }
+    if (rotation != null) {
+      continueRotation(rotation);
     }
     callers.writeNotes(log);
     actors.maintain(nowNanos, loop);
     if (log.hasUnflushedEntries()) {
       log.flushIfDue(loop.getNextDeadlineNanos());
+    }
+  }
+
+  private void continueRotation(Rotation running) {
+    running.scan().reportRunningActors(running.baseline());
+    if (running.scan().isComplete()) {
+      rotation = null;
+      log.rotate();
+      callers.beginSegment();
+      log.appendDeferred(EntryType.RUNNING_ACTORS, running.baseline()::takePayload);
     }
   }
 
@@ -101,6 +117,11 @@ final class EventRecorder implements LoopObserver, EventSink {
       @Nullable StopReason stopReason) {
     log.advanceTo(nowNanos);
     encoder.onActor(nowNanos, kindName, key, fencingToken, generation, event, stopReason);
+    if (rotation != null) {
+      rotation
+          .baseline()
+          .onActor(nowNanos, kindName, key, fencingToken, generation, event, stopReason);
+    }
   }
 
   @Override

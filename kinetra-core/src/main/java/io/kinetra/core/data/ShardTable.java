@@ -25,6 +25,8 @@ public final class ShardTable {
   /** The table of a node that is not a member; it must not be queried. */
   public static final ShardTable EMPTY = new ShardTable(View.EMPTY, new short[0]);
 
+  private static final int SHARD_BITS = Integer.numberOfTrailingZeros(SHARD_COUNT);
+  private static final int SHARD_SHIFT = 40;
   private static final int SHARD_MASK = SHARD_COUNT - 1;
   private static final int MAX_BACKUP_ATTEMPTS = 64;
 
@@ -74,7 +76,12 @@ public final class ShardTable {
 
   /** Uses the upper bits of {@code keyHash}, because hash maps use the lower ones. */
   public static int getShard(long keyHash) {
-    return (int) (keyHash >>> 40) & SHARD_MASK;
+    return getPosition(keyHash, SHARD_BITS);
+  }
+
+  /** Returns {@code bitCount} bits of {@code keyHash}, of which the leading ones are its shard. */
+  public static int getPosition(long keyHash, int bitCount) {
+    return (int) (keyHash >>> (SHARD_SHIFT + SHARD_BITS - bitCount)) & ((1 << bitCount) - 1);
   }
 
   public View getView() {

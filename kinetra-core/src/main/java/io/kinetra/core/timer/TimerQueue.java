@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public class TimerQueue {
   private static final long NEAR_HORIZON_NANOS = 4_000_000_000L;
 
+  /** The limit on the deferred tasks of one call, and separately on its timers. */
+  static final int MAX_BATCH_SIZE = 4_096;
+
   private final DeadlineHeap nearTimers = new DeadlineHeap(this::compareSequences);
   private final DeadlineHeap distantTimers = new DeadlineHeap(this::compareSequences);
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
@@ -23,7 +26,7 @@ public class TimerQueue {
   private @Nullable Runnable[] tasks = new Runnable[0];
   private long[] sequences = new long[0];
 
-  /** Every near timer is due before this time, and no distant one is. */
+  /** Every near timer is due before this time or at it, and no distant one is due before it. */
   private long horizonNanos;
 
   private long nextDeadlineNanos = DeadlineHeap.NEVER;
@@ -48,19 +51,23 @@ public class TimerQueue {
   }
 
   /**
-   * Runs what is due. Tasks that these tasks add wait for the next call, so the call is bounded.
+   * Runs a batch of what is due. The rest, and the tasks that these tasks add, wait for the next
+   * call.
    */
   public void runDue(long nowNanos) {
     long sequenceLimit = nextSequence;
-    for (int count = deferredTasks.size(); count > 0; count--) {
+    for (int count = Math.min(deferredTasks.size(), MAX_BATCH_SIZE); count > 0; count--) {
       deferredTasks.remove().run();
     }
     if (nowNanos < nextDeadlineNanos) {
       return;
     }
     advanceHorizon(nowNanos);
-    while (nearTimers.getFirstDeadlineNanos() <= nowNanos
-        && sequences[nearTimers.getFirstId()] < sequenceLimit) {
+    for (int count = 0;
+        count < MAX_BATCH_SIZE
+            && nearTimers.getFirstDeadlineNanos() <= nowNanos
+            && sequences[nearTimers.getFirstId()] < sequenceLimit;
+        count++) {
       releaseId(nearTimers.removeFirstId()).run();
     }
     updateNextDeadline();
@@ -109,11 +116,14 @@ public class TimerQueue {
 
   private void advanceHorizon(long nowNanos) {
     if (horizonNanos - nowNanos < NEAR_HORIZON_NANOS / 2) {
-      horizonNanos = nowNanos + NEAR_HORIZON_NANOS;
-      while (distantTimers.getFirstDeadlineNanos() < horizonNanos) {
+      long targetNanos = nowNanos + NEAR_HORIZON_NANOS;
+      for (int count = 0;
+          count < MAX_BATCH_SIZE && distantTimers.getFirstDeadlineNanos() < targetNanos;
+          count++) {
         long deadlineNanos = distantTimers.getFirstDeadlineNanos();
         nearTimers.setDeadline(distantTimers.removeFirstId(), deadlineNanos);
       }
+      horizonNanos = Math.min(targetNanos, distantTimers.getFirstDeadlineNanos());
     }
   }
 }

@@ -58,37 +58,17 @@ public final class RegistryMessages {
   /** Withdraws a {@link Hint}. */
   public record Unhint(ActorKey key, long token) implements EntryMessage {}
 
-  /** A part of a message from the former primary of a shard to its new one. */
-  public interface ShardRecord {
-    int shard();
-
-    /** Returns about how many bytes the record takes. */
-    int estimateLength();
-  }
-
   /** The last view in which the name with {@code keyHash} had an owner. */
   public record Ownership(@Encoded(FIXED) long keyHash, int viewNumber) {}
 
   /** The complete grant history of one shard in views {@code startView} to {@code endView} - 1. */
-  public record HistorySegment(int shard, int startView, int endView, List<Ownership> ownerships)
-      implements ShardRecord {
-    @Override
-    public int estimateLength() {
-      return 8 + 10 * ownerships.size();
-    }
-  }
+  public record HistorySegment(int shard, int startView, int endView, List<Ownership> ownerships) {}
 
   /** Passes grant history to the new primaries of its shards. */
   public record HandOff(@Encoded(REST) List<HistorySegment> segments) implements DataMessage {}
 
   /** The 32-bit hashes of the names of {@code shard} that were not free. */
-  public record ShardHashes(int shard, @Encoded(FIXED) List<Integer> hashes)
-      implements ShardRecord {
-    @Override
-    public int estimateLength() {
-      return 3 + Integer.BYTES * hashes.size();
-    }
-  }
+  public record ShardHashes(int shard, @Encoded(FIXED) List<Integer> hashes) {}
 
   /** Passes on the hashes of shards that the view with {@code viewId} moved. */
   public record TakenHashes(@Encoded(FIXED) long viewId, @Encoded(REST) List<ShardHashes> shards)

@@ -6,6 +6,7 @@ import io.kinetra.api.Cancellable;
 import io.kinetra.core.random.SeededRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TimerQueueTest {
@@ -53,5 +54,22 @@ class TimerQueueTest {
       nowNanos = deadlineNanos;
       timers.runDue(nowNanos);
     }
+  }
+
+  @Test
+  void runsManyDueTimersInBatchesAndInOrder() {
+    TimerQueue timers = new TimerQueue();
+    List<Integer> indexes = IntStream.range(0, 3 * TimerQueue.MAX_BATCH_SIZE).boxed().toList();
+    List<Integer> expiredIndexes = new ArrayList<>();
+    long deadlineNanos = 60_000_000_000L;
+    indexes.forEach(index -> timers.scheduleAt(deadlineNanos, () -> expiredIndexes.add(index)));
+
+    for (int batchCount = 1; batchCount <= 3; batchCount++) {
+      assertThat(timers.getNextDeadlineNanos(deadlineNanos)).isEqualTo(deadlineNanos);
+      timers.runDue(deadlineNanos);
+      assertThat(expiredIndexes).hasSize(batchCount * TimerQueue.MAX_BATCH_SIZE);
+    }
+
+    assertThat(expiredIndexes).isEqualTo(indexes);
   }
 }

@@ -14,6 +14,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.hosting.ActorLoad;
+import io.kinetra.core.data.hosting.ActorScan;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
@@ -160,7 +161,21 @@ public final class DataDriver {
 
   /** Finds at most {@code count} actors, by descending handler time in the last few seconds. */
   public CompletableFuture<List<ActorLoad>> requestHottestActors(int count) {
-    return stack.runQuery(nowNanos -> loop.findHottestActors(count));
+    return stack
+        .runQuery(nowNanos -> loop.startActorScan())
+        .thenCompose(scan -> continueScan(scan, count));
+  }
+
+  /** The delay puts each step into a turn of its own. */
+  private CompletableFuture<List<ActorLoad>> continueScan(ActorScan scan, int count) {
+    return stack
+        .runQuery(nowNanos -> scan.findHottestActors(count))
+        .thenComposeAsync(
+            hottest ->
+                scan.isComplete()
+                    ? CompletableFuture.completedFuture(hottest)
+                    : continueScan(scan, count),
+            CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run));
   }
 
   /** Returns, on any thread, the actor whose callback is running on the loop's thread, or null. */

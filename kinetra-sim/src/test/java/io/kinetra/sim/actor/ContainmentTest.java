@@ -283,7 +283,7 @@ class ContainmentTest {
     DataLoop loop = cluster.getProcess(0).getDataLoop();
     assertThat(loop.getStatus().executors().mailboxBytes()).isBetween(1L << 20, 5L << 20);
     assertThat(loop.getStatus().executors().kinds().get(0).overloadedCount()).isPositive();
-    assertThat(loop.findHottestActors(1))
+    assertThat(loop.startActorScan().findHottestActors(1))
         .singleElement()
         .satisfies(
             load -> {

@@ -54,7 +54,7 @@ final class Activations extends DataComponent {
   /** Lets a new, registered actor receive messages, which wait for its start callback. */
   void start(HostedActor actor, StartReason reason, @Nullable PendingStart cause) {
     actor.hostedKind.actorCount++;
-    setPhase(actor, HostedActor.RUNNING, ActorEvent.STARTED);
+    setRunning(actor, ActorEvent.STARTED);
     mailboxes.getMailbox(actor).isStarting = true;
     mailboxes.add(actor, createStart(reason, cause));
   }
@@ -74,8 +74,18 @@ final class Activations extends DataComponent {
         new StateArrival(content.types(), cause.isRefusable(), mayDiscard));
   }
 
+  /** Suspends an actor that has missed a lapse of the lease, and then runs it if possible. */
+  void catchUp(HostedActor actor) {
+    if (actor.phase == HostedActor.RUNNING && !actor.isRunning()) {
+      actor.phase = HostedActor.SUSPENDED;
+      emitEvent(events, actor, ActorEvent.SUSPENDED, null);
+      addUrgentInput(actor, new Input.Suspend());
+    }
+    tryRun(actor);
+  }
+
   /** Starts or resumes the actor if it is registered and the node is leased. */
-  void tryRun(HostedActor actor) {
+  private void tryRun(HostedActor actor) {
     if (!actor.isRegistered() || !cluster.isLeased()) {
       return;
     }
@@ -84,17 +94,10 @@ final class Activations extends DataComponent {
       start(actor, cause.getReason(), cause);
       cause.onStarting(actor);
     } else if (actor.phase == HostedActor.SUSPENDED) {
-      setPhase(actor, HostedActor.RUNNING, ActorEvent.RESUMED);
+      setRunning(actor, ActorEvent.RESUMED);
       ActorMailbox mailbox = mailboxes.getMailbox(actor);
       mailbox.isResumeDue = true;
       mailboxes.schedule(mailbox);
-    }
-  }
-
-  void suspend(HostedActor actor) {
-    if (actor.isRunning()) {
-      setPhase(actor, HostedActor.SUSPENDED, ActorEvent.SUSPENDED);
-      addUrgentInput(actor, new Input.Suspend());
     }
   }
 
@@ -117,6 +120,8 @@ final class Activations extends DataComponent {
 
   /** Drops the record unless it holds a suspended actor, which the next generation reclaims. */
   void handleGenerationEnd(HostedActor actor) {
+    registrar.catchUp(actor);
+    catchUp(actor);
     if (actor.phase != HostedActor.SUSPENDED) {
       completeStart(actor, Refusal.UNAVAILABLE);
       registrar.release(actor);
@@ -179,12 +184,12 @@ final class Activations extends DataComponent {
     if (actor.isEnded()) {
       return;
     }
-    actor.phase = HostedActor.ENDED;
+    registrar.catchUp(actor);
+    actor.phase = reason == StopReason.LOST ? HostedActor.LOST : HostedActor.ENDED;
     actor.hostedKind.actorCount--;
     actor.hostedKind.failureCount += reason == StopReason.FAILED ? 1 : 0;
     emitEvent(
         events, actor, reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED, reason);
-    actor.hasLostName = reason == StopReason.LOST;
     InputSource.cancelAll(
         actor,
         new Outcome.Unknown<>(
@@ -278,8 +283,9 @@ final class Activations extends DataComponent {
     }
   }
 
-  private void setPhase(HostedActor actor, byte phase, ActorEvent event) {
-    actor.phase = phase;
+  private void setRunning(HostedActor actor, ActorEvent event) {
+    actor.phase = HostedActor.RUNNING;
+    actor.leaseTerm = (byte) actor.hostedKind.leaseTerm;
     emitEvent(events, actor, event, null);
   }
 }

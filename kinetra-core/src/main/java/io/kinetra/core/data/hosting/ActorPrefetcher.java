@@ -34,7 +34,7 @@ public final class ActorPrefetcher {
   private final @Nullable Object[] candidates = new Object[BATCH_SIZE];
   private final ActorKey[] keys = new ActorKey[BATCH_SIZE];
   private int keyCount;
-  private final int[] hashCodes = new int[BATCH_SIZE];
+  private final long[] keyHashes = new long[BATCH_SIZE];
 
   private int count;
 
@@ -60,7 +60,7 @@ public final class ActorPrefetcher {
   public void prefetchMessages(@Nullable DataMessage[] messages, int messageCount) {
     for (int index = 0; index < messageCount; index++) {
       if (messages[index] instanceof Envelope envelope) {
-        hashCodes[count++] = envelope.key().hashCode();
+        keyHashes[count++] = envelope.key().getHash();
       } else if (messages[index] instanceof RoutingMessages.Reply reply) {
         checksum += router.prefetchRequest(reply.id());
       }
@@ -68,15 +68,15 @@ public final class ActorPrefetcher {
     prefetchNames();
   }
 
-  /** Loads the records and keys of {@link #hashCodes}, and empties that. */
+  /** Loads the records and keys of {@link #keyHashes}, and empties that. */
   private void prefetchNames() {
     int sum = 0;
 
     for (int index = 0; index < count; index++) {
-      sum += registrations.prefetchEntry(hashCodes[index]);
+      sum += registrations.prefetchEntry(keyHashes[index]);
     }
     for (int index = 0; index < count; index++) {
-      candidates[index] = registrations.findCandidate(hashCodes[index]);
+      candidates[index] = registrations.findCandidate(keyHashes[index]);
     }
     for (int index = 0; index < count; index++) {
       if (candidates[index] instanceof HostedActor actor) {
@@ -167,7 +167,7 @@ public final class ActorPrefetcher {
   private void addTarget(ActorKey key) {
 
     // A branch on the route would be mispredicted, and so wait for its miss.
-    hashCodes[count] = key.hashCode();
+    keyHashes[count] = key.getHash();
     count +=
         Integer.numberOfLeadingZeros(router.findLastSlot(key) ^ cluster.getSelfSlot())
             / Integer.SIZE;

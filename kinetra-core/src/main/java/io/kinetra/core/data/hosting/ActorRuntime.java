@@ -29,8 +29,6 @@ import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.TransferQueue;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.data.routing.Router;
-import io.kinetra.core.event.ActorEvent;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
@@ -38,9 +36,6 @@ import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.HostingMessages;
 import io.kinetra.core.wire.RegistryMessages;
 import io.kinetra.core.wire.WatchMessages;
-import java.util.Comparator;
-import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -80,7 +75,7 @@ public final class ActorRuntime extends DataComponent {
   /** Read by the executors. */
   volatile DiscardDecision discardDecision = DiscardDecision.NONE;
 
-  private boolean isRunning;
+  private final LeaseTerms leaseTerms;
   private boolean hasRunStartTasks;
 
   public ActorRuntime(
@@ -138,6 +133,7 @@ public final class ActorRuntime extends DataComponent {
     deliveries = new Deliveries(context, this);
     outputs = new OutputDispatcher(context, this);
     scheduler = new Scheduler(context, driver, environment, this);
+    leaseTerms = new LeaseTerms(context, this);
     router.setLocalReceiver(deliveries::receiveLocally);
     router.getDeadLetters().setListener(this::scheduleDeadLetterHandlers);
   }
@@ -229,13 +225,12 @@ public final class ActorRuntime extends DataComponent {
 
   /** Suspends or resumes all actors if the lease has lapsed or returned. */
   public void checkLease() {
-    if (isRunning != cluster.isLeased()) {
-      isRunning = !isRunning;
-      registrar.listAll().forEach(isRunning ? activations::tryRun : activations::suspend);
-      if (isRunning) {
-        effects.handleLeaseReturn();
-      }
-    }
+    leaseTerms.checkLease();
+  }
+
+  /** Returns whether some actors have yet to learn that the last generation has ended. */
+  public boolean isEndingGeneration() {
+    return leaseTerms.isEndingGeneration();
   }
 
   /** Adjusts to a new view, or to the empty view at the end of a generation. */
@@ -260,11 +255,9 @@ public final class ActorRuntime extends DataComponent {
         time.defer(() -> execute(system -> storeInspector.handleState(system, state)));
       }
     } else {
-      registrar.handleGenerationEnd();
+      registrar.handleGenerationEnd(previous);
       outbound.handleGenerationEnd();
-      checkLease();
-      registrar.listAll().forEach(activations::handleGenerationEnd);
-      drain.handleGenerationEnd(previous);
+      leaseTerms.endGeneration(() -> drain.handleGenerationEnd(previous));
     }
   }
 
@@ -285,7 +278,7 @@ public final class ActorRuntime extends DataComponent {
     if (scheduler.hasWork()) {
       return time.getNowNanos();
     }
-    return isRunning
+    return leaseTerms.isLeased()
         ? Math.min(
             Math.min(cluster.getState().leaseExpiryNanos(), placement.getNextDeadlineNanos()),
             Math.min(drain.getNextDeadlineNanos(), outbound.getNextDeadlineNanos()))
@@ -307,29 +300,8 @@ public final class ActorRuntime extends DataComponent {
         outbound.copyPauses());
   }
 
-  /** Returns at most {@code count} actors, by descending handler time in the last few seconds. */
-  public List<ActorLoad> findHottestActors(int count) {
-    long nowNanos = time.getNowNanos();
-    Comparator<HostedActor> byLoad =
-        Comparator.comparingDouble(actor -> actor.getCoreShare(nowNanos));
-    PriorityQueue<HostedActor> hottest = new PriorityQueue<>(byLoad);
-    for (HostedActor actor : registrar.listAll()) {
-      if (actor.getCoreShare(nowNanos) > 0 && hottest.add(actor) && hottest.size() > count) {
-        hottest.remove();
-      }
-    }
-    return hottest.stream()
-        .sorted(byLoad.reversed())
-        .map(actor -> actor.getLoad(nowNanos))
-        .toList();
-  }
-
-  public void reportRunningActors(EventSink sink) {
-    for (HostedActor actor : registrar.listAll()) {
-      if (actor.isRunning()) {
-        activations.emitEvent(sink, actor, ActorEvent.STARTED, null);
-      }
-    }
+  public ActorScan startActorScan() {
+    return new ActorScan(this, time);
   }
 
   void scheduleStopHandler(HostedActor actor) {
@@ -342,7 +314,7 @@ public final class ActorRuntime extends DataComponent {
   }
 
   private void runStartTasksIfDue() {
-    if (isRunning && !hasRunStartTasks) {
+    if (leaseTerms.isLeased() && !hasRunStartTasks) {
       hasRunStartTasks = true;
       catalog.getStartTasks().forEach(scheduler::execute);
     }

@@ -8,11 +8,15 @@ import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.IncrementalTask;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.ShardedMap;
 import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.data.registry.RegistrationScan;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +35,7 @@ final class ClaimChecks extends DataComponent {
 
   private static final long STEP_INTERVAL_NANOS = 1_000_000_000;
   private static final int MAX_CLUSTER_CHECKS_PER_STEP = 2_000;
+  private static final int MAX_KEYS_PER_STEP = 4 * MAX_CLUSTER_CHECKS_PER_STEP;
 
   private final Registrar<HostedActor> registrar;
   private final Mailboxes mailboxes;
@@ -44,8 +49,16 @@ final class ClaimChecks extends DataComponent {
   private final ObjectLinkedOpenHashSet<NodeAddress> drainedAddresses =
       new ObjectLinkedOpenHashSet<>(0);
 
-  /** The names that the running round has yet to check. */
-  private final ObjectLinkedOpenHashSet<ActorKey> uncheckedKeys = new ObjectLinkedOpenHashSet<>(0);
+  /** The scan that lists the names of a round. */
+  private final RegistrationScan<HostedActor> scan;
+
+  private final IncrementalTask scanTask;
+
+  /** For each name that the running round has listed or checked, whether it is checked. */
+  private final ShardedMap<Boolean> isCheckedByName = new ShardedMap<>();
+
+  /** The names that the running round has yet to check, unless a message has caused that. */
+  private final ArrayDeque<ActorKey> uncheckedKeys = new ArrayDeque<>(0);
 
   /** Whether that round follows a merge, so that each name's check precedes its next message. */
   private boolean isMergeRound;
@@ -62,6 +75,8 @@ final class ClaimChecks extends DataComponent {
     this.registrar = registrar;
     this.mailboxes = mailboxes;
     this.stores = stores;
+    scan = registrar.createScan();
+    scanTask = new IncrementalTask(time, this::scanNextSegment);
     isEnabled =
         config.get(ControlConfig.POLICY) == OwnershipPolicy.AVAILABLE && stores.hasCheckpoints();
     nextRoundNanos = time.getNowNanos() + ROUND_INTERVAL_NANOS;
@@ -74,11 +89,8 @@ final class ClaimChecks extends DataComponent {
     }
     boolean mayHaveMerged = observeMembers(previous);
     if (mayHaveMerged) {
-      startRound(/* isMerge= */ true);
       mailboxes.spillBatch();
-      registrar.listAll().stream()
-          .filter(actor -> actor.mailbox != null)
-          .forEach(this::checkBeforeMessage);
+      startRound(/* isMerge= */ true);
     }
     if (mayHaveMerged || stepTimer == null || isRoundDue()) {
       runStep();
@@ -88,19 +100,43 @@ final class ClaimChecks extends DataComponent {
   private void startRound(boolean isMerge) {
     isMergeRound = isMerge;
     nextRoundNanos = time.getNowNanos() + ROUND_INTERVAL_NANOS;
-    registrar.listAll().stream()
-        .filter(actor -> actor.activation.hasStoreClaim())
-        .forEach(actor -> uncheckedKeys.add(actor.getKey()));
+    isCheckedByName.clear();
+    uncheckedKeys.clear();
+    // Until the scan has reached an actor, its mailbox may hold a message without a check.
+    mailboxes.turnListener = isMerge ? this::checkBeforeMessage : null;
+    scan.restart();
+    scanTask.start();
+  }
+
+  private int scanNextSegment() {
+    if (scan.isComplete()) {
+      mailboxes.turnListener = null;
+    }
+    return scan.visitNext(this::addToRound);
+  }
+
+  private void addToRound(HostedActor actor) {
+    if (actor.activation.hasStoreClaim() && isCheckedByName.get(actor.getKey()) == null) {
+      isCheckedByName.put(actor.getKey(), false);
+      uncheckedKeys.add(actor.getKey());
+      if (actor.mailbox != null) {
+        checkBeforeMessage(actor);
+      }
+    }
   }
 
   private void checkBeforeMessage(HostedActor actor) {
-    if (isMergeRound && uncheckedKeys.remove(actor.getKey())) {
-      addCheck(actor);
+    if (isMergeRound) {
+      Boolean isChecked = isCheckedByName.get(actor.getKey());
+      if (isChecked == null ? scanTask.isRunning() : !isChecked) {
+        isCheckedByName.put(actor.getKey(), true);
+        addCheck(actor);
+      }
     }
   }
 
   private boolean isRoundDue() {
-    return uncheckedKeys.isEmpty() && time.getNowNanos() >= nextRoundNanos;
+    return uncheckedKeys.isEmpty() && !scanTask.isRunning() && time.getNowNanos() >= nextRoundNanos;
   }
 
   private void runStep() {
@@ -115,8 +151,17 @@ final class ClaimChecks extends DataComponent {
       startRound(/* isMerge= */ false);
     }
     int maxCount = Math.max(1, MAX_CLUSTER_CHECKS_PER_STEP / cluster.getView().getMemberCount());
-    for (int count = 0; count < maxCount && !uncheckedKeys.isEmpty(); count++) {
-      addCheck(registrar.find(uncheckedKeys.removeFirst()));
+    for (int count = 0, keyCount = 0;
+        count < maxCount && keyCount < MAX_KEYS_PER_STEP && !uncheckedKeys.isEmpty();
+        keyCount++) {
+      ActorKey key = uncheckedKeys.remove();
+      if (!Boolean.TRUE.equals(isCheckedByName.put(key, true))) {
+        addCheck(registrar.find(key));
+        count++;
+      }
+    }
+    if (uncheckedKeys.isEmpty() && !scanTask.isRunning()) {
+      isCheckedByName.clear();
     }
   }
 

@@ -114,6 +114,9 @@ public final class Deliveries extends DataComponent {
       return null;
     }
     HostedActor actor = registrar.find(envelope.key());
+    if (actor != null && !actor.isRunning()) {
+      activations.catchUp(actor);
+    }
     boolean isBlocked = responder.isBlocked(slot, envelope.key());
     Delivery message = new Delivery(cluster.getState(), slot, envelope, true);
     return actor != null && actor.isRunning() && !isBlocked && !actor.isHoldingMessages()

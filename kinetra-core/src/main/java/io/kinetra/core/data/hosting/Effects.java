@@ -424,9 +424,9 @@ public final class Effects extends DataComponent {
         || queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
       return false;
     }
-    if (caller.hasLostName || invocation.generation != cluster.getState().generation()) {
+    if (caller.hasLostName() || invocation.generation != cluster.getState().generation()) {
       queue.byteCount -= invocation.size;
-      if (!caller.hasLostName) {
+      if (!caller.hasLostName()) {
         reportIfFinal(invocation.call);
       }
       invocation.complete(

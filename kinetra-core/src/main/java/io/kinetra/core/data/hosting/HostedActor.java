@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * learns of that through inputs.
  *
  * <p>Transitions: NEW to RUNNING when registered and leased; RUNNING to SUSPENDED when the lease
- * lapses; SUSPENDED to RUNNING when registered and leased; any of these to ENDED.
+ * lapses; SUSPENDED to RUNNING when registered and leased; any of these to ENDED or LOST. An actor
+ * stops running when the lease lapses, even if its phase changes only in a later turn.
  */
 public final class HostedActor extends PlacedActor implements ActivationRecord {
 
@@ -28,6 +29,7 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   static final byte RUNNING = 1;
   static final byte SUSPENDED = 2;
   static final byte ENDED = 3;
+  static final byte LOST = 4;
 
   private static final int MAX_COST_NANOS = 1_000_000_000;
   private static final int CHEAP_INPUT_NANOS = 5_000;
@@ -46,7 +48,9 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   @Nullable InputSource firstSource;
 
   byte phase = NEW;
-  boolean hasLostName;
+
+  /** The {@link HostedKind#leaseTerm} in which the phase last became RUNNING. */
+  byte leaseTerm;
 
   /** A moving average of the time of one input, or 0 before the first. */
   private int costNanos;
@@ -80,7 +84,7 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
 
   @Override
   public boolean isRunning() {
-    return phase == RUNNING;
+    return phase == RUNNING && leaseTerm == hostedKind.leaseTerm;
   }
 
   @Override
@@ -109,7 +113,11 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
 
   @Override
   public boolean isEnded() {
-    return phase == ENDED;
+    return phase >= ENDED;
+  }
+
+  boolean hasLostName() {
+    return phase == LOST;
   }
 
   /** Returns the expected time of the next input. */

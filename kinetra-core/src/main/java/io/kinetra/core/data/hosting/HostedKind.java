@@ -30,6 +30,9 @@ final class HostedKind {
   private final DurationHistogram mailboxDelays = new DurationHistogram();
   private final DurationHistogram tickLateness = new DurationHistogram();
 
+  /** A copy of the node's term, which saves a load for each message; see {@link LeaseTerms}. */
+  int leaseTerm = LeaseTerms.NO_TERM;
+
   HostedKind(ActorKind<?, ?> kind, ActorRuntime runtime) {
     this.kind = kind;
     this.runtime = runtime;

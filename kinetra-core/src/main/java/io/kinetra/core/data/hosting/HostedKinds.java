@@ -45,6 +45,10 @@ final class HostedKinds implements ActorHost {
     return kindsById.values().stream().map(HostedKind::getStatus).toList();
   }
 
+  void setLeaseTerm(int leaseTerm) {
+    kindsById.values().forEach(kind -> kind.leaseTerm = leaseTerm);
+  }
+
   WorkCounters sumWork() {
     WorkCounters sum = new WorkCounters(0, 0, 0);
     for (HostedKind kind : kindsById.values()) {

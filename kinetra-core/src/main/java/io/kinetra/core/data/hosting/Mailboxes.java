@@ -23,6 +23,9 @@ final class Mailboxes extends DataComponent {
   /** Runs before a message is queued for an actor. */
   @Nullable Consumer<HostedActor> messageListener;
 
+  /** Runs before a turn is filled from the mailbox of an actor. */
+  @Nullable Consumer<HostedActor> turnListener;
+
   /** The size of all the actors' inputs that were ever released. */
   long releasedBytes;
 
@@ -68,6 +71,12 @@ final class Mailboxes extends DataComponent {
         mailbox.add(input);
       }
       schedule(mailbox);
+    }
+  }
+
+  void announceTurn(HostedActor actor) {
+    if (turnListener != null) {
+      turnListener.accept(actor);
     }
   }
 

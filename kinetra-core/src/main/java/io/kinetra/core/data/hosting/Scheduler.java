@@ -182,6 +182,14 @@ public final class Scheduler extends DataComponent implements DirectPort {
     }
   }
 
+  /** Lets no running turn start a further handler, although its copy of the lease allows one. */
+  void cancelTurns() {
+    assignments.keySet().forEach(Turn::cancel);
+    if (inlineActor != null) {
+      inlineTurn.cancel();
+    }
+  }
+
   /** Treats the turn that kept the loop's previous thread as a worker's. */
   public void handleTakeover() {
     ActorMailbox mailbox = mailboxes.getMailbox(Objects.requireNonNull(inlineActor));
@@ -360,12 +368,13 @@ public final class Scheduler extends DataComponent implements DirectPort {
   private void runBatch(InputBatch batch) {
     long startNanos = spentNanos;
     for (int index = 0, count = batch.count; index < count; index++) {
-      if (spentNanos - startNanos >= QUANTUM_NANOS || !hasSerialThread) {
+      prefetchQueue(batch);
+      HostedActor actor = batch.getActor(0);
+      boolean awaitsSuspension = !actor.isRunning() && actor.mailbox == null;
+      if (spentNanos - startNanos >= QUANTUM_NANOS || !hasSerialThread || awaitsSuspension) {
         mailboxes.spillBatch();
         break;
       }
-      prefetchQueue(batch);
-      HostedActor actor = batch.getActor(0);
       Input input = batch.removeFirstInput();
       if (input != null && tryAddInput(actor, input, inlineTurn)) {
         runInline(actor, actor.hostedKind.getFastQueue(input));
@@ -444,6 +453,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
   /** Moves about a quantum of inputs into {@code turn}; returns false if there was none. */
   private boolean tryFillTurn(ActorMailbox mailbox, Turn turn) {
     HostedActor actor = mailbox.actor;
+    mailboxes.announceTurn(actor);
     if (mailbox.turn != null) {
       return false; // It was queued during a turn from the batch, which then lost the loop's
       // thread.
@@ -541,6 +551,9 @@ public final class Scheduler extends DataComponent implements DirectPort {
     }
     if (actor.mailbox != null || actor.activation.isHoldingMessages()) {
       mailboxes.getMailbox(actor).observeTurn(turn);
+    }
+    if (!actor.isRunning()) {
+      runtime.activations.catchUp(actor);
     }
     boolean hadEnded = actor.isEnded();
     releaseOutputs(actor, turn);

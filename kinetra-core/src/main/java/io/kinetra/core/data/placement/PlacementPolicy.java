@@ -149,7 +149,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
 
   public void handleView(ShardTable previous, boolean hasLostShards) {
     if (hasLostShards && isEnabled && !cluster.isDraining()) {
-      followers.addLostShards();
+      followers.addLostShards(previous);
     }
     exchange.handleView();
 

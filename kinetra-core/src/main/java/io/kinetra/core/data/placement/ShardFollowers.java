@@ -2,10 +2,13 @@ package io.kinetra.core.data.placement;
 
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.IncrementalTask;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.ShardTransitions;
 import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.data.registry.RegistrationScan;
 import io.kinetra.core.event.MoveCause;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.util.Comparator;
 import java.util.List;
@@ -26,11 +29,20 @@ final class ShardFollowers extends DataComponent {
 
   private static final long TIMEOUT_NANOS = 90_000_000_000L;
 
+  /** A round tests at most this many actors, whether or not they can move. */
+  private static final int MAX_TESTED_COUNT = 8_192;
+
   private final Registrar<? extends PlacedActor> registrar;
   private final Mover mover;
   private final Predicate<PlacedActor> isHeldByMachine;
   private final ObjectHeapPriorityQueue<Follower> followers =
       new ObjectHeapPriorityQueue<>(Comparator.comparingLong(Follower::dueNanos));
+  private final RegistrationScan<? extends PlacedActor> scan;
+  private final IncrementalTask scanTask;
+
+  /** When the actors of each shard are due, for the shards that the running scan looks for. */
+  private final Int2LongOpenHashMap dueNanosByShard = new Int2LongOpenHashMap(0);
+
   private long expiryNanos;
 
   ShardFollowers(
@@ -42,20 +54,37 @@ final class ShardFollowers extends DataComponent {
     this.registrar = registrar;
     this.mover = mover;
     this.isHeldByMachine = isHeldByMachine;
+    scan = registrar.createScan();
+    scanTask = new IncrementalTask(time, this::scanNextSegment);
   }
 
   /** Queues the actors of the shards that this node has lost in the current view. */
-  void addLostShards() {
+  void addLostShards(ShardTable previous) {
     expiryNanos = time.getNowNanos() + TIMEOUT_NANOS;
-    for (PlacedActor actor : registrar.listAll()) {
-      ShardTransitions.Transition transition =
-          cluster.getTransitions().find(ShardTable.getShard(actor.getKey()));
+    for (int shard : cluster.getShards().listMovedShards(previous)) {
+      ShardTransitions.Transition transition = cluster.getTransitions().find(shard);
       if (transition != null
           && transition.formerSlot() == cluster.getSelfSlot()
           && transition.viewNumber() == cluster.getView().getNumber()) {
-        followers.enqueue(new Follower(actor, transition.endNanos() - LEAD_NANOS));
+        dueNanosByShard.put(shard, transition.endNanos() - LEAD_NANOS);
       }
     }
+    scan.restart();
+    scanTask.start();
+  }
+
+  private int scanNextSegment() {
+    if (scan.isComplete()) {
+      dueNanosByShard.clear();
+      dueNanosByShard.trim();
+    }
+    return scan.visitNext(
+        actor -> {
+          int shard = ShardTable.getShard(actor.getKey());
+          if (dueNanosByShard.containsKey(shard)) {
+            followers.enqueue(new Follower(actor, dueNanosByShard.get(shard)));
+          }
+        });
   }
 
   /** An idle node moves nothing, because redirects cost it little. */
@@ -66,7 +95,9 @@ final class ShardFollowers extends DataComponent {
       followers.trim();
     }
     Groups groups = new Groups(registrar::find, nowNanos);
+    int testedCount = 0;
     while (!isIdle
+        && Math.max(testedCount++, groups.getTakenCount()) < MAX_TESTED_COUNT
         && !followers.isEmpty()
         && followers.first().dueNanos() <= nowNanos
         && mover.canStartMoves()) {

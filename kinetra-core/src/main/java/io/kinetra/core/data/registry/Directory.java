@@ -4,13 +4,14 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.ShardedMap;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
-import io.kinetra.core.model.View;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Predecessor;
 import io.kinetra.core.wire.RegistryMessages;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,6 @@ public final class Directory extends DataComponent {
   private static final long MAX_RETRY_WAIT_NANOS = 250_000_000;
 
   private static final long MAX_SETTLE_WAIT_NANOS = 1_000_000_000;
-  private static final long CLAIM_RETRY_NANOS = 50_000_000;
 
   /** How long a ready shard waits for grant history that other primaries still forward. */
   private static final long HISTORY_WAIT_NANOS = 3_000_000_000L;
@@ -43,12 +43,11 @@ public final class Directory extends DataComponent {
   private final HintStore hints;
   private final TakenNames takenNames;
   private final FencingTokens tokens;
-  private final Map<ActorKey, Entry> entries = new Object2ObjectOpenHashMap<>();
-  private final Object2ObjectOpenHashMap<ActorKey, Entry> restartedEntries =
-      new Object2ObjectOpenHashMap<>(0);
-  private final List<Claim> waitingClaims = new ArrayList<>();
-  private boolean hasRemoteEntries;
-  private boolean isRetryScheduled;
+  private final DepartedHosts departedHosts;
+  private final WaitingClaims<Claim> waitingClaims;
+
+  /** It may still hold expired entries, so it is read through {@link #findEntry}. */
+  private final ShardedMap<Entry> entries = new ShardedMap<>();
 
   public Directory(DataContext context, TransferQueue transfers) {
     super(context);
@@ -57,10 +56,13 @@ public final class Directory extends DataComponent {
     history = new GrantHistory(context, shards, transfers);
     hints = new HintStore(context, shards);
     takenNames = new TakenNames(context, shards, transfers);
+    waitingClaims = new WaitingClaims<>(time, this::tryDecide);
+    ShardSweep expirySweep = new ShardSweep(time, this::removeExpiredEntries);
+    departedHosts = new DepartedHosts(context, () -> expirySweep.addShards(entries.listShards()));
   }
 
   public int getEntryCount() {
-    return entries.size();
+    return entries.getCount();
   }
 
   /** Tells where a message for {@code key}, which has no activation here, should go. */
@@ -69,7 +71,7 @@ public final class Directory extends DataComponent {
     if (shard == null) {
       return Resolution.redirectTo(hints.findHost(key));
     }
-    Entry entry = entries.get(key);
+    Entry entry = findEntry(key);
     if (entry != null) {
       return entry.hasHostIn(cluster.getView())
           ? Resolution.redirectTo(entry.slot())
@@ -100,7 +102,7 @@ public final class Directory extends DataComponent {
       history.handleHandOff(handOff);
     } else if (message instanceof RegistryMessages.TakenHashes hashes) {
       takenNames.handleMessage(slot, hashes);
-      waitingClaims.removeIf(claim -> claim.entry().token() == 0 && tryDecide(claim));
+      waitingClaims.retryAll();
     } else {
       handleEntryMessage(slot, senderView, (RegistryMessages.EntryMessage) message);
     }
@@ -109,10 +111,10 @@ public final class Directory extends DataComponent {
   public void handleGenerationEnd() {
     shards.clear();
     history.clear();
-    hints.removeObsolete();
+    hints.clear();
     takenNames.removeObsolete();
     entries.clear();
-    restartedEntries.clear();
+    departedHosts.clear();
     waitingClaims.clear();
   }
 
@@ -123,21 +125,18 @@ public final class Directory extends DataComponent {
     List<Shard> lost = shards.handleView(previous);
     history.handleView(lost, previous.getView().getMemberCount() == 0);
     if (!lost.isEmpty()) {
-      takenNames.handOver(lost, entries.keySet());
-      entries.entrySet().removeIf(entry -> tryGiveUp(entry.getKey(), entry.getValue()));
+      giveUpEntries(lost);
     }
-    if (hasRemoteEntries) {
-      scheduleExpiry(previous.getView());
-    }
-    hints.removeObsolete();
+    departedHosts.handleView(previous);
+    hints.handleView(previous);
     return !lost.isEmpty();
   }
 
   public void handleSettledView() {
     if (shards.handleSettledView()) {
-      expireRestartedEntries();
-      hints.removeObsolete();
-      waitingClaims.removeIf(this::tryDecide);
+      departedHosts.handleSettledView();
+      hints.removeUnneededShards();
+      waitingClaims.retryAll();
     }
     takenNames.removeObsolete();
   }
@@ -167,13 +166,28 @@ public final class Directory extends DataComponent {
     return isWaitShort ? Resolution.redirectTo(cluster.getSelfSlot()) : Resolution.UNAVAILABLE;
   }
 
-  /** Returns whether the shard of {@code key} has moved away, and then keeps a hint. */
-  private boolean tryGiveUp(ActorKey key, Entry entry) {
-    boolean hasMoved = shards.find(ShardTable.getShard(key)) == null;
-    if (hasMoved && entry.slot() != cluster.getSelfSlot() && entry.hasHostIn(cluster.getView())) {
-      hints.addMove(key, entry.slot());
+  private @Nullable Entry findEntry(ActorKey key) {
+    Entry entry = entries.get(key);
+    return entry == null || departedHosts.hasExpired(entry) ? null : entry;
+  }
+
+  private int removeExpiredEntries(int shard) {
+    return entries.removeIf(shard, departedHosts::hasExpired);
+  }
+
+  private void giveUpEntries(List<Shard> lost) {
+    Int2ObjectMap<Map<ActorKey, Entry>> entriesByShard = new Int2ObjectOpenHashMap<>();
+    for (Shard shard : lost) {
+      Map<ActorKey, Entry> detached = entries.detachShard(shard.index);
+      if (!detached.isEmpty()) {
+        entriesByShard.put(shard.index, detached);
+      }
     }
-    return hasMoved;
+    takenNames.handOver(
+        lost, shard -> entriesByShard.getOrDefault(shard, Collections.emptyMap()).keySet());
+    if (!entriesByShard.isEmpty()) {
+      hints.addLostEntries(entriesByShard);
+    }
   }
 
   private void handleEntryMessage(int slot, int senderView, RegistryMessages.EntryMessage message) {
@@ -198,13 +212,12 @@ public final class Directory extends DataComponent {
   private void handleClaim(Claim claim) {
     if (!tryDecide(claim)) {
       waitingClaims.add(claim);
-      scheduleRetry();
     }
   }
 
   /** Two hosts publish one name during a migration, or after a split under {@code available}. */
   private void handlePublish(ActorKey key, Entry entry) {
-    Entry existing = entries.get(key);
+    Entry existing = findEntry(key);
     if (existing != null && existing.token() >= entry.token()) {
       if (!existing.equals(entry)) {
         sendDeny(key, entry, 0, existing);
@@ -224,7 +237,7 @@ public final class Directory extends DataComponent {
     if (shard == null || !claim.entry().hasHostIn(cluster.getView())) {
       return true;
     }
-    Entry existing = entries.get(key);
+    Entry existing = findEntry(key);
     if (claim.predecessor() != null) {
       return tryTransfer(claim, claim.predecessor(), shard, existing);
     }
@@ -302,7 +315,7 @@ public final class Directory extends DataComponent {
 
   private void putEntry(ActorKey key, Entry entry) {
     entries.put(key, entry);
-    hasRemoteEntries |= entry.slot() != cluster.getSelfSlot();
+    departedHosts.addEntry(entry);
   }
 
   private void sendDeny(ActorKey key, Entry loser, int claimView, @Nullable Entry winner) {
@@ -311,64 +324,5 @@ public final class Directory extends DataComponent {
     sender.send(
         loser.slot(),
         new RegistryMessages.Deny(key, loser.token(), claimView, ownerSlot, ownerToken));
-  }
-
-  private void scheduleRetry() {
-    if (!isRetryScheduled && !waitingClaims.isEmpty()) {
-      isRetryScheduled = true;
-      time.scheduleAfter(
-          CLAIM_RETRY_NANOS,
-          () -> {
-            isRetryScheduled = false;
-            waitingClaims.removeIf(this::tryDecide);
-            scheduleRetry();
-          });
-    }
-  }
-
-  /**
-   * Removes, at the fence, the entries of the hosts that the current view removed. A restarted host
-   * may have no fence, so its entries also wait until every member rejects its queued output.
-   */
-  private void scheduleExpiry(View previous) {
-    View view = cluster.getView();
-    Map<ActorKey, Entry> removed = new Object2ObjectOpenHashMap<>();
-    hasRemoteEntries = false;
-    entries.forEach(
-        (key, entry) -> {
-          hasRemoteEntries |= entry.slot() != cluster.getSelfSlot();
-          if (entry.hasHostIn(previous) && !entry.hasHostIn(view)) {
-            (view.isOccupied(entry.slot()) ? restartedEntries : removed).put(key, entry);
-          }
-        });
-    removeAtFence(removed);
-  }
-
-  /** Expires the entries of restarted hosts whose successors' admissions have settled. */
-  private void expireRestartedEntries() {
-    Map<ActorKey, Entry> settled = new Object2ObjectOpenHashMap<>();
-    restartedEntries.forEach(
-        (key, entry) -> {
-          if (cluster.getView().getLastGeneration(entry.slot())
-              <= cluster.getState().settledViewNumber()) {
-            settled.put(key, entry);
-          }
-        });
-    restartedEntries.keySet().removeAll(settled.keySet());
-    restartedEntries.trim();
-    removeAtFence(settled);
-  }
-
-  private void removeAtFence(Map<ActorKey, Entry> expiring) {
-    if (!expiring.isEmpty()) {
-      int generation = cluster.getState().generation();
-      time.scheduleAt(
-          cluster.getState().fenceNanos(),
-          () -> {
-            if (cluster.getState().generation() == generation) {
-              expiring.forEach(entries::remove);
-            }
-          });
-    }
   }
 }

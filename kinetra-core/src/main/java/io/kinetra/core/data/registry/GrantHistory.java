@@ -7,11 +7,14 @@ import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
+import io.kinetra.core.data.registry.ShardBatches.Item;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.wire.RegistryMessages;
 import io.kinetra.core.wire.RegistryMessages.HistorySegment;
 import io.kinetra.core.wire.RegistryMessages.Ownership;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,18 +29,25 @@ import java.util.List;
 final class GrantHistory extends DataComponent {
   private static final int MAX_NAME_COUNT = 1_000_000;
   private static final int HAND_OFF_LENGTH = 8 * 1024;
+  private static final int SEGMENT_HEADER_LENGTH = 8;
+  private static final int OWNERSHIP_LENGTH = 10;
 
   private record Eviction(int viewNumber, long expiryNanos) {}
 
   private final OwnedShards shards;
   private final TransferQueue transfers;
   private final long windowNanos;
-  private final Long2IntOpenHashMap lastViews = new Long2IntOpenHashMap();
+  private final ShardSweep expirySweep;
+
+  /** By shard and name hash. Views before a shard's {@code historyStartView} await the sweep. */
+  private final Int2ObjectOpenHashMap<Long2IntMap> lastViews = new Int2ObjectOpenHashMap<>(0);
+
   private final ArrayDeque<Eviction> evictions = new ArrayDeque<>();
 
   /** Segments that arrived before the one that joins them to their shard's history. */
   private final List<HistorySegment> detachedSegments = new ArrayList<>();
 
+  private int nameCount;
   private long fenceNanos = ClusterState.NO_FENCE;
 
   GrantHistory(DataContext context, OwnedShards shards, TransferQueue transfers) {
@@ -45,11 +55,11 @@ final class GrantHistory extends DataComponent {
     this.shards = shards;
     this.transfers = transfers;
     windowNanos = config.get(DataConfig.RECLAIM_WINDOW);
+    expirySweep = new ShardSweep(time, this::removeExpiredNames);
   }
 
   void clear() {
-    lastViews.clear();
-    lastViews.trim();
+    clearNames();
     evictions.clear();
     detachedSegments.clear();
     fenceNanos = ClusterState.NO_FENCE;
@@ -58,15 +68,16 @@ final class GrantHistory extends DataComponent {
   /** Records that {@code key} has an owner in the current view. */
   void addOwnership(ActorKey key) {
     if (isRecording()) {
-      lastViews.put(key.getHash(), cluster.getView().getNumber());
-      if (lastViews.size() > MAX_NAME_COUNT) {
+      putLastView(key.getHash(), cluster.getView().getNumber());
+      if (nameCount > MAX_NAME_COUNT) {
         discardBefore(cluster.getView().getNumber() + 1);
       }
     }
   }
 
   boolean hadOwnerSince(ActorKey key, int viewNumber) {
-    return lastViews.getOrDefault(key.getHash(), -1) >= viewNumber;
+    Long2IntMap names = lastViews.get(ShardTable.getShard(key));
+    return names != null && names.getOrDefault(key.getHash(), -1) >= viewNumber;
   }
 
   boolean isCompleteSince(Shard shard, int viewNumber) {
@@ -91,13 +102,17 @@ final class GrantHistory extends DataComponent {
 
   /** Merges the segments of owned shards, and forwards the others to their current primaries. */
   void handleHandOff(RegistryMessages.HandOff message) {
-    List<HistorySegment> forwarded = new ArrayList<>();
+    List<Item<HistorySegment>> forwarded = new ArrayList<>();
     for (HistorySegment segment : isRecording() ? message.segments() : List.<HistorySegment>of()) {
       if (segment.shard() >= ShardTable.SHARD_COUNT) {
         throw new MalformedMessageException(
             "shard=" + segment.shard() + " must be < " + ShardTable.SHARD_COUNT);
       }
-      (shards.find(segment.shard()) == null ? forwarded : detachedSegments).add(segment);
+      if (shards.find(segment.shard()) == null) {
+        forwarded.add(toItem(segment));
+      } else {
+        detachedSegments.add(segment);
+      }
     }
     boolean hasMerged = true;
     while (hasMerged) {
@@ -112,7 +127,7 @@ final class GrantHistory extends DataComponent {
       return false;
     }
     for (Ownership ownership : segment.ownerships()) {
-      lastViews.mergeInt(ownership.keyHash(), ownership.viewNumber(), Math::max);
+      putLastView(ownership.keyHash(), ownership.viewNumber());
     }
     shard.historyStartView = Math.min(shard.historyStartView, segment.startView());
     return true;
@@ -136,49 +151,88 @@ final class GrantHistory extends DataComponent {
   }
 
   private void discardBefore(int viewNumber) {
-    lastViews.values().removeIf((int lastView) -> lastView < viewNumber);
-    lastViews.trim();
     detachedSegments.removeIf(segment -> segment.endView() < viewNumber);
     for (Shard shard : shards.getAll()) {
       shard.historyStartView = Math.max(shard.historyStartView, viewNumber);
     }
+    if (viewNumber > cluster.getView().getNumber()) {
+      clearNames();
+    } else {
+      expirySweep.addShards(lastViews.keySet().toIntArray());
+    }
+  }
+
+  private void putLastView(long keyHash, int viewNumber) {
+    Long2IntMap names =
+        lastViews.computeIfAbsent(
+            ShardTable.getShard(keyHash), (int unused) -> new Long2IntOpenHashMap(1));
+    nameCount -= names.size();
+    names.mergeInt(keyHash, viewNumber, Math::max);
+    nameCount += names.size();
+  }
+
+  private void clearNames() {
+    lastViews.clear();
+    lastViews.trim();
+    nameCount = 0;
+  }
+
+  /** Uses the shard's present start, which a segment may have lowered since the sweep began. */
+  private int removeExpiredNames(int index) {
+    Shard shard = shards.find(index);
+    Long2IntMap names = lastViews.get(index);
+    if (shard == null || names == null) {
+      return 0;
+    }
+    int testedCount = names.size();
+    names.values().removeIf((int lastView) -> lastView < shard.historyStartView);
+    nameCount -= testedCount - names.size();
+    return testedCount;
   }
 
   private void handOver(List<Shard> lost, int viewNumber) {
-    if (lost.isEmpty()) {
-      return;
-    }
-    Int2ObjectLinkedOpenHashMap<HistorySegment> segments = new Int2ObjectLinkedOpenHashMap<>();
+    List<Item<HistorySegment>> outgoing = new ArrayList<>();
     for (Shard shard : lost) {
-      segments.put(
-          shard.index,
-          new HistorySegment(shard.index, shard.historyStartView, viewNumber, new ArrayList<>()));
+      Long2IntMap names = lastViews.getOrDefault(shard.index, Long2IntMaps.EMPTY_MAP);
+      lastViews.remove(shard.index);
+      nameCount -= names.size();
+      outgoing.add(
+          new Item<>(
+              shard.index,
+              estimateLength(names.size()),
+              () ->
+                  new HistorySegment(
+                      shard.index, shard.historyStartView, viewNumber, listOwnerships(names))));
     }
-    lastViews
-        .long2IntEntrySet()
-        .removeIf(
-            entry -> {
-              HistorySegment segment = segments.get(ShardTable.getShard(entry.getLongKey()));
-              if (segment != null) {
-                segment.ownerships().add(new Ownership(entry.getLongKey(), entry.getIntValue()));
-              }
-              return segment != null;
-            });
-    List<HistorySegment> outgoing = new ArrayList<>(segments.values());
     detachedSegments.removeIf(
-        segment -> shards.find(segment.shard()) == null && outgoing.add(segment));
+        segment -> shards.find(segment.shard()) == null && outgoing.add(toItem(segment)));
     queueHandOffs(outgoing);
   }
 
-  private void queueHandOffs(List<HistorySegment> segments) {
+  private static List<Ownership> listOwnerships(Long2IntMap names) {
+    List<Ownership> ownerships = new ArrayList<>(names.size());
+    Long2IntMaps.fastForEach(
+        names, entry -> ownerships.add(new Ownership(entry.getLongKey(), entry.getIntValue())));
+    return ownerships;
+  }
+
+  private static Item<HistorySegment> toItem(HistorySegment segment) {
+    return new Item<>(segment.shard(), estimateLength(segment.ownerships().size()), () -> segment);
+  }
+
+  private static int estimateLength(int ownershipCount) {
+    return SEGMENT_HEADER_LENGTH + OWNERSHIP_LENGTH * ownershipCount;
+  }
+
+  private void queueHandOffs(List<Item<HistorySegment>> segments) {
     ShardBatches.split(segments, cluster.getShards(), HAND_OFF_LENGTH)
         .forEach(batch -> transfers.add(() -> sendHandOff(batch), /* isRequiredByView= */ true));
   }
 
   /** Sends {@code batch} to its first shard's present primary, which forwards as needed. */
-  private int sendHandOff(List<HistorySegment> batch) {
+  private int sendHandOff(List<Item<HistorySegment>> batch) {
     int primary = cluster.getShards().getPrimary(batch.get(0).shard());
     transfers.awaitPrimary(primary);
-    return sender.send(primary, new RegistryMessages.HandOff(batch));
+    return sender.send(primary, new RegistryMessages.HandOff(ShardBatches.buildRecords(batch)));
   }
 }

@@ -4,6 +4,7 @@ import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.IncrementalTask;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Predecessor;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The host's side of the registry: it claims, publishes, reclaims and releases this node's names.
+ *
+ * <p>A view, or the end of a generation, changes each record. Such changes are logged, and a record
+ * gets those that it lacks, in order, before any other use or when a scan reaches it. The view is
+ * not reported complete before that scan has ended.
  */
 public final class Registrar<T extends Registration> extends DataComponent {
   /** The claim itself, its answer and the hint for the backup. */
@@ -24,15 +29,35 @@ public final class Registrar<T extends Registration> extends DataComponent {
   private static final Comparator<Registration> SHARD_ORDER =
       Comparator.comparingInt(registration -> ShardTable.getShard(registration.key));
 
+  /**
+   * The step from one table to the next, which is empty at the end of a generation.
+   *
+   * @param scanEndOffset the offset of the scan at which every record has had this change
+   */
+  private record Change(
+      ShardTable previous, ShardTable next, int selfSlot, int evictionView, long scanEndOffset) {}
+
   private final TransferQueue transfers;
   private final RegistrationMap<T> registrations = new RegistrationMap<>();
+  private final RegistrationScan<T> scan = createScan();
+  private final IncrementalTask scanTask;
 
-  /** False only if every record is registered with this node as its primary. */
+  /** The changes that some record may lack, oldest first. */
+  private final List<Change> changes = new ArrayList<>(0);
+
+  private short changeCount;
+
+  // The records that changes have just made outdated, until their transfers are queued.
+  private final List<Registration> forPrimaries = new ArrayList<>(0);
+  private final List<Registration> forBackups = new ArrayList<>(0);
+
+  /** False only if every record is registered with this node as its primary, or lacks a change. */
   private boolean hasRemoteState;
 
   public Registrar(DataContext context, TransferQueue transfers) {
     super(context);
     this.transfers = transfers;
+    scanTask = new IncrementalTask(time, this::scanNextSegment);
   }
 
   public @Nullable T find(ActorKey key) {
@@ -45,7 +70,12 @@ public final class Registrar<T extends Registration> extends DataComponent {
 
   /** Returns a copy of all records, so that the caller may add and release while it iterates. */
   public List<T> listAll() {
-    return registrations.listAll();
+    return registrations.listSome(0, getCount());
+  }
+
+  /** Returns a pass over all records that has yet to be started. */
+  public RegistrationScan<T> createScan() {
+    return new RegistrationScan<>(registrations);
   }
 
   /**
@@ -59,6 +89,7 @@ public final class Registrar<T extends Registration> extends DataComponent {
   public void addGranted(T registration, long token) {
     registration.token = token;
     registration.isRegistered = true;
+    registration.appliedChangeCount = changeCount;
     registrations.put(registration);
   }
 
@@ -67,7 +98,7 @@ public final class Registrar<T extends Registration> extends DataComponent {
    * node, its record is replaced without freeing the name.
    */
   public void claim(T registration, @Nullable Predecessor predecessor) {
-    T replaced = registrations.get(registration.key);
+    T replaced = findCurrent(registration.key);
     if (replaced != null) {
       if (replaced.isRegistered && replaced.isPrimaryOutdated) {
         updatePrimary(replaced);
@@ -75,6 +106,7 @@ public final class Registrar<T extends Registration> extends DataComponent {
       replaced.isRegistered = false;
       sendUnhint(replaced);
     }
+    registration.appliedChangeCount = changeCount;
     registrations.put(registration);
     registration.predecessor = predecessor;
     hasRemoteState = true;
@@ -83,6 +115,7 @@ public final class Registrar<T extends Registration> extends DataComponent {
 
   /** Removes a record and frees its name; a record that was already removed is ignored. */
   public void release(Registration registration) {
+    catchUp(registration);
     if (registrations.remove(registration) && registration.isRegistered) {
       registration.isRegistered = false;
       sendRelease(registration.key, registration.token);
@@ -90,52 +123,29 @@ public final class Registrar<T extends Registration> extends DataComponent {
     }
   }
 
-  /** Marks every record unregistered, to be reclaimed under the next generation. */
-  public void handleGenerationEnd() {
-    for (T registration : registrations.listAll()) {
-      if (registration.isRegistered) {
-        registration.evictionView = Registration.UNKNOWN_VIEW;
-      }
-      registration.isRegistered = false;
-      registration.isRemote = false;
-      registration.isPrimaryOutdated = false;
-      registration.isBackupOutdated = false;
-      registration.claimView = 0;
-      hasRemoteState = true;
-    }
+  /** Unregisters every record, to be reclaimed under the next generation; see {@link #catchUp}. */
+  public void handleGenerationEnd(ShardTable previous) {
+    addChange(previous);
   }
 
   /** Queues the records whose primary or backup differs from that in {@code previous}. */
   public void handleView(ShardTable previous, boolean hasLostShards) {
-    if (!hasRemoteState && !hasLostShards) {
-      return;
+    if (hasRemoteState || hasLostShards || !changes.isEmpty()) {
+      addChange(previous);
     }
-    hasRemoteState = false;
-    List<T> forPrimaries = new ArrayList<>();
-    List<T> forBackups = new ArrayList<>();
-    for (T registration : registrations.listAll()) {
-      boolean wasPrimaryOutdated = registration.isPrimaryOutdated;
-      boolean wasBackupOutdated = registration.isBackupOutdated;
-      markOutdated(registration, previous);
-      hasRemoteState |= registration.isRemote || !registration.isRegistered;
-      if (registration.isPrimaryOutdated && !wasPrimaryOutdated) {
-        forPrimaries.add(registration);
-      }
-      if (registration.isBackupOutdated && !wasBackupOutdated) {
-        forBackups.add(registration);
-      }
+  }
+
+  /** Applies the changes that {@code registration} lacks, ahead of the scan. */
+  public void catchUp(Registration registration) {
+    if (registration.appliedChangeCount != changeCount) {
+      applyChanges(registration);
+      queueTransfers();
     }
-    forPrimaries.sort(SHARD_ORDER);
-    // A reclaim is granted only after the view has settled.
-    forPrimaries.forEach(
-        next -> transfers.add(() -> updatePrimary(next), next.isRegistered || next.token == 0));
-    forBackups.sort(SHARD_ORDER);
-    forBackups.forEach(next -> transfers.add(() -> updateBackup(next), false));
   }
 
   /** Accepts a grant only for the outstanding claim, so never one from a former primary. */
   public void handleGrant(int slot, RegistryMessages.Grant grant) {
-    T registration = registrations.get(grant.key());
+    T registration = findCurrent(grant.key());
     if (registration == null || !isAnswerToClaim(registration, slot, grant.claimView())) {
       return;
     }
@@ -152,7 +162,7 @@ public final class Registrar<T extends Registration> extends DataComponent {
 
   /** Handles the refusal of a claim, or the notice that a registered name has a newer owner. */
   public void handleDeny(int slot, RegistryMessages.Deny deny) {
-    T registration = registrations.get(deny.key());
+    T registration = findCurrent(deny.key());
     int claimView = deny.claimView();
     int ownerSlot = deny.ownerSlot();
     if (registration == null || registration.token != deny.token()) {
@@ -184,8 +194,87 @@ public final class Registrar<T extends Registration> extends DataComponent {
         && slot == cluster.getPrimary(registration.key);
   }
 
-  private void markOutdated(Registration registration, ShardTable previous) {
-    ShardTable shards = cluster.getShards();
+  private @Nullable T findCurrent(ActorKey key) {
+    T registration = registrations.get(key);
+    if (registration != null) {
+      catchUp(registration);
+    }
+    return registration;
+  }
+
+  private void addChange(ShardTable previous) {
+    changes.add(
+        new Change(
+            previous,
+            cluster.getShards(),
+            cluster.getSelfSlot(),
+            cluster.getState().evictionViewNumber(),
+            scan.getOffset() + RegistrationMap.POSITION_COUNT));
+    changeCount++;
+    hasRemoteState = false;
+    transfers.setScanning(true);
+    scan.restart();
+    scanTask.start();
+  }
+
+  private int scanNextSegment() {
+    int recordCount = scan.visitNext(this::applyChanges);
+    queueTransfers();
+    changes.removeIf(change -> change.scanEndOffset() <= scan.getOffset());
+    transfers.setScanning(!changes.isEmpty());
+    return recordCount;
+  }
+
+  private void applyChanges(Registration registration) {
+    boolean wasPrimaryOutdated = registration.isPrimaryOutdated;
+    boolean wasBackupOutdated = registration.isBackupOutdated;
+    int missingCount = Short.toUnsignedInt((short) (changeCount - registration.appliedChangeCount));
+    registration.appliedChangeCount = changeCount;
+    // Only a record that was removed can lack a change that is no longer logged.
+    for (int index = Math.max(0, changes.size() - missingCount); index < changes.size(); index++) {
+      Change change = changes.get(index);
+      if (change.next().equals(ShardTable.EMPTY)) {
+        unregister(registration);
+        wasPrimaryOutdated = false;
+        wasBackupOutdated = false;
+      } else {
+        markOutdated(registration, change);
+      }
+    }
+    hasRemoteState |= registration.isRemote || !registration.isRegistered;
+    if (registration.isPrimaryOutdated && !wasPrimaryOutdated) {
+      forPrimaries.add(registration);
+    }
+    if (registration.isBackupOutdated && !wasBackupOutdated) {
+      forBackups.add(registration);
+    }
+  }
+
+  private void queueTransfers() {
+    forPrimaries.sort(SHARD_ORDER);
+    // A reclaim is granted only after the view has settled.
+    forPrimaries.forEach(
+        next -> transfers.add(() -> updatePrimary(next), next.isRegistered || next.token == 0));
+    forPrimaries.clear();
+    forBackups.sort(SHARD_ORDER);
+    forBackups.forEach(next -> transfers.add(() -> updateBackup(next), false));
+    forBackups.clear();
+  }
+
+  private static void unregister(Registration registration) {
+    if (registration.isRegistered) {
+      registration.evictionView = Registration.UNKNOWN_VIEW;
+    }
+    registration.isRegistered = false;
+    registration.isRemote = false;
+    registration.isPrimaryOutdated = false;
+    registration.isBackupOutdated = false;
+    registration.claimView = 0;
+  }
+
+  private void markOutdated(Registration registration, Change change) {
+    ShardTable previous = change.previous();
+    ShardTable shards = change.next();
     int shard = ShardTable.getShard(registration.key);
     if (!shards.hasSamePrimary(shard, previous)) {
       registration.isPrimaryOutdated = true;
@@ -193,24 +282,25 @@ public final class Registrar<T extends Registration> extends DataComponent {
     }
     if (!registration.isRegistered) {
       if (registration.evictionView == Registration.UNKNOWN_VIEW) {
-        registration.evictionView = cluster.getState().evictionViewNumber();
+        registration.evictionView = change.evictionView();
       }
       return;
     }
     boolean wasRemote = registration.isRemote;
-    registration.isRemote = shards.getPrimary(shard) != cluster.getSelfSlot();
+    registration.isRemote = shards.getPrimary(shard) != change.selfSlot();
     int previousBackup = wasRemote ? previous.findBackup(shard) : -1;
-    boolean isPreviousBackupPresent = shards.hasSameMember(previousBackup, previous);
     if (registration.isRemote) {
       registration.isBackupOutdated |=
-          !isPreviousBackupPresent || previousBackup != shards.findBackup(shard);
-    } else if (isPreviousBackupPresent) {
+          !shards.hasSameMember(previousBackup, previous)
+              || previousBackup != shards.findBackup(shard);
+    } else if (cluster.getShards().hasSameMember(previousBackup, previous)) {
       send(previousBackup, new RegistryMessages.Unhint(registration.key, registration.token));
     }
   }
 
   /** Publishes or claims a record at its current primary; returns about how many bytes it costs. */
   private int updatePrimary(Registration registration) {
+    catchUp(registration);
     registration.isPrimaryOutdated = false;
     if (!registration.equals(registrations.get(registration.key))) {
       return 0;
@@ -228,6 +318,7 @@ public final class Registrar<T extends Registration> extends DataComponent {
   }
 
   private int updateBackup(Registration registration) {
+    catchUp(registration);
     registration.isBackupOutdated = false;
     return registration.isRegistered && registration.isRemote ? sendHint(registration) : 0;
   }

@@ -22,6 +22,9 @@ public abstract class Registration {
   boolean isPrimaryOutdated;
   boolean isBackupOutdated;
 
+  /** How many of the registrar's changes this record has had, modulo 65,536. */
+  short appliedChangeCount;
+
   /** The view in which the outstanding claim was sent, or 0. */
   int claimView;
 

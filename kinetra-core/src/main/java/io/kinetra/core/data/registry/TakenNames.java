@@ -5,15 +5,17 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
+import io.kinetra.core.data.registry.ShardBatches.Item;
 import io.kinetra.core.wire.RegistryMessages.ShardHashes;
 import io.kinetra.core.wire.RegistryMessages.TakenHashes;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ final class TakenNames extends DataComponent {
   private static final int MAX_NAME_COUNT = 65_536;
 
   private static final int BATCH_LENGTH = 1_024;
+  private static final int SHARD_HEADER_LENGTH = 3;
 
   private final OwnedShards shards;
   private final TransferQueue transfers;
@@ -45,28 +48,36 @@ final class TakenNames extends DataComponent {
     return hashes != null && !hashes.contains(getShortHash(key));
   }
 
-  /** Queues the hashes for the new primaries of {@code lost}; {@code keys} have entries here. */
-  void handOver(List<Shard> lost, Collection<ActorKey> keys) {
-    Int2ObjectMap<ShardHashes> outgoing = new Int2ObjectOpenHashMap<>();
+  /**
+   * Queues the hashes for the new primaries of {@code lost}.
+   *
+   * @param keysByShard the names that had entries here, which must not change any more
+   */
+  void handOver(List<Shard> lost, IntFunction<Collection<ActorKey>> keysByShard) {
+    List<Item<ShardHashes>> outgoing = new ArrayList<>();
     for (Shard shard : lost) {
       IntSet inherited = hashesByShard.remove(shard.index);
       IntSet hashes = shard.isReady(time.getNowNanos()) ? IntSet.of() : inherited;
-      if (hashes != null) {
-        outgoing.put(shard.index, new ShardHashes(shard.index, new IntArrayList(hashes)));
+      Collection<ActorKey> keys = keysByShard.apply(shard.index);
+      if (hashes != null && hashes.size() + keys.size() <= MAX_NAME_COUNT) {
+        int length = SHARD_HEADER_LENGTH + Integer.BYTES * (hashes.size() + keys.size());
+        outgoing.add(new Item<>(shard.index, length, () -> buildRecord(shard.index, hashes, keys)));
       }
     }
-    for (ActorKey key : keys) {
-      ShardHashes taken = outgoing.get(ShardTable.getShard(key));
-      if (taken != null) {
-        taken.hashes().add(getShortHash(key));
-      }
-    }
-    outgoing.values().removeIf(taken -> taken.hashes().size() > MAX_NAME_COUNT);
     ShardTable table = cluster.getShards();
-    for (List<ShardHashes> batch : ShardBatches.split(outgoing.values(), table, BATCH_LENGTH)) {
-      TakenHashes message = new TakenHashes(table.getView().getId(), batch);
-      transfers.addFirst(() -> sender.send(table.getPrimary(batch.get(0).shard()), message));
+    for (List<Item<ShardHashes>> batch : ShardBatches.split(outgoing, table, BATCH_LENGTH)) {
+      transfers.addFirst(
+          () ->
+              sender.send(
+                  table.getPrimary(batch.get(0).shard()),
+                  new TakenHashes(table.getView().getId(), ShardBatches.buildRecords(batch))));
     }
+  }
+
+  private static ShardHashes buildRecord(int shard, IntSet inherited, Collection<ActorKey> keys) {
+    IntArrayList hashes = new IntArrayList(inherited);
+    keys.forEach(key -> hashes.add(getShortHash(key)));
+    return new ShardHashes(shard, hashes);
   }
 
   /** Accepts hashes only for a shard acquired in the very view in which their sender lost it. */

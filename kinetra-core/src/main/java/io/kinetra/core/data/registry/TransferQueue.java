@@ -17,6 +17,7 @@ public final class TransferQueue extends DataComponent {
   private static final long MIN_BYTES_PER_SECOND = 32 * 1024;
   private static final long BURST_NANOS = 20_000_000;
   private static final int MAX_TRANSFERS_PER_POLL = 4_096;
+  private static final int MAX_BYTES_PER_POLL = 128 * 1024;
 
   /** A late pass of the loop sends what was due in this much time, so that it keeps the rate. */
   private static final long MAX_CATCH_UP_NANOS = 500_000_000;
@@ -44,6 +45,10 @@ public final class TransferQueue extends DataComponent {
   private int senderCount = 1;
 
   private boolean isSending;
+
+  /** Whether a scan may still add transfers for the current view. */
+  private boolean isScanning;
+
   private long settleDeadlineNanos;
   private CompletionReporter completions;
 
@@ -63,6 +68,11 @@ public final class TransferQueue extends DataComponent {
     required.addFirst(transfer);
   }
 
+  /** While {@code newIsScanning} is set, the current view is not reported complete. */
+  void setScanning(boolean newIsScanning) {
+    isScanning = newIsScanning;
+  }
+
   /** Keeps the view from settling for {@code primary} until it has acknowledged the transfers. */
   void awaitPrimary(int primary) {
     completions.addPrimary(primary);
@@ -79,7 +89,7 @@ public final class TransferQueue extends DataComponent {
     senderCount =
         isMassMove
             ? MASS_MOVE_WEIGHT * memberCount
-            : Math.min(memberCount, (isEmpty() ? 1 : senderCount) + movedCount);
+            : Math.min(memberCount, (isEmpty() && !isScanning ? 1 : senderCount) + movedCount);
     if (isMassMove && previous.getView().getMemberCount() > 0) {
       staggerStart();
     }
@@ -129,19 +139,22 @@ public final class TransferQueue extends DataComponent {
       return;
     }
     busyUntilNanos = Math.max(busyUntilNanos, nowNanos - (wasSending ? MAX_CATCH_UP_NANOS : 0));
-    for (int i = 0;
+    for (int i = 0, byteCount = 0;
         i < MAX_TRANSFERS_PER_POLL
+            && byteCount < MAX_BYTES_PER_POLL
             && hasSendableTransfer()
             && busyUntilNanos < nowNanos + BURST_NANOS;
         i++) {
       IntSupplier transfer = (required.isEmpty() ? optional : required).remove();
-      busyUntilNanos += transfer.getAsInt() * NANOS_PER_SECOND / getBytesPerSecond();
+      int length = transfer.getAsInt();
+      byteCount += length;
+      busyUntilNanos += length * NANOS_PER_SECOND / getBytesPerSecond();
     }
     isSending = hasSendableTransfer();
   }
 
   public void reportCompletion() {
-    if (required.isEmpty()) {
+    if (required.isEmpty() && !isScanning) {
       completions.createBarriers(time.getNowNanos());
     }
     completions.poll(time.getNowNanos());

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RegistrationMapTest {
@@ -43,11 +44,38 @@ class RegistrationMapTest {
         assertThat(map.remove(record)).isEqualTo(expected.remove(record.key, record));
       }
       keys.forEach(key -> assertThat(map.get(key)).isSameAs(expected.get(key)));
-      assertThat(map.listAll()).containsExactlyInAnyOrderElementsOf(expected.values());
+      assertThat(map.listSome(0, map.getCount()))
+          .containsExactlyInAnyOrderElementsOf(expected.values());
       assertThat(map.listSome(random.nextInt(), 5))
           .doesNotHaveDuplicates()
           .hasSize(Math.min(5, expected.size()));
     }
+  }
+
+  @Test
+  void scansEachRecordOnceWhileSegmentsSplit() {
+    List<TestRegistration> records =
+        IntStream.range(0, 60_000)
+            .mapToObj(index -> new TestRegistration(ActorKey.of("session", "name-" + index)))
+            .toList();
+    RegistrationMap<TestRegistration> map = new RegistrationMap<>();
+    records.subList(0, 20_000).forEach(map::put);
+    RegistrationScan<TestRegistration> scan = new RegistrationScan<>(map);
+    scan.restart();
+    scan.takeNext();
+    Map<TestRegistration, Integer> visitCounts = new HashMap<>();
+
+    for (scan.restart(); !scan.isComplete(); ) {
+      List<TestRegistration> segment = scan.takeNext();
+      assertThat(segment).hasSizeLessThanOrEqualTo(RegistrationMap.MAX_SEGMENT_SIZE);
+      segment.forEach(record -> visitCounts.merge(record, 1, Integer::sum));
+      records.stream().skip(map.getCount()).limit(10_000).forEach(map::put);
+    }
+
+    assertThat(records.subList(0, 20_000)).allMatch(visitCounts::containsKey);
+    assertThat(visitCounts.values()).containsOnly(1);
+    assertThat(records).allMatch(record -> record.equals(map.get(record.key)));
+    assertThat(map.listSome(-7, 10_000)).hasSize(10_000).doesNotHaveDuplicates();
   }
 
   private static List<ActorKey> findCollidingKeys(int pairCount) {

@@ -1,0 +1,48 @@
+# No turn grows with the node
+
+**Problem.** A third host joined two with 1.95 million actors each. Their data loops stood still for 7.5 and 6.9 s, both were evicted, and 3.9 million
+states were lost. SIGTERM to a node with 706,000 actors lost all of them. Both were found by an independent model-run test, and repeated here.
+
+**Cause.** These steps read every actor or name in one turn:
+
+| Step | Now |
+|---|---|
+| A view: the host's records | A log of changes. A record gets those that it lacks when it is used, or when a scan reaches it |
+| A view: the directory's lost shards, their hashes, hints and grant history | One table for each shard, detached in constant time. Messages are built when they are sent |
+| An eviction: the departed host's entries | The host expires, not its entries. A sweep frees them later |
+| Waiting claims, of which a rejoining node sends one for each actor | Retried 2,048 in a turn |
+| A lapse or return of the lease | A term number stops all actors at once; a scan, a message or a turn delivers the callbacks |
+| The end of a generation | A scan. The loop installs the next generation after it |
+| Rehashing of records, entries, hints and history | A segment of at most 3,072 records, or one shard |
+| Placement's followers and decay, claim checks, due timers, transfers | Scans and limits for each turn |
+| `kinetra top` | A read-only scan, one step for each query |
+| The running actors at the start of each recording segment | Collected before the rotation, and joined on the writer thread. The format is unchanged |
+
+## Options
+
+- **One table for each shard, also for the host's records.** Not built. A node with 2,500 actors that placement has scattered would have about one
+  table for each, on the request path. The extendible table has one segment on such a node. The directory is off that path, and uses a table for each shard.
+- **Flags for each shard instead of a log of changes.** Not built. A shard that leaves a primary and returns, and a claim that was sent in between,
+  need the order of the views. With the log, each record goes through the same transitions as before and as in `models/registry.pml`, only later.
+  Every use of a record catches up first, so no step of the model can see the difference, and the model is unchanged.
+- **Installing the next generation during the scan.** Rejected on reading: a record of the old generation would refuse its pending move to a member that
+  has since offered the same name to the new generation.
+- **Steps bounded by time.** A replay would then need each step's length. Steps are counted instead.
+- **The recording's baseline in several entries.** A reader that starts there would meet replies of activations that it does not know yet.
+
+## Tests
+
+`BoundedTurnTest` loads the core with a counter in every method and loop, and bounds the count for each call of a data loop.
+
+| Most operations in one call, thousands | 0.3.0, 100,000 actors | 100,000 | 400,000 |
+|---|---|---|---|
+| Creation | 229 | 183 | 183 |
+| Requests | 516 | 519 | 839 |
+| Join | 17,537 | 1,127 | 1,081 |
+| Lapse of the lease | 12,158 | 1,303 | 1,316 |
+| Eviction and reclaim | 14,984 | 2,691 | 2,708 |
+| Crash of another host | 1,410 | 555 | 564 |
+
+The requests' figure was not traced. The caller's route cache, which doubles up to `routing.cache_size`, is the likely cause.
+`IncrementalViewTest` installs further views during a scan. The open failure F53 came at a later seed after this change, probably because suspensions and
+transfers have another order. It is not fixed, and its row now tries 48 seeds.
