@@ -40,11 +40,6 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <formatter.version>1.28.0</formatter.version>
     <checks.directory>${maven.multiModuleProjectDirectory}/config</checks.directory>
-    <!-- scripts/develop runs two groups of tests apart. A module whose tests start nodes in real time
-         sets skipTests to skipRealTimeTests, because simulations leave no core for those nodes. -->
-    <skipVirtualTimeTests>false</skipVirtualTimeTests>
-    <skipRealTimeTests>false</skipRealTimeTests>
-    <skipTests>${skipVirtualTimeTests}</skipTests>
     <!-- Enum ordinals are wire codes, records hold byte arrays without being compared, loops compare
          objects by identity, bit fields are packed without parentheses, and a comment may consist of tags only. -->
     <errorprone.disabled>-Xep:EnumOrdinal:OFF -Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF -Xep:MissingSummary:OFF -Xep:ImmutableEnumChecker:OFF -Xep:OperatorPrecedence:OFF -Xep:InvalidParam:OFF -Xep:AddressSelection:OFF -Xep:DoNotCallSuggester:OFF</errorprone.disabled>

@@ -9,7 +9,6 @@
   <artifactId>kinetra-cli</artifactId>
   <description>The kinetra command.</description>
 
-  <properties><skipTests>${skipRealTimeTests}</skipTests></properties>
 
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-sim</artifactId></dependency>

@@ -9,7 +9,6 @@
   <artifactId>kinetra-demo</artifactId>
   <description>Plays the example game on a local cluster while nodes fail.</description>
 
-  <properties><skipTests>${skipRealTimeTests}</skipTests></properties>
 
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-cli</artifactId><version>${project.version}</version></dependency>

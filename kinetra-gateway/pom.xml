@@ -10,7 +10,6 @@
   <description>HTTP and WebSocket access to actors, health endpoints and metrics.</description>
 
   <properties>
-    <skipTests>${skipRealTimeTests}</skipTests>
     <argLine>-XX:MaxDirectMemorySize=256m</argLine>
   </properties>
 

@@ -9,7 +9,6 @@
   <artifactId>kinetra-harness</artifactId>
   <description>Runs scenarios on real node processes.</description>
 
-  <properties><skipTests>${skipRealTimeTests}</skipTests></properties>
 
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId></dependency>

@@ -9,7 +9,6 @@
   <artifactId>kinetra-node</artifactId>
   <description>The socket transport, encryption and event loops of a real node.</description>
 
-  <properties><skipTests>${skipRealTimeTests}</skipTests></properties>
 
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-core</artifactId></dependency>

@@ -9,7 +9,6 @@
   <artifactId>kinetra-replay</artifactId>
   <description>Re-executes recordings, merges them into a trace and infers a scenario from them.</description>
 
-  <properties><skipTests>${skipRealTimeTests}</skipTests></properties>
 
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId></dependency>

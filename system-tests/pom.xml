@@ -11,7 +11,6 @@
 
   <properties>
     <maven.install.skip>true</maven.install.skip>
-    <skipTests>${skipRealTimeTests}</skipTests>
   </properties>
 
   <dependencies>

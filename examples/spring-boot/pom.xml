@@ -15,8 +15,6 @@
 
   <properties>
     <maven.install.skip>true</maven.install.skip>
-    <skipRealTimeTests>false</skipRealTimeTests>
-    <skipTests>${skipRealTimeTests}</skipTests>
   </properties>
 
   <dependencies>
