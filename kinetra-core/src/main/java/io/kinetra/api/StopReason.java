@@ -6,7 +6,7 @@ public enum StopReason {
   FINISHED,
   /** The actor's state moves to another node, in a drain or by placement. */
   MIGRATED,
-  /** The name has, or may have had, another owner. */
+  /** The name or its checkpoint has, or may have had, another owner. No output leaves any more. */
   LOST,
   /** A callback threw an exception. */
   FAILED,

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One activation's claim on its checkpoint. One write is in flight at a time, and one waits behind
  * it; a further write replaces the waiting one. If another activation holds the claim, this one
- * stops and its callbacks do not run.
+ * stops as lost and its callbacks do not run.
  */
 final class CheckpointSession implements ActorLocal {
   /** Receives null for a durable write, or else why the store failed. */
@@ -176,7 +176,7 @@ final class CheckpointSession implements ActorLocal {
           } else if (ok.value()) {
             callback.complete(null);
           } else {
-            context.stop();
+            claim.stopAsFenced(context);
           }
         });
     return true;
@@ -323,7 +323,7 @@ final class CheckpointSession implements ActorLocal {
 
   private void handleSaved(Outcome<Boolean> outcome, List<WriteCallback> callbacks) {
     if (outcome instanceof Outcome.Ok<Boolean> ok && !ok.value()) {
-      context.stop();
+      claim.stopAsFenced(context);
     } else {
       if (outcome instanceof Outcome.Ok) {
         confirmClaim();
@@ -419,7 +419,7 @@ final class CheckpointSession implements ActorLocal {
       confirmClaim();
     } else {
       context.raiseFencingTokenFloor(Math.max(0, loaded.fencingToken()));
-      context.stop();
+      claim.stopAsFenced(context);
     }
     return loaded.isOwner();
   }

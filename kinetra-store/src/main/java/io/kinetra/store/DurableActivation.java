@@ -132,7 +132,7 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
       restored.handleStop(reason);
     } else if (reason == StopReason.SHUTDOWN && migratedState.length > 0) {
       writeMigratedState(context, failure -> {});
-    } else if (reason == StopReason.FINISHED && migratedState.length > 0) {
+    } else if (reason == StopReason.LOST && migratedState.length > 0) {
       context.getLocal(StoreClaim.class, StoreClaim::new).loss = CheckpointSession.CLAIM_LOST;
     }
   }

@@ -249,7 +249,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
         claim.finalState = encodeUnsavedState();
       } else if ((reason == StopReason.SHUTDOWN || reason == StopReason.FAILED) && !isSaved()) {
         writer.startWrite();
-      } else if (reason == StopReason.FINISHED && isStopPostponed && !isSaved()) {
+      } else if (reason == StopReason.LOST && isStopPostponed && !isSaved()) {
         claim.loss = CheckpointSession.CLAIM_LOST;
       }
     } catch (RuntimeException e) {

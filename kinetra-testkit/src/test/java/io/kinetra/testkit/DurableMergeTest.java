@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
+import io.kinetra.core.event.ActorEvent;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
@@ -75,7 +76,8 @@ class DurableMergeTest {
     // Had the largest side run the names, its registry would end their activations on node 3.
     startActors(run, 4, 3).partition(new int[] {0, 1}, new int[] {2}, new int[] {3});
     assertSurvivorServesTheStoredState();
-    assertThat(actors.cluster.getEvents().getActorChanges().toString()).doesNotContain("LOST");
+    assertThat(actors.cluster.getEvents().getActorChanges())
+        .noneMatch(change -> change.event() == ActorEvent.LOST);
   }
 
   @SimulationTest(seedCount = 2)

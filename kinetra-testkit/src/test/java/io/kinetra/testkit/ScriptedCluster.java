@@ -37,6 +37,7 @@ final class ScriptedCluster {
   final FailingStore store = new FailingStore();
   final List<DeadLetter> deadLetters = new ArrayList<>();
   final List<String> drainLosses = new ArrayList<>();
+  final List<StopReason> stopReasons = new ArrayList<>();
   private final List<Script> scripts = new ArrayList<>();
   DurableKind<long[], Long, Long> definition =
       DurableKind.of(
@@ -74,6 +75,7 @@ final class ScriptedCluster {
 
     @Override
     public void onStop(DurableContext<long[], Long, Long> context, StopReason reason) {
+      stopReasons.add(reason);
       stopScript.accept(context);
     }
   }

@@ -221,7 +221,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     if (refusal == null) {
       emit(new Output.Tell(target, executor.takeEncoded(), true));
     } else {
-      dropMessage(target, message, refusal, canSend ? "" : "the sender's node has no lease");
+      dropMessage(target, message, refusal, canSend ? "" : "the sender has no lease or is fenced");
     }
   }
 
@@ -413,7 +413,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
         handleLifecycle(input);
       }
       if (isStopRequested) {
-        end(StopReason.FINISHED, null, null, null);
+        end(StoreClaim.getStopReason(extras == null ? null : extras.claim), null, null, null);
       } else if (extras != null && extras.claim != null && extras.claim.dueStop != null) {
         extras.claim.dueStop.run();
       } else if (extras != null

@@ -48,6 +48,7 @@ public final class StoreClaim implements ActorLocal {
   boolean isStartDeferred;
 
   private long creationDeadlineNanos;
+  private boolean isFenced;
 
   /** The first exception of {@link #reportDeferredFailure}. */
   @Nullable Throwable deferredFailure;
@@ -76,6 +77,17 @@ public final class StoreClaim implements ActorLocal {
     stopWaiter = null;
     waiter.accept(() -> dueStop = () -> activation.end(reason, null, null, cause));
     activation.emit(new Output.Stopping(reason, state));
+  }
+
+  /** Stops the activation as lost after the running input, since another one holds the claim. */
+  public void stopAsFenced(ActorContext<?, ?> context) {
+    isFenced = true;
+    context.stop();
+  }
+
+  /** Returns the reason of a stop that an activation with {@code claim} has requested. */
+  static StopReason getStopReason(@Nullable StoreClaim claim) {
+    return claim != null && claim.isFenced ? StopReason.LOST : StopReason.FINISHED;
   }
 
   /** Reports a callback's exception that fails the actor only after a write, if at all. */

@@ -148,7 +148,7 @@ public final class LoggingEventSink implements EventSink {
       ActorEvent event,
       @Nullable StopReason stopReason) {
     Level level =
-        event == ActorEvent.LOST && lossThrottle.tryAdmit(nowNanos) ? Level.WARN : Level.DEBUG;
+        stopReason == StopReason.LOST && lossThrottle.tryAdmit(nowNanos) ? Level.WARN : Level.DEBUG;
     if (ACTORS.isEnabledForLevel(level)) {
       queue.submit(
           () ->

@@ -113,7 +113,7 @@ final class Activations extends DataComponent {
     if (actor.phase == HostedActor.NEW) {
       completeStart(actor, Refusal.ALREADY_EXISTS);
     } else if (!actor.isEnded()) {
-      end(actor, StopReason.LOST, null, null);
+      end(actor, HostedActor.LOST, StopReason.LOST, null, null);
       addUrgentInput(actor, new Input.Stop(StopReason.LOST, winner));
     }
   }
@@ -181,15 +181,24 @@ final class Activations extends DataComponent {
    * @param cause the failure's text, what a stop for a move has lost, or null
    */
   void end(HostedActor actor, StopReason reason, byte @Nullable [] state, @Nullable String cause) {
+    end(actor, HostedActor.ENDED, reason, state, cause);
+  }
+
+  private void end(
+      HostedActor actor,
+      byte finalPhase,
+      StopReason reason,
+      byte @Nullable [] state,
+      @Nullable String cause) {
     if (actor.isEnded()) {
       return;
     }
     registrar.catchUp(actor);
-    actor.phase = reason == StopReason.LOST ? HostedActor.LOST : HostedActor.ENDED;
+    actor.phase = finalPhase;
     actor.hostedKind.actorCount--;
     actor.hostedKind.failureCount += reason == StopReason.FAILED ? 1 : 0;
-    emitEvent(
-        events, actor, reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED, reason);
+    // An actor that only the store has fenced still has its name, and releases it as in any stop.
+    emitEvent(events, actor, actor.hasLostName() ? ActorEvent.LOST : ActorEvent.STOPPED, reason);
     InputSource.cancelAll(
         actor,
         new Outcome.Unknown<>(
@@ -209,7 +218,7 @@ final class Activations extends DataComponent {
     if (hasFailed && start != null && outbound.tryStartReturn(actor, start)) {
       mailbox.pendingStart = null;
       nextState = start.getState();
-    } else if (mailbox.isStarting && reason != StopReason.LOST) {
+    } else if (mailbox.isStarting && !actor.hasLostName()) {
       refuseMessages(
           actor, new Outcome.Refused<>(Refusal.START_FAILED, cause == null ? "" : cause));
     }
