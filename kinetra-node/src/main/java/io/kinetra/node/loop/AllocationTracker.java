@@ -63,11 +63,10 @@ final class AllocationTracker {
 
   /**
    * Returns the one activation that explains {@code growthBytes} of live objects, or null. A busy
-   * actor allocates much too, but little for each input. What it allocates may be garbage, so with
-   * {@code needsProof} it must also hold half of the growth, unless all other code together has
-   * allocated less than that.
+   * actor allocates much too, but little for each input. What it allocates may be garbage, so it
+   * must also hold half of the growth, unless all other code together has allocated less than that.
    */
-  @Nullable Activation<?, ?> findSuspect(long growthBytes, boolean needsProof) {
+  @Nullable Activation<?, ?> findSuspect(long growthBytes) {
     long allBytes =
         youngBytes
             + readAllocatedBytes().entrySet().stream()
@@ -81,9 +80,8 @@ final class AllocationTracker {
             .sorted(Comparator.comparingLong(entry -> -entry.getValue().getBytesPerInput()))
             .filter(
                 entry ->
-                    !needsProof
-                        || allBytes - entry.getValue().byteCount() < growthBytes / 2
-                        || ReachableSize.mayHold(entry.getKey(), growthBytes / 2))
+                    allBytes - entry.getValue().byteCount() < growthBytes / 2
+                        || ReachableSize.isHolding(entry.getKey(), growthBytes / 2))
             .limit(2)
             .toList();
     boolean isClear =

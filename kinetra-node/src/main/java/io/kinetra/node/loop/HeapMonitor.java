@@ -62,7 +62,6 @@ final class HeapMonitor {
   private volatile @Nullable MemoryPoolMXBean pool;
   private long trackedSinceBytes;
   private long liveBytes;
-  private long firstLowBytes;
   private int measuredActorCount;
 
   /** What the shares for a drain and an exit refer to. */
@@ -184,7 +183,6 @@ final class HeapMonitor {
     measuredActorCount = actorCount.getAsInt();
     lowCollectionCount = liveBytes >= LOW_SHARE * maxBytes ? lowCollectionCount + 1 : 0;
     if (lowCollectionCount <= 1) {
-      firstLowBytes = liveBytes;
       // One promotion can pass every limit. The young space then holds the excess, and the node
       // leaves only if refusing does not end the growth.
       capacityBytes =
@@ -201,13 +199,10 @@ final class HeapMonitor {
             + (capacityBytes >> 20)
             + " MiB that the heap has for them";
     long growthBytes = liveBytes - trackedSinceBytes;
-    // If refusing has not ended the growth, the node is about to leave. An actor that leaks into
-    // shared state, and so holds nothing, must not go on to the next one.
-    boolean needsProof = liveBytes - firstLowBytes < maxBytes / 32 && share < DRAIN_SHARE;
     Activation<?, ?> suspect =
         tracker == null || lowCollectionCount == 0 || growthBytes < maxBytes / 32
             ? null
-            : tracker.findSuspect(growthBytes, needsProof);
+            : tracker.findSuspect(growthBytes);
     if (suspect != null) {
       listener.onLeak(
           suspect,

@@ -13,27 +13,34 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Estimates the memory that an activation holds through its actor, locals and callbacks. It only
- * reads fields, so it runs no application code and may run beside the actor. The JDK's collections
- * are closed to reflection, which is why it needs {@code sun.misc.Unsafe}.
+ * Bounds from below the memory that an activation holds through its actor, locals and callbacks. It
+ * only reads fields, so it runs no application code and may run beside the actor. The JDK's
+ * collections are closed to reflection, which is why it needs {@code sun.misc.Unsafe}.
  */
 final class ReachableSize {
   private static final int HEADER_BYTES = 16;
   private static final int REFERENCE_BYTES = 4;
 
-  /** The visited objects take memory in a heap that is nearly full. */
-  private static final long MAX_OBJECT_COUNT =
-      Math.min(2 << 20, Runtime.getRuntime().maxMemory() >> 11);
+  /** Past this the walk goes deep first, and past {@link #MAX_PENDING_COUNT} it omits objects. */
+  private static final int BREADTH_FIRST_COUNT = 1_024;
+
+  private static final long MAX_PENDING_COUNT = Runtime.getRuntime().maxMemory() >> 12;
+
+  /** An object that seems visited may be a false positive, so the walk goes this far past it. */
+  private static final int MAX_REVISIT_COUNT = 3;
+
+  /**
+   * An object to read, or an array's elements from {@code index} on.
+   *
+   * @param revisitCount the consecutive objects up to this one that seemed visited
+   */
+  private record Step(Object object, int index, int revisitCount) {}
 
   private interface FieldReader {
     @Nullable Object readField(Object owner) throws ReflectiveOperationException;
@@ -45,8 +52,11 @@ final class ReachableSize {
   private final Method offsetMethod;
   private final Method readMethod;
   private final Map<Class<?>, ClassLayout> layouts = new HashMap<>();
-  private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
-  private final ArrayDeque<Object> pending = new ArrayDeque<>();
+  private final VisitedFilter visited = new VisitedFilter();
+
+  private final ArrayDeque<Step> pending = new ArrayDeque<>();
+
+  private long reachedBytes;
 
   private ReachableSize() throws ReflectiveOperationException {
     Class<?> unsafeClass = Class.forName("sun.misc.Unsafe");
@@ -57,50 +67,60 @@ final class ReachableSize {
     readMethod = unsafeClass.getMethod("getObject", Object.class, long.class);
   }
 
-  /** Returns false only if {@code activation} is known to hold less than {@code minBytes}. */
-  static boolean mayHold(Activation<?, ?> activation, long minBytes) {
+  /** Returns true only if {@code activation} is known to hold at least {@code minBytes}. */
+  static boolean isHolding(Activation<?, ?> activation, long minBytes) {
     try {
       return new ReachableSize().walkFrom(activation, minBytes);
-    } catch (ReflectiveOperationException | RuntimeException | LinkageError unsupported) {
-      return true;
+    } catch (ReflectiveOperationException
+        | RuntimeException
+        | LinkageError
+        | OutOfMemoryError unproven) {
+      return false;
     }
   }
 
   private boolean walkFrom(Object root, long minBytes) throws ReflectiveOperationException {
-    long byteCount = 0;
-    for (addObject(root); !pending.isEmpty() && byteCount < minBytes; ) {
-      byteCount += visitObject(pending.remove());
+    for (addObject(root, 0); !pending.isEmpty() && reachedBytes < minBytes; ) {
+      Step step = pending.size() > BREADTH_FIRST_COUNT ? pending.removeLast() : pending.remove();
+      if (step.object() instanceof Object[] elements) {
+        if (step.index() < elements.length) {
+          pending.add(new Step(elements, step.index() + 1, 0));
+          addObject(elements[step.index()], 0);
+        }
+      } else {
+        for (FieldReader reference : getLayout(step.object().getClass()).references()) {
+          addObject(reference.readField(step.object()), step.revisitCount());
+        }
+      }
     }
-    return byteCount >= minBytes || visited.size() >= MAX_OBJECT_COUNT;
+    return reachedBytes >= minBytes;
   }
 
-  /** Adds what {@code object} references, and returns its own size. */
-  private long visitObject(Object object) throws ReflectiveOperationException {
+  /** Counts {@code object} at most once, and schedules its references. */
+  private void addObject(@Nullable Object object, int revisitCount)
+      throws ReflectiveOperationException {
+    if (object == null || pending.size() > MAX_PENDING_COUNT || isInfrastructure(object)) {
+      return;
+    }
     Class<?> type = object.getClass();
-    if (object instanceof Object[] elements) {
-      Arrays.stream(elements).forEach(this::addObject);
+    if (visited.tryAdd(object)) {
+      reachedBytes +=
+          type.isArray()
+              ? HEADER_BYTES + Array.getLength(object) * getValueBytes(type.getComponentType())
+              : getLayout(type).byteCount();
+      pending.add(new Step(object, 0, 0));
+    } else if (revisitCount < MAX_REVISIT_COUNT && !type.isArray()) {
+      pending.add(new Step(object, 0, revisitCount + 1));
     }
-    if (type.isArray()) {
-      return HEADER_BYTES + Array.getLength(object) * getValueBytes(type.getComponentType());
-    }
+  }
+
+  private ClassLayout getLayout(Class<?> type) throws ReflectiveOperationException {
     ClassLayout layout = layouts.get(type);
     if (layout == null) {
       layout = createLayout(type);
       layouts.put(type, layout);
     }
-    for (FieldReader reference : layout.references()) {
-      addObject(reference.readField(object));
-    }
-    return layout.byteCount();
-  }
-
-  private void addObject(@Nullable Object object) {
-    if (object != null
-        && visited.size() < MAX_OBJECT_COUNT
-        && !isInfrastructure(object)
-        && visited.add(object)) {
-      pending.add(object);
-    }
+    return layout;
   }
 
   /** Returns whether {@code object} leads to the rest of the node or of the JVM. */

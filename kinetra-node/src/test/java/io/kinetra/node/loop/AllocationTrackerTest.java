@@ -12,6 +12,8 @@ import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.data.hosting.ExecutorDriver;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,59 +45,66 @@ class AllocationTrackerTest {
   }
 
   private Activation<?, ?> runActor(boolean isLeaking) {
+    return runActor(
+        "leaks-" + isLeaking,
+        () -> {
+          garbage = new byte[GROWTH_BYTES];
+          if (isLeaking) {
+            SHARED.add(garbage);
+          }
+        });
+  }
+
+  private Activation<?, ?> runActor(String name, Runnable handler) {
     ActorKind<Boolean, Long> kind =
         ActorKind.<Boolean, Long>of(
                 "allocator",
                 Codecs.BOOLEAN,
                 Codecs.LONG,
-                () ->
-                    (context, isKept, reply) -> {
-                      garbage = new byte[GROWTH_BYTES];
-                      if (isKept) {
-                        SHARED.add(garbage);
-                      }
-                    })
+                () -> (context, message, reply) -> handler.run())
             .withParallelExecution();
     Turn turn = new Turn(Long.MAX_VALUE);
     turn.setActivation(
         new Activation<>(
-            kind,
-            new ActorThreadsTest.Identity(kind.getRef("leaks-" + isLeaking).key(), 1),
-            executor));
+            kind, new ActorThreadsTest.Identity(kind.getRef(name).key(), 1), executor));
     turn.setNodeState(1, Long.MAX_VALUE, false, 0);
     turn.addInput(new Input.Start(StartReason.CREATED, null, null));
-    turn.addInput(new Input.Message(Codecs.toBytes(Codecs.BOOLEAN, isLeaking), false));
+    turn.addInput(new Input.Message(Codecs.toBytes(Codecs.BOOLEAN, true), false));
     tracker.runTurn(executor, turn, 0);
     return turn.getActivation();
   }
 
   @Test
-  void blamesAnActorThatHoldsNothingOnlyIfNoProofIsNeeded() {
-    Activation<?, ?> leaker = runActor(true);
-
-    assertThat(tracker.findSuspect(GROWTH_BYTES, true)).isNull();
-    assertThat(tracker.findSuspect(GROWTH_BYTES, false)).isSameAs(leaker);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "F52: an actor is blamed for its garbage if the heap grows on while the node refuses",
-      withExceptions = AssertionError.class)
   void neverBlamesAnActorForItsGarbage() {
     runActor(false);
     SHARED.add(new byte[GROWTH_BYTES]);
+    assertThat(tracker.findSuspect(GROWTH_BYTES)).isNull();
+  }
 
-    assertThat(tracker.findSuspect(GROWTH_BYTES, false)).isNull();
+  @Test
+  void neverBlamesAnActorThatHoldsManyObjectsButLittleMemory() {
+    LinkedList<Object> list = new LinkedList<>(Collections.nCopies(2_200_000, ""));
+    runActor("holder", () -> garbage = new byte[list.isEmpty() ? 0 : 128 << 20]);
+    garbage = new byte[128 << 20];
+    assertThat(tracker.findSuspect(160 << 20)).isNull();
+  }
+
+  @Test
+  void blamesAnActorThatHoldsTheGrowthInALongChain() {
+    LinkedList<Object> list = new LinkedList<>();
+    Activation<?, ?> leaker =
+        runActor("chain", () -> list.addAll(Collections.nCopies(3_000_000, "")));
+    garbage = new byte[128 << 20];
+    assertThat(tracker.findSuspect(120 << 20)).isSameAs(leaker);
   }
 
   @Test
   @ExpectedToFail(
-      value = "F46: a leak into shared state has no suspect beside an actor that makes garbage",
+      value = "F46: a leak into shared state has no suspect while other code makes garbage",
       withExceptions = AssertionError.class)
   void findsALeakIntoSharedStateBesideAnActorThatMakesGarbage() {
     runActor(false);
     Activation<?, ?> leaker = runActor(true);
-
-    assertThat(tracker.findSuspect(GROWTH_BYTES, false)).isSameAs(leaker);
+    assertThat(tracker.findSuspect(GROWTH_BYTES)).isSameAs(leaker);
   }
 }
