@@ -32,7 +32,7 @@ final class RouteChanges extends DataComponent {
   private static final long MIN_BACKOFF_NANOS = 1_000_000;
   private static final int MAX_BACKOFF_SHIFT = 7;
 
-  /** About 20 s, which outlasts a failover, and a move whose target has failed. */
+  /** The attempts of about 20 s, after which a name's messages wait only until they expire. */
   private static final int MAX_ONE_WAY_ATTEMPT_COUNT = 166;
 
   /** A request with less than this part of its timeout left is refused, lest it end unknown. */
@@ -92,6 +92,7 @@ final class RouteChanges extends DataComponent {
 
   private final Object2ObjectOpenHashMap<ActorKey, RouteChange> routeChanges =
       new Object2ObjectOpenHashMap<>();
+  private final MessageAges ages = new MessageAges();
   private long heldBytes;
   private long bounceCount;
 
@@ -302,6 +303,7 @@ final class RouteChanges extends DataComponent {
     if (!routeChanges.remove(change.key, change)) {
       return; // Its generation has ended.
     }
+    ages.advanceTo(time.getNowNanos(), routes.getNextId());
     int slot = routes.reroute(change.key, findSuggestedSlot(change), change.oldSlot);
     ArrayDeque<Held> queue = change.unsent;
     for (int index = change.bounced.size() - 1; index >= 0; index--) {
@@ -310,7 +312,7 @@ final class RouteChanges extends DataComponent {
     boolean isProbing = change.attempt >= IMMEDIATE_ATTEMPT_COUNT && !cluster.isUnresponsive(slot);
     boolean isAlone = queue.size() == 1;
     while (!queue.isEmpty()) {
-      if (change.attempt < MAX_ONE_WAY_ATTEMPT_COUNT && awaitsView(queue.element(), slot)) {
+      if (!isExpired(queue.element(), change.attempt) && awaitsView(queue.element(), slot)) {
         scheduleRelease(continueChange(change, slot, change.attempt + 1));
         return;
       }
@@ -350,13 +352,18 @@ final class RouteChanges extends DataComponent {
         : cluster.isMarkedDead(slot) && held.isOneWay();
   }
 
+  /** A message that has only waited behind a flush still gets its attempts. */
+  private boolean isExpired(Held held, int attempt) {
+    return attempt >= MAX_ONE_WAY_ATTEMPT_COUNT && ages.isExpired(held.envelope());
+  }
+
   /** Sends or refuses {@code held}; {@code attempt} is that of the name's oldest message. */
   private boolean tryResend(Held held, int slot, int attempt, boolean isAlone) {
     Envelope message = take(held);
     Envelope retry = message.createRetry(routes.allocateId(), routes.getFlags(message.key()));
     if (cluster.isMarkedDead(slot)
         || routes.isLeaving(slot)
-        || (held.isOneWay() && attempt >= MAX_ONE_WAY_ATTEMPT_COUNT)) {
+        || (held.isOneWay() && isExpired(held, attempt))) {
       refuse(message, UNREACHABLE);
       return false;
     }

@@ -74,6 +74,10 @@ final class RouteTable extends DataComponent {
     return nextId;
   }
 
+  long getNextId() {
+    return nextId;
+  }
+
   long allocateId() {
     return nextId++;
   }

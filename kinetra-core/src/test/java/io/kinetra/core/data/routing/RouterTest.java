@@ -92,6 +92,35 @@ class RouterTest {
   }
 
   @Test
+  void dropsOnlyTheOneWayMessagesThatHaveThemselvesWaitedTooLong() {
+    tell(1);
+    bounceAllFor(18_000);
+    tell(2);
+    bounceAllFor(8_000);
+
+    assertThat(router.getDeadLetters().getCounts())
+        .containsExactly(new DeadLetterCount("unknown", Refusal.UNAVAILABLE, 1));
+
+    bounceAllFor(25_000);
+
+    assertThat(router.getDeadLetters().getCounts())
+        .containsExactly(new DeadLetterCount("unknown", Refusal.UNAVAILABLE, 2));
+  }
+
+  /** Lets the primary return every message, as while a name waits for its previous host's lease. */
+  private void bounceAllFor(int millis) {
+    for (int step = 0; step < millis / 5; step++) {
+      for (Object message : fixture.takeMessages(PRIMARY)) {
+        if (message instanceof Envelope envelope) {
+          bounce(PRIMARY, envelope, PRIMARY);
+        } else if (message instanceof Flush flush && flush.expectsAnswer()) {
+          router.handleMessage(PRIMARY, new Flushed(flush.id(), flush.key()));
+        }
+      }
+    }
+  }
+
+  @Test
   void passesOnTheRestOfTheTimeoutWithARedirect() {
     ask();
     Envelope sent = take(PRIMARY, Envelope.class).get(0);
