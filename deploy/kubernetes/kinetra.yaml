@@ -62,6 +62,11 @@ spec:
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {app: kinetra}
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: kinetra}
       containers:
         - name: node
           image: registry.example/game:1
@@ -70,6 +75,9 @@ spec:
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
             - name: KINETRA_MACHINE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            # Empty, and so no zone, unless the cluster copies this label from the node to the pod.
+            - name: KINETRA_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - {name: KINETRA_BIND, value: "[$(POD_IP)]:7400"}
             - {name: KINETRA_SEEDS, value: "kinetra-seeds:7400"}
             - {name: KINETRA_KEY_FILE, value: /etc/kinetra/keys/cluster.key}

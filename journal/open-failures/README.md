@@ -45,7 +45,5 @@ On df2ccbcd, 25 of the 20,000 seeds from 96000000000 failed, and those that end 
 5877 (P2, an observer that is paused for 79% of the time); and 14537 (S10, whose schedule fails 5 of 40 seeds, and 7 on 7f06abd9). Neither are 91000000974 (P5), 95000001457 (S7) and 95000002007 (S10), from 5,548 seeds
 on builds shortly before it.
 
-the limit of about 20 s of attempts counts for a name's oldest message, and applies to its whole queue. No fix was tried.
-
 On 73010e26 the independent check's `processes` held. In `routers`, 41 of 9,693 calls failed `calls-succeed`, and in `overload` the first of three overloads
 missed `overload-answers`, with 56,022 answers. Both fail on 0.2.0 too, because [cold compilers starve the loops](../bug-cold-compilers-starve-check.md).

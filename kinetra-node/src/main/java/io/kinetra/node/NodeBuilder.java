@@ -163,8 +163,15 @@ public final class NodeBuilder {
     return this;
   }
 
-  /** Sets the zone label, which appears in the status and in metrics. */
+  /** Sets the label of the machines that can fail together, such as an availability zone. */
   public NodeBuilder zone(String label) {
+    if (label.length() > MemberProfile.MAX_ZONE_LENGTH) {
+      throw new IllegalArgumentException(
+          "zone has "
+              + label.length()
+              + " characters; the limit is "
+              + MemberProfile.MAX_ZONE_LENGTH);
+    }
     zone = label;
     return this;
   }

@@ -159,7 +159,10 @@ final class NodeRuntime {
             .identity()
             .withStoreId(storeIds.getClusterStoreId())
             .withDeployment(
-                catalog.createProfile(builder.roles).withGatewayUrl(builder.gatewayUrl),
+                catalog
+                    .createProfile(builder.roles)
+                    .withGatewayUrl(builder.gatewayUrl)
+                    .withZone(settings.zone()),
                 builder.clusterName,
                 dataDirectory == null ? 0 : dataDirectory.getLockId(),
                 catalog.createContracts());

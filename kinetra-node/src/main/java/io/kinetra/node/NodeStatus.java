@@ -54,6 +54,7 @@ public record NodeStatus(
     long fenceRemainingMillis,
     List<String> keys,
     List<MemberInfo> members,
+    FailureDomains largestDomains,
     @Nullable DataStatus data,
     Failures failures,
     Map<RejectReason, Long> rejectedDatagrams,

@@ -78,6 +78,7 @@ final class StatusCollector {
                 .map(NodeStatus.MemberInfo::of)
                 .toList()
             : List.of(),
+        FailureDomains.of(state.view()),
         data,
         runtime.failures.getFailures(),
         rejections,

@@ -1,21 +1,47 @@
 package io.kinetra.scenario;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * The number of nodes and of the machines that they share.
  *
  * @param coreCount the cores of each simulated machine, or 0 for one for each thread
+ * @param zoneCount the zones among which the machines are divided in order, or 0 for none
  * @param seeds the nodes in each node's seed list
  */
-public record ClusterSpec(int nodeCount, int machineCount, int coreCount, Selection seeds) {
+public record ClusterSpec(
+    int nodeCount, int machineCount, int coreCount, int zoneCount, Selection seeds) {
   public ClusterSpec(int nodeCount, int machineCount) {
-    this(nodeCount, machineCount, 0, Selection.ALL);
+    this(nodeCount, machineCount, 0, 0, Selection.ALL);
   }
 
   public ClusterSpec withSeeds(Selection newSeeds) {
-    return new ClusterSpec(nodeCount, machineCount, coreCount, newSeeds);
+    return new ClusterSpec(nodeCount, machineCount, coreCount, zoneCount, newSeeds);
+  }
+
+  /** Returns this cluster with {@code count} zones, or one for each machine if there are fewer. */
+  public ClusterSpec withZones(int count) {
+    return new ClusterSpec(
+        nodeCount, machineCount, coreCount, Math.min(count, machineCount), seeds);
+  }
+
+  public int getZone(int machine) {
+    return machine * zoneCount / machineCount;
+  }
+
+  /** Returns the {@code zone} setting of {@code node}. */
+  public String getZoneLabel(int node) {
+    return zoneCount == 0 ? "" : "zone-" + getZone(getMachine(node));
+  }
+
+  public Selection selectZones(List<Integer> zones) {
+    return new Selection.Machines(
+        IntStream.range(0, machineCount)
+            .filter(machine -> zones.contains(getZone(machine)))
+            .boxed()
+            .toList());
   }
 
   public IntStream listSeedNodes() {

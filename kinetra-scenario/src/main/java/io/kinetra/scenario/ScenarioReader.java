@@ -139,13 +139,16 @@ public final class ScenarioReader {
   }
 
   private static ClusterSpec readCluster(YamlValue cluster) {
-    cluster.checkKeys(List.of("nodes", "machines", "cores", "seeds"));
+    cluster.checkKeys(List.of("nodes", "machines", "zones", "cores", "seeds"));
     int nodeCount = cluster.getRequired("nodes").parse(createIntegerParser(1, MAX_NODE_COUNT));
+    int machineCount =
+        cluster.parseOrDefault("machines", createIntegerParser(1, nodeCount), nodeCount);
     ClusterSpec spec =
         new ClusterSpec(
             nodeCount,
-            cluster.parseOrDefault("machines", createIntegerParser(1, nodeCount), nodeCount),
+            machineCount,
             cluster.parseOrDefault("cores", createIntegerParser(0, 1_024), 0),
+            cluster.parseOrDefault("zones", createIntegerParser(0, machineCount), 0),
             Selection.ALL);
     Selection seeds = new SelectionReader(spec).readOptional(cluster, "seeds");
     if (seeds instanceof Selection.Random) {

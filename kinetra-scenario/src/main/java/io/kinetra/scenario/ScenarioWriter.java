@@ -71,6 +71,10 @@ public final class ScenarioWriter {
                         .add("nodes", scenario.cluster().nodeCount())
                         .add("machines", scenario.cluster().machineCount())
                         .addIf(
+                            scenario.cluster().zoneCount() > 0,
+                            "zones",
+                            scenario.cluster().zoneCount())
+                        .addIf(
                             scenario.cluster().coreCount() > 0,
                             "cores",
                             scenario.cluster().coreCount())

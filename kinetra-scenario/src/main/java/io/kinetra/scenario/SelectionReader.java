@@ -31,8 +31,14 @@ final class SelectionReader {
           ? Selection.ALL
           : new Selection.Nodes(readIndexes(value, cluster.nodeCount()));
     }
-    if (value.checkKeys(List.of("random", "machines")).getEntries().size() != 1) {
-      throw value.createError("must have exactly one of the keys random and machines");
+    if (value.checkKeys(List.of("random", "machines", "zones")).getEntries().size() != 1) {
+      throw value.createError("must have exactly one of the keys random, machines and zones");
+    }
+    YamlValue zones = value.find("zones");
+    if (zones != null && cluster.zoneCount() == 0) {
+      throw zones.createError("needs cluster.zones");
+    } else if (zones != null) {
+      return cluster.selectZones(readIndexes(zones, cluster.zoneCount()));
     }
     YamlValue count = value.find("random");
     return count != null

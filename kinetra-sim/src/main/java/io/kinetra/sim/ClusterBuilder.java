@@ -28,6 +28,7 @@ public final class ClusterBuilder {
   private final long seed;
   private final int nodeCount;
   private int machineCount;
+  private int zoneCount;
   private Config config = Config.DEFAULT;
   private NetworkSpec network = NetworkSpec.DEFAULT;
 
@@ -46,6 +47,15 @@ public final class ClusterBuilder {
       throw new IllegalArgumentException("machine count=" + count + " must be >= 1");
     }
     machineCount = count;
+    return this;
+  }
+
+  /** Divides the machines, in order, among {@code count} zones; the default is none. */
+  public ClusterBuilder setZoneCount(int count) {
+    if (count < 0) {
+      throw new IllegalArgumentException("zone count=" + count + " must be >= 0");
+    }
+    zoneCount = count;
     return this;
   }
 
@@ -125,7 +135,7 @@ public final class ClusterBuilder {
         "test",
         seed,
         1,
-        new ClusterSpec(totalCount, machines),
+        new ClusterSpec(totalCount, machines).withZones(zoneCount),
         network,
         config,
         WorkloadSpec.NONE,

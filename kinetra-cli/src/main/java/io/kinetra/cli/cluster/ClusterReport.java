@@ -123,6 +123,7 @@ record ClusterReport(
               .<ObjectNode>deepCopy()
               .retain("address", "cluster_id", "cluster_name", "view_number"));
     }
+    listWarnings().forEach(report.putArray("warnings")::add);
     ArrayNode refused = report.putArray("refused_seeds");
     listRefusedSeeds()
         .forEach(seed -> refused.add(seed.<ObjectNode>deepCopy().retain("address", "blocker")));
@@ -168,6 +169,7 @@ record ClusterReport(
     printTable(out, rows);
     printKinds(out);
     out.println("Active wire version: " + contact.path("wire_version").asInt());
+    listWarnings().forEach(warning -> out.println("Warning: " + LogText.escapeInvisible(warning)));
     if (!blocker.isEmpty()) {
       out.println("Waiting: " + blocker);
     }
@@ -177,6 +179,33 @@ record ClusterReport(
               + seed.path("address").asText()
               + ": "
               + LogText.escapeInvisible(ClusterClient.getBlocker(seed)));
+    }
+  }
+
+  /** Names a machine or a zone whose loss can leave no quorum. */
+  private List<String> listWarnings() {
+    JsonNode largest = contact.path("largest_domains");
+    List<String> warnings = new ArrayList<>();
+    addWarning(
+        "the machine of " + largest.path("machine_address").asText(),
+        largest.path("machine_member_count").asInt(),
+        warnings);
+    addWarning(
+        "zone " + largest.path("zone").asText(),
+        largest.path("zone_member_count").asInt(),
+        warnings);
+    return warnings;
+  }
+
+  private void addWarning(String domain, int memberCount, List<String> warnings) {
+    if (memberCount > 0 && 2 * memberCount >= nodes.size()) {
+      warnings.add(
+          domain
+              + " has "
+              + memberCount
+              + " of "
+              + nodes.size()
+              + " members, so its loss can stop the cluster");
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +39,7 @@ import picocli.CommandLine.Spec;
     name = "restart",
     sortOptions = false,
     description = {
-      "Drain and restart nodes, one after another.",
+      "Drain and restart nodes, one after another and zone by zone.",
       "It starts the nodes of `cluster up` itself, also those that are down. Any other node exits with"
           + " status 75, and its supervisor must start it."
     })
@@ -159,7 +160,7 @@ final class RestartCommand implements Callable<Integer> {
             : nodes.stream().map(ClusterCommand::resolveNode).toList();
     try {
       while (!addresses.isEmpty()) {
-        for (NodeAddress address : sortUnhealthyFirst(client, watch, addresses)) {
+        for (NodeAddress address : sortNodes(client, watch, addresses)) {
           try (RestartLock lock = new RestartLock(client, address)) {
             restartSupervisedNode(client, lock, address);
             watchNode(watch, check, address);
@@ -214,18 +215,23 @@ final class RestartCommand implements Callable<Integer> {
     }
   }
 
-  /** A rollback must not drain a healthy node's actors onto a node that cannot run them. */
-  private static List<NodeAddress> sortUnhealthyFirst(
+  /**
+   * Orders the nodes zone by zone. Unhealthy ones go first, because a rollback must not drain a
+   * healthy node's actors onto a node that cannot run them.
+   */
+  private static List<NodeAddress> sortNodes(
       ClusterClient client, HealthWatch watch, List<NodeAddress> addresses) {
-    List<NodeAddress> unhealthy =
-        client.queryNodes(addresses).stream()
-            .filter(
-                status ->
-                    watch.findProblem(status).isPresent() || RestartLock.hasServiceProblem(status))
-            .map(ClusterClient::getAddress)
-            .toList();
-    return addresses.stream()
-        .sorted(Comparator.comparing(address -> !unhealthy.contains(address)))
+    List<JsonNode> statuses = client.queryNodes(addresses);
+    Predicate<JsonNode> isHealthy =
+        status -> watch.findProblem(status).isEmpty() && !RestartLock.hasServiceProblem(status);
+    return IntStream.range(0, addresses.size())
+        .boxed()
+        .sorted(
+            Comparator.comparing(
+                statuses::get,
+                Comparator.comparing(isHealthy::test)
+                    .thenComparing(status -> status.path("zone").asText())))
+        .map(addresses::get)
         .toList();
   }
 
@@ -291,8 +297,7 @@ final class RestartCommand implements Callable<Integer> {
       watchNode(watch, check, client.seeds().get(index));
     }
     for (NodeAddress address :
-        sortUnhealthyFirst(
-            client, watch, runningIndexes.stream().map(client.seeds()::get).toList())) {
+        sortNodes(client, watch, runningIndexes.stream().map(client.seeds()::get).toList())) {
       int index = client.seeds().indexOf(address);
       try (RestartLock lock = new RestartLock(client, address)) {
         lock.acquire(timeout, !keepsGoing);

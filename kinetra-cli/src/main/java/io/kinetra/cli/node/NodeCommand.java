@@ -110,7 +110,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--zone",
       paramLabel = "LABEL",
-      description = "Zone label for status and metrics.")
+      description = "Label of the machines that can fail together.")
   String zone = "";
 
   @Option(

@@ -1,6 +1,7 @@
 package io.kinetra.core.data;
 
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -30,9 +31,13 @@ public final class ShardTable {
   private static final int SHARD_MASK = SHARD_COUNT - 1;
   private static final int MAX_BACKUP_ATTEMPTS = 64;
 
+  /** Bounds the backups of a small zone's members to about this many times their share. */
+  private static final int MAX_ZONE_ATTEMPTS = 16;
+
   private final View view;
   private final short[] firstCandidates;
   private final short[] primaries;
+  private final boolean hasSeveralZones;
 
   /** For each slot, its shard step, or 0 if it is not eligible. */
   private final byte[] steps;
@@ -44,6 +49,7 @@ public final class ShardTable {
     this.view = view;
     this.firstCandidates = firstCandidates;
     steps = new byte[view.getSlotCount()];
+    hasSeveralZones = view.getProfiles().stream().map(MemberProfile::zone).distinct().count() > 1;
     IntPredicate isHost =
         slot -> !view.isDraining(slot) && !view.getProfile(slot).kinds().isEmpty();
     assignSteps(isHost, view::getShardStep);
@@ -92,13 +98,32 @@ public final class ShardTable {
     return primaries[shard];
   }
 
-  /** Returns the next candidate, on another machine if one is found, or -1 if there is none. */
+  /** Returns the next candidate in another zone, or else on another machine, or else any, or -1. */
   public int findBackup(int shard) {
     return findBackup(shard, 0);
   }
 
-  /** Like {@link #findBackup(int)}, but skips {@code rank} candidates on other machines. */
+  /** Like {@link #findBackup(int)}, but skips {@code rank} equally distant candidates. */
   public int findBackup(int shard, int rank) {
+    int slot = hasSeveralZones ? findInOtherZone(shard, rank) : -1;
+    return slot >= 0 ? slot : findOnOtherMachine(shard, rank);
+  }
+
+  private int findInOtherZone(int shard, int rank) {
+    int step = getRequiredStep(shard);
+    int skippedCount = 0;
+    for (int attempt = 1; attempt <= MAX_ZONE_ATTEMPTS; attempt++) {
+      int slot = getCandidate(shard, attempt);
+      if (steps[slot] >= step
+          && view.isOtherZone(slot, primaries[shard])
+          && skippedCount++ == rank) {
+        return slot;
+      }
+    }
+    return -1;
+  }
+
+  private int findOnOtherMachine(int shard, int rank) {
     int primary = primaries[shard];
     int step = getRequiredStep(shard);
     int skippedCount = 0;

@@ -15,6 +15,7 @@ import java.util.TreeSet;
  * @param roles the sorted roles
  * @param gatewayUrl the template of the URL at which clients reach the member, or an empty string
  * @param contractDigest the result of {@link Contract#computeDigest}
+ * @param zone the label of the machines that fail together, or an empty string
  */
 public record MemberProfile(
     int minWireVersion,
@@ -24,7 +25,8 @@ public record MemberProfile(
     List<String> roles,
     String gatewayUrl,
     long contractDigest,
-    boolean hasStore) {
+    boolean hasStore,
+    String zone) {
   /** The role of a node that runs actors. A node without it advertises no kinds. */
   public static final String HOST_ROLE = "host";
 
@@ -32,6 +34,9 @@ public record MemberProfile(
 
   /** Enough for 700 kinds with names of 20 bytes. */
   public static final int MAX_ENCODED_LENGTH = 16 << 10;
+
+  /** The limit on the characters of {@link #zone}. */
+  public static final int MAX_ZONE_LENGTH = 255;
 
   /** The profile of a process without an application. */
   public static final MemberProfile EMPTY = of(List.of(), "", List.of(), /* hasStore= */ false);
@@ -59,7 +64,8 @@ public record MemberProfile(
             roles,
             "",
             0,
-            hasStore);
+            hasStore,
+            "");
     int length = profile.getEncodedLength();
     if (length > MAX_ENCODED_LENGTH) {
       throw new IllegalArgumentException(
@@ -73,7 +79,15 @@ public record MemberProfile(
 
   public MemberProfile withProtocol(long digest, int maxVersion) {
     return new MemberProfile(
-        minWireVersion, maxVersion, applicationVersion, kinds, roles, gatewayUrl, digest, hasStore);
+        minWireVersion,
+        maxVersion,
+        applicationVersion,
+        kinds,
+        roles,
+        gatewayUrl,
+        digest,
+        hasStore,
+        zone);
   }
 
   public MemberProfile withGatewayUrl(String url) {
@@ -85,7 +99,26 @@ public record MemberProfile(
         roles,
         url,
         contractDigest,
-        hasStore);
+        hasStore,
+        zone);
+  }
+
+  public MemberProfile withZone(String newZone) {
+    return new MemberProfile(
+        minWireVersion,
+        maxWireVersion,
+        applicationVersion,
+        kinds,
+        roles,
+        gatewayUrl,
+        contractDigest,
+        hasStore,
+        newZone);
+  }
+
+  /** Returns what a view of {@code wireVersion} can hold, so that all members hash equal bytes. */
+  public MemberProfile toWireVersion(int wireVersion) {
+    return wireVersion >= WireVersions.V6 ? this : withZone("");
   }
 
   /** Reads a profile, and ignores the fields that a later build has appended to it. */
@@ -100,7 +133,8 @@ public record MemberProfile(
         reader.readList(WireReader::readString),
         reader.readString(),
         reader.getRemaining() == 0 ? 0 : reader.readLong(),
-        reader.getRemaining() > 0 && reader.readBoolean());
+        reader.getRemaining() > 0 && reader.readBoolean(),
+        reader.getRemaining() == 0 ? "" : reader.readString());
   }
 
   public WireWriter write(WireWriter writer) {
@@ -131,9 +165,12 @@ public record MemberProfile(
     writer.writeList(kinds, (kind, output) -> output.writeString(kind));
     writer.writeList(roles, (role, output) -> output.writeString(role));
     writer.writeString(gatewayUrl);
-    if (contractDigest != 0 || hasStore) {
+    if (contractDigest != 0 || hasStore || !zone.isEmpty()) {
       writer.writeLong(contractDigest);
     }
-    return (hasStore ? writer.writeBoolean(true) : writer).toByteArray();
+    if (hasStore || !zone.isEmpty()) {
+      writer.writeBoolean(hasStore);
+    }
+    return (zone.isEmpty() ? writer : writer.writeString(zone)).toByteArray();
   }
 }

@@ -3,6 +3,7 @@ package io.kinetra.core.model;
 import io.kinetra.core.codec.WireWriter;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,17 +53,30 @@ final class ProfileColumn {
   ProfileColumn admit(
       int slotCount, List<ViewDelta.Admission> admissions, List<MemberProfile> candidates) {
     if (admissions.stream()
-        .allMatch(admission -> admission.profileIndex() == getIndex(admission.slot()))) {
+        .allMatch(
+            admission -> candidates.get(admission.profileIndex()).equals(get(admission.slot())))) {
       return this;
     }
-    @Nullable MemberProfile[] profiles = new MemberProfile[slotCount];
-    for (int slot = 0; slot < slotCount; slot++) {
-      profiles[slot] = get(slot);
-    }
+    @Nullable MemberProfile[] profiles = toArray(slotCount);
     for (ViewDelta.Admission admission : admissions) {
       profiles[admission.slot()] = candidates.get(admission.profileIndex());
     }
     return new ProfileColumn(profiles);
+  }
+
+  ProfileColumn changeZones(int slotCount, List<ZoneChange> changes) {
+    if (changes.isEmpty()) {
+      return this;
+    }
+    @Nullable MemberProfile[] profiles = toArray(slotCount);
+    changes.forEach(change -> profiles[change.slot()] = get(change.slot()).withZone(change.zone()));
+    return new ProfileColumn(profiles);
+  }
+
+  private @Nullable MemberProfile[] toArray(int slotCount) {
+    @Nullable MemberProfile[] profiles = new MemberProfile[slotCount];
+    Arrays.setAll(profiles, this::get);
+    return profiles;
   }
 
   /** Returns the number of distinct profiles in the slots before {@code endSlot}. */

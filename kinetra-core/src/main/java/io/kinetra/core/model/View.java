@@ -223,6 +223,18 @@ public final class View {
     return getMachineId(slot) == getMachineId(otherSlot);
   }
 
+  /** Returns the zone of the last member in {@code slot}, or an empty string. */
+  public String getZone(int slot) {
+    return getProfile(slot).zone();
+  }
+
+  /** Returns whether both members have a zone, and these differ. */
+  public boolean isOtherZone(int slot, int otherSlot) {
+    String zone = getZone(slot);
+    String otherZone = getZone(otherSlot);
+    return !zone.isEmpty() && !otherZone.isEmpty() && !zone.equals(otherZone);
+  }
+
   /** Returns the id in the data directory of the last member in {@code slot}. */
   public long getMemberId(int slot) {
     return slots.memberIds[slot];

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * @param storeId the successor's {@link View#getStoreId}, or 0 for its parent's
  * @param discardViewNumber the successor's {@link View#getDiscardViewNumber}. Every delta repeats
  *     it, so a data directory has it in its last step
+ * @param zoneChanges empty before wire version 6
  */
 public record ViewDelta(
     int number,
@@ -38,7 +39,8 @@ public record ViewDelta(
     IntList startingSlots,
     IntList promotedSlots,
     long storeId,
-    int discardViewNumber) {
+    int discardViewNumber,
+    List<ZoneChange> zoneChanges) {
   /** Set in the encoded wire version if {@code storeId} follows it. */
   private static final int STORE_ID_FLAG = 0x80;
 
@@ -47,6 +49,34 @@ public record ViewDelta(
    * without them, and a view's id depends on the encoding.
    */
   private static final int SLOW_START_FLAG = 2 * View.MAX_SLOT_COUNT;
+
+  /** Creates a delta that changes no zone. */
+  public ViewDelta(
+      int number,
+      IntList evictedSlots,
+      IntList leftSlots,
+      IntList drainingSlots,
+      List<Admission> admissions,
+      List<MemberProfile> newProfiles,
+      int wireVersion,
+      IntList startingSlots,
+      IntList promotedSlots,
+      long storeId,
+      int discardViewNumber) {
+    this(
+        number,
+        evictedSlots,
+        leftSlots,
+        drainingSlots,
+        admissions,
+        newProfiles,
+        wireVersion,
+        startingSlots,
+        promotedSlots,
+        storeId,
+        discardViewNumber,
+        List.of());
+  }
 
   /**
    * A process that becomes a member; {@code joinId} identifies its request.
@@ -101,7 +131,10 @@ public record ViewDelta(
         flaggedCount < SLOW_START_FLAG ? new IntArrayList() : SlotLists.read(reader),
         flaggedCount < SLOW_START_FLAG ? new IntArrayList() : SlotLists.read(reader),
         storeId,
-        flaggedVersion % STORE_ID_FLAG < WireVersions.V6 ? 0 : ViewRef.readNumber(reader));
+        flaggedVersion % STORE_ID_FLAG < WireVersions.V6 ? 0 : ViewRef.readNumber(reader),
+        flaggedVersion % STORE_ID_FLAG < WireVersions.V6
+            ? List.of()
+            : reader.readList(ZoneChange::read));
   }
 
   public WireWriter write(WireWriter writer) {
@@ -120,7 +153,7 @@ public record ViewDelta(
       SlotLists.write(promotedSlots, writer);
     }
     if (wireVersion >= WireVersions.V6) {
-      writer.writeVarLong(discardViewNumber);
+      writer.writeVarLong(discardViewNumber).writeList(zoneChanges, ZoneChange::write);
     }
     return writer;
   }
@@ -135,7 +168,8 @@ public record ViewDelta(
         + leftSlots.size()
         + drainingSlots.size()
         + admissions.size()
-        + promotedSlots.size();
+        + promotedSlots.size()
+        + zoneChanges.size();
   }
 
   /** Returns this delta with another number. */
@@ -151,7 +185,8 @@ public record ViewDelta(
         startingSlots,
         promotedSlots,
         storeId,
-        discardViewNumber == number ? newNumber : discardViewNumber);
+        discardViewNumber == number ? newNumber : discardViewNumber,
+        zoneChanges);
   }
 
   /**
@@ -209,12 +244,16 @@ public record ViewDelta(
       require(slots.getGeneration(admission.slot()) == 0, "admitted slot", admission.slot());
       slots.admit(admission, number);
     }
+    zoneChanges.forEach(change -> require(change.isNeededIn(parent), "zone change", change));
     applySlowStart(parent, slots);
     View view =
         new View(
             deriveRef(parent.getRef()),
             slots,
-            parent.profiles.admit(slotCount, admissions, profiles),
+            parent
+                .profiles
+                .changeZones(parent.getSlotCount(), zoneChanges)
+                .admit(slotCount, admissions, profiles),
             wireVersion,
             storeId == 0 ? parent.getStoreId() : storeId,
             discardViewNumber);

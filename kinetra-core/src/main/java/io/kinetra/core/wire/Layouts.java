@@ -10,6 +10,7 @@ import io.kinetra.core.model.SlotLists;
 import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewRef;
+import io.kinetra.core.model.ZoneChange;
 import io.kinetra.core.wire.Encoded.Form;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.reflect.Constructor;
@@ -73,6 +74,7 @@ public final class Layouts {
         reader -> new ViewCompletion(ViewRef.readNumber(reader), SlotLists.read(reader)),
         Layouts::write);
     addLayout(ViewDelta.class, ViewDelta::read, ViewDelta::write);
+    addLayout(ZoneChange.class, ZoneChange::read, ZoneChange::write);
     addLayout(ViewRef.class, ViewRef::read, ViewRef::write);
     addLayout(
         LeaseMessages.Relayable.class, LeaseMessages::readRelayable, ControlMessage::writeWithType);

@@ -6,6 +6,7 @@ import io.kinetra.core.data.hosting.KindStatus;
 import io.kinetra.core.data.link.LinkCounters;
 import io.kinetra.core.data.routing.DeadLetterCount;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.node.FailureDomains;
 import io.kinetra.node.NodeStatus;
 import java.util.Locale;
 
@@ -47,6 +48,7 @@ final class NodeMetrics {
           "status",
           formatLabel(opinion));
     }
+    collectDomains(status.largestDomains(), samples);
     status
         .rejectedDatagrams()
         .forEach(
@@ -65,6 +67,13 @@ final class NodeMetrics {
       data.executors().kinds().forEach(kind -> collectKind(kind, samples));
       data.executors().effects().forEach(effect -> collectEffect(effect, samples));
     }
+  }
+
+  private static void collectDomains(FailureDomains largest, MetricSamples samples) {
+    String name = "kinetra_largest_domain_members";
+    String help = "The members of the machine, or of the zone, that has the most.";
+    samples.addGauge(name, help, largest.machineMemberCount(), "level", "machine");
+    samples.addGauge(name, help, largest.zoneMemberCount(), "level", "zone");
   }
 
   private static void collectLabels(NodeStatus status, MetricSamples samples) {

@@ -127,6 +127,7 @@ public final class NodeMain {
         .bind(seeds.get(plan.node()))
         .seeds(scenario.cluster().listSeedNodes().mapToObj(seeds::get).toList())
         .machine("machine-" + scenario.cluster().getMachine(plan.node()))
+        .zone(scenario.cluster().getZoneLabel(plan.node()))
         .keyFile(plan.files().keyFile())
         .config(scenario.config())
         .dataDirectory(plan.files().getDataDirectory(plan.node()))

@@ -176,6 +176,10 @@ public final class SimulatedNode {
     fabric.getSoftware().afterApplicationCode(this);
   }
 
+  String getZone() {
+    return fabric.getScenario().cluster().getZoneLabel(getIndex());
+  }
+
   Machine getMachine() {
     return machine;
   }

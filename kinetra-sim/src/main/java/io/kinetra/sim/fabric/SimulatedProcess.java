@@ -118,7 +118,7 @@ public final class SimulatedProcess {
         software.getStoreScope().callTask(() -> ApplicationCatalog.of(applications));
     NodeIdentity identity =
         bareIdentity.withDeployment(
-            catalog.createProfile(software.getRoles(node.getIndex())),
+            catalog.createProfile(software.getRoles(node.getIndex())).withZone(node.getZone()),
             "",
             lockId,
             software.getStoreScope().callTask(catalog::createContracts));

@@ -162,13 +162,19 @@ final class FaultFactory {
                 FaultKind.CRASH, select(side.subList(0, 1)), draws.drawMillis(17_000, 25_000))));
   }
 
-  /** Returns one node, a few, a machine's, just under or exactly half, a majority or all. */
+  /**
+   * Returns one node, a few, a machine's or a zone's, just under or exactly half, a majority or
+   * all.
+   */
   List<Integer> drawNodes() {
     int nodeCount = cluster.nodeCount();
     if (draws.drawChance(12)) {
-      Selection machine =
-          new Selection.Machines(List.of(draws.drawInteger(0, cluster.machineCount() - 1)));
-      return cluster.getFixedNodes(machine).stream().boxed().toList();
+      int machine = draws.drawInteger(0, cluster.machineCount() - 1);
+      Selection selection =
+          cluster.zoneCount() > 0 && machine % 2 == 0
+              ? cluster.selectZones(List.of(cluster.getZone(machine)))
+              : new Selection.Machines(List.of(machine));
+      return cluster.getFixedNodes(selection).stream().boxed().toList();
     }
     int count =
         switch (draws.drawInteger(0, 15)) {

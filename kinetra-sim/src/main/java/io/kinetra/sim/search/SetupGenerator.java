@@ -6,6 +6,7 @@ import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.link.LinkConfig;
+import io.kinetra.core.random.SeededRandom;
 import io.kinetra.scenario.ClusterSpec;
 import io.kinetra.scenario.Expectation;
 import io.kinetra.scenario.MatchSpec;
@@ -30,6 +31,8 @@ final class SetupGenerator {
           new Limit("registry.transfer_rate", 64, 4_096, "KiB"),
           new Limit("registry.reclaim_window", 1, 30, "s"));
 
+  private static final List<Integer> ZONE_COUNTS = List.of(0, 0, 0, 2, 3, 3);
+
   private SetupGenerator() {}
 
   static Scenario generateSetup(SearchSpace space, long seed, Draws draws) {
@@ -40,7 +43,8 @@ final class SetupGenerator {
     if (range != null) {
       scenario =
           scenario.withCluster(
-              generateCluster(draws.drawLogUniform(range.min(), range.max()), draws));
+              generateCluster(draws.drawLogUniform(range.min(), range.max()), draws)
+                  .withZones(selectZoneCount(seed)));
     }
     if (scenario.network().equals(NetworkSpec.DEFAULT) && draws.drawChance(50)) {
       scenario = scenario.withNetwork(generateNetwork(draws));
@@ -80,6 +84,11 @@ final class SetupGenerator {
       }
     }
     return config;
+  }
+
+  /** Takes no draw, so that a seed chooses everything else as it did before there were zones. */
+  private static int selectZoneCount(long seed) {
+    return ZONE_COUNTS.get(Math.floorMod(SeededRandom.mix(seed), ZONE_COUNTS.size()));
   }
 
   private static ClusterSpec generateCluster(int nodeCount, Draws draws) {

@@ -73,7 +73,8 @@ final class Simplifications {
             kept ->
                 scenario
                     .withCluster(
-                        new ClusterSpec(kept.size(), Math.min(kept.size(), cluster.machineCount())))
+                        new ClusterSpec(kept.size(), Math.min(kept.size(), cluster.machineCount()))
+                            .withZones(cluster.zoneCount()))
                     .withFaults(
                         scenario.faults().stream()
                             .map(fault -> FaultSimplifications.renumberNodes(fault, cluster, kept))
@@ -115,7 +116,9 @@ final class Simplifications {
             WorkloadSpec.NONE.toBuilder().setRelay(load.relay()),
             WorkloadSpec.NONE.toBuilder().setAlarm(load.alarm()));
     return Stream.concat(
-            Stream.of(scenario.withNetwork(NetworkSpec.DEFAULT)),
+            Stream.of(
+                scenario.withNetwork(NetworkSpec.DEFAULT),
+                scenario.withCluster(scenario.cluster().withZones(0))),
             workloads.map(workload -> scenario.withWorkload(workload.build())))
         .toList();
   }

@@ -9,9 +9,12 @@ import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewDelta.Admission;
+import io.kinetra.core.model.ZoneChange;
 import io.kinetra.core.wire.JoinMessages.JoinRequest;
 import io.kinetra.core.wire.Report.Intent;
 import io.kinetra.core.wire.ViewRequest;
+import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -54,6 +57,7 @@ final class ChangeQueue {
   private final IntSortedSet drainingSlots = new IntRBTreeSet();
   private final IntSortedSet leavingSlots = new IntRBTreeSet();
   private final IntSortedSet promotedSlots = new IntRBTreeSet();
+  private final Int2ObjectSortedMap<ZoneChange> zoneChanges = new Int2ObjectRBTreeMap<>();
   private long promotionDueNanos = Durations.NEVER;
   private View view;
   private long firstChangeNanos = Durations.NEVER;
@@ -101,6 +105,7 @@ final class ChangeQueue {
     drainingSlots.clear();
     leavingSlots.clear();
     promotedSlots.clear();
+    zoneChanges.clear();
     promotionDueNanos = Durations.NEVER;
     joins
         .values()
@@ -172,6 +177,13 @@ final class ChangeQueue {
       noteChange(nowNanos, true);
       storeId = request.storeId();
       nextFloorNanos = nowNanos; // The view that ends the wait must have the floor too.
+    }
+    ZoneChange zoneChange = request.zoneChange();
+    if (zoneChange != null
+        && view.getWireVersion() >= WireVersions.V6
+        && zoneChange.isNeededIn(view)
+        && zoneChanges.size() * zoneChange.zone().length() < MAX_ADMISSION_BYTE_COUNT) {
+      noteChange(nowNanos, zoneChanges.put(zoneChange.slot(), zoneChange) == null);
     }
     if (request.floorViewNumber() >= view.getNumber()
         && request.floorViewNumber() < View.MAX_NUMBER
@@ -245,7 +257,8 @@ final class ChangeQueue {
         new IntArrayList(startingSlots),
         new IntArrayList(promotedSlots),
         storeId,
-        isDiscardRequested ? floorNumber + 1 : view.getDiscardViewNumber());
+        isDiscardRequested ? floorNumber + 1 : view.getDiscardViewNumber(),
+        List.copyOf(zoneChanges.values()));
   }
 
   private int getNextWireVersion() {
@@ -370,13 +383,14 @@ final class ChangeQueue {
         freeSlot++;
       }
       if (slot < View.MAX_SLOT_COUNT) {
-        if (!profiles.contains(request.profile())) {
-          profiles.add(request.profile());
+        MemberProfile profile = request.profile().toWireVersion(getNextWireVersion());
+        if (!profiles.contains(profile)) {
+          profiles.add(profile);
         }
         if (Objects.requireNonNull(joins.get(request.address())).isSlowStart()) {
           startingSlots.add(slot);
         }
-        int profileIndex = profiles.indexOf(request.profile());
+        int profileIndex = profiles.indexOf(profile);
         admissions.add(
             isReturning(request)
                 ? new Admission(slot, NodeAddress.NONE, 0, 0, request.joinId(), profileIndex)

@@ -36,7 +36,7 @@ public final class ControlLoop implements Loop {
   private final ClusterMemory memory;
   private final Lifecycle lifecycle;
   private final Bootstrap bootstrap;
-  private final ViewRequester requester = new ViewRequester();
+  private final ViewRequester requester;
   private final InboundRouter router;
   private final Readiness readiness;
   private final PauseMeter pauses;
@@ -75,6 +75,7 @@ public final class ControlLoop implements Loop {
     context
         .messenger()
         .setWireVersion(Math.min(memory.getStore().getWireVersion(), profile.maxWireVersion()));
+    requester = new ViewRequester(context.identity());
     readiness = new Readiness(nowNanos, context, config);
     pauses = new PauseMeter(nowNanos);
     lifecycle = new Lifecycle(nowNanos, context, memory, readiness, output);

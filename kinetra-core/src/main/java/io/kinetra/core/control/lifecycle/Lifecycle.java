@@ -117,11 +117,12 @@ final class Lifecycle implements RecoveryHost {
       Map<NodeAddress, StateReport> reports,
       boolean needsFence,
       boolean isCommanded) {
+    int wireVersion = needsFence ? memory.getStore().getWireVersion() : findCommonVersion(reports);
     List<Admission> admissions = new ArrayList<>();
     List<MemberProfile> profiles = new ArrayList<>();
     for (MemberRecord founder : founders) {
       StateReport report = Objects.requireNonNull(reports.get(founder.address()));
-      profiles.add(report.profile());
+      profiles.add(report.profile().toWireVersion(wireVersion));
       admissions.add(
           new Admission(
               admissions.size(),
@@ -140,7 +141,7 @@ final class Lifecycle implements RecoveryHost {
                 none,
                 admissions,
                 profiles,
-                needsFence ? memory.getStore().getWireVersion() : findCommonVersion(reports),
+                wireVersion,
                 none,
                 none,
                 isCommanded ? StoreIds.FLOOR_REQUIRED : StoreIds.FLOOR_EXPECTED,

@@ -1,18 +1,25 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
+import io.kinetra.core.model.ZoneChange;
 import io.kinetra.core.wire.ViewRequest;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the leader for a higher view number or wire version, until a view has it. */
+/**
+ * Asks the leader for a higher view number or wire version, or for this member's zone, until a view
+ * has it.
+ */
 final class ViewRequester {
   private static final long INTERVAL_NANOS = 200 * Durations.MILLISECOND;
 
   /** A refused command must not take effect much later, as when the last old member leaves. */
   private static final long COMMAND_TIMEOUT_NANOS = 10 * Durations.SECOND;
 
+  private final NodeIdentity identity;
+  private int checkedViewNumber;
   private int floorViewNumber;
   private int wireVersion;
   private long wireVersionEndNanos;
@@ -21,6 +28,10 @@ final class ViewRequester {
   private int storeIdGeneration;
   private long storeId;
   private long deadlineNanos = Durations.NEVER;
+
+  ViewRequester(NodeIdentity identity) {
+    this.identity = identity;
+  }
 
   void raiseFloor(long nowNanos, int viewNumber) {
     if (viewNumber > floorViewNumber) {
@@ -53,6 +64,10 @@ final class ViewRequester {
   }
 
   void poll(long nowNanos, @Nullable MemberSession session) {
+    if (session != null && session.getView().getNumber() != checkedViewNumber) {
+      checkedViewNumber = session.getView().getNumber();
+      deadlineNanos = findZoneChange(session.getView()) == null ? deadlineNanos : nowNanos;
+    }
     if (nowNanos < deadlineNanos) {
       return;
     }
@@ -64,7 +79,9 @@ final class ViewRequester {
       boolean proposesId =
           session.getGeneration() == storeIdGeneration
               && StoreIds.canReplace(view.getStoreId(), storeId);
+      ZoneChange zoneChange = findZoneChange(view);
       if (!proposesId
+          && zoneChange == null
           && view.getNumber() > floorViewNumber
           && view.getWireVersion() >= wireVersion
           && view.getDiscardViewNumber() >= minDiscardViewNumber) {
@@ -73,9 +90,20 @@ final class ViewRequester {
         session.sendViewRequest(
             nowNanos,
             new ViewRequest(
-                floorViewNumber, wireVersion, proposesId ? storeId : 0, minDiscardViewNumber));
+                floorViewNumber,
+                wireVersion,
+                proposesId ? storeId : 0,
+                minDiscardViewNumber,
+                zoneChange));
       }
     }
+  }
+
+  private @Nullable ZoneChange findZoneChange(View view) {
+    int slot = view.findSlot(identity.address());
+    String zone = identity.profile().toWireVersion(view.getWireVersion()).zone();
+    ZoneChange change = new ZoneChange(slot, view.getGeneration(slot), zone);
+    return change.isNeededIn(view) ? change : null;
   }
 
   long getNextDeadlineNanos() {
