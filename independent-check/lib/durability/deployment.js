@@ -70,8 +70,8 @@ export class Deployment {
     this.#writers.gateways = nodes.map((node) => this.getGateway(node));
     await this.waitForPath(nodes, "/health/live");
     if (command === "recover") {
-      const dead = NODES.filter((node) => disks[node] !== "current");
-      const options = dead.map((node) => `--dead=${this.getAddress(node)}`);
+      // Every earlier process was killed, and any address may have had another disk.
+      const options = NODES.map((node) => `--dead=${this.getAddress(node)}`);
       await this.runClusterCommand(command, ...options);
     } else if (command === "init") {
       await this.runClusterCommand(command);
