@@ -223,7 +223,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
   public List<Drain.Candidate> listCandidates() {
     List<Drain.Candidate> candidates = new ArrayList<>();
     Groups groups = new Groups(registrar::find, time.getNowNanos());
-    List<? extends PlacedActor> actors = registrar.listAll();
+    Iterable<? extends PlacedActor> actors = registrar.listAll();
     actors.forEach(colocation::tryFollowLocalAnchor); // No round may have seen an anchor yet.
     for (PlacedActor member : actors) {
       List<PlacedActor> group = groups.takeGroup(member);

@@ -68,9 +68,12 @@ public final class Registrar<T extends Registration> extends DataComponent {
     return registrations.getCount();
   }
 
-  /** Returns a copy of all records, so that the caller may add and release while it iterates. */
-  public List<T> listAll() {
-    return registrations.listSome(0, getCount());
+  /**
+   * Returns all records, as a {@link RegistrationScan} does. An iterator copies one segment at a
+   * time, so the caller may continue it in later turns, and add and release records meanwhile.
+   */
+  public Iterable<T> listAll() {
+    return () -> createScan().startIterator();
   }
 
   /** Returns a pass over all records that has yet to be started. */

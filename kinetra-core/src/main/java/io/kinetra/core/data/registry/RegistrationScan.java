@@ -1,7 +1,10 @@
 package io.kinetra.core.data.registry;
 
 import io.kinetra.core.data.IncrementalTask;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.function.Consumer;
 
 /**
@@ -44,6 +47,29 @@ public final class RegistrationScan<T extends Registration> {
     List<T> records = takeNext();
     records.forEach(visitor);
     return records.size();
+  }
+
+  Iterator<T> startIterator() {
+    restart();
+    return new Iterator<>() {
+      private Iterator<T> segment = Collections.emptyIterator();
+
+      @Override
+      public boolean hasNext() {
+        while (!segment.hasNext() && !isComplete()) {
+          segment = takeNext().iterator();
+        }
+        return segment.hasNext();
+      }
+
+      @Override
+      public T next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException("the scan has ended at offset=" + offset);
+        }
+        return segment.next();
+      }
+    };
   }
 
   long getOffset() {

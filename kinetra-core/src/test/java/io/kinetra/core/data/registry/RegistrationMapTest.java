@@ -75,6 +75,7 @@ class RegistrationMapTest {
     assertThat(records.subList(0, 20_000)).allMatch(visitCounts::containsKey);
     assertThat(visitCounts.values()).containsOnly(1);
     assertThat(records).allMatch(record -> record.equals(map.get(record.key)));
+    assertThat(new RegistrationScan<>(map).startIterator()).toIterable().hasSize(records.size());
     assertThat(map.listSome(-7, 10_000)).hasSize(10_000).doesNotHaveDuplicates();
   }
 
