@@ -24,6 +24,7 @@ import io.kinetra.core.data.hosting.ExecutorStatus;
 import io.kinetra.core.data.link.LinkCounters;
 import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.data.link.LinkListener;
+import io.kinetra.core.data.migration.DrainListener;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.TransferQueue;
 import io.kinetra.core.data.routing.Router;
@@ -152,6 +153,12 @@ public final class DataLoop implements Loop {
   /** Sets whether so little of the heap is free that no further actor may start. */
   public void setHeapLow(boolean isHeapLow) {
     actors.setHeapLow(isHeapLow);
+  }
+
+  /** Starts a drain, or makes a commanded one forced; the driver polls afterwards. */
+  public void startDrain(long nowNanos, boolean isForced, DrainListener listener) {
+    advanceTime(nowNanos);
+    actors.drain.start(isForced, listener);
   }
 
   /** Runs {@code task} on behalf of the node; the driver polls afterwards. */

@@ -77,7 +77,7 @@ class SlowClientTest {
     slow.send("{'op':'tell','actor':'room/a','method':'name'}");
     fillSocketBuffers(gateway, slow);
 
-    var drain = node.drain();
+    var drain = node.forceDrain();
     Thread.sleep(3_000);
     slow.send("{'op':'tell','actor':'room/a','method':'name'}");
 
@@ -93,7 +93,7 @@ class SlowClientTest {
     assertThat(slow.takeMessage("closing").path("updates_follow").asBoolean()).isTrue();
     assertThat(slow.takeMessage("update").path("value").asText().length()).isEqualTo(3_000_000);
     assertThat(slow.takeMessage("close").path("code").asInt()).isEqualTo(4503);
-    node.drain().join();
+    node.forceDrain().join();
   }
 
   @ParameterizedTest
@@ -102,7 +102,7 @@ class SlowClientTest {
     TestWebSocket slow = drainDuringLastUpdate(options);
 
     assertThat(slow.takeMessage("update").path("code").asInt()).isEqualTo(4503);
-    node.drain().join();
+    node.forceDrain().join();
   }
 
   /** Returns a client with the hello fields {@code options} that has not read a last update. */
@@ -118,7 +118,7 @@ class SlowClientTest {
     observer.send("{'op':'tell','actor':'room/a','method':'say','body':'finishLarge'}");
     observer.takeMessage("detached");
 
-    var unused = node.drain();
+    var unused = node.forceDrain();
     observer.takeMessage("close");
     return slow;
   }
@@ -204,7 +204,7 @@ class SlowClientTest {
                   .getBytes(StandardCharsets.UTF_8));
       assertThat(socket.getInputStream().read()).isEqualTo('H');
 
-      var unused = node.drain();
+      var unused = node.forceDrain();
       Thread.sleep(2_000);
 
       assertThat(socket.getInputStream().readAllBytes().length)

@@ -122,9 +122,9 @@ final class NodeSlot {
     }
   }
 
-  void leave() {
+  void leave(boolean isForced) {
     isLeaving = current != null;
-    send(ChildCommand.DRAIN, 0);
+    send(ChildCommand.DRAIN, isForced ? 1 : 0);
   }
 
   /** Starts a new process now, or as soon as the present one has ended. */

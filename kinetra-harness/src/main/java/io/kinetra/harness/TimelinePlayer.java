@@ -151,8 +151,8 @@ final class TimelinePlayer {
       slot.pause();
     } else if (step instanceof TimelineEvent.Resume) {
       slot.resume();
-    } else if (step instanceof TimelineEvent.Leave) {
-      slot.leave();
+    } else if (step instanceof TimelineEvent.Leave leave) {
+      slot.leave(leave.isForced());
     } else if (step instanceof TimelineEvent.Restart restart) {
       slot.restart(restart.disk());
     } else if (step instanceof TimelineEvent.Recover recover) {

@@ -43,10 +43,13 @@ public final class AdminCommands {
   public static final String UPGRADE = "upgrade";
 
   /**
-   * Responds when the node has left the cluster. The argument is empty, or the id of a {@link
-   * #RESERVE_RESTART} that must still hold.
+   * Responds when the node has left the cluster, and fails if it keeps running. The argument is
+   * empty, or the id of a {@link #RESERVE_RESTART} that must still hold.
    */
   public static final String DRAIN = "drain";
+
+  /** Like {@link #DRAIN}, for a {@link KinetraNode#forceDrain}. */
+  public static final String FORCE_DRAIN = "force-drain";
 
   /** Reserves the node for the restart whose id is the argument; responds with true or false. */
   public static final String RESERVE_RESTART = "reserve-restart";
@@ -152,28 +155,31 @@ public final class AdminCommands {
     handlers.put(RELEASE_RESTART, (argument, response) -> reservation.release(argument));
     handlers.put(
         DRAIN,
-        (argument, response) -> {
-          if (!argument.isEmpty()) {
-            reservation.renew(argument);
-          }
-          runtime.startDrain();
-          awaitStop(runtime, response);
-          if (!runtime.hasLeft) {
-            throw new IOException("the node was closed before it had left the cluster");
-          }
-        });
+        (argument, response) -> runDrain(runtime, /* isForced= */ false, argument, response));
+    handlers.put(
+        FORCE_DRAIN,
+        (argument, response) -> runDrain(runtime, /* isForced= */ true, argument, response));
   }
 
   /** Writes heartbeats, because a grace period can outlast the timeouts of a silent connection. */
-  private static void awaitStop(NodeRuntime runtime, OutputStream response)
+  private static void runDrain(
+      NodeRuntime runtime, boolean isForced, String reservationId, OutputStream response)
       throws IOException, InterruptedException {
-    CountDownLatch stopped = new CountDownLatch(1);
-    var unused = runtime.stopRequest.whenComplete((result, failure) -> stopped.countDown());
-    while (!stopped.await(1, TimeUnit.SECONDS)) {
+    if (!reservationId.isEmpty()) {
+      runtime.restartReservation.renew(reservationId);
+    }
+    CompletableFuture<Boolean> drain =
+        runtime.startDrain(isForced, runtime.stopRequest).thenApply(result -> true);
+    CountDownLatch ended = new CountDownLatch(1);
+    var unused = drain.whenComplete((result, failure) -> ended.countDown());
+    while (!ended.await(1, TimeUnit.SECONDS)) {
       response.write('\n');
       response.flush();
     }
-    awaitResult(runtime.stopRequest.thenApply(result -> true));
+    awaitResult(drain);
+    if (!runtime.hasLeft) {
+      throw new IOException("the node was closed before it had left the cluster");
+    }
   }
 
   private static long parseTokenFloor(String argument) {
@@ -185,6 +191,9 @@ public final class AdminCommands {
     try {
       return future.get();
     } catch (ExecutionException e) {
+      if (e.getCause() instanceof DrainFailedException failure) {
+        throw new IOException(failure.getMessage(), e);
+      }
       throw new IOException("the node failed to complete the command: " + e.getCause(), e);
     }
   }

@@ -315,14 +315,26 @@ public final class KinetraNode implements AutoCloseable {
             .thenAccept(missing -> runtime.recover(missing.addresses(), tokenFloor));
   }
 
-  /** Moves this node's actors to other nodes, leaves and stops; returns {@link #getTermination}. */
+  /**
+   * Moves this node's actors to other nodes, leaves and stops. The result completes like {@link
+   * #getTermination}, or fails with a {@link DrainFailedException} if an actor cannot move. That
+   * actor and the node then keep running.
+   */
   public CompletableFuture<@Nullable Void> drain() {
     isDrainRequested = true;
-    runtime.startDrain();
-    return getTermination();
+    return runtime.startDrain(/* isForced= */ false, runtime.termination);
   }
 
-  /** Makes the JVM's shutdown, as after SIGTERM, wait for a {@link #drain}. */
+  /**
+   * Like {@link #drain}, but ends the actors that cannot move, and the node by {@code
+   * node.drain_timeout}. The result fails if that has lost anything.
+   */
+  public CompletableFuture<@Nullable Void> forceDrain() {
+    isDrainRequested = true;
+    return runtime.startDrain(/* isForced= */ true, runtime.termination);
+  }
+
+  /** Makes the JVM's shutdown, as after SIGTERM, wait for a {@link #forceDrain}. */
   public void drainOnShutdown() {
     drainsOnShutdown = true;
     Thread hook = new Thread(this::close, "kinetra-shutdown");
@@ -334,24 +346,24 @@ public final class KinetraNode implements AutoCloseable {
 
   /**
    * Returns a future that completes when the node has released its ports and files. It fails if a
-   * loop failed or a drain exceeded {@code node.drain_timeout}.
+   * loop failed, or a drain lost something or exceeded {@code node.drain_timeout}.
    */
   public CompletableFuture<@Nullable Void> getTermination() {
     return runtime.termination.copy();
   }
 
   /**
-   * Waits for a drain that has begun, or that {@link #drainOnShutdown} makes due. Without one it is
-   * {@link #abort}.
+   * Waits for a {@link #forceDrain} if a drain has been requested, or {@link #drainOnShutdown}
+   * makes one due. Otherwise it is {@link #abort}.
    */
   @Override
   public void close() {
-    ClusterState state = runtime.clusterState;
-    if (drainsOnShutdown && DaemonThreads.isShuttingDown()) {
-      // Shutdown hooks run concurrently, so a container's hook may arrive before this node's own.
-      var unused = drain();
-    } else if (!isDrainRequested
-        && !(state.isMember() && state.view().isDraining(state.selfSlot()))) {
+    // Shutdown hooks run concurrently, so a container's hook may arrive before this node's own.
+    if (isDrainRequested
+        || runtime.drainMonitor.isDraining()
+        || (drainsOnShutdown && DaemonThreads.isShuttingDown())) {
+      var unused = forceDrain();
+    } else {
       runtime.stopRequest.complete(null);
     }
     awaitTermination();

@@ -100,7 +100,7 @@ final class NodeRuntime {
   private final StoreFloorReader storeFloors;
   final NodeResources resources;
   private final LogQueue logQueue;
-  private final DrainMonitor drainMonitor;
+  final DrainMonitor drainMonitor;
   private final @Nullable DataDirectory dataDirectory;
   final @Nullable Recorder recorder;
   private final Thread controlThread;
@@ -393,14 +393,28 @@ final class NodeRuntime {
             .thenAccept(recovery -> control.submitCommands(List.of(declaration, recovery)));
   }
 
-  /** Starts a drain, which ends in a stop request at the latest after the drain timeout. */
-  void startDrain() {
-    drainMonitor.start();
+  /** Returns a future that completes like {@code end}, or fails if the node keeps running. */
+  CompletableFuture<@Nullable Void> startDrain(
+      boolean isForced, CompletableFuture<@Nullable Void> end) {
+    return end.applyToEither(
+        drainMonitor.start(isForced, () -> submitDrain(isForced)), result -> result);
+  }
+
+  private void submitDrain(boolean isForced) {
+    if (stopRequest.isDone()) {
+      return;
+    }
     var unused =
         CompletableFuture.allOf(
                 drainTasks.stream().map(Supplier::get).toArray(CompletableFuture<?>[]::new))
             .orTimeout(1, TimeUnit.SECONDS)
-            .whenComplete((result, failure) -> submitCommand(new ControlCommand.Drain()));
+            .whenComplete(
+                (result, failure) -> {
+                  if (isForced) {
+                    submitCommand(new ControlCommand.Drain()); // The data loop may be blocked.
+                  }
+                  data.submitDrain(isForced, drainMonitor);
+                });
   }
 
   /** Returns whether a drain has been announced or started, which no view need show yet. */
@@ -412,7 +426,7 @@ final class NodeRuntime {
     if (drainCause == null) {
       drainCause = failure;
       LOGGER.warn("The node drains, because {}", failure.getMessage());
-      startDrain();
+      var unused = startDrain(/* isForced= */ true, stopRequest);
     }
   }
 
@@ -432,6 +446,7 @@ final class NodeRuntime {
         && clock.getAsLong() >= readyNanos
         && !dataPort.isBlocked()
         && !drainMonitor.isDraining()
+        && !state.view().isDraining(state.selfSlot())
         && !stopRequest.isDone();
   }
 

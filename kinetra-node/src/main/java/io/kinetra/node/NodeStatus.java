@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param wireVersion the active wire version of its view
  * @param profile what it advertises
  * @param isDrainPending whether the node drains, or {@code cluster restart} has reserved it
+ * @param drainFailure why its latest drain has left it running, or an empty string
  * @param fenceRemainingMillis the time until the names of evicted members are free, or 0
  * @param keys the fingerprints of the accepted keys, beginning with the one used for sending
  * @param data the data loop's counters, or null if it did not answer within a second
@@ -51,6 +52,7 @@ public record NodeStatus(
     boolean isLeased,
     boolean isReady,
     boolean isDrainPending,
+    String drainFailure,
     long fenceRemainingMillis,
     List<String> keys,
     List<MemberInfo> members,

@@ -70,6 +70,7 @@ final class StatusCollector {
         control.isLeased(),
         runtime.isReady() && serviceProblems.isEmpty(),
         runtime.isDrainPending(),
+        runtime.drainMonitor.getLastFailure(),
         TimeUnit.NANOSECONDS.toMillis(Math.max(0, state.fenceNanos() - runtime.clock.getAsLong())),
         settings.keyRing().get().getFingerprints(),
         listsMembers

@@ -15,6 +15,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.control.lifecycle.ControlLoop;
 import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.data.DataOutput;
+import io.kinetra.core.data.migration.DrainListener;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
@@ -85,7 +86,7 @@ final class WarmUp {
     for (int index = 0; index < nodes.size() && isComplete; index++) {
       Node node = nodes.get(index);
       node.data.execute(nowNanos, this::createAndWatch);
-      node.sendCommand(new ControlCommand.Drain());
+      node.data.startDrain(nowNanos, /* isForced= */ true, new DrainListener() {});
       isComplete = runUntil(() -> node.hasLeft);
       nodes.set(index, new Node(ADDRESSES.get(index)));
       isComplete &= runUntil(this::isSettled);

@@ -68,13 +68,19 @@ class DrainFailureTest {
   }
 
   @Test
-  void failsADrainThatLosesAStateAndNamesTheActor() throws Exception {
+  void namesAnImmovableActorAndEndsItOnlyInAForcedDrain() throws Exception {
     try (EmbeddedCluster cluster = new EmbeddedCluster(2, builder -> builder.addKind(KIND))) {
       List<KinetraNode> nodes = cluster.startAll(builder -> builder);
       assertThat(nodes.get(1).create(KIND.getRef("large"), Placement.LOCAL).join())
           .isInstanceOf(Outcome.Ok.class);
 
       assertThatThrownBy(nodes.get(1).drain()::join)
+          .hasCauseInstanceOf(DrainFailedException.class)
+          .hasMessageContainingAll("keeps running", "archive/large", "exceeds 268435456");
+      nodes.get(1).awaitReady(Duration.ofSeconds(10));
+      assertThat(nodes.get(0).lookup(KIND.getRef("large")).join()).isInstanceOf(Outcome.Ok.class);
+
+      assertThatThrownBy(nodes.get(1).forceDrain()::join)
           .hasCauseInstanceOf(IncompleteDrainException.class)
           .hasMessageContainingAll("1 actor", "archive/large", "exceeds 268435456");
     }
@@ -88,7 +94,7 @@ class DrainFailureTest {
       ActorKey key = KIND.getRef(name).key();
       monitor.onActor(0, KIND.name(), key, 1, 1, ActorEvent.STARTED, null);
       monitor.onActor(0, KIND.name(), key, 1, 1, ActorEvent.LOST, StopReason.LOST);
-      monitor.start();
+      var unused = monitor.start(/* isForced= */ true, () -> {});
     }
 
     monitor.handleLeft();

@@ -199,10 +199,15 @@ public sealed interface FaultEffect {
   }
 
   /** Stops processes gracefully; {@code restartAfterNanos} may be {@link Fault#UNBOUNDED}. */
-  record Leave(Selection nodes, long restartAfterNanos) implements OnNodes {
+  record Leave(Selection nodes, long restartAfterNanos, boolean isForced) implements OnNodes {
+    /** Creates a commanded drain. */
+    public Leave(Selection nodes, long restartAfterNanos) {
+      this(nodes, restartAfterNanos, /* isForced= */ false);
+    }
+
     @Override
     public Leave withNodes(Selection newNodes) {
-      return new Leave(newNodes, restartAfterNanos);
+      return new Leave(newNodes, restartAfterNanos, isForced);
     }
 
     @Override

@@ -40,7 +40,7 @@ final class FaultReader {
     SLOW("nodes factor"),
     READ_ONLY_DISK("nodes"),
     CRASH("nodes restart_after disk"),
-    LEAVE("nodes restart_after"),
+    LEAVE("nodes restart_after force"),
     RECOVER("nodes token_floor"),
     WIRE("nodes max_version activate"),
     CLOCK("nodes wall_step drift_ppm");
@@ -150,7 +150,11 @@ final class FaultReader {
               value.getRequired("factor").parse(createNumberParser(1, MAX_CPU_FACTOR)));
       case READ_ONLY_DISK -> new FaultEffect.ReadOnlyDisk(readNodes(value));
       case CRASH -> readCrash(value);
-      case LEAVE -> new FaultEffect.Leave(readNodes(value), readRestartDelay(value));
+      case LEAVE ->
+          new FaultEffect.Leave(
+              readNodes(value),
+              readRestartDelay(value),
+              value.parseOrDefault("force", ValueParsers::parseBoolean, false));
       case RECOVER ->
           new FaultEffect.Recover(
               selections.readOptional(value, "nodes"),

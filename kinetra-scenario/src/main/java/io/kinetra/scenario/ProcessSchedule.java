@@ -1,6 +1,8 @@
 package io.kinetra.scenario;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** Tracks the planned state of each process, and emits only the steps that change it. */
 final class ProcessSchedule {
@@ -68,11 +70,25 @@ final class ProcessSchedule {
     }
   }
 
-  void leave(long nowNanos, int node, long restartAfterNanos, boolean isExternal) {
+  /**
+   * Drains {@code nodes}, also by force if they are the last ones that run: that stops the cluster.
+   */
+  void leave(long nowNanos, BitSet nodes, FaultEffect.Leave leave, boolean isExternal) {
+    boolean isForced =
+        leave.isForced()
+            || IntStream.range(0, processes.length)
+                .allMatch(node -> nodes.get(node) || processes[node].state != State.RUNNING);
+    nodes.stream()
+        .forEach(
+            node -> leaveNode(nowNanos, node, leave.restartAfterNanos(), isExternal, isForced));
+  }
+
+  private void leaveNode(
+      long nowNanos, int node, long restartAfterNanos, boolean isExternal, boolean isForced) {
     PlannedProcess process = processes[node];
     if (process.state == State.RUNNING) {
       process.state = State.LEAVING;
-      steps.emit(new TimelineEvent.Leave(nowNanos, node, isExternal));
+      steps.emit(new TimelineEvent.Leave(nowNanos, node, isExternal, isForced));
       planRestart(nowNanos, node, restartAfterNanos, DiskState.INTACT, isExternal);
     }
   }

@@ -157,6 +157,7 @@ public final class ScenarioWriter {
           crash.disk() != DiskState.INTACT, "disk", crash.disk().name().toLowerCase(Locale.ROOT));
     } else if (effect instanceof FaultEffect.Leave leave) {
       addRestartDelay(mapping, leave.restartAfterNanos());
+      mapping.addIf(leave.isForced(), "force", true);
     } else if (effect instanceof FaultEffect.Recover recover) {
       mapping.addIf(recover.tokenFloor() > 0, "token_floor", recover.tokenFloor());
     } else if (effect instanceof FaultEffect.Wire wire) {

@@ -24,7 +24,11 @@ public sealed interface TimelineEvent {
   record Crash(long timeNanos, int node, boolean isExternal) implements OnNode {}
 
   /** Begins a graceful stop. */
-  record Leave(long timeNanos, int node, boolean isExternal) implements OnNode {}
+  record Leave(long timeNanos, int node, boolean isExternal, boolean isForced) implements OnNode {
+    public Leave(long timeNanos, int node, boolean isExternal) {
+      this(timeNanos, node, isExternal, /* isForced= */ false);
+    }
+  }
 
   /** Starts a new process; if the old one is still leaving, as soon as it has stopped. */
   record Restart(long timeNanos, int node, DiskState disk, boolean isExternal) implements OnNode {}

@@ -93,10 +93,7 @@ final class TimelineResolver {
                       nowNanos, node, crash.restartAfterNanos(), crash.disk(), fault.isExternal()));
     } else if (effect instanceof FaultEffect.Leave leave) {
       recoveryNanos = leave.restartAfterNanos();
-      nodes.stream()
-          .forEach(
-              node ->
-                  processes.leave(nowNanos, node, leave.restartAfterNanos(), fault.isExternal()));
+      processes.leave(nowNanos, nodes, leave, fault.isExternal());
     } else if (effect instanceof FaultEffect.Recover recover) {
       recoveryNanos = FaultEffect.Recover.LENGTH_NANOS;
       planRecovery(nowNanos, nodes.stream().toArray(), recover.tokenFloor());

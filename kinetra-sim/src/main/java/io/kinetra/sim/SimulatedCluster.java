@@ -6,6 +6,7 @@ import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
+import io.kinetra.core.data.migration.DrainFailure;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.ViewNumbers;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -198,9 +200,22 @@ public final class SimulatedCluster implements AutoCloseable {
     return perform(nodes, node -> new TimelineEvent.Resume(0, node, false));
   }
 
-  /** Begins a graceful stop; a process ends once it has moved its actors and left the view. */
+  /**
+   * Begins a drain as {@code cluster drain} does. A process ends once it has moved its actors and
+   * left the view, and keeps running if one cannot move; see {@link #findDrainFailure}.
+   */
   public SimulatedCluster leave(int... nodes) {
     return perform(nodes, node -> new TimelineEvent.Leave(0, node, false));
+  }
+
+  /** Begins a drain as SIGTERM does, which ends the actors that cannot move. */
+  public SimulatedCluster forceLeave(int... nodes) {
+    return perform(nodes, node -> new TimelineEvent.Leave(0, node, false, /* isForced= */ true));
+  }
+
+  /** Returns why the latest {@link #leave} of {@code node} has left it running, if it has. */
+  public Optional<DrainFailure> findDrainFailure(int node) {
+    return Optional.ofNullable(getNode(node).getDrainFailure());
   }
 
   /** Multiplies the CPU cost of {@code node}; a factor of 1 ends the condition. */

@@ -113,7 +113,10 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
   public final <T, U> void ask(ActorRef<T, U> target, T message, Consumer<Outcome<U>> callback) {
     Consumer<Outcome<U>> bound = bindCallback(callback);
     addOutput(
-        target.kind().messageCodec(), message, copy -> context.ask(target, copy, bound), null);
+        target.kind().messageCodec(),
+        message,
+        bindStart(copy -> context.ask(target, copy, bound)),
+        null);
     gate.markCall();
   }
 
@@ -124,7 +127,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
     addOutput(
         target.kind().messageCodec(),
         message,
-        copy -> context.ask(target, copy, timeout, bound),
+        bindStart(copy -> context.ask(target, copy, timeout, bound)),
         null);
     gate.markCall();
   }
@@ -132,7 +135,11 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
   @Override
   public final <I, O> void runEffect(Effect<I, O> effect, I input, Consumer<Outcome<O>> callback) {
     Consumer<Outcome<O>> bound = bindCallback(callback);
-    addOutput(effect.inputCodec(), input, copy -> context.runEffect(effect, copy, bound), null);
+    addOutput(
+        effect.inputCodec(),
+        input,
+        bindStart(copy -> context.runEffect(effect, copy, bound)),
+        null);
     gate.markCall();
   }
 
@@ -140,14 +147,16 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
   public final void create(
       ActorRef<?, ?> target, Placement placement, Consumer<Outcome<Owner>> callback) {
     Consumer<Outcome<Owner>> bound = bindCallback(callback);
-    gate.addOutput(() -> context.create(target, placement, bound), null, 0);
+    Consumer<Placement> start = bindStart(value -> context.create(target, value, bound));
+    gate.addOutput(() -> start.accept(placement), null, 0);
     gate.markCall();
   }
 
   @Override
   public final void lookup(ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback) {
     Consumer<Outcome<Owner>> bound = bindCallback(callback);
-    gate.addOutput(() -> context.lookup(target, bound), null, 0);
+    Consumer<ActorRef<?, ?>> start = bindStart(value -> context.lookup(value, bound));
+    gate.addOutput(() -> start.accept(target), null, 0);
   }
 
   @Override
@@ -267,6 +276,13 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
       Codec<T> codec, T value, Consumer<T> sender, @Nullable Reply<?> reply) {
     byte[] bytes = Codecs.toBytes(codec, value);
     gate.addOutput(() -> sender.accept(Codecs.fromBytes(codec, bytes)), reply, bytes.length);
+  }
+
+  /** Keeps a call restartable although the gate starts it in a later callback. */
+  private <T> Consumer<T> bindStart(Consumer<T> start) {
+    return isStarting || StoreClaim.isInRestartableChain(context)
+        ? value -> context.runAsStart(() -> start.accept(value))
+        : start;
   }
 
   private <T> Consumer<T> bindCallback(Consumer<T> callback) {

@@ -90,6 +90,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
             this::runGuarded);
     actor = Objects.requireNonNull(definition.factory().get(), "the factory returned null");
     session.setClaimChecker(() -> runCallback(this::checkClaim));
+    claim.isWrittenAtShutdown = true;
   }
 
   void start(StartReason reason) {

@@ -32,16 +32,28 @@ public final class Deployment {
     return this;
   }
 
-  /** Drains and restarts {@code nodes} with {@code version}, each after the cluster has settled. */
+  /**
+   * Drains and restarts {@code nodes} with {@code version}, each after the cluster has settled.
+   *
+   * @throws AssertionError naming the actors that cannot move, if a drain fails
+   */
   public Deployment rollOut(SimulatedCluster cluster, Application version, int... nodes) {
     for (int node : nodes) {
       install(version, node);
       cluster
           .leave(node)
           .runUntil(
-              "the end of the drain of node=" + node, STEP_TIMEOUT, () -> !cluster.isRunning(node))
-          .restart(node)
-          .runUntilConverged(STEP_TIMEOUT);
+              "the end of the drain of node=" + node,
+              STEP_TIMEOUT,
+              () -> !cluster.isRunning(node) || cluster.findDrainFailure(node).isPresent());
+      if (cluster.isRunning(node)) {
+        throw new AssertionError(
+            "the drain of node="
+                + node
+                + " failed: "
+                + cluster.findDrainFailure(node).orElseThrow());
+      }
+      cluster.restart(node).runUntilConverged(STEP_TIMEOUT);
     }
     return this;
   }

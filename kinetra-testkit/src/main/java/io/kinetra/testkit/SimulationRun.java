@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -128,7 +127,10 @@ public final class SimulationRun {
     cluster.runUntil(
         "the end of all drains",
         Duration.ofMinutes(2),
-        () -> Collections.disjoint(leavers, cluster.getProcesses()));
+        () ->
+            leavers.stream()
+                .filter(cluster.getProcesses()::contains)
+                .allMatch(leaver -> leaver.getNode().getDrainFailure() != null));
     return faults;
   }
 

@@ -153,7 +153,7 @@ class CheckpointReleasesTest {
     release = kind;
     for (int node : nodes) {
       cluster
-          .leave(node)
+          .forceLeave(node)
           .runUntil("the drain", Duration.ofSeconds(30), () -> !cluster.isRunning(node));
       cluster.restart(node).runFor(Duration.ofSeconds(3));
     }

@@ -125,7 +125,7 @@ class DurableBacklogTest {
     run.allowOutage(actors.cluster);
     sendBacklog(messageCount);
 
-    actors.cluster.runFor(Duration.ofMillis(500)).leave(0, 1, 2);
+    actors.cluster.runFor(Duration.ofMillis(500)).forceLeave(0, 1, 2);
     actors.cluster.runUntil(
         "the drain", Duration.ofSeconds(30), () -> !actors.cluster.isRunning(host));
 
@@ -164,7 +164,7 @@ class DurableBacklogTest {
     actors.ask("a", DurableContext::holdMigration);
     sendBacklog(2_000);
 
-    actors.cluster.runFor(Duration.ofMillis(500)).leave(host);
+    actors.cluster.runFor(Duration.ofMillis(500)).forceLeave(host);
     actors.waitForExit(host);
 
     assertThat(actors.readBalance("a")).isEqualTo(2_000);

@@ -37,11 +37,48 @@ class DurableStopTest {
     List<String> names = IntStream.range(0, 200).mapToObj(index -> "a" + index).toList();
     names.forEach(name -> actors.ask(name, SET_SEVEN));
 
-    actors.cluster.leave(0, 1, 2);
+    actors.cluster.forceLeave(0, 1, 2);
     restartAfterExit();
 
     assertThat(names).map(actors::readBalance).containsOnly(7L);
     assertThat(actors.drainLosses).isEmpty();
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsTheLastWriteOfACommandedDrainThroughALongOutage(SimulationRun run) {
+    actors.start(run.buildCluster(1));
+    actors.ask("a", SET_SEVEN);
+
+    actors.store.isDown = true;
+    actors.cluster.leave(0).runFor(Duration.ofSeconds(90));
+    assertThat(actors.cluster.findDrainFailure(0)).isPresent();
+    actors.store.isDown = false;
+    actors.runSeconds(5);
+
+    assertThat(actors.readBalance("a")).isEqualTo(7);
+    assertThat(actors.drainLosses).isEmpty();
+  }
+
+  @SimulationTest(seedCount = 2)
+  void cutsAChainThatTheStartOfADurableActorBeginsAfterAWrite(SimulationRun run) {
+    actors.startScript =
+        context -> {
+          if (context.getSelf().getName().equals("poller")) {
+            pollForEver(context);
+          }
+        };
+    actors.start(run.buildCluster(3));
+    int host = actors.findHost("poller");
+
+    actors.cluster.leave(host);
+    actors.waitForExit(host);
+
+    assertThat(actors.drainLosses).isEmpty();
+  }
+
+  private void pollForEver(DurableContext<long[], Long, Long> context) {
+    CREDIT.accept(context);
+    context.lookup(context.getSelf(), outcome -> pollForEver(context));
   }
 
   @SimulationTest(seedCount = 2)
@@ -51,7 +88,7 @@ class DurableStopTest {
     actors.stopScript = CREDIT;
 
     actors.store.isDown = true;
-    actors.cluster.leave(0, 1, 2).runFor(Duration.ofSeconds(20));
+    actors.cluster.forceLeave(0, 1, 2).runFor(Duration.ofSeconds(20));
     actors.store.isDown = false;
     restartAfterExit();
 
@@ -65,8 +102,8 @@ class DurableStopTest {
     int host = actors.cluster.findNode(actors.ask("a", SET_SEVEN).host());
 
     actors.store.isDown = true;
-    actors.cluster.leave(host).runFor(Duration.ofSeconds(3));
-    actors.cluster.leave((host + 1) % 3, (host + 2) % 3).runFor(Duration.ofSeconds(5));
+    actors.cluster.forceLeave(host).runFor(Duration.ofSeconds(3));
+    actors.cluster.forceLeave((host + 1) % 3, (host + 2) % 3).runFor(Duration.ofSeconds(5));
     actors.store.isDown = false;
     restartAfterExit();
 
@@ -79,7 +116,7 @@ class DurableStopTest {
     actors.start(run.buildCluster(3).setConfig("actor.max_message_size", "64KiB"));
     actors.ask("a", context -> context.setState(new long[70_000]));
 
-    actors.cluster.leave(0, 1, 2);
+    actors.cluster.forceLeave(0, 1, 2);
     restartAfterExit();
 
     assertThat(actors.drainLosses).singleElement().asString().contains("actor.max_message_size");
@@ -172,7 +209,7 @@ class DurableStopTest {
           context.runEffect(report, context.getState()[0], outcome -> {});
         };
 
-    actors.cluster.leave(0, 1, 2);
+    actors.cluster.forceLeave(0, 1, 2);
     restartAfterExit();
 
     assertThat(reports).containsExactly(8L);

@@ -87,7 +87,7 @@ class FinalWriteTest {
     }
 
     actors.store.isDown = true;
-    cluster.leave(0, 1, 2).runFor(Duration.ofSeconds(2));
+    cluster.forceLeave(0, 1, 2).runFor(Duration.ofSeconds(2));
     cluster.pause(2).runFor(Duration.ofSeconds(10)).resume(2).runFor(Duration.ofSeconds(5));
     actors.store.isDown = false;
     actors.waitForExit(0, 1, 2);
@@ -113,7 +113,7 @@ class FinalWriteTest {
 
     actors.store.isDown = true;
     actors.tell("a", ScriptedCluster.CREDIT);
-    cluster.runFor(Duration.ofMillis(100)).leave(1);
+    cluster.runFor(Duration.ofMillis(100)).forceLeave(1);
     actors.waitForExit(1);
     actors.store.isDown = false;
     actors.runSeconds(5);
@@ -130,7 +130,7 @@ class FinalWriteTest {
     actors.runSeconds(1);
 
     actors.store.isDown = true;
-    cluster.leave(1).runFor(Duration.ofSeconds(14));
+    cluster.forceLeave(1).runFor(Duration.ofSeconds(14));
     Outcome<Long> outcome = cluster.ask(0, sessionKind.getRef("a"), 0L);
     assertThat(outcome).isInstanceOf(Outcome.Ok.class);
     actors.store.rows.load(

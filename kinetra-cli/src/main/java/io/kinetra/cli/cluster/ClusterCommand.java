@@ -137,13 +137,18 @@ public final class ClusterCommand {
       description = "Move nodes' actors away and stop them, one after another.")
   void drainNodes(
       @Mixin ClusterTarget target,
+      @Option(
+              names = "--force",
+              description =
+                  "End the actors that cannot move. Without it, they and their node keep running.")
+          boolean isForced,
       @Parameters(paramLabel = "HOST:PORT", arity = "1..*", description = "The nodes to drain.")
           List<String> nodes)
       throws IOException {
     ClusterClient client = target.createClient();
     for (NodeAddress address : nodes.stream().map(ClusterCommand::resolveNode).toList()) {
       spec.commandLine().getErr().println("Draining " + address.toString());
-      client.admin().call(address, AdminCommands.DRAIN, "");
+      NodeDrains.drainNode(client, address, isForced, "");
       getOut().println(address + " has left the cluster");
     }
   }

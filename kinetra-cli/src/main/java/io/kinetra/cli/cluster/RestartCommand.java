@@ -9,6 +9,7 @@ import io.kinetra.cli.support.Durations;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.node.AdminCommands;
 import io.kinetra.node.process.JvmLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,7 +69,7 @@ final class RestartCommand implements Callable<Integer> {
 
   @Option(
       names = "--keep-going",
-      description = "Continue after a drain that lost actors. The status is still 3.")
+      description = "Continue with the other nodes after a failed drain. The status is still 3.")
   boolean keepsGoing;
 
   @Option(
@@ -76,6 +77,12 @@ final class RestartCommand implements Callable<Integer> {
       description =
           "Let the installed release discard the components of states that it does not know and cannot keep.")
   boolean discardsNewComponents;
+
+  @Option(
+      names = "--force",
+      description =
+          "End the actors that cannot move. Without it, they and their node keep running.")
+  boolean isForced;
 
   @Mixin ApplicationOptions applicationOptions;
   @Mixin ClusterTarget target;
@@ -86,6 +93,9 @@ final class RestartCommand implements Callable<Integer> {
 
   /** The nodes that have been given the new release. */
   private final List<NodeAddress> restarted = new ArrayList<>();
+
+  /** The nodes that a failed drain has left running. */
+  private final List<NodeAddress> skipped = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -108,7 +118,13 @@ final class RestartCommand implements Callable<Integer> {
         cluster.writeSettings(previous);
         throw e;
       } catch (IOException e) {
-        throw restarted.isEmpty() ? e : addLocalRollback(e, cluster, previous);
+        if (!restarted.isEmpty()) {
+          throw addLocalRollback(e, cluster, previous);
+        }
+        if (!skipped.isEmpty()) {
+          cluster.writeSettings(previous);
+        }
+        throw e;
       }
     } else if (Stream.of("--app", "--set")
         .anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
@@ -162,8 +178,9 @@ final class RestartCommand implements Callable<Integer> {
       while (!addresses.isEmpty()) {
         for (NodeAddress address : sortNodes(client, watch, addresses)) {
           try (RestartLock lock = new RestartLock(client, address)) {
-            restartSupervisedNode(client, lock, address);
-            watchNode(watch, check, address);
+            if (tryRestartSupervisedNode(client, lock, address)) {
+              watchNode(watch, check, address);
+            }
           }
         }
         // A node that was evicted at the start may have returned with the previous release.
@@ -193,7 +210,7 @@ final class RestartCommand implements Callable<Integer> {
                 .map(ClusterClient::getAddress),
             ClusterClient.listMembers(contact.status()).stream())
         .distinct()
-        .filter(address -> !restarted.contains(address))
+        .filter(address -> !restarted.contains(address) && !skipped.contains(address))
         .toList();
   }
 
@@ -223,7 +240,10 @@ final class RestartCommand implements Callable<Integer> {
       ClusterClient client, HealthWatch watch, List<NodeAddress> addresses) {
     List<JsonNode> statuses = client.queryNodes(addresses);
     Predicate<JsonNode> isHealthy =
-        status -> watch.findProblem(status).isEmpty() && !RestartLock.hasServiceProblem(status);
+        status ->
+            watch.findProblem(status).isEmpty()
+                && !RestartLock.hasServiceProblem(status)
+                && !NodeDrains.hasFailedDrain(status);
     return IntStream.range(0, addresses.size())
         .boxed()
         .sorted(
@@ -300,12 +320,14 @@ final class RestartCommand implements Callable<Integer> {
         sortNodes(client, watch, runningIndexes.stream().map(client.seeds()::get).toList())) {
       int index = client.seeds().indexOf(address);
       try (RestartLock lock = new RestartLock(client, address)) {
-        lock.acquire(timeout, !keepsGoing);
+        lock.acquire(timeout, !keepsGoing && !isForced);
         ProcessHandle process =
             cluster
                 .findProcess(index)
                 .orElseThrow(() -> new IOException("node " + index + " has exited"));
-        drainNode(lock, address);
+        if (!tryDrainNode(client, lock, address)) {
+          continue;
+        }
         cluster.waitForExit(index, process);
         checkAfterDrain(client, watch, cluster, index, previous);
         startNodes(client, cluster, List.of(index));
@@ -366,31 +388,49 @@ final class RestartCommand implements Callable<Integer> {
     }
   }
 
-  private void restartSupervisedNode(ClusterClient client, RestartLock lock, NodeAddress address)
+  private boolean tryRestartSupervisedNode(
+      ClusterClient client, RestartLock lock, NodeAddress address)
       throws IOException, InterruptedException {
-    int generation = lock.acquire(timeout, !keepsGoing).path("generation").asInt();
+    int generation = lock.acquire(timeout, !keepsGoing && !isForced).path("generation").asInt();
     client.admin().call(address, NodeCommand.PREPARE_RESTART, "");
-    drainNode(lock, address);
+    if (!tryDrainNode(client, lock, address)) {
+      return false;
+    }
     restarted.add(address);
     Predicate<JsonNode> isBack =
         status -> isReady(status) && status.path("generation").asInt() != generation;
     JsonNode status = client.waitUntil(address, isBack.or(ClusterClient::isIncompatible), timeout);
     reportReturn(
         status, isBack.test(status), "its supervisor must restart it after exit status 75");
+    return true;
   }
 
   static boolean isReady(JsonNode status) {
     return status.path("is_ready").asBoolean();
   }
 
-  private void drainNode(RestartLock lock, NodeAddress address) {
+  /** Returns false if the node keeps running, because an actor cannot move. */
+  private boolean tryDrainNode(ClusterClient client, RestartLock lock, NodeAddress address)
+      throws IOException {
     spec.commandLine().getErr().println("Draining " + address.toString());
     try {
-      lock.drainNode();
+      lock.drainNode(isForced);
     } catch (IOException e) {
       hasDrainFailed = true;
       spec.commandLine().getErr().println("kinetra: " + e.getMessage());
+      if (NodeDrains.hasFailedDrain(client.queryNode(address, AdminCommands.WITHOUT_MEMBERS))) {
+        client.queryNodes(List.of(address), NodeCommand.CANCEL_RESTART, "");
+        skipped.add(address);
+        if (!keepsGoing) {
+          throw new IOException(
+              "stopped, because "
+                  + address
+                  + " keeps running; --force ends the actors that cannot move, and --keep-going skips their nodes");
+        }
+        return false;
+      }
     }
+    return true;
   }
 
   private void checkDrains() throws IOException {

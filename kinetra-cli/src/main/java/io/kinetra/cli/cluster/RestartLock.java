@@ -85,8 +85,8 @@ final class RestartLock implements AutoCloseable {
   }
 
   /** Returns when the node has left the cluster. */
-  void drainNode() throws IOException {
-    client.admin().call(address, AdminCommands.DRAIN, isReserved ? id : "");
+  void drainNode(boolean isForced) throws IOException {
+    NodeDrains.drainNode(client, address, isForced, isReserved ? id : "");
   }
 
   @Override
@@ -140,7 +140,7 @@ final class RestartLock implements AutoCloseable {
         && peers.stream()
             .allMatch(peer -> Collections.disjoint(listKinds(peer), listKinds(status)))) {
       throw createRefusal(
-          "no other member runs its kinds, so its actors cannot move; --keep-going restarts it all the same");
+          "no other member runs its kinds, so its actors cannot move; --force restarts it all the same");
     }
   }
 

@@ -47,6 +47,9 @@ public final class NodeCommand implements Callable<Integer> {
   /** The admin command after which a drain ends in {@link #RESTART_STATUS}. */
   public static final String PREPARE_RESTART = "prepare-restart";
 
+  /** Takes back {@link #PREPARE_RESTART}. */
+  public static final String CANCEL_RESTART = "cancel-restart";
+
   /** EX_TEMPFAIL, on which a supervisor starts the node again. */
   private static final int RESTART_STATUS = 75;
 
@@ -148,9 +151,11 @@ public final class NodeCommand implements Callable<Integer> {
       AtomicInteger statusAfterDrain = new AtomicInteger(ExitStatus.SUCCESS);
       node.addAdminCommand(
           PREPARE_RESTART, (argument, response) -> statusAfterDrain.set(RESTART_STATUS));
+      node.addAdminCommand(
+          CANCEL_RESTART, (argument, response) -> statusAfterDrain.set(ExitStatus.SUCCESS));
       if (!StopSignals.tryInstallHandler(
           () -> {
-            var unused = node.drain();
+            var unused = node.forceDrain();
           })) {
         node.drainOnShutdown();
       }

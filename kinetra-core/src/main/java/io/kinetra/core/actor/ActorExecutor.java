@@ -30,6 +30,9 @@ public final class ActorExecutor {
   /** The activation whose start callback is running. */
   @Nullable Scope startingScope;
 
+  /** The scope that runs the callback of a restartable {@link Call}. */
+  @Nullable Scope restartableScope;
+
   /** When the running handler began. */
   long nowNanos;
 

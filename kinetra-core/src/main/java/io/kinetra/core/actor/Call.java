@@ -62,6 +62,12 @@ public final class Call<T> extends Input implements Output {
 
   public @Nullable Consumer<Call<?>> listener;
 
+  /**
+   * Whether a successor would make this call again: it comes from the start callback, or from the
+   * callback of such a call. Only the executor reads and writes it.
+   */
+  boolean isRestartable;
+
   /** An {@link Effect} for {@code EFFECT}, and otherwise an {@link ActorRef}. */
   private final Object target;
 

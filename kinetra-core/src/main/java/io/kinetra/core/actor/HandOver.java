@@ -3,7 +3,6 @@ package io.kinetra.core.actor;
 import io.kinetra.api.Actor;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.HandOverRequest.Urgency;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,26 +19,16 @@ public final class HandOver extends Input {
   /** The actor, its saved state and the copy with a header must fit the heap together. */
   private static final int STATE_HEAP_DIVISOR = 4;
 
-  /** How many refused calls of one chain may be repeated. */
-  private static final int MAX_RETRY_COUNT = 3;
-
   private static final int MAX_DEFERRED_BYTES = 4 << 20;
-  private static final String OUTCOME_LOSS =
-      "it was stopped while it awaited the outcomes of calls";
+  private static final String AWAITING_OUTCOMES = "it awaited the outcomes of calls";
 
   private final HandOverRequest request;
 
-  /** The calls that this request has refused, and whose callbacks have yet to run. */
+  /** The restartable calls that this request has refused, and whose callbacks have yet to run. */
   private final List<Input> refusedCalls = new ArrayList<>(0);
-
-  /** The refused calls beyond {@link #MAX_RETRY_COUNT}, which count as part of an endless loop. */
-  private final List<Input> retriedCalls = new ArrayList<>(0);
 
   /** The calls that were refused during the running input, which the data loop has not seen. */
   private final List<Call<?>> unreleasedCalls = new ArrayList<>(0);
-
-  /** For each pending call that follows a refusal, the retries that have led to it. */
-  private final Object2IntOpenHashMap<Input> retryCounts = new Object2IntOpenHashMap<>(0);
 
   private long deferredBytes;
   private volatile boolean isFinished;
@@ -49,11 +38,19 @@ public final class HandOver extends Input {
    */
   private boolean isBetweenAttempts;
 
+  private boolean isRelease;
   boolean isOverdue;
 
   public HandOver(HandOverRequest request) {
-
     this.request = request;
+  }
+
+  /** Returns an input that ends what earlier requests hold back, and asks for nothing. */
+  public static HandOver createRelease() {
+    HandOver release =
+        new HandOver(new HandOverRequest(HandOverRequest.Mode.MOVE, Urgency.NORMAL, 0, false));
+    release.isRelease = true;
+    return release;
   }
 
   /** Returns the limit in a drain, which ignores {@code actor.max_message_size}. */
@@ -74,9 +71,8 @@ public final class HandOver extends Input {
   HandOver replace(@Nullable HandOver previous) {
     if (previous != null && previous.isBetweenAttempts) {
       refusedCalls.addAll(previous.refusedCalls);
-      retriedCalls.addAll(previous.retriedCalls);
+
       deferredBytes = previous.deferredBytes;
-      retryCounts.putAll(previous.retryCounts);
     }
     return this;
   }
@@ -87,11 +83,11 @@ public final class HandOver extends Input {
   }
 
   private boolean isUrgentRequest() {
-    return request.urgency() == Urgency.URGENT || isRefusingRequest();
+    return request.urgency() == Urgency.URGENT || isQuiesceRequest();
   }
 
-  private boolean isRefusingRequest() {
-    return request.urgency() == Urgency.REFUSE_CALLS || request.urgency() == Urgency.FORCED;
+  private boolean isQuiesceRequest() {
+    return request.urgency() == Urgency.QUIESCE || request.urgency() == Urgency.FINAL;
   }
 
   boolean isDeferringInputs(Activation<?, ?> activation) {
@@ -103,38 +99,22 @@ public final class HandOver extends Input {
         ((input instanceof Input.Expiry && !input.isForStore())
                 || input instanceof Input.Update
                 || input instanceof Input.WatchChange
-                || retriedCalls.contains(input))
+                || refusedCalls.contains(input))
             && isDeferringInputs(activation);
     deferredBytes += isDeferred ? input.size : 0;
     return isDeferred;
   }
 
+  /** Cuts a restartable chain: the call does not start, and its callback waits for the move. */
   boolean tryRefuseCall(Activation<?, ?> activation, Call<?> call) {
-    if (!isRefusingRequest()
+    if (!call.isRestartable
+        || !isQuiesceRequest()
         || !isQuiescing(activation)
-        || call.isStoreCall()
         || activation.isEnded()) {
       return false;
     }
-    Input cause = activation.isInTurn ? activation.getRunningInput() : null;
-    if (cause instanceof Input.Message) {
-      return false;
-    }
-    int retryCount = retryCounts.getOrDefault(cause, 0);
-    boolean isRetry = refusedCalls.contains(cause);
-    if (isRetry && retryCount >= MAX_RETRY_COUNT) {
-      retriedCalls.add(call);
-    } else if (isRetry
-        && request.urgency() != Urgency.FORCED
-        && call.timeoutNanos <= HandOverRequest.FORCED_WAIT_NANOS) {
-      // It ends within the last attempt. Refusals in a row would exhaust the actor's own retries.
-      retryCounts.put(call, retryCount + 1);
-      return false;
-    } else {
-      refusedCalls.add(call);
-      retryCounts.put(call, isRetry ? MAX_RETRY_COUNT : retryCount);
-    }
-    if (cause != null) {
+    refusedCalls.add(call);
+    if (activation.isInTurn) {
       unreleasedCalls.add(call);
     }
     return true;
@@ -150,16 +130,17 @@ public final class HandOver extends Input {
    * request has no further effect.
    */
   boolean poll(Activation<?, ?> activation, Input input) {
+    isFinished |= isRelease;
     unreleasedCalls.clear();
-    retryCounts.removeInt(input);
+
     refusedCalls.remove(input);
-    retriedCalls.remove(input);
+
     boolean mustStay =
         request.urgency() == Urgency.OPTIONAL && activation.hasUnmovableSubscription();
     StoreClaim claim = activation.getExtras().claim;
     int startLoadCount = claim != null && isUrgentRequest() ? claim.startLoadCount : 0;
     boolean isAwaitingOutcome =
-        activation.getPendingCallCount() > retriedCalls.size() + startLoadCount
+        activation.getPendingCallCount() > refusedCalls.size() + startLoadCount
             && !(isUrgentRequest()
                 && request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITH_CLUSTER);
     boolean isIdle = !mustStay && !activation.isOwingReply() && !isAwaitingOutcome;
@@ -169,27 +150,30 @@ public final class HandOver extends Input {
     isFinished = true;
     if (isIdle) {
       stop(activation, null);
-    } else if (request.urgency() == Urgency.FORCED) {
-      stop(activation, describeForcedStop(activation));
+    } else if (request.urgency() == Urgency.FINAL
+        && (request.isForced() || !activation.isOwingReply())) {
+      stop(activation, describeActivity(activation));
     } else {
-      activation.emit(new Output.Declined(true));
-      isBetweenAttempts = isRefusingRequest();
+      activation.emit(new Output.Declined(true, describeActivity(activation)));
+      isBetweenAttempts = request.urgency() == Urgency.QUIESCE;
     }
     return !isBetweenAttempts;
   }
 
-  private static String describeForcedStop(Activation<?, ?> activation) {
+  private static String describeActivity(Activation<?, ?> activation) {
     if (activation.hasWaitingCaller()) {
-      return "it was stopped while callers waited for its replies";
+      return "callers waited for its replies";
     } else if (!activation.isOwingReply()) {
-      return OUTCOME_LOSS;
+      return AWAITING_OUTCOMES;
     }
     return activation.mayNeedTimers()
-        ? "it was stopped while it held back its move"
-        : "it was stopped while a persisted change waited for the checkpoint store";
+        ? "it held back its move"
+        : "a persisted change waited for the checkpoint store";
   }
 
-  private void stop(Activation<?, ?> activation, @Nullable String loss) {
+  /** Stops the actor if that loses nothing or is forced; {@code activity} is null if it is idle. */
+  private void stop(Activation<?, ?> activation, @Nullable String activity) {
+    String loss = activity == null ? null : "it was stopped while " + activity;
     if (request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITH_CLUSTER) {
       refuseState(activation, loss);
       return;
@@ -206,11 +190,16 @@ public final class HandOver extends Input {
       return;
     }
     byte[] state = saved.getSentState();
+    // A commanded drain waits for the write, and a forced one may not.
+    StoreClaim claim = activation.getExtras().claim;
+    isDurable |= !request.isForced() && claim != null && claim.isWrittenAtShutdown;
     if (state == null) {
-      refuseState(activation, OUTCOME_LOSS.equals(loss) ? null : loss); // No state lacks them.
-    } else if (request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITHOUT_HOST) {
       refuseState(
-          activation, isDurable ? loss : "no other member can run its kind or has room for it");
+          activation, AWAITING_OUTCOMES.equals(activity) ? null : loss); // No state lacks them.
+    } else if (activity != null && !request.isForced()) {
+      activation.emit(new Output.Declined(true, activity));
+    } else if (request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITHOUT_HOST) {
+      refuseState(activation, isDurable ? loss : "no other member runs its kind or accepts it");
     } else if (state.length > getMaxStateLength(activation)) {
       refuseState(
           activation,
@@ -238,8 +227,13 @@ public final class HandOver extends Input {
 
   /** Handles an actor whose state does not move; {@code loss} is what stopping it loses. */
   private void refuseState(Activation<?, ?> activation, @Nullable String loss) {
-    if (request.mode() == HandOverRequest.Mode.MOVE) {
-      activation.emit(new Output.Declined(false));
+    if (request.mode() == HandOverRequest.Mode.MOVE
+        || request.mode() == HandOverRequest.Mode.MOVE_WITH_BACKLOG
+        || (loss != null && !request.isForced())) {
+      activation.emit(
+          new Output.Declined(
+              false,
+              loss == null ? "it has unhandled messages, and no state to move them with" : loss));
     } else {
       activation.end(StopReason.SHUTDOWN, null, null, loss);
     }

@@ -6,18 +6,22 @@ package io.kinetra.core.actor;
  * @param maxWaitNanos how long it may take to become idle before it declines
  * @param admitsActorMessages whether other actors still reach it meanwhile, as a call that it
  *     awaits may need
+ * @param isForced whether it stops even if that loses a state, a reply or an outcome. Otherwise it
+ *     declines, and names what would be lost
  */
 public record HandOverRequest(
-    Mode mode, Urgency urgency, long maxWaitNanos, boolean admitsActorMessages) {
+    Mode mode, Urgency urgency, long maxWaitNanos, boolean admitsActorMessages, boolean isForced) {
   /** What happens to an idle actor. */
   public enum Mode {
     /** It stops if its state can move, and declines otherwise. */
     MOVE,
-    /** It stops even if its state cannot move. */
+    /** As above, with a drain's limit on the length of the state. */
+    MOVE_WITH_BACKLOG,
+    /** As above, but an actor that saves no state shuts down. */
     MOVE_OR_SHUT_DOWN,
-    /** It stops, and no member can run its kind, so its state is lost. */
+    /** It shuts down, because no member can take it. */
     SHUT_DOWN_WITHOUT_HOST,
-    /** It stops because every member drains. */
+    /** It shuts down, because the whole cluster stops. */
     SHUT_DOWN_WITH_CLUSTER
   }
 
@@ -27,19 +31,29 @@ public record HandOverRequest(
     NORMAL,
     /** As above, and while it owes no reply, its timers and updates wait, so they start no call. */
     URGENT,
-    /** As above, and its new calls are then refused. */
-    REFUSE_CALLS,
-    /** As above, but it stops after {@code maxWaitNanos} in any case. */
-    FORCED,
+    /** As above, also between attempts, and its restartable chains of calls start no more. */
+    QUIESCE,
+    /** As above, and after {@code maxWaitNanos} it is treated as idle or as immovable. */
+    FINAL,
     /** Like {@code NORMAL}, and it has no timer or watch from outside its start callback. */
     OPTIONAL
   }
 
-  /** The length of a drain's last attempt, in which the actor gets no message at all. */
-  public static final long FORCED_WAIT_NANOS = 4_000_000_000L;
+  /** Creates a request that loses nothing. */
+  public HandOverRequest(
+      Mode mode, Urgency urgency, long maxWaitNanos, boolean admitsActorMessages) {
+    this(mode, urgency, maxWaitNanos, admitsActorMessages, /* isForced= */ false);
+  }
 
-  /** Returns the request of a drain's last attempt. */
-  public static HandOverRequest createForced(Mode mode) {
-    return new HandOverRequest(mode, Urgency.FORCED, FORCED_WAIT_NANOS, false);
+  /** Returns this request for an actor whose mailbox has to move with it, or else to stay. */
+  public HandOverRequest withBacklog() {
+    return isForced
+        ? this
+        : new HandOverRequest(Mode.MOVE_WITH_BACKLOG, urgency, maxWaitNanos, false);
+  }
+
+  /** Returns this request as a drain's final attempt, in which the actor gets no message. */
+  public HandOverRequest toFinal(long finalWaitNanos) {
+    return new HandOverRequest(mode, Urgency.FINAL, finalWaitNanos, false, isForced);
   }
 }

@@ -70,7 +70,7 @@ public interface Output {
   record Stopping(StopReason reason, byte @Nullable [] state) implements Output {}
 
   /** The actor keeps running after a {@link HandOver}: it is busy, or its state cannot move. */
-  record Declined(boolean isBusy) implements Output {}
+  record Declined(boolean isBusy, String reason) implements Output {}
 
   /** Asks placement to keep the actor near {@code anchor}. */
   record PlaceNear(ActorRef<?, ?> anchor) implements Output {}

@@ -154,7 +154,12 @@ abstract class Scope implements ActorSystem {
   final boolean tryRunCallback(Input input) {
     if (input instanceof Call<?> call) {
       addPendingCalls(-1);
-      call.runCallback(this);
+      executor.restartableScope = call.isRestartable ? this : null;
+      try {
+        call.runCallback(this);
+      } finally {
+        executor.restartableScope = null;
+      }
     } else if (input instanceof Input.Expiry expiry) {
       expiry.timer.handleExpiry();
     } else if (input instanceof Input.Update update) {
@@ -243,6 +248,9 @@ abstract class Scope implements ActorSystem {
   }
 
   private void emitCall(Call<?> call, @Nullable Refusal refusal) {
+    call.isRestartable =
+        (equals(executor.startingScope) || equals(executor.restartableScope))
+            && !call.isStoreCall();
     if (refusal != null) {
       call.setOutcome(new Outcome.Refused<>(refusal));
     } else if (isCallRefused(call)) {

@@ -18,6 +18,9 @@ public final class StoreClaim implements ActorLocal {
   /** Whether one of the activation's migration holds waits for a write. */
   public boolean isHoldingMigration;
 
+  /** Whether the actor's stop for a shutdown writes its unsaved changes. */
+  public boolean isWrittenAtShutdown;
+
   /** In the store's own encoding; null until the store has confirmed a claim. */
   public byte @Nullable [] encoded;
 
@@ -122,6 +125,11 @@ public final class StoreClaim implements ActorLocal {
     return context instanceof Activation<?, ?> activation
         ? activation.getRecord().getDiscardDecision()
         : DiscardDecision.NONE;
+  }
+
+  /** Returns whether a call that {@code context} made now would be restartable. */
+  public static boolean isInRestartableChain(ActorContext<?, ?> context) {
+    return context instanceof Scope scope && scope.equals(scope.executor.restartableScope);
   }
 
   /** Throws unless the calling thread may use {@code context}. */

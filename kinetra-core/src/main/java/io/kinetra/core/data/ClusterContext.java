@@ -17,6 +17,7 @@ public final class ClusterContext {
   private ClusterState state = ClusterState.INITIAL;
   private ShardTable shards = ShardTable.EMPTY;
   private boolean isDraining;
+  private boolean isLeaving;
   private boolean lacksStore;
 
   public ClusterContext(LoopTime time, LinkLayer links) {
@@ -29,7 +30,7 @@ public final class ClusterContext {
   public void installState(ClusterState next) {
     ShardTable previous = shards;
     state = next;
-    isDraining = next.isMember() && next.view().isDraining(next.selfSlot());
+    isDraining = next.isMember() && (isLeaving || next.view().isDraining(next.selfSlot()));
     if (!next.isMember()) {
       shards = ShardTable.EMPTY;
     } else if (next.view().getNumber() != shards.getView().getNumber()) {
@@ -68,6 +69,11 @@ public final class ClusterContext {
 
   public boolean isLeased() {
     return state.isLeased(time.getNowNanos());
+  }
+
+  /** Keeps this node draining, even if a view grants an earlier request to cancel a drain. */
+  public void markLeaving() {
+    isLeaving = true;
   }
 
   public boolean isDraining() {

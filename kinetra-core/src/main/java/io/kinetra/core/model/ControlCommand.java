@@ -80,6 +80,9 @@ public sealed interface ControlCommand {
   /** Starts a graceful stop: a view marks this node as draining. */
   record Drain() implements ControlCommand {}
 
+  /** From the data loop: a commanded drain has failed, so the node stays a member. */
+  record CancelDrain() implements ControlCommand {}
+
   /** From the data loop: no actor runs here any more, so a view may remove it without a fence. */
   record Leave() implements ControlCommand {}
 

@@ -94,6 +94,10 @@ final class SlotTable {
     flags[slot] |= DRAINING_FLAG;
   }
 
+  void clearDraining(int slot) {
+    flags[slot] &= ~DRAINING_FLAG;
+  }
+
   int getShardStep(int slot) {
     return View.LAST_SHARD_STEP - ((flags[slot] & STEP_MASK) >> STEP_SHIFT);
   }

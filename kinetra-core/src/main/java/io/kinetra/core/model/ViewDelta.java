@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  * @param discardViewNumber the successor's {@link View#getDiscardViewNumber}. Every delta repeats
  *     it, so a data directory has it in its last step
  * @param zoneChanges empty before wire version 6
+ * @param resumedSlots members that no longer drain; it is empty before wire version 6
  */
 public record ViewDelta(
     int number,
@@ -40,7 +41,9 @@ public record ViewDelta(
     IntList promotedSlots,
     long storeId,
     int discardViewNumber,
-    List<ZoneChange> zoneChanges) {
+    List<ZoneChange> zoneChanges,
+    IntList resumedSlots) {
+
   /** Set in the encoded wire version if {@code storeId} follows it. */
   private static final int STORE_ID_FLAG = 0x80;
 
@@ -50,7 +53,10 @@ public record ViewDelta(
    */
   private static final int SLOW_START_FLAG = 2 * View.MAX_SLOT_COUNT;
 
-  /** Creates a delta that changes no zone. */
+  /** Set in the same count if {@code resumedSlots} ends the delta. */
+  private static final int RESUME_FLAG = 2 * SLOW_START_FLAG;
+
+  /** Creates a delta that changes no zone and resumes no member. */
   public ViewDelta(
       int number,
       IntList evictedSlots,
@@ -75,7 +81,8 @@ public record ViewDelta(
         promotedSlots,
         storeId,
         discardViewNumber,
-        List.of());
+        List.of(),
+        IntList.of());
   }
 
   /**
@@ -128,13 +135,14 @@ public record ViewDelta(
             .limit(flaggedCount % SLOW_START_FLAG)
             .toList(),
         flaggedVersion % STORE_ID_FLAG,
-        flaggedCount < SLOW_START_FLAG ? new IntArrayList() : SlotLists.read(reader),
-        flaggedCount < SLOW_START_FLAG ? new IntArrayList() : SlotLists.read(reader),
+        (flaggedCount & SLOW_START_FLAG) == 0 ? new IntArrayList() : SlotLists.read(reader),
+        (flaggedCount & SLOW_START_FLAG) == 0 ? new IntArrayList() : SlotLists.read(reader),
         storeId,
         flaggedVersion % STORE_ID_FLAG < WireVersions.V6 ? 0 : ViewRef.readNumber(reader),
         flaggedVersion % STORE_ID_FLAG < WireVersions.V6
             ? List.of()
-            : reader.readList(ZoneChange::read));
+            : reader.readList(ZoneChange::read),
+        (flaggedCount & RESUME_FLAG) == 0 ? IntList.of() : SlotLists.read(reader));
   }
 
   public WireWriter write(WireWriter writer) {
@@ -146,7 +154,10 @@ public record ViewDelta(
     (storeId == 0 ? writer : writer.writeVarLong(storeId)).writeVarLong(admissions.size());
     admissions.forEach(admission -> admission.write(writer));
     boolean hasSlowStart = !startingSlots.isEmpty() || !promotedSlots.isEmpty();
-    writer.writeVarLong(newProfiles.size() | (hasSlowStart ? SLOW_START_FLAG : 0));
+    writer.writeVarLong(
+        newProfiles.size()
+            | (hasSlowStart ? SLOW_START_FLAG : 0)
+            | (resumedSlots.isEmpty() ? 0 : RESUME_FLAG));
     newProfiles.forEach(profile -> profile.write(writer));
     if (hasSlowStart) {
       SlotLists.write(startingSlots, writer);
@@ -154,6 +165,9 @@ public record ViewDelta(
     }
     if (wireVersion >= WireVersions.V6) {
       writer.writeVarLong(discardViewNumber).writeList(zoneChanges, ZoneChange::write);
+    }
+    if (!resumedSlots.isEmpty()) {
+      SlotLists.write(resumedSlots, writer);
     }
     return writer;
   }
@@ -167,6 +181,7 @@ public record ViewDelta(
     return evictedSlots.size()
         + leftSlots.size()
         + drainingSlots.size()
+        + resumedSlots.size()
         + admissions.size()
         + promotedSlots.size()
         + zoneChanges.size();
@@ -186,7 +201,8 @@ public record ViewDelta(
         promotedSlots,
         storeId,
         discardViewNumber == number ? newNumber : discardViewNumber,
-        zoneChanges);
+        zoneChanges,
+        resumedSlots);
   }
 
   /**
@@ -227,6 +243,9 @@ public record ViewDelta(
     SlotTable slots = new SlotTable(parent.slots, slotCount);
     for (int slot : drainingSlots) {
       slots.markDraining(requireOccupied(parent, slot));
+    }
+    for (int slot : resumedSlots) {
+      slots.clearDraining(requireOccupied(parent, slot));
     }
     for (int slot : leftSlots) {
       slots.vacate(requireOccupied(parent, slot), number, /* hasLeft= */ true);

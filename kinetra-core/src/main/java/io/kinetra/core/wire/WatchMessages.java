@@ -2,6 +2,7 @@ package io.kinetra.core.wire;
 
 import static io.kinetra.core.wire.Encoded.Form.TRAILING;
 
+import io.kinetra.api.Codecs;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 
@@ -9,6 +10,26 @@ import io.kinetra.core.codec.WireWriter;
 public final class WatchMessages {
   /** The id of a {@code WATCH} envelope that moves with a state; no request has it. */
   public static final long MOVED_WATCH_ENVELOPE_ID = 0;
+
+  /**
+   * The payload of a watch's envelope.
+   *
+   * @param isRenewal whether it only confirms a subscription that has moved with the actor; it is
+   *     written only if it is true, which it can be from wire version 6
+   */
+  public record Request(long watchId, boolean isRenewal) {
+    public static Request read(Envelope watch) {
+      WireReader reader = new WireReader().wrap(watch.payload());
+      return new Request(
+          Codecs.LONG.decode(reader), reader.getRemaining() > 0 && reader.readBoolean());
+    }
+
+    public byte[] encode() {
+      WireWriter writer = new WireWriter();
+      Codecs.LONG.encode(watchId, writer);
+      return (isRenewal ? writer.writeBoolean(true) : writer).toByteArray();
+    }
+  }
 
   private WatchMessages() {}
 

@@ -194,7 +194,7 @@ public final class NodeMain {
           recover(argument, command == ChildCommand.RECOVER_OR_INITIALIZE);
       case DRAIN -> {
         isStopRequested = true;
-        var unused = getNode().drain();
+        var unused = argument == 0 ? getNode().drain() : getNode().forceDrain();
       }
       case FINISH -> {
         isStopRequested = true;

@@ -15,6 +15,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.hosting.ActorLoad;
 import io.kinetra.core.data.hosting.ActorScan;
+import io.kinetra.core.data.migration.DrainListener;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
@@ -153,6 +154,11 @@ public final class DataDriver {
 
   public CompletableFuture<DataStatus> requestStatus() {
     return stack.runQuery(nowNanos -> loop.getStatus());
+  }
+
+  /** Starts a drain from any thread, or makes a commanded one forced. */
+  public void submitDrain(boolean isForced, DrainListener listener) {
+    submitInput(nowNanos -> loop.startDrain(nowNanos, isForced, listener));
   }
 
   public CompletableFuture<Boolean> requestCanaries(NodeAddress target, int countPerKind) {

@@ -20,7 +20,7 @@ public final class LoopConfig {
           "30s",
           "100ms",
           "10m",
-          "Time after which a draining node stops although it has not left the cluster.");
+          "Time after which a commanded drain fails, and a forced one stops the node.");
   public static final ConfigKey<Long> BLOCKED_LOOP_THRESHOLD =
       ConfigKey.ofDuration(
           "node.blocked_loop_threshold",

@@ -3,6 +3,7 @@ package io.kinetra.sim.fabric;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.recovery.Blocker;
+import io.kinetra.core.data.migration.DrainFailure;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
@@ -36,6 +37,7 @@ public final class SimulatedNode {
   private @Nullable SimulatedProcess process;
   private @Nullable DiskState pendingRestart;
   private boolean isLeaving;
+  private @Nullable DrainFailure drainFailure;
   private int driftPpm;
   private double cpuFactor = 1;
   private long eventCounter;
@@ -96,10 +98,11 @@ public final class SimulatedNode {
     } else if (step instanceof TimelineEvent.Crash) {
       pendingRestart = null;
       endProcess(ProcessEvent.CRASH);
-    } else if (step instanceof TimelineEvent.Leave && process != null) {
+    } else if (step instanceof TimelineEvent.Leave leave && process != null) {
       isLeaving = true;
       pendingRestart = null;
-      process.sendCommand(new ControlCommand.Drain());
+      drainFailure = null;
+      process.startDrain(leave.isForced());
     } else if (step instanceof TimelineEvent.Restart restart) {
       start(restart.disk());
     } else if (step instanceof TimelineEvent.Recover recover && process != null) {
@@ -149,6 +152,17 @@ public final class SimulatedNode {
     } catch (RuntimeException e) {
       failProcess(e);
     }
+  }
+
+  /** Returns why the latest drain has left its process running, or null. */
+  public @Nullable DrainFailure getDrainFailure() {
+    return drainFailure;
+  }
+
+  void handleDrainFailure(DrainFailure failure) {
+    drainFailure = failure;
+    isLeaving = false;
+    pendingRestart = null;
   }
 
   void completeLeave(SimulatedProcess leaver) {

@@ -8,6 +8,8 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.control.lifecycle.ControlLoop;
 import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.data.DataOutput;
+import io.kinetra.core.data.migration.DrainFailure;
+import io.kinetra.core.data.migration.DrainListener;
 import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ClusterState;
@@ -108,6 +110,21 @@ public final class SimulatedProcess {
   /** Passes {@code command} to the control loop's next pass. */
   public void sendCommand(ControlCommand command) {
     submitCommand(node.getNowNanos(), command);
+  }
+
+  void startDrain(boolean isForced) {
+    DrainListener listener =
+        new DrainListener() {
+          @Override
+          public void onFailure(DrainFailure failure) {
+            node.handleDrainFailure(failure);
+          }
+        };
+    if (isForced) {
+      sendCommand(new ControlCommand.Drain());
+    }
+    data.submit(
+        node.getNowNanos(), (loop, localNanos) -> loop.startDrain(localNanos, isForced, listener));
   }
 
   void start(

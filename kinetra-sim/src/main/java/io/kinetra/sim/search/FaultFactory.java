@@ -81,7 +81,7 @@ final class FaultFactory {
     for (int version : new int[] {WireVersions.NEWEST, WireVersions.OLDEST}) {
       faults.add(
           new Fault(timeNanos, Fault.UNBOUNDED, 0, new FaultEffect.Wire(canaries, version, false)));
-      faults.add(createRestart(timeNanos, canaries));
+      faults.add(createRestart(timeNanos, canaries, /* isForced= */ true));
       timeNanos += draws.drawMillis(1_000, 5_000);
     }
     faults.add(
@@ -102,15 +102,21 @@ final class FaultFactory {
     for (int first = 0; first < order.size(); first += batchSize) {
       faults.add(
           createRestart(
-              timeNanos, select(order.subList(first, Math.min(order.size(), first + batchSize)))));
+              timeNanos,
+              select(order.subList(first, Math.min(order.size(), first + batchSize))),
+              /* isForced= */ true));
       timeNanos += draws.drawMillis(1_000, 2_500);
     }
     return faults;
   }
 
-  private Fault createRestart(long atNanos, Selection nodes) {
+  /** An upgrade forces its drains, because its activation does not wait for a node that stays. */
+  private Fault createRestart(long atNanos, Selection nodes, boolean isForced) {
     return new Fault(
-        atNanos, Fault.UNBOUNDED, 0, new FaultEffect.Leave(nodes, draws.drawMillis(100, 900)));
+        atNanos,
+        Fault.UNBOUNDED,
+        0,
+        new FaultEffect.Leave(nodes, draws.drawMillis(100, 900), isForced));
   }
 
   /**
@@ -138,7 +144,7 @@ final class FaultFactory {
     return List.of(
         new Fault(0, lengthNanos, 0, loss),
         new Fault(0, lengthNanos, 0, delay),
-        createRestart(0, leavers));
+        createRestart(0, leavers, /* isForced= */ false));
   }
 
   /** Returns a split that outlasts the detection bound, with a crash on its small side. */

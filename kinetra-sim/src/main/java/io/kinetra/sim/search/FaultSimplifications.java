@@ -69,9 +69,10 @@ final class FaultSimplifications {
       listSimplerLengths(crash.restartAfterNanos())
           .forEach(nanos -> simpler.add(new FaultEffect.Crash(crash.nodes(), nanos, crash.disk())));
     } else if (effect instanceof FaultEffect.Leave leave) {
-      simpler.add(new FaultEffect.Leave(leave.nodes(), Fault.UNBOUNDED));
+      simpler.add(new FaultEffect.Leave(leave.nodes(), Fault.UNBOUNDED, leave.isForced()));
       listSimplerLengths(leave.restartAfterNanos())
-          .forEach(nanos -> simpler.add(new FaultEffect.Leave(leave.nodes(), nanos)));
+          .forEach(
+              nanos -> simpler.add(new FaultEffect.Leave(leave.nodes(), nanos, leave.isForced())));
     } else if (effect instanceof FaultEffect.Pause pause) {
       listSimplerLengths(pause.lengthNanos())
           .forEach(nanos -> simpler.add(new FaultEffect.Pause(pause.nodes(), nanos)));

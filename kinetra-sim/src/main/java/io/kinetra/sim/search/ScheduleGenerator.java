@@ -96,7 +96,7 @@ public final class ScheduleGenerator {
       return fault.withEffect(new FaultEffect.Crash(crash.nodes(), lengthNanos, crash.disk()));
     } else if (fault.effect() instanceof FaultEffect.Leave leave
         && leave.restartAfterNanos() == Fault.UNBOUNDED) {
-      return fault.withEffect(new FaultEffect.Leave(leave.nodes(), lengthNanos));
+      return fault.withEffect(new FaultEffect.Leave(leave.nodes(), lengthNanos, leave.isForced()));
     }
     boolean isPermanent =
         fault.forNanos() == Fault.UNBOUNDED

@@ -13,6 +13,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
+import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.sim.actor.Ledger.Append;
 import io.kinetra.sim.actor.Ledger.Command;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drain ends no call as unknown, and drops no outcome or message. */
 class DrainCallTest {
@@ -100,7 +100,11 @@ class DrainCallTest {
 
   /** Drains node 1, and then lets all calls end. */
   private void drainWithin(int seconds) {
-    cluster.runFor(Duration.ofSeconds(1)).leave(1);
+    drainWithin(seconds, /* isForced= */ false);
+  }
+
+  private void drainWithin(int seconds, boolean isForced) {
+    cluster.runFor(Duration.ofSeconds(1)).perform(new TimelineEvent.Leave(0, 1, false, isForced));
     cluster.runUntil("node=1 to stop", Duration.ofSeconds(seconds), () -> !cluster.isRunning(1));
     isCalling = false;
     cluster.runFor(Duration.ofSeconds(10));
@@ -147,7 +151,7 @@ class DrainCallTest {
           }
         });
 
-    drainWithin(20);
+    drainWithin(20, /* isForced= */ true);
 
     assertThat(moves.lostNames).containsExactly("client");
     assertThat(tickTimes.get(tickTimes.size() - 1) - tickTimes.get(0))
@@ -226,7 +230,8 @@ class DrainCallTest {
   void movesThousandsOfActorsThatEachKeepACallOutstanding() {
     getValue(cluster.create(0, server, Placement.LOCAL));
     for (ActorRef<Command, Long> ref : ledger.createOn(cluster, 1, "poller-", 2_500)) {
-      Command poll = ledger.createScript(context -> askInLoop(context, 3_000));
+      Command poll =
+          ledger.createScript(context -> context.runAsStart(() -> askInLoop(context, 3_000)));
       cluster.execute(1, system -> system.tell(ref, poll));
     }
 
@@ -271,31 +276,35 @@ class DrainCallTest {
         });
   }
 
-  private void assertLateCallsSucceed(int callCount) {
-    createClient(
-        context ->
-            context.ask(
-                server,
-                10_500L,
-                Duration.ofSeconds(20),
-                outcome -> askWithRetries(context, callCount)));
+  @ParameterizedTest(name = "callCount={0}, isForced={1}")
+  @CsvSource({"3, false", "10, false", "10, true", "1000, false"})
+  void awaitsAChainOfCallsThatAMessageHasStarted(int callCount, boolean isForced) {
+    createClient(context -> {});
+    getValue(
+        cluster.ask(
+            0,
+            client,
+            ledger.createScript(
+                context ->
+                    context.ask(
+                        server,
+                        10_500L,
+                        Duration.ofSeconds(20),
+                        outcome -> askWithRetries(context, callCount)))));
 
-    drainWithin(12);
+    drainWithin(16, isForced);
 
-    assertThat(outcomes).filteredOn(Outcome.Ok.class::isInstance).hasSize(callCount);
-    assertThat(outcomes).hasSizeLessThanOrEqualTo(2 * callCount);
+    assertThat(outcomes).hasSize(callCount).allMatch(Outcome.Ok.class::isInstance);
+    assertThat(moves.lostNames).isEmpty();
   }
 
   @Test
-  void runsTheRetriesOfRefusedCalls() {
-    assertLateCallsSucceed(3);
-  }
+  void reportsAnEndlessChainThatAForcedDrainCuts() {
+    createClient(context -> {});
+    getValue(cluster.ask(0, client, ledger.createScript(context -> askInLoop(context, 100))));
 
-  @Test
-  @ExpectedToFail(
-      value = "A drain takes a chain of four refused calls for an endless loop",
-      withExceptions = AssertionError.class)
-  void runsTheRetriesOfALongChain() {
-    assertLateCallsSucceed(10);
+    drainWithin(20, /* isForced= */ true);
+
+    assertThat(moves.lostNames).containsExactly("client");
   }
 }

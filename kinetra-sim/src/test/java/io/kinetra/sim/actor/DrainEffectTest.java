@@ -101,10 +101,11 @@ class DrainEffectTest {
   }
 
   @Test
-  void reportsEachLastEffectThatIsRefused() {
+  void refusesNoLastEffectAlthoughOneBatchOfStopsExceedsTheQueue() {
     drainRooms(10);
 
-    assertThat(moves.lostNames).isNotEmpty().hasSize(2_000 - (int) writeCount);
+    assertThat(writeCount).isEqualTo(2_000);
+    assertThat(moves.lostNames).isEmpty();
   }
 
   @Test
@@ -137,7 +138,7 @@ class DrainEffectTest {
             IntStream.range(0, 800)
                 .forEach(i -> system.tell((i % 20 == 0 ? POLLER : ROOM).getRef("actor-" + i), 0L)));
 
-    cluster.runFor(Duration.ofSeconds(1)).leave(1).runFor(duration);
+    cluster.runFor(Duration.ofSeconds(1)).forceLeave(1).runFor(duration);
     return cluster.getProcess(1).getDataLoop().getActorCount();
   }
 

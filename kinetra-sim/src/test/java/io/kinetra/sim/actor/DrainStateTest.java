@@ -144,7 +144,7 @@ class DrainStateTest {
               voter,
               ledger.createScript(context -> context.setDrainGracePeriod(Duration.ofSeconds(5)))));
 
-      cluster.leave(1, 2).runFor(Duration.ofSeconds(1)).crash(0).runFor(Duration.ofSeconds(8));
+      cluster.forceLeave(1, 2).runFor(Duration.ofSeconds(1)).crash(0).runFor(Duration.ofSeconds(8));
       waitForExit(isRestarted ? cluster.restart(0) : cluster);
 
       if (isRestarted) {

@@ -187,7 +187,7 @@ class EndingTest {
       ActorRef<Command, Long> ref = createActor(cluster, "actor-", 0, host);
       getValue(cluster.ask(host, ref, ledger.createScript(ActorContext::holdMessages)));
 
-      cluster.leave(0, 1, 2).runFor(Duration.ofSeconds(1));
+      cluster.forceLeave(0, 1, 2).runFor(Duration.ofSeconds(1));
 
       assertThat(findHost(cluster, ref)).isEqualTo(host);
       cluster.runUntil("all nodes to stop", TIMEOUT, () -> cluster.getProcesses().isEmpty());
@@ -325,7 +325,7 @@ class EndingTest {
       getValue(cluster.ask(0, ref, ledger.createScript(ActorContext::holdMessages)));
       startSender(cluster, List.of(ref), 100, false);
 
-      cluster.leave(1).runUntil("the drain", TIMEOUT, () -> !cluster.isRunning(1));
+      cluster.forceLeave(1).runUntil("the drain", TIMEOUT, () -> !cluster.isRunning(1));
 
       assertAllHandledInOrder(cluster, List.of(ref));
     }

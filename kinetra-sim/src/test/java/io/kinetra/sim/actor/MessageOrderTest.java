@@ -168,7 +168,7 @@ class MessageOrderTest {
       refs.addAll(ledger.createOn(cluster, 1, "movable-", 5));
 
       cluster
-          .leave(0, 1, 2)
+          .forceLeave(0, 1, 2)
           .runUntil("all nodes to stop", TIMEOUT, () -> cluster.getProcesses().isEmpty());
 
       assertThat(refs)

@@ -13,6 +13,7 @@ import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.Watcher;
+import io.kinetra.scenario.FaultEffect;
 import io.kinetra.sim.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,7 +69,7 @@ class WatchAcrossMoveTest {
 
     @Override
     public byte[] saveState() {
-      return new byte[0];
+      return new byte[stateLength];
     }
   }
 
@@ -77,6 +78,7 @@ class WatchAcrossMoveTest {
   private final ActorRef<Long, Long> room = roomKind.getRef("a");
   private Consumer<ActorContext<Long, Long>> movedStartCallback = context -> {};
   private int moveCount;
+  private int stateLength;
   private final List<Owner> owners = new ArrayList<>();
   private final SimulatedCluster cluster =
       SimulatedCluster.builder(1, 3)
@@ -165,6 +167,22 @@ class WatchAcrossMoveTest {
     assertThat(moveCount).isGreaterThan(1);
     assertThat(updates).containsExactly(RESULT);
     assertThat(terminationCount).isZero();
+  }
+
+  @Test
+  void followsAMoveThatTakesLongerThanSeveralRequestTimeouts() {
+    stateLength = 30_000_000;
+    startWatchedRoom(room);
+    cluster.inject(new FaultEffect.Bandwidth(20_000_000));
+
+    cluster
+        .leave(1)
+        .runUntil("node=1 to stop", Duration.ofSeconds(29), () -> !cluster.isRunning(1));
+    cluster.heal().runFor(Duration.ofSeconds(3)).ask(2, room, RESULT);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(terminationCount).isZero();
+    assertThat(updates).containsExactly(RESULT);
   }
 
   @Test

@@ -55,6 +55,7 @@ final class ChangeQueue {
   private final Object2ObjectLinkedOpenHashMap<NodeAddress, PendingJoin> joins =
       new Object2ObjectLinkedOpenHashMap<>();
   private final IntSortedSet drainingSlots = new IntRBTreeSet();
+  private final IntSortedSet resumedSlots = new IntRBTreeSet();
   private final IntSortedSet leavingSlots = new IntRBTreeSet();
   private final IntSortedSet promotedSlots = new IntRBTreeSet();
   private final Int2ObjectSortedMap<ZoneChange> zoneChanges = new Int2ObjectRBTreeMap<>();
@@ -103,6 +104,7 @@ final class ChangeQueue {
     storeId = 0;
     isDiscardRequested = false;
     drainingSlots.clear();
+    resumedSlots.clear();
     leavingSlots.clear();
     promotedSlots.clear();
     zoneChanges.clear();
@@ -158,6 +160,10 @@ final class ChangeQueue {
       noteChange(nowNanos, leavingSlots.add(slot));
     } else if (intent != Intent.STAY && !view.isDraining(slot)) {
       noteChange(nowNanos, drainingSlots.add(slot));
+    } else if (intent == Intent.STAY
+        && view.isDraining(slot)
+        && view.getWireVersion() >= WireVersions.V6) {
+      noteChange(nowNanos, resumedSlots.add(slot));
     }
   }
 
@@ -258,7 +264,8 @@ final class ChangeQueue {
         new IntArrayList(promotedSlots),
         storeId,
         isDiscardRequested ? floorNumber + 1 : view.getDiscardViewNumber(),
-        List.copyOf(zoneChanges.values()));
+        List.copyOf(zoneChanges.values()),
+        new IntArrayList(resumedSlots));
   }
 
   private int getNextWireVersion() {

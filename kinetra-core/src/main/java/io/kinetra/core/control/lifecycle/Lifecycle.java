@@ -200,6 +200,17 @@ final class Lifecycle implements RecoveryHost {
     exitIfNonMember(nowNanos);
   }
 
+  /** Withdraws a drain, unless the process is about to exit without actors. */
+  void cancelStop() {
+    if (!mayExit()) {
+      isStopping = false;
+
+      if (session != null) {
+        session.setIntent(Intent.STAY);
+      }
+    }
+  }
+
   void handleNoActors(int generation) {
     if (generation == hostingGeneration) {
       hostingGeneration = 0;

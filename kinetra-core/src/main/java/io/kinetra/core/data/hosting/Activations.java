@@ -9,6 +9,7 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.StateArrival;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
@@ -171,8 +172,9 @@ final class Activations extends DataComponent {
     notifyStartListeners(actor);
   }
 
-  void handleDeclined(HostedActor actor, boolean isBusy) {
-    outbound.handleDecline(actor, isBusy ? MoveResult.BUSY : MoveResult.IMMOVABLE);
+  void handleDeclined(HostedActor actor, Output.Declined declined) {
+    outbound.handleDecline(
+        actor, declined.isBusy() ? MoveResult.BUSY : MoveResult.IMMOVABLE, declined.reason());
   }
 
   /**

@@ -70,7 +70,7 @@ public final class ActorRuntime extends DataComponent {
   final MigrationBuffers buffers;
   final OutboundMigrations outbound;
   public final PlacementPolicy placement;
-  private final Drain drain;
+  public final Drain drain;
 
   /** Read by the executors. */
   volatile DiscardDecision discardDecision = DiscardDecision.NONE;
@@ -282,7 +282,7 @@ public final class ActorRuntime extends DataComponent {
         ? Math.min(
             Math.min(cluster.getState().leaseExpiryNanos(), placement.getNextDeadlineNanos()),
             Math.min(drain.getNextDeadlineNanos(), outbound.getNextDeadlineNanos()))
-        : Long.MAX_VALUE;
+        : drain.getNextDeadlineNanos();
   }
 
   /** Returns the number of names hosted here, including suspended and stopping actors. */

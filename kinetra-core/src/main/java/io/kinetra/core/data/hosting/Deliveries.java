@@ -331,12 +331,14 @@ public final class Deliveries extends DataComponent {
     if (envelope.type() == DataMessageType.CREATE) {
       return Refusal.ALREADY_EXISTS;
     }
-    if (envelope.type() == DataMessageType.WATCH
-        && !subscriptions.tryAdd(message.callerSlot, envelope)) {
-      return Refusal.OVERLOADED;
+    Refusal refusal =
+        envelope.type() == DataMessageType.WATCH
+            ? subscriptions.handleRequest(message.callerSlot, envelope)
+            : null;
+    if (refusal == null) {
+      responder.sendOwner(actor, message.callerSlot, envelope);
     }
-    responder.sendOwner(actor, message.callerSlot, envelope);
-    return null;
+    return refusal;
   }
 
   private void bounce(Delivery message, int suggestedSlot) {

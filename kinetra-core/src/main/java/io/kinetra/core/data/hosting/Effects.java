@@ -239,9 +239,9 @@ public final class Effects extends DataComponent {
     }
   }
 
-  /** Refuses all further calls, other than those to the checkpoint store. */
-  void close() {
-    isClosed = true;
+  /** Sets whether further calls are refused, other than those to the checkpoint store. */
+  void setClosed(boolean isClosed) {
+    this.isClosed = isClosed;
   }
 
   boolean hasUnfinishedActorCall() {
@@ -263,6 +263,13 @@ public final class Effects extends DataComponent {
                     && !hasCapacity(queue, FINAL_CALL_DIVISOR)
                     && queue.waiting.last().call.caller instanceof HostedActor actor
                     && actor.isEnded());
+  }
+
+  /** Such calls may exceed the limits, because the drain stops no further actor while they wait. */
+  private boolean isFinalCallOfDrain(Call<?> call) {
+    return cluster.isDraining()
+        && call.caller instanceof HostedActor actor
+        && actor.activation.isEnded();
   }
 
   /**
@@ -321,7 +328,7 @@ public final class Effects extends DataComponent {
       call.finish(new Outcome.Refused<>(Refusal.UNKNOWN_KIND));
     } else if (isClosed && !queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
       call.finish(new Outcome.Refused<>(Refusal.UNAVAILABLE, "the node is leaving"));
-    } else if (!hasCapacity(queue, 1)) {
+    } else if (!hasCapacity(queue, 1) && !isFinalCallOfDrain(call)) {
       queue.failedCount++;
       reportIfFinal(call);
       call.finish(

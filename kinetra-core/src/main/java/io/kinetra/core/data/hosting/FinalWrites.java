@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class FinalWrites extends DataComponent {
   private static final long RETRY_NANOS = 250_000_000;
 
-  /** Longer than a database's failover. In a drain, {@code node.drain_timeout} applies instead. */
+  /** Longer than a database's failover. The writes of a drain last as long as the process. */
   private static final long TIMEOUT_NANOS = 30_000_000_000L;
 
   /** Only this node may have lost the store, and its names must answer again within 15 s (S7). */
@@ -48,6 +48,9 @@ final class FinalWrites extends DataComponent {
   private long byteCount;
   private boolean isRetryScheduled;
 
+  /** Whether the drain is a commanded one, so that no successor may fence its writes. */
+  boolean isRetaining;
+
   FinalWrites(DataContext context, Effects effects) {
     super(context);
     this.effects = effects;
@@ -62,7 +65,11 @@ final class FinalWrites extends DataComponent {
    * A draining node starts no actors, and each write replaces one in memory, so it needs no limit.
    */
   void add(HostedActor actor, Call<?> call) {
-    Write write = new Write(actor, call, time.getNowNanos() + TIMEOUT_NANOS);
+    Write write =
+        new Write(
+            actor,
+            call,
+            cluster.isDraining() ? Long.MAX_VALUE : time.getNowNanos() + TIMEOUT_NANOS);
     if (!actor.isRunning()) {
       reportLoss(write, "its node had no lease");
     } else if (byteCount >= maxBytes && !cluster.isDraining()) {
@@ -83,6 +90,9 @@ final class FinalWrites extends DataComponent {
     Barrier barrier = count == 0 ? null : barriersByActor.get(actor);
     if (barrier == null || barrier.isRedundant) {
       listener.run();
+    } else if (isRetaining
+        && Objects.requireNonNull(barrier.lastWrite).deadlineNanos() == Long.MAX_VALUE) {
+      barrier.listener = listener;
     } else {
       barrier.listener = listener;
       barrier.timer =

@@ -5,6 +5,7 @@ import io.kinetra.api.Owner;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ActivationRecord;
 import io.kinetra.core.actor.ActorExecutor;
+import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.DiscardDecision;
@@ -160,6 +161,11 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   @Override
   protected Cancellable requestHandOver(HandOverRequest request) {
     return hostedKind.runtime.activations.requestHandOver(this, request);
+  }
+
+  @Override
+  protected void releaseHandOver() {
+    hostedKind.runtime.mailboxes.add(this, HandOver.createRelease());
   }
 
   @Override

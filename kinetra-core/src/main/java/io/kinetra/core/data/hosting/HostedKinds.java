@@ -139,8 +139,13 @@ final class HostedKinds implements ActorHost {
   }
 
   @Override
-  public void closeEffects() {
-    effects.close();
+  public void setEffectsClosed(boolean isClosed) {
+    effects.setClosed(isClosed);
+  }
+
+  @Override
+  public void setRetainingFinalWrites(boolean isRetaining) {
+    effects.finalWrites.isRetaining = isRetaining;
   }
 
   private HostedKind getKind(ActorKey key) {

@@ -218,7 +218,7 @@ final class OutputDispatcher extends DataComponent {
     } else if (output instanceof Output.Stopped stopped) {
       endActivation(source, stopped);
     } else if (output instanceof Output.Declined declined) {
-      activations.handleDeclined(source, declined.isBusy());
+      activations.handleDeclined(source, declined);
     } else if (output instanceof Output.PlaceNear near) {
       placement.setAnchor(source, near.anchor());
     } else if (output instanceof Output.DrainGrace grace) {

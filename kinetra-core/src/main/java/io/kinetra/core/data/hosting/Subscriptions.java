@@ -1,6 +1,6 @@
 package io.kinetra.core.data.hosting;
 
-import io.kinetra.api.Codecs;
+import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
@@ -59,9 +59,21 @@ final class Subscriptions extends DataComponent {
     moveTimeoutNanos = Watches.MOVE_TIMEOUT_FACTOR * config.get(DataConfig.REQUEST_TIMEOUT);
   }
 
+  /** Returns null if the watcher that sent {@code watch} is subscribed now, or else why not. */
+  @Nullable Refusal handleRequest(int slot, Envelope watch) {
+    WatchMessages.Request request = WatchMessages.Request.read(watch);
+    if (request.isRenewal()) {
+      // Only an activation that continues the watched one has received its subscriptions.
+      return topicsBySubscriber.containsKey(new Subscriber(slot, request.watchId()))
+          ? null
+          : Refusal.NOT_FOUND;
+    }
+    return tryAdd(slot, watch) ? null : Refusal.OVERLOADED;
+  }
+
   /** Adds the watcher that sent {@code watch} from {@code slot}, unless it is present. */
   boolean tryAdd(int slot, Envelope watch) {
-    Subscriber subscriber = new Subscriber(slot, Codecs.fromBytes(Codecs.LONG, watch.payload()));
+    Subscriber subscriber = new Subscriber(slot, WatchMessages.Request.read(watch).watchId());
     if (topicsBySubscriber.size() >= maxSubscriberCount) {
       return topicsBySubscriber.containsKey(subscriber);
     }
@@ -133,7 +145,7 @@ final class Subscriptions extends DataComponent {
 
   private BufferedMessage createMovedWatch(ActorKey key, Subscriber subscriber) {
     long id = WatchMessages.MOVED_WATCH_ENVELOPE_ID;
-    byte[] payload = Codecs.toBytes(Codecs.LONG, subscriber.watchId());
+    byte[] payload = new WatchMessages.Request(subscriber.watchId(), false).encode();
     int timeoutMillis = (int) (moveTimeoutNanos / 1_000_000);
     return new BufferedMessage(
         subscriber.slot(),

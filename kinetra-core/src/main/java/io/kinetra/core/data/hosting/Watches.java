@@ -1,12 +1,12 @@
 package io.kinetra.core.data.hosting;
 
-import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Watch;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The watcher's side of {@code watch}. A watch that moves is subscribed to the successor before
  * that starts. It is attached by the successor's first update, or else by a renewal: a new request
- * with the same watch id, whose failure ends the watch.
+ * with the same watch id. That only confirms the subscription, so it can be repeated until a host
+ * answers, and attaches no activation that lacks the watched state.
  */
 final class Watches extends DataComponent {
   /** The timeout of a moving watch, as a multiple of {@code actor.request_timeout}. */
@@ -49,8 +50,8 @@ final class Watches extends DataComponent {
     /** The request whose outcome attaches or ends the watch; earlier ones are obsolete. */
     @Nullable Call<?> pendingRequest;
 
-    /** Until when a renewal is repeated after a transient refusal. */
-    long retryDeadlineNanos;
+    /** When the watched actor last began to move. */
+    long moveNanos;
 
     /** The newest update, while the watcher's mailbox has no room for it. */
     @Nullable HeldUpdate heldUpdate;
@@ -71,7 +72,8 @@ final class Watches extends DataComponent {
 
     void sendRequest(long requestTimeoutNanos) {
       Call<?> request = new Call<>(Call.Type.WATCH, watch.getTarget(), requestTimeoutNanos);
-      request.payload = Codecs.toBytes(Codecs.LONG, watchId);
+      request.payload =
+          new WatchMessages.Request(watchId, isMoving && canConfirmSubscriptions()).encode();
       request.caller = owner;
       request.listener = this::handleOutcome;
       pendingRequest = request;
@@ -81,7 +83,7 @@ final class Watches extends DataComponent {
     void handleMove() {
       attachedSlot = NOT_ATTACHED;
       isMoving = true;
-      retryDeadlineNanos = time.getNowNanos() + timeoutNanos;
+      moveNanos = time.getNowNanos();
       deliverHeldUpdate();
       sendRequest(MOVE_TIMEOUT_FACTOR * timeoutNanos);
     }
@@ -98,8 +100,9 @@ final class Watches extends DataComponent {
         if (request.outcome instanceof Outcome.Ok && !attachments.containsKey(watchId)) {
           sendUnwatch(request.slot, watchId);
         }
-      } else if (isMoving && isTransient(request) && time.getNowNanos() < retryDeadlineNanos) {
-        time.scheduleAfter(RENEWAL_RETRY_NANOS, () -> repeatRenewal(request));
+      } else if (isMoving && canRepeatRenewal(request)) {
+        long delayNanos = Math.min(timeoutNanos / 2, (time.getNowNanos() - moveNanos) / 4);
+        time.scheduleAfter(Math.max(RENEWAL_RETRY_NANOS, delayNanos), () -> repeatRenewal(request));
       } else if (!(request.outcome instanceof Outcome.Ok<?> ok)) {
         if (request.outcome instanceof Outcome.Unknown
             && cluster.getView().isOccupied(request.slot)) {
@@ -111,6 +114,13 @@ final class Watches extends DataComponent {
       } else {
         sendUnwatch(request.slot, watchId);
       }
+    }
+
+    /** Before wire version 6 a renewal subscribes, so a late one could attach to a new actor. */
+    private boolean canRepeatRenewal(Call<?> request) {
+      return canConfirmSubscriptions()
+          ? isTransient(request) || request.outcome instanceof Outcome.Unknown
+          : isTransient(request) && time.getNowNanos() - moveNanos < timeoutNanos;
     }
 
     private void repeatRenewal(Call<?> refused) {
@@ -201,6 +211,10 @@ final class Watches extends DataComponent {
     }
   }
 
+  private boolean canConfirmSubscriptions() {
+    return cluster.getView().getWireVersion() >= WireVersions.V6;
+  }
+
   private static boolean isTransient(Call<?> request) {
     return request.outcome instanceof Outcome.Refused<?> refused
         && (refused.reason() == Refusal.OVERLOADED || refused.reason() == Refusal.UNAVAILABLE);
@@ -233,8 +247,9 @@ final class Watches extends DataComponent {
   /** Terminates the watches whose hosts {@code previous} had and the current view lacks. */
   void handleView(ShardTable previous) {
     for (Attachment attachment : new ArrayList<>(attachments.values())) {
-      if (attachment.attachedSlot != NOT_ATTACHED
-          && !cluster.getShards().hasSameMember(attachment.attachedSlot, previous)) {
+      if (attachment.attachedSlot == NOT_ATTACHED
+          ? attachment.isMoving && !cluster.getState().isMember()
+          : !cluster.getShards().hasSameMember(attachment.attachedSlot, previous)) {
         attachment.terminate();
       }
     }

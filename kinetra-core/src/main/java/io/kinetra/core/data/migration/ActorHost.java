@@ -44,8 +44,11 @@ public interface ActorHost {
   /** Returns whether effects that actors started as they ended are waiting for their turn. */
   boolean hasWaitingFinalEffect();
 
-  /** Refuses all further effects, other than those of the checkpoint store. */
-  void closeEffects();
+  /** Sets whether further effects are refused, other than those of the checkpoint store. */
+  void setEffectsClosed(boolean isClosed);
+
+  /** Sets whether the name of an actor that ends in a drain stays taken until its last write. */
+  void setRetainingFinalWrites(boolean isRetaining);
 
   /**
    * Returns whether a successor could restore a durable state promptly, as far as this node sees.

@@ -4,6 +4,7 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.HostingMessages.MovedMessage;
+import io.kinetra.core.wire.WatchMessages;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -46,6 +47,11 @@ public record BufferedMessage(int slot, int generation, Envelope envelope, long 
 
   boolean isRequest() {
     return envelope.type() != DataMessageType.TELL;
+  }
+
+  /** Returns whether a caller waits for its outcome, unlike for a subscription that moves. */
+  boolean canExpire() {
+    return isRequest() && envelope.id() != WatchMessages.MOVED_WATCH_ENVELOPE_ID;
   }
 
   /** Returns whether it is a one-way message, or a request whose caller can still be answered. */

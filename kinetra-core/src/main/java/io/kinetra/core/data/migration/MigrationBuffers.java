@@ -11,8 +11,6 @@ import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.OutboundMigration.Phase;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.wire.Envelope;
-import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -46,6 +44,9 @@ public final class MigrationBuffers extends DataComponent {
 
   private static final long EXPIRY_INTERVAL_NANOS = 10_000_000;
 
+  /** A faster reply fits into every attempt of a drain, and so needs no record. */
+  private static final long MIN_SLOW_REPLY_NANOS = 25_000_000;
+
   // The shares of its timeout for which a request may wait here, and by which it must be answered.
   private static final double MIN_WAIT_SHARE = 0.05;
   private static final double MAX_WAIT_SHARE = 0.5;
@@ -55,11 +56,9 @@ public final class MigrationBuffers extends DataComponent {
   private final long defaultTimeoutNanos;
 
   /** The wait shares of the moving actors whose slow replies leave less than the maximum. */
-  private final Object2DoubleOpenHashMap<ActorKey> waitSharesByName =
-      new Object2DoubleOpenHashMap<>(0);
+  private final NameMap<Double> waitSharesByName = new NameMap<>();
 
-  private final Object2LongOpenHashMap<ActorKey> slowestReplyNanosByName =
-      new Object2LongOpenHashMap<>(0);
+  private final NameMap<Long> slowestReplyNanosByName = new NameMap<>();
   private final long maxOverflowBytes;
 
   /** The backlogs with which actors have last restarted here. */
@@ -74,7 +73,6 @@ public final class MigrationBuffers extends DataComponent {
     this.inbound = inbound;
     defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
     maxOverflowBytes = config.get(DataConfig.MAX_HELD_SIZE) * OVERFLOW_FACTOR;
-    waitSharesByName.defaultReturnValue(MAX_WAIT_SHARE);
   }
 
   /**
@@ -87,9 +85,11 @@ public final class MigrationBuffers extends DataComponent {
     }
     double waitShare =
         Math.max(MIN_WAIT_SHARE, MAX_ANSWER_SHARE - getElapsedShare(request, receivedNanos));
-    slowestReplyNanosByName.mergeLong(
-        actor.getKey(), time.getNowNanos() - receivedNanos, Math::max);
-    if (waitShare < waitSharesByName.getDouble(actor.getKey())) {
+    long replyNanos = time.getNowNanos() - receivedNanos;
+    if (replyNanos > Math.max(MIN_SLOW_REPLY_NANOS, getSlowestReplyNanos(actor.getKey()))) {
+      slowestReplyNanosByName.put(actor.getKey(), replyNanos);
+    }
+    if (waitShare < waitSharesByName.getOrDefault(actor.getKey(), MAX_WAIT_SHARE)) {
       waitSharesByName.put(actor.getKey(), waitShare);
       if (migration != null) {
         refuseExpiredRequests(migration);
@@ -98,7 +98,12 @@ public final class MigrationBuffers extends DataComponent {
   }
 
   long getSlowestReplyNanos(ActorKey key) {
-    return slowestReplyNanosByName.getLong(key);
+    return slowestReplyNanosByName.getOrDefault(key, 0L);
+  }
+
+  void forgetReplies() {
+    waitSharesByName.clear();
+    slowestReplyNanosByName.clear();
   }
 
   private double getElapsedShare(Envelope request, long receivedNanos) {
@@ -109,11 +114,11 @@ public final class MigrationBuffers extends DataComponent {
     if (!migration.isBufferOpen()) {
       return;
     }
-    double waitShare = waitSharesByName.getDouble(migration.actor.getKey());
+    double waitShare = waitSharesByName.getOrDefault(migration.actor.getKey(), MAX_WAIT_SHARE);
     migration.messages.removeIf(
         message -> {
           boolean isExpired =
-              message.isRequest()
+              message.canExpire()
                   && getElapsedShare(message.envelope(), message.receivedNanos()) > waitShare;
           if (isExpired) {
             inbound.refuse(message, OVERDUE);
@@ -149,15 +154,18 @@ public final class MigrationBuffers extends DataComponent {
    * Makes {@code migration} the last attempt if its request waits behind messages. They then move
    * with the actor.
    */
-  void bypassBacklog(OutboundMigration migration) {
+  void bypassBacklog(OutboundMigration migration, long finalWaitNanos) {
     List<BufferedMessage> backlog =
-        migration.phase == Phase.STOPPING ? migration.actor.takeBacklog() : List.of();
+        migration.phase == Phase.STOPPING
+                && (migration.needsTarget() || migration.request.isForced())
+            ? migration.actor.takeBacklog()
+            : List.of();
     if (!backlog.isEmpty()) {
       migration.hasBypassedBacklog = true;
       addUnhandled(migration, backlog);
       refuseExpiredRequests(migration);
       migration.handOver.cancel();
-      migration.request = HandOverRequest.createForced(migration.request.mode());
+      migration.request = migration.request.toFinal(finalWaitNanos).withBacklog();
       migration.handOver = migration.actor.requestHandOver(migration.request);
     }
   }
@@ -197,8 +205,8 @@ public final class MigrationBuffers extends DataComponent {
       trendsByName.remove(migration.actor.getKey());
     }
     if (hasActorLeft || !cluster.isDraining()) {
-      waitSharesByName.removeDouble(migration.actor.getKey());
-      slowestReplyNanosByName.removeLong(migration.actor.getKey());
+      waitSharesByName.remove(migration.actor.getKey());
+      slowestReplyNanosByName.remove(migration.actor.getKey());
     }
     bufferedBytes -= migration.bufferedBytes;
     overflowBytes -= migration.overflowBytes;

@@ -41,6 +41,9 @@ public abstract class MovableActor extends Registration {
    */
   protected abstract Cancellable requestHandOver(HandOverRequest request);
 
+  /** Lets the timers, updates and calls run that declined requests still hold back. */
+  protected abstract void releaseHandOver();
+
   /** Removes and returns the messages in the mailbox, unless the actor itself holds them back. */
   protected abstract List<BufferedMessage> takeBacklog();
 

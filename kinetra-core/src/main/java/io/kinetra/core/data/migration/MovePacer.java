@@ -35,7 +35,7 @@ final class MovePacer {
   private static final long MOVE_INTERVAL_NANOS = 20_000;
 
   /** The total wait of a drain for effects, so that a slow service cannot cost the other states. */
-  private static final long MAX_EFFECT_WAIT_NANOS = 15_000_000_000L;
+  private long maxEffectWaitNanos;
 
   /** The time by which the moves so far would have started at the paced rate. */
   private long pacedNanos = Long.MIN_VALUE;
@@ -92,8 +92,14 @@ final class MovePacer {
   boolean mustAwaitEffects(long nowNanos, boolean hasWaitingEffect) {
     effectWaitNanos += wasAwaitingEffects ? nowNanos - effectCheckNanos : 0;
     effectCheckNanos = nowNanos;
-    wasAwaitingEffects = hasWaitingEffect && effectWaitNanos < MAX_EFFECT_WAIT_NANOS;
+    wasAwaitingEffects = hasWaitingEffect && effectWaitNanos < maxEffectWaitNanos;
     return wasAwaitingEffects;
+  }
+
+  void setMaxEffectWaitNanos(long nanos) {
+    maxEffectWaitNanos = nanos;
+    effectWaitNanos = 0;
+    wasAwaitingEffects = false;
   }
 
   long getEffectWaitNanos() {

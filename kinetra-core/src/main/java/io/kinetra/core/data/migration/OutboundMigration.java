@@ -45,7 +45,7 @@ final class OutboundMigration {
   final MovableActor actor;
   final MoveCause cause;
   HandOverRequest request;
-  final Consumer<MoveResult> listener;
+  Consumer<MoveResult> listener = result -> {};
   final ArrayDeque<BufferedMessage> messages = new ArrayDeque<>(0);
   final IntSet rejectingSlots = new IntArraySet(0);
   Phase phase = Phase.PREPARING;
@@ -76,6 +76,15 @@ final class OutboundMigration {
   /** Whether the state goes back to {@link #targetSlot}, because the actor failed to start here. */
   boolean isReturn;
 
+  /** Whether a forced drain ends the actor unless a target keeps this state, readable or not. */
+  boolean isLastOffer;
+
+  /** Why the actor has declined to stop. */
+  String declineReason = "";
+
+  /** Why the latest target has refused or returned the state, if it has said so. */
+  String rejectionReason = "";
+
   /** Whether a request would wait too long for the successor. */
   boolean isOverdue;
 
@@ -99,12 +108,10 @@ final class OutboundMigration {
 
   byte @Nullable [] state;
 
-  OutboundMigration(
-      MovableActor actor, MoveCause cause, HandOverRequest request, Consumer<MoveResult> listener) {
+  OutboundMigration(MovableActor actor, MoveCause cause, HandOverRequest request) {
     this.actor = actor;
     this.cause = cause;
     this.request = request;
-    this.listener = listener;
   }
 
   int getStateLength() {
@@ -156,12 +163,34 @@ final class OutboundMigration {
         : MoveResult.REJECTED;
   }
 
+  /** Returns why an attempt that ended with {@code result} has left the actor here. */
+  String describeObstacle(MoveResult result) {
+    if (hasExcessBacklog) {
+      return "its waiting messages were too large to move with it";
+    }
+    return switch (result) {
+      case REJECTED -> appendRejection("no other member accepts it");
+      case POSTPONED -> "a member that its move needs did not answer";
+      default -> needsTarget() ? declineReason : appendRejection(declineReason);
+    };
+  }
+
+  String appendRejection(String text) {
+    return rejectionReason.isEmpty() ? text : text + ": " + rejectionReason;
+  }
+
+  boolean isFinal() {
+    return request.urgency() == HandOverRequest.Urgency.FINAL;
+  }
+
+  /** Returns whether this attempt has to end the actor's stay, whatever that loses. */
   boolean isForced() {
-    return request.urgency() == HandOverRequest.Urgency.FORCED;
+    return isFinal() && request.isForced();
   }
 
   boolean needsTarget() {
     return request.mode() == HandOverRequest.Mode.MOVE
+        || request.mode() == HandOverRequest.Mode.MOVE_WITH_BACKLOG
         || request.mode() == HandOverRequest.Mode.MOVE_OR_SHUT_DOWN;
   }
 }

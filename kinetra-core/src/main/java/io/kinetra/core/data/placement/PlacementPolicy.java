@@ -7,6 +7,7 @@ import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.Drain;
 import io.kinetra.core.data.migration.HostSelector;
+import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.OutboundMigrations;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
@@ -218,15 +219,19 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     }
   }
 
+  /** No round may have seen the anchor of {@code actor} yet. */
+  @Override
+  public void prepareMove(MovableActor actor) {
+    colocation.tryFollowLocalAnchor((PlacedActor) actor);
+  }
+
   /** Sends each group to one member, so that a drain keeps its locality. */
   @Override
-  public List<Drain.Candidate> listCandidates() {
+  public List<Drain.Candidate> planMoves(List<MovableActor> actors) {
     List<Drain.Candidate> candidates = new ArrayList<>();
     Groups groups = new Groups(registrar::find, time.getNowNanos());
-    Iterable<? extends PlacedActor> actors = registrar.listAll();
-    actors.forEach(colocation::tryFollowLocalAnchor); // No round may have seen an anchor yet.
-    for (PlacedActor member : actors) {
-      List<PlacedActor> group = groups.takeGroup(member);
+    for (MovableActor member : actors) {
+      List<PlacedActor> group = groups.takeGroup((PlacedActor) member);
       if (group.isEmpty()) {
         continue;
       }

@@ -104,8 +104,11 @@ final class RouteTable extends DataComponent {
       }
     }
     defaults.handleView(previous);
-    leavingSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
     View view = cluster.getView();
+    leavingSlots.removeIf(
+        (int slot) ->
+            !cluster.getShards().hasSameMember(slot, previous)
+                || (previous.getView().isDraining(slot) && !view.isDraining(slot)));
     for (int slot = 0;
         previous.getView().getMemberCount() == 0 && slot < view.getSlotCount();
         slot++) {

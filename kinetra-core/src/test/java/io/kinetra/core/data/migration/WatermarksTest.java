@@ -36,6 +36,9 @@ class WatermarksTest {
     }
 
     @Override
+    protected void releaseHandOver() {}
+
+    @Override
     protected Cancellable requestHandOver(HandOverRequest request) {
       return () -> {};
     }

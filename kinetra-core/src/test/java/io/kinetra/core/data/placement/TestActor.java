@@ -39,6 +39,9 @@ final class TestActor extends PlacedActor {
   }
 
   @Override
+  protected void releaseHandOver() {}
+
+  @Override
   protected Cancellable requestHandOver(HandOverRequest request) {
     return () -> {};
   }

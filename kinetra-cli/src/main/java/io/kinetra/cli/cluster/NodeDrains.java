@@ -1,0 +1,36 @@
+package io.kinetra.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.node.AdminCommands;
+import java.io.IOException;
+
+/** The drain of one node, as {@code cluster drain} and {@code cluster restart} command it. */
+final class NodeDrains {
+  /** A node of 0.3.0 lacks this field of the status, and forces every drain. */
+  private static final String FAILURE_FIELD = "drain_failure";
+
+  private NodeDrains() {}
+
+  /** Returns when the node has left the cluster; {@code reservationId} may be empty. */
+  static void drainNode(
+      ClusterClient client, NodeAddress address, boolean isForced, String reservationId)
+      throws IOException {
+    boolean usesForceCommand = false;
+    if (isForced) {
+      JsonNode status = client.queryNode(address, AdminCommands.WITHOUT_MEMBERS);
+      usesForceCommand = status.has(FAILURE_FIELD) || !ClusterClient.isReachable(status);
+    }
+    client
+        .admin()
+        .call(
+            address,
+            usesForceCommand ? AdminCommands.FORCE_DRAIN : AdminCommands.DRAIN,
+            reservationId);
+  }
+
+  /** Returns whether the latest drain of the node with {@code status} has left it running. */
+  static boolean hasFailedDrain(JsonNode status) {
+    return !status.path(FAILURE_FIELD).asText().isEmpty();
+  }
+}
