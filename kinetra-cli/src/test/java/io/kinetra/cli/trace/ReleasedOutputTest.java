@@ -42,8 +42,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Opens the output of simulated runs and socket runs that release 0.1.0 (wire version 1), build
- * 5c0f94f (2) and release 0.2.0 (4) wrote, the last two with {@link ShopApplication}. The archives
- * are never regenerated, and the expected values are those builds' own.
+ * 5c0f94f (2), release 0.2.0 (4) and release 0.3.0 wrote, the middle two with {@link
+ * ShopApplication}. The archives are never regenerated, and the expected values are those builds'
+ * own.
  */
 class ReleasedOutputTest {
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -77,7 +78,10 @@ class ReleasedOutputTest {
     "wire-2-simulated, 964064ff6421d365f70a18ef82aa6986b41a28f09eac9989112bf5fce5a87ba8",
     "wire-2-sockets, 2d54c9d3633f98aae5a920d3d7aeab741eb297b69bfebebcd16c16a08a6b2107",
     "wire-4-simulated, d1e57b5ce6e46c7ba9d8fab18dae03a2e0785fcb4a2370c0c57b727690bab2b0",
-    "wire-4-sockets, f992dbb52f2af3fae4a383ba01774a188b4651cb4fccf3dcb114072cddc7d398"
+    "wire-4-sockets, f992dbb52f2af3fae4a383ba01774a188b4651cb4fccf3dcb114072cddc7d398",
+    "release-0.3.0-simulated, 78cc55807b0499f2cbb4199d77ad13a57992e008e2fcf8443797ff8290542d03",
+    "release-0.3.0-sockets, f8a5aad9a843fecab1fb256dfa1e25f1ba8a3af49c902b4fadf5570b220283ad",
+    "release-0.3.0-replay, dce7050a47e917c595d558c1c27c87712b61e667d7ea159a12f233fe5a4cd78e"
   })
   void exportsWhatTheReleaseExported(String name, String expectedSha256) throws Exception {
     String lines =
@@ -94,7 +98,10 @@ class ReleasedOutputTest {
     "wire-2-simulated, 32e15469fbd4c94982aa47c440a00995c2bf6082ba1434bf152435b9bff32340, 223, 0, 2",
     "wire-2-sockets, ae4f584f27d694b36af528a9bf39a512cbee11af9fefa90b3442c278aba5745f, 515, 0, 4",
     "wire-4-simulated, 7289cc6614405c282ee7ab41515bc45657ff4f53c4cdbb5dd6698121847f1a31, 225, 0, 2",
-    "wire-4-sockets, c5411e592c13a32bc7b09f232f8e297b962621b4271f0930fd14411094890f3f, 516, 0, 4"
+    "wire-4-sockets, c5411e592c13a32bc7b09f232f8e297b962621b4271f0930fd14411094890f3f, 516, 0, 4",
+    "release-0.3.0-simulated, b3068cc36c1069b0f2e7552f38e2d759ea4fe636c1b749575b217182e4e9e496, 509, 0, 4",
+    "release-0.3.0-sockets, cb44b8c2a7cde9e83daf6d6df9a9cdfee11296c4035e0550886b62f003b35236, 514, 0, 4",
+    "release-0.3.0-replay, ba9e1be9f8b449c4172a4924ca2ff820172b467fb4a02c655e886c40eff6952e, 0, 0, 4"
   })
   void reportsWhatTheReleaseReported(
       String name, String digest, int replyCount, int overlapCount, int evictionCount)
@@ -113,7 +120,8 @@ class ReleasedOutputTest {
     "simulated, run.yaml",
     "sockets, scenario.yaml",
     "wire-2-sockets, scenario.yaml",
-    "wire-4-sockets, scenario.yaml"
+    "wire-4-sockets, scenario.yaml",
+    "release-0.3.0-sockets, scenario.yaml"
   })
   void explainsAndServesTheRunAndReadsItsScenario(String name, String scenarioName)
       throws IOException {
@@ -147,7 +155,7 @@ class ReleasedOutputTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"wire-2-sockets", "wire-4-sockets"})
+  @CsvSource({"wire-2-sockets", "wire-4-sockets", "release-0.3.0-sockets"})
   void readsEveryFieldOfAStoredReport(String name) throws IOException {
     Path run = extractRun(name);
     ObjectNode stored =
