@@ -12,12 +12,14 @@ The report is false. A handler of 0.7 s on a node that is 59 times slower blocks
 
 ## Fix
 
-**None.** Requiring the generations to match would make the check of one owner weaker for a data loop that does use such a lease.
+The data loop reports each generation that it adopts (`generation`). A later generation's lease counts for an activation only from then on.
+Requiring the activation's own generation to match, the first idea, would have missed a data loop that keeps its actors running under such a lease.
+An older trace lacks the event, and is inconclusive there.
 
 ## Test
 
-`open-failures/seed-96000001395.yaml` is an expected failure.
+`scenarios/regressions/seed-96000001395.yaml`, and `OwnershipCheckerTest.countsALaterLeaseOnlyForTheTurnsOfItsGeneration`, in which the loop that adopts the generation still fails.
 
 ## Cost
 
-None.
+Two events for each admission.

@@ -13,7 +13,7 @@
 | F96 | Pauses less than 1.5 s apart added up | Only if the process runs for less than a twentieth of the pause, which is the CPU factor of a starved node |
 | F97 | Another machine's clock error excused an overlap | No allowance between nodes of one machine, for S1, P4, S5 and S6 |
 
-**Tests.** The 21 histories, in `CallStrictnessTest`, `MoveStrictnessTest`, `ClockStrictnessTest`, `OneWayCheckerTest`, `OverloadJudgeTest` and
+**Tests.** The 21 histories, in `CallStrictnessTest`, `MoveStrictnessTest`, `ClockStrictnessTest`, `OneWayCheckerTest`, `OverloadCheckerTest` and
 `FalseDeathCheckerTest`. Four older tests asserted an excuse, and now have a history that deserves it: `countsAnOutageFromTheFaultOfItsOwnHost`,
 `treatsBackToBackPausesAsOneLongPause`, `countsEachFate` and `balancesTheLedger`. Seeds 71000000500 to 71000001499 of the small search had no violation.
 
@@ -31,7 +31,7 @@ An independent review of these changes found four rules too lenient, and the see
 | A slow handler excused every drop whose path touched its host | It excuses none | `OneWayCheckerTest` |
 | A replay took any repeated view number after a full stop for a new cluster, and so hid a recovery that violates S1 | Only number 1, which no recovery installs. A founding with a token floor that repeats a number is reported, as in 0.2.0 | `ReplayStrictnessTest` |
 | `allowOutage` waived every inconclusive reason | Only those of an outage | `AvailabilityCheckerTest`, for the classification |
-| False S9 in seed 71000002460: the evicted node was 126 times slower and hosted a handler of 804 ms, so one request took 101 s | S9 requires the eviction of a node that cannot answer in time at the lowest admission. It is accepted if one handler outlasts the request timeout | `OverloadJudgeTest` |
+| False S9 in seed 71000002460: the evicted node was 126 times slower and hosted a handler of 804 ms, so one request took 101 s | S9 requires the eviction of a node that cannot answer in time at the lowest admission. It is accepted if one handler outlasts the request timeout | `OverloadCheckerTest` |
 
 ## What still excuses more than it should
 

@@ -11,8 +11,8 @@ counterexamples to three of them: the late failover, the route and the replay's 
 | Excuse | Now | Test |
 |---|---|---|
 | `overloaded` for a name without a host, if its primary answered | The primary must also be slow | `CallStrictnessTest` |
-| A late failover, after any fault beyond S9's limit | Only during a later fault of that caller, the name's primary, or the primary's link to the caller or a backup. The eviction must have been in time, and the name's failures must not continue from before the fault | `OverloadJudgeTest` |
-| An eviction, if any slow handler had been long at any instant | Only the node's own serial handler, if it can last until the eviction | `OverloadJudgeTest` |
+| A late failover, after any fault beyond S9's limit | Only during a later fault of that caller, the name's primary, or the primary's link to the caller or a backup. The eviction must have been in time, and the name's failures must not continue from before the fault | `OverloadCheckerTest` |
+| An eviction, if any slow handler had been long at any instant | Only the node's own serial handler, if it can last until the eviction | `OverloadCheckerTest` |
 | A lost message, if its sender's route had led to any generation of a failed node | Only the node's latest admitted generation when the route was set | `OneWayCheckerTest` |
 | A loss was dated from the cut | It is judged from the first impairment again, and only the figure counts from the cut | None: no history was found whose verdict differs |
 | S6 pooled the chance of loss over more seconds | The drains without faults also have a bound of their own | `MoveStrictnessTest` |
@@ -20,7 +20,7 @@ counterexamples to three of them: the late failover, the route and the replay's 
 | A failure that began at the run's last instant was dropped | It is judged | `CallStrictnessTest` |
 | Moves during faults counted as coverage | Only moves without faults, and reported losses | `MoveStrictnessTest` |
 | Read-only disks turned P5 off while a node waited for its admission | The members must agree and serve | `ConvergenceCheckerTest` |
-| A slow handler prolonged every message's deadline, and made its host a slow one | It prolongs none. Its host is slow only for a serial handler of 250 ms or more | `OneWayCheckerTest`, `OverloadJudgeTest` |
+| A slow handler prolonged every message's deadline, and made its host a slow one | It prolongs none. Its host is slow only for a serial handler of 250 ms or more | `OneWayCheckerTest`, `OverloadCheckerTest` |
 | A replay took any second view 1 after a full stop for a new cluster | Not if the founder or half of the last view came back with their disks | `ReplayStrictnessTest` |
 | A replay took the members of any view with a lower number for evicted | Only of a node's first recorded view, below one with which another recording begins. A view that admits its installer may be a recovery, and is no such beginning | `ReplayStrictnessTest` |
 | A late repetition of a reminder by an earlier activation, under either policy (0.2.0 has no `AlarmChecker`) | Only under `available` | `AlarmCheckerTest` |
@@ -43,7 +43,7 @@ A read-only disk does not store a generation. That matters only under `available
 
 ## Two schedules
 
-- **`open-failures/seed-51320004179.yaml` fails S9 again, as on 0.2.0, and is an expected failure.** The report is probably false. The limit ends at 14.7 s, and a lookup of `session-141` is answered at 15.2 s.
+- **`../scenarios/regressions/seed-51320004179.yaml` fails S9 again, as on 0.2.0, and is an expected failure.** The report is probably false. The limit ends at 14.7 s, and a lookup of `session-141` is answered at 15.2 s.
   Node 5, its primary, receives nothing from 17.9 to 19.8 s. A request from node 3 begins at 18.9 s and succeeds at 20.1 s. The event of a slow reply names no primary, so nothing proves that node 5 was on its path.
   Recording the primary for slow replies too would decide it; that was not tried. 4 of 20 further seeds fail; they were not traced.
 - **`regressions/seed-51320305589.yaml` is the original of `late-datagrams-delay-init`.** The edited schedule passes on 0.2.0 too, so it guarded nothing. The original fails P5 on 0.2.0 and passes now, for an unknown reason.
@@ -72,7 +72,7 @@ A second model read the repairs above, and ran three more histories that 0.2.0 r
 
 | History | Result |
 |---|---|
-| A link is lost in the last 10 ms of a call that had waited for 2 s | Rejected again: the fault must come within the call's usual hold (`OverloadJudgeTest`) |
+| A link is lost in the last 10 ms of a call that had waited for 2 s | Rejected again: the fault must come within the call's usual hold (`OverloadCheckerTest`) |
 | A route is set 2 s after its target's eviction | Rejected again (`OneWayCheckerTest`) |
 | In a replay, one recording begins after a recovery, and a node of a forked view enters by the view that admits it | Undecided, because the same trace can be a legitimate late join (`ReplayStrictnessTest`) |
 
@@ -86,5 +86,5 @@ the fault must come within one retransmission (0.5 s) of the call's start, and a
 
 | History | Test |
 |---|---|
-| A call begins after S9's limit, and has waited for 0.95 s when its link is lost. Any such fault in a call's first second excuses it | `OverloadJudgeTest` |
+| A call begins after S9's limit, and has waited for 0.95 s when its link is lost. Any such fault in a call's first second excuses it | `OverloadCheckerTest` |
 | A route is set 2 s after its sender has installed the target's eviction, but only 0.5 s after a bystander has. The excuse ends with the last node's installation | `OneWayCheckerTest` |

@@ -10,7 +10,7 @@
 | A simulation test passed without a quorum | The test kit read only the violations | It fails, unless the test calls `allowOutage` or `runWithRandomFaults` |
 | A failover was reported from a cut, although the host's names had failed before | The fix of F81 took membership as proof of service | It counts from the earlier impairment, as in 0.2.0, if one of its names was already failing at the cut |
 
-**Tests.** `PartialRecordingTest`, `ReplayStrictnessTest`, `InconclusiveRunTest` and `OverloadJudgeTest.datesALossFromAnEarlierImpairmentDuringWhichTheHostDidNotAnswer`.
+**Tests.** `PartialRecordingTest`, `ReplayStrictnessTest`, `InconclusiveRunTest` and `OverloadCheckerTest.datesALossFromAnEarlierImpairmentDuringWhichTheHostDidNotAnswer`.
 The cases of `PartialRecordingTest` that expected PASS for lost files or disks now expect INCONCLUSIVE.
 
 **Cost.** Replays of wrapped rings exit with 4 until `--from` leaves out the missing time. So does a period that begins while a node is down, which looks like a missing

@@ -8,7 +8,6 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | Seeds | Promise | What is known |
 |---|---|---|
 | Others that begin with 513 | P2, S7, S9 | Found on 70b7ec6e; not examined or rerun since |
-| 51320004179 | S9 | [Probably a false report](../bug-checkers-weaker-than-release.md#two-schedules): a slow reply during a later fault of the name's primary |
 | 11130207743, 51319900303 | S7 | Behind 45% bursty loss, or 1.4 s of jitter, a member passes just enough trials to stay. 12 and 43 of 60 seeds fail. [Unreachable names](../bug-unreachable-names.md) has the causes of all S7 rows |
 | 11100204523 | S7 | A name moves from one very slow host to the next, and each eviction takes 7 to 10 s. 1 of 100 seeds fails |
 | `dense-731889` | S7 | Under `available`, one of two members is behind a size filter, and stays until a third node has joined. Only its own seed of 261 fails |
@@ -40,7 +39,7 @@ All 15 schedules of the independent check held on 70b7ec6e. These results of sli
 
 Searches of `small.yaml` with 3 to 50 nodes: 4 of 2,000 seeds failed on 090627f6, and 1 of 1,500 on 73010e26. Seed 80000011442 (S10) is fixed, and the others are in the table.
 
-On df2ccbcd, 25 of the 20,000 seeds from 96000000000 failed, and those that end in 5697, 10039 and 14632 were inconclusive. 96000001395 is a [false report](../bug-checker-counts-later-lease.md) of S1. Not traced are those that end in
+On df2ccbcd, 25 of the 20,000 seeds from 96000000000 failed, and those that end in 5697, 10039 and 14632 were inconclusive. 96000001395 was a [false report](../bug-checker-counts-later-lease.md) of S1. Not traced are those that end in
 1970, 5053, 6911, 8126, 8253, 12311, 13298, 14882, 15258, 15388, 17424 and 18955 (S7); 8812, 10012, 16078 and 18656 (S3); 8840, 19067 and 19677 (S6); 12080, 12741 and 16935 (S9);
 5877 (P2, an observer that is paused for 79% of the time); and 14537 (S10, whose schedule fails 5 of 40 seeds, and 7 on 7f06abd9). Neither are 91000000974 (P5), 95000001457 (S7) and 95000002007 (S10), from 5,548 seeds
 on builds shortly before it.

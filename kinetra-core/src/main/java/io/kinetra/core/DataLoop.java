@@ -267,6 +267,9 @@ public final class DataLoop implements Loop {
         || state.view().getNumber() != cluster.getView().getNumber()) {
       inbound.flush();
     }
+    if (state.generation() != cluster.getState().generation()) {
+      events.onGeneration(time.getNowNanos(), state.generation());
+    }
     ShardTable previous = cluster.getShards();
     cluster.installState(state);
     links.applyClusterState(time.getNowNanos(), state);

@@ -14,6 +14,7 @@ import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.socket.HostPort;
 import io.kinetra.recording.Recorder;
 import io.kinetra.recording.RecordingConfig;
+import io.kinetra.recording.SystemClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,7 +44,9 @@ public final class NodeBuilder {
   String gatewayUrl = "";
   List<String> roles = MemberProfile.DEFAULT_ROLES;
   Config config = Config.DEFAULT;
-  LongSupplier clock = createDefaultClock();
+  private final long clockOriginNanos = System.nanoTime() - 1;
+  LongSupplier clock = () -> System.nanoTime() - clockOriginNanos;
+  private boolean isSystemClock = true;
   final List<Application> applications = new ArrayList<>();
 
   private final Map<Channel, List<EventSink>> eventSinks = new EnumMap<>(Channel.class);
@@ -52,11 +55,6 @@ public final class NodeBuilder {
   private BiFunction<Channel, Transport, Transport> outboundDecorator = (channel, next) -> next;
 
   NodeBuilder() {}
-
-  private static LongSupplier createDefaultClock() {
-    long originNanos = System.nanoTime() - 1;
-    return () -> System.nanoTime() - originNanos;
-  }
 
   /**
    * Sets the local {@code host:port}. The node uses UDP and TCP on it, and UDP on the next port.
@@ -200,6 +198,7 @@ public final class NodeBuilder {
   /** Replaces the node's only clock with one that is positive, monotonic and thread-safe. */
   public NodeBuilder clock(LongSupplier nanoTime) {
     clock = nanoTime;
+    isSystemClock = false;
     return this;
   }
 
@@ -246,7 +245,13 @@ public final class NodeBuilder {
             : dataDirectory.resolve("recordings");
     return directory == null || !config.get(RecordingConfig.ENABLED)
         ? null
-        : new Recorder(directory, config, clock, wallClock, writerThread);
+        : new Recorder(
+            directory,
+            config,
+            clock,
+            wallClock,
+            isSystemClock ? SystemClock.identify(clockOriginNanos) : SystemClock.UNKNOWN,
+            writerThread);
   }
 
   ChannelHooks createHooks(Channel channel, EventSink log) {

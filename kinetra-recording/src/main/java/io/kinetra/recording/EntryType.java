@@ -16,10 +16,12 @@ public enum EntryType {
   POLL,
   COMMAND,
 
-  // These six and the two after LEFT are the data loop's inputs and outputs in format versions 1
-  // and 2.
-  CLUSTER_STATE,
-  EFFECT_RESULT,
+  /** The generation under which the data loop runs from now on. */
+  GENERATION,
+  /** A release or a grant: the key, the fencing token and the event. */
+  REGISTRATION,
+  // These four and the two after LEFT are the data loop's inputs and outputs in format versions 1
+  // and 2. The two indexes above were too, so releases up to 0.3.0 skip their entries.
   TASK,
   CALL,
   RETURN,

@@ -7,11 +7,25 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.event.ViewOrigin;
 import io.kinetra.core.model.NodeAddress;
+import java.util.List;
 
 /** Turns the event entries of one loop back into calls of a sink, without running the loop. */
 public final class EventDecoder {
+  private record MemberEntry(
+      NodeAddress address, int generation, int refutation, MemberStatus status) {
+    static MemberEntry read(WireReader reader) {
+      return new MemberEntry(
+          NodeAddress.read(reader),
+          reader.readVarInt(),
+          reader.readVarInt(),
+          readConstant(reader, MemberStatus.class));
+    }
+  }
+
   private final RecordedEventSink events;
   private final RecordedView.Decoder views = new RecordedView.Decoder();
 
@@ -42,13 +56,15 @@ public final class EventDecoder {
         if (isFirst) {
           views.reset();
         }
-        events.onRecordedView(nowNanos, views.readView(reader, isFirst));
+        events.onRecordedView(nowNanos, views.readView(reader, isFirst), ViewOrigin.read(reader));
       }
       case LEASE ->
           events.onLease(nowNanos, reader.readVarInt(), nowNanos + reader.readSignedVarLong());
       case BASELINE -> {
         if (isAfterGap) {
+          events.setBaseline(true);
           decodeBaseline(nowNanos, reader);
+          events.setBaseline(false);
         }
       }
       case RUNNING_ACTORS -> {
@@ -59,6 +75,13 @@ public final class EventDecoder {
         events.setBaseline(false);
       }
       case ACTOR -> decodeActor(nowNanos, reader);
+      case GENERATION -> events.onGeneration(nowNanos, reader.readVarInt());
+      case REGISTRATION ->
+          events.onRegistration(
+              nowNanos,
+              ActorKey.read(reader),
+              reader.readVarLong(),
+              readConstant(reader, RegistrationEvent.class));
       case ROUTE -> events.onRoute(nowNanos, ActorKey.read(reader), NodeAddress.read(reader));
       case DATAGRAM_REJECTED ->
           events.onDatagramRejected(
@@ -69,20 +92,21 @@ public final class EventDecoder {
 
   private void decodeBaseline(long nowNanos, WireReader reader) {
     RecordedView view = views.readView(reader, true);
-    if (view.memberCount() > 0 && view.id() != view.previousId()) {
-      events.onRecordedView(nowNanos, view);
-    }
     long remainingNanos = reader.readSignedVarLong();
+    List<MemberEntry> members = reader.readList(MemberEntry::read);
+    if (view.memberCount() > 0 && view.id() != view.previousId()) {
+      events.onRecordedView(nowNanos, view, ViewOrigin.read(reader));
+    }
     if (remainingNanos > 0) {
       events.onLease(nowNanos, view.number(), nowNanos + remainingNanos);
     }
-    for (int count = reader.readVarInt(); count > 0; count--) {
+    for (MemberEntry member : members) {
       events.onMember(
           nowNanos,
-          NodeAddress.read(reader),
-          reader.readVarInt(),
-          reader.readVarInt(),
-          readConstant(reader, MemberStatus.class),
+          member.address(),
+          member.generation(),
+          member.refutation(),
+          member.status(),
           MemberCause.VIEW,
           NodeAddress.NONE);
     }

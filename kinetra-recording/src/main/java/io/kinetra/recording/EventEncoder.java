@@ -8,7 +8,9 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.event.ViewOrigin;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.recording.actor.StackTraces;
@@ -27,6 +29,9 @@ public class EventEncoder implements EventSink {
   private final WireWriter payload = new WireWriter();
   private long stackTracePeriodNanos;
   private int stackTraceCount;
+
+  /** That of the latest view, with the ancestors that a baseline needs. */
+  private ViewOrigin latestOrigin = ViewOrigin.UNKNOWN;
 
   public EventEncoder(EntrySink sink) {
     this.sink = sink;
@@ -51,9 +56,23 @@ public class EventEncoder implements EventSink {
   }
 
   @Override
-  public void onView(long nowNanos, View previous, View view) {
+  public void onView(long nowNanos, View previous, View view, ViewOrigin origin) {
+    latestOrigin = origin.extend(previous.getId(), latestOrigin);
     payload.clear().writeBoolean(previous.getNumber() == 0);
-    sink.append(EntryType.VIEW, RecordedView.write(payload, previous, view));
+    sink.append(EntryType.VIEW, origin.write(RecordedView.write(payload, previous, view)));
+  }
+
+  @Override
+  public void onGeneration(long nowNanos, int generation) {
+    sink.append(EntryType.GENERATION, payload.clear().writeVarLong(generation));
+  }
+
+  @Override
+  public void onRegistration(
+      long nowNanos, ActorKey key, long fencingToken, RegistrationEvent event) {
+    key.write(payload.clear());
+    sink.append(
+        EntryType.REGISTRATION, payload.writeVarLong(fencingToken).writeString(event.name()));
   }
 
   @Override
@@ -129,6 +148,6 @@ public class EventEncoder implements EventSink {
           .writeVarLong(entry.refutation())
           .writeString(entry.status().name());
     }
-    sink.append(EntryType.BASELINE, payload);
+    sink.append(EntryType.BASELINE, latestOrigin.write(payload));
   }
 }

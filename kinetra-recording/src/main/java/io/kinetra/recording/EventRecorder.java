@@ -10,6 +10,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.data.hosting.ActorScan;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Loop;
@@ -122,6 +123,19 @@ final class EventRecorder implements LoopObserver, EventSink {
           .baseline()
           .onActor(nowNanos, kindName, key, fencingToken, generation, event, stopReason);
     }
+  }
+
+  @Override
+  public void onGeneration(long nowNanos, int generation) {
+    log.advanceTo(nowNanos);
+    encoder.onGeneration(nowNanos, generation);
+  }
+
+  @Override
+  public void onRegistration(
+      long nowNanos, ActorKey key, long fencingToken, RegistrationEvent event) {
+    log.advanceTo(nowNanos);
+    encoder.onRegistration(nowNanos, key, fencingToken, event);
   }
 
   @Override

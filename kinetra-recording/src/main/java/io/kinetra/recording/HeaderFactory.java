@@ -11,13 +11,20 @@ import java.util.function.LongSupplier;
  *
  * @param clock the monotonic clock of the loops, in nanoseconds
  */
-record HeaderFactory(LongSupplier clock, LongSupplier wallClockMillis) {
+record HeaderFactory(LongSupplier clock, LongSupplier wallClockMillis, SystemClock systemClock) {
   SegmentHeader createFirst(
       NodeIdentity identity, Config config, Channel channel, boolean hasInputs, long startNanos) {
     String version = identity.profile().applicationVersion();
     return createNext(
         new SegmentHeader(
-            ProcessHeader.of(identity, config), channel, hasInputs, 0, 0, 0, 0, version),
+            ProcessHeader.of(identity, config, systemClock),
+            channel,
+            hasInputs,
+            0,
+            0,
+            0,
+            0,
+            version),
         0,
         startNanos);
   }

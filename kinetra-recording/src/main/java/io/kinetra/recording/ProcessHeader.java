@@ -15,20 +15,27 @@ import java.util.stream.Stream;
  *
  * @param id a random number, which tells the processes at one address apart
  * @param settings the configuration keys that were set
+ * @param systemClock stored at the end of a {@link SegmentHeader}, where earlier releases skip it
  */
 public record ProcessHeader(
     NodeAddress address,
     int machineId,
     List<NodeAddress> seeds,
     long id,
-    SortedMap<String, String> settings) {
-  static ProcessHeader of(NodeIdentity identity, Config config) {
+    SortedMap<String, String> settings,
+    SystemClock systemClock) {
+  static ProcessHeader of(NodeIdentity identity, Config config, SystemClock systemClock) {
     return new ProcessHeader(
         identity.address(),
         identity.machineId(),
         identity.seeds(),
         identity.randomSeed(),
-        config.getOverrides());
+        config.getOverrides(),
+        systemClock);
+  }
+
+  ProcessHeader withSystemClock(SystemClock newClock) {
+    return new ProcessHeader(address, machineId, seeds, id, settings, newClock);
   }
 
   void write(WireWriter writer) {
@@ -50,6 +57,6 @@ public record ProcessHeader(
     for (int count = reader.readVarInt(); count > 0; count--) {
       settings.put(reader.readString(), reader.readString());
     }
-    return new ProcessHeader(address, machineId, seeds, id, settings);
+    return new ProcessHeader(address, machineId, seeds, id, settings, SystemClock.UNKNOWN);
   }
 }

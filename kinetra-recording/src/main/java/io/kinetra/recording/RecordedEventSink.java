@@ -1,11 +1,12 @@
 package io.kinetra.recording;
 
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.ViewOrigin;
 
 /** Receives the events of a recording, whose views may not fit this build's view type. */
 public interface RecordedEventSink extends EventSink {
   /** Takes the role of {@link #onView}. */
-  default void onRecordedView(long nowNanos, RecordedView view) {}
+  default void onRecordedView(long nowNanos, RecordedView view, ViewOrigin origin) {}
 
   /** Brackets the events that describe the state after missing entries, and no change. */
   default void setBaseline(boolean isInBaseline) {}

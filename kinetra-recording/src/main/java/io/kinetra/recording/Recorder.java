@@ -50,19 +50,20 @@ public final class Recorder implements Closeable {
 
   /**
    * Creates a recorder that compresses and writes on {@code writerThread}, which runs tasks in
-   * order. The two clocks only label the segments.
+   * order. The clocks only label the segments.
    */
   public Recorder(
       Path directory,
       Config config,
       LongSupplier clock,
       LongSupplier wallClockMillis,
+      SystemClock systemClock,
       Executor writerThread) {
     this.writerThread = writerThread;
     this.directory = directory;
     this.config = config;
     this.wallClockMillis = wallClockMillis;
-    headers = new HeaderFactory(clock, wallClockMillis);
+    headers = new HeaderFactory(clock, wallClockMillis, systemClock);
     actors = new ActorLog(config, createQueue(Ring.ACTORS), headers);
   }
 

@@ -47,18 +47,28 @@ public record SegmentHeader(
         .writeLong(startEpochMillis)
         .writeVarLong(wallErrorNanos)
         .writeString(applicationVersion);
+    process.systemClock().write(writer);
   }
 
-  /** Reads the rest of a block; the last two fields are optional. */
+  /** Reads the rest of a block; the last three fields are optional. */
   static SegmentHeader read(WireReader reader) {
+    ProcessHeader process = ProcessHeader.read(reader);
+    Channel channel = EventDecoder.readConstant(reader, Channel.class);
+    boolean hasInputs = reader.readBoolean();
+    long firstEntryIndex = reader.readVarLong();
+    long startNanos = reader.readLong();
+    long startEpochMillis = reader.readLong();
+    long wallErrorNanos =
+        reader.getRemaining() == 0 ? UNMEASURED_WALL_ERROR_NANOS : reader.readVarLong();
+    String applicationVersion = reader.getRemaining() == 0 ? "" : reader.readString();
     return new SegmentHeader(
-        ProcessHeader.read(reader),
-        EventDecoder.readConstant(reader, Channel.class),
-        reader.readBoolean(),
-        reader.readVarLong(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.getRemaining() == 0 ? UNMEASURED_WALL_ERROR_NANOS : reader.readVarLong(),
-        reader.getRemaining() == 0 ? "" : reader.readString());
+        process.withSystemClock(SystemClock.read(reader)),
+        channel,
+        hasInputs,
+        firstEntryIndex,
+        startNanos,
+        startEpochMillis,
+        wallErrorNanos,
+        applicationVersion);
   }
 }

@@ -117,8 +117,14 @@ public final class SegmentReader implements Closeable {
     return null;
   }
 
-  /** Format versions 1 and 2 identify a command by an index, and version 3 by its name. */
+  /**
+   * Format versions 1 and 2 identify a command by an index, and version 3 by its name. They also
+   * use two types for inputs of the data loop, which no reader decodes.
+   */
   private static Entry upgradeEntry(Entry entry) {
+    if (entry.getType() == EntryType.GENERATION || entry.getType() == EntryType.REGISTRATION) {
+      return new Entry(EntryType.TASK, entry.getTimeNanos(), entry.getPayload());
+    }
     if (entry.getType() != EntryType.COMMAND) {
       return entry;
     }

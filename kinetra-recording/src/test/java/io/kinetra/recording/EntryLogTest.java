@@ -48,7 +48,7 @@ class EntryLogTest {
             Channel.CONTROL,
             true,
             new BlockQueue(ring, writerThread),
-            new HeaderFactory(() -> 0, () -> 1_234));
+            new HeaderFactory(() -> 0, () -> 1_234, SystemClock.UNKNOWN));
     log.start(
         nowNanos,
         IDENTITY,

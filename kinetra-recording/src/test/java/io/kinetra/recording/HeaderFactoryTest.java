@@ -15,7 +15,10 @@ class HeaderFactoryTest {
   void relatesTheClocksAtTheStartAlthoughItReadsThemLaterAndIsPreempted() {
     AtomicLong nowNanos = new AtomicLong(127_000_000);
     HeaderFactory headers =
-        new HeaderFactory(nowNanos::get, () -> 5_000 + nowNanos.addAndGet(4_000_000) / 1_000_000);
+        new HeaderFactory(
+            nowNanos::get,
+            () -> 5_000 + nowNanos.addAndGet(4_000_000) / 1_000_000,
+            SystemClock.UNKNOWN);
     NodeAddress address = NodeAddress.parse("127.0.0.1:7400");
     NodeIdentity identity = new NodeIdentity(address, 1, List.of(address), true, 1);
 

@@ -28,6 +28,7 @@ class SegmentSelectionTest {
             Config.DEFAULT,
             () -> TimeUnit.SECONDS.toNanos(nowSeconds - startSeconds),
             () -> TimeUnit.SECONDS.toMillis(nowSeconds + wallErrorSeconds),
+            SystemClock.UNKNOWN,
             Runnable::run);
     recorder
         .attach(Channel.DATA)

@@ -3,6 +3,7 @@ package io.kinetra.replay;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.trace.ActorSelector;
@@ -28,6 +29,7 @@ final class ActivationFilter implements PeriodFilter {
   private final Long2ObjectLinkedOpenHashMap<Start> heldStarts =
       new Long2ObjectLinkedOpenHashMap<>();
   private final boolean beginsWithoutLease;
+  private int heldGeneration;
   private boolean isOpen;
   private boolean isBaseline;
 
@@ -41,6 +43,9 @@ final class ActivationFilter implements PeriodFilter {
   @Override
   public void open(long nowNanos) {
     isOpen = true;
+    if (heldGeneration != 0) {
+      next.onGeneration(nowNanos, heldGeneration);
+    }
     if (beginsWithoutLease) {
       heldStarts.clear();
     }
@@ -89,8 +94,25 @@ final class ActivationFilter implements PeriodFilter {
   }
 
   @Override
+  public void onGeneration(long nowNanos, int generation) {
+    if (isOpen) {
+      next.onGeneration(nowNanos, generation);
+    } else {
+      heldGeneration = generation;
+    }
+  }
+
+  @Override
+  public void onRegistration(
+      long nowNanos, ActorKey key, long fencingToken, RegistrationEvent event) {
+    if (isPassed(key)) {
+      next.onRegistration(nowNanos, key, fencingToken, event);
+    }
+  }
+
+  @Override
   public void onRoute(long nowNanos, ActorKey key, NodeAddress host) {
-    if (isOpen && (selector == null || selector.listNames().contains(key.getName()))) {
+    if (isPassed(key)) {
       next.onRoute(nowNanos, key, host);
     }
   }
@@ -100,5 +122,9 @@ final class ActivationFilter implements PeriodFilter {
     if (isOpen) {
       next.onDatagramRejected(nowNanos, source, reason);
     }
+  }
+
+  private boolean isPassed(ActorKey key) {
+    return isOpen && (selector == null || selector.listNames().contains(key.getName()));
   }
 }

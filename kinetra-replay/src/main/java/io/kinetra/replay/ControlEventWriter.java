@@ -3,6 +3,7 @@ package io.kinetra.replay;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.event.ViewOrigin;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.recording.RecordedView;
 import io.kinetra.trace.NodeAddresses;
@@ -28,8 +29,10 @@ final class ControlEventWriter implements PeriodFilter {
   private final Map<NodeAddress, HeldMember> heldMembers = new LinkedHashMap<>();
   private final Set<RecordedView.Occupant> heldOccupants = new LinkedHashSet<>();
   private @Nullable RecordedView heldView;
+  private ViewOrigin heldOrigin = ViewOrigin.UNKNOWN;
   private long heldExpiryNanos = Long.MIN_VALUE;
   private boolean isOpen;
+  private boolean isBaseline;
   private boolean isTableComplete;
 
   ControlEventWriter(NodeTrace trace, NodeAddresses nodes, NodeAddress ownAddress) {
@@ -43,7 +46,7 @@ final class ControlEventWriter implements PeriodFilter {
     isOpen = true;
     RecordedView view = heldView;
     if (view != null) {
-      onRecordedView(
+      writeView(
           nowNanos,
           new RecordedView(
               view.id(),
@@ -52,7 +55,9 @@ final class ControlEventWriter implements PeriodFilter {
               true,
               0,
               List.copyOf(heldOccupants),
-              List.of()));
+              List.of()),
+          heldOrigin,
+          /* wasInstalled= */ true);
       if (heldExpiryNanos > nowNanos) {
         onLease(nowNanos, view.number(), heldExpiryNanos);
       }
@@ -94,19 +99,14 @@ final class ControlEventWriter implements PeriodFilter {
   }
 
   @Override
-  public void onRecordedView(long nowNanos, RecordedView view) {
+  public void setBaseline(boolean isInBaseline) {
+    isBaseline = isInBaseline;
+  }
+
+  @Override
+  public void onRecordedView(long nowNanos, RecordedView view, ViewOrigin origin) {
     if (isOpen) {
-      trace.recordView(
-          nowNanos,
-          new Records.ViewChange(
-              view.id(),
-              view.number(),
-              view.memberCount(),
-              view.isFirst(),
-              view.previousId(),
-              listMembers(view.added()),
-              listMembers(view.removed()),
-              IntArrayList.toList(view.added().stream().mapToInt(RecordedView.Occupant::slot))));
+      writeView(nowNanos, view, origin, isBaseline);
     }
     if (isOpen && isTableComplete) {
       return;
@@ -116,6 +116,7 @@ final class ControlEventWriter implements PeriodFilter {
     }
     view.removed().forEach(heldOccupants::remove);
     heldOccupants.addAll(view.added());
+    heldOrigin = origin.extend(view.previousId(), heldOrigin);
     heldView = view;
   }
 
@@ -157,6 +158,23 @@ final class ControlEventWriter implements PeriodFilter {
     if (isOpen) {
       trace.onDatagramRejected(nowNanos, source, reason);
     }
+  }
+
+  private void writeView(
+      long nowNanos, RecordedView view, ViewOrigin origin, boolean wasInstalled) {
+    trace.recordView(
+        nowNanos,
+        new Records.ViewChange(
+            view.id(),
+            view.number(),
+            view.memberCount(),
+            view.isFirst(),
+            view.previousId(),
+            listMembers(view.added()),
+            listMembers(view.removed()),
+            IntArrayList.toList(view.added().stream().mapToInt(RecordedView.Occupant::slot)),
+            origin,
+            wasInstalled));
   }
 
   private IntArrayList listMembers(List<RecordedView.Occupant> occupants) {

@@ -53,6 +53,10 @@ final class LoopCursor {
   private final PeriodFilter filter;
   private final EventDecoder decoder;
   private final LongSet callerHashes = new LongOpenHashSet(0);
+
+  /** Postponing one node's activations would reorder them with the others on the same clock. */
+  private final boolean isPostponable;
+
   private long timeNanos;
   private long baselineNanos;
   private int sendCount;
@@ -73,6 +77,7 @@ final class LoopCursor {
                 trace, context.history().nodes(), process.process().getAddress())
             : new ActivationFilter(trace, context.selector(), process.beginsWithoutLease());
     decoder = new EventDecoder(filter);
+    isPostponable = channel == Channel.CONTROL || !context.history().sharesClock(process.node());
     // The data loop follows the control loop, whose first entry holds the lease.
     timeNanos = process.startNanos() + (channel == Channel.CONTROL ? 0 : 1);
   }
@@ -113,9 +118,12 @@ final class LoopCursor {
   }
 
   private long toTraceTime(Entry entry) {
-    return entry.getTimeNanos() < process.process().fromNanos()
-        ? 0
-        : context.clocks().toTraceTime(process, entry.getTimeNanos());
+    if (entry.getTimeNanos() < process.process().fromNanos()) {
+      return 0;
+    }
+    return isPostponable
+        ? context.clocks().toTraceTime(process, entry.getTimeNanos())
+        : process.clock().toRunTime(entry.getTimeNanos());
   }
 
   /** A postponed receipt postpones the events that follow it, but not a lease's expiry. */

@@ -19,6 +19,7 @@ import io.kinetra.replay.verify.Divergence;
 import io.kinetra.replay.verify.LoopReplayer;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.trace.ActorSelector;
+import io.kinetra.trace.CheckSettings;
 import io.kinetra.trace.Period;
 import io.kinetra.trace.ReplayedActor;
 import io.kinetra.trace.RunDirectory;
@@ -119,7 +120,8 @@ public final class Replay {
                 scenario.cluster().nodeCount(),
                 scenario.cluster().machineCount(),
                 scenario.config().get(ControlConfig.POLICY) == OwnershipPolicy.EXCLUSIVE)
-            .withHost(0, 0, history.clockErrorNanos());
+            .withHost(0, 0, history.clockErrorNanos())
+            .withChecks(CheckSettings.DEFAULT.withClockIndexes(history.clockIndexes()));
     // The trace and its index hold actor names, like the recordings.
     PrivateFiles.createDirectories(outputDirectory);
     RunDirectory directory = RunDirectory.create(outputDirectory, manifest);

@@ -5,6 +5,7 @@ import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.recording.Recorder;
+import io.kinetra.recording.SystemClock;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;
@@ -56,6 +57,7 @@ public final class SimulatedRecording {
                     scenario.config(),
                     () -> process.getClock().toLocalNanos(node.getNowNanos()),
                     () -> originMillis + TimeUnit.NANOSECONDS.toMillis(node.getNowNanos()),
+                    SystemClock.UNKNOWN,
                     Runnable::run);
             ProcessObserver observer = new RecordingObserver(recorder, running);
             running.add(observer);

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,6 +108,24 @@ class PartialRecordingTest {
         Arrays.asList("4s", "9s", "18s").contains(from) ? Verdict.INCONCLUSIVE : Verdict.PASS;
     assertThat(describeFaults(replayWithoutViolation(recorded, new Period(from, to), expected)))
         .isEqualTo(expectedFaults);
+  }
+
+  /** Node 1 is frozen in a view that the others left several segments before the period. */
+  @Test
+  void periodBeginsWithTheClusterAndTheAncestorsOfEachView() throws IOException {
+    replayWithoutViolation(recorded, new Period("52s", "54s"), Verdict.PASS);
+
+    List<Map<String, Object>> views = Recordings.exportEvents(directory.resolve("output"), "view");
+    Map<String, Object> frozen =
+        views.stream().filter(view -> view.get("node").equals(1)).findFirst().orElseThrow();
+    assertThat(views)
+        .filteredOn(view -> !view.get("node").equals(1))
+        .hasSize(4)
+        .allSatisfy(
+            view -> {
+              assertThat(view.get("cluster_id")).isNotNull().isEqualTo(frozen.get("cluster_id"));
+              assertThat(view.get("ancestor_ids").toString()).contains(frozen.get("id").toString());
+            });
   }
 
   @Test

@@ -5,7 +5,7 @@ import io.kinetra.sim.ClusterListener;
 import io.kinetra.sim.EventLog;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.UnreadableStateException;
-import io.kinetra.verify.check.CoverageJudge;
+import io.kinetra.verify.check.CoverageChecker;
 import io.kinetra.verify.report.Report;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -79,7 +79,7 @@ final class ClusterRun implements ClusterListener {
     if (!failures.isEmpty() && !areApplicationFailuresAllowed) {
       return describe(failures.get(0));
     }
-    if (!report.inconclusiveReasons().stream().allMatch(CoverageJudge::isOutageReason)) {
+    if (!report.inconclusiveReasons().stream().allMatch(CoverageChecker::isOutageReason)) {
       return "was inconclusive: " + report.inconclusiveReasons();
     }
     return isOutageAllowed || report.inconclusiveReasons().isEmpty()

@@ -4,6 +4,8 @@ import io.kinetra.scenario.Expectation;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.WorkloadSpec;
 import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -18,6 +20,8 @@ import java.util.TreeSet;
  * @param localNodeCount their number, or 0 if the run has only one directory
  * @param hasStorelessSessions whether it is known that no session actor uses the store
  * @param hasStorelessRelays whether it is known that no relay uses the store
+ * @param clockIndexes in a replay, equal for the nodes whose times come from one clock; otherwise,
+ *     and before release 0.4.0, empty
  */
 public record CheckSettings(
     boolean hasWorkload,
@@ -27,13 +31,15 @@ public record CheckSettings(
     int firstLocalNode,
     int localNodeCount,
     boolean hasStorelessSessions,
-    boolean hasStorelessRelays) {
+    boolean hasStorelessRelays,
+    List<Integer> clockIndexes) {
   /** The settings of a run without a scenario. */
   public static final CheckSettings DEFAULT =
-      new CheckSettings(false, Collections.emptySet(), 0, 1, 0, 0, false, false);
+      new CheckSettings(false, Collections.emptySet(), 0, 1, 0, 0, false, false, List.of());
 
   public CheckSettings {
     expectations = Collections.unmodifiableSet(new TreeSet<>(expectations));
+    clockIndexes = Objects.requireNonNullElse(clockIndexes, List.of());
   }
 
   public static CheckSettings of(Scenario scenario, NameSample sample) {
@@ -46,7 +52,8 @@ public record CheckSettings(
         0,
         0,
         workload.durableShare() == 0,
-        workload.relay() == null || !workload.relay().isDurable());
+        workload.relay() == null || !workload.relay().isDurable(),
+        List.of());
   }
 
   public CheckSettings withLocalNodes(int first, int count) {
@@ -58,7 +65,21 @@ public record CheckSettings(
         first,
         count,
         hasStorelessSessions,
-        hasStorelessRelays);
+        hasStorelessRelays,
+        clockIndexes);
+  }
+
+  public CheckSettings withClockIndexes(List<Integer> newIndexes) {
+    return new CheckSettings(
+        hasWorkload,
+        expectations,
+        rampNanos,
+        tracedShare,
+        firstLocalNode,
+        localNodeCount,
+        hasStorelessSessions,
+        hasStorelessRelays,
+        newIndexes);
   }
 
   /** Returns whether any target of the workload's one-way messages may use the store. */

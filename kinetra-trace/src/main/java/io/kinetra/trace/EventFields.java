@@ -90,7 +90,15 @@ public final class EventFields {
       case ONE_WAY -> putOneWay(event.getNode(), OneWayStep.read(event));
       case LOAD, LEDGER -> putLoad(LoadSample.read(event));
       case VIOLATION -> putViolation(LocalViolation.read(event));
+      case GENERATION -> put("generation", Records.readGeneration(event));
+      case REGISTRATION -> putRegistration(RegistrationStep.read(event));
     };
+  }
+
+  private EventFields putRegistration(RegistrationStep step) {
+    return put("name", step.name().format())
+        .put("fencing_token", step.fencingToken())
+        .put("event", step.event());
   }
 
   private EventFields putWasRunning(boolean wasRunning) {
@@ -136,6 +144,15 @@ public final class EventFields {
 
   private EventFields putView(Records.ViewChange view) {
     put("id", HexFormat.of().toHexDigits(view.id())).put("number", view.number());
+    if (view.origin().clusterId() != 0) {
+      put("cluster_id", HexFormat.of().toHexDigits(view.origin().clusterId()));
+      put(
+          "ancestor_ids",
+          view.origin().ancestorIds().stream()
+              .map(id -> HexFormat.of().toHexDigits(id.longValue()))
+              .toList());
+    }
+    putWasRunning(view.wasInstalled());
     put("member_count", view.memberCount());
     put("added", selectAlternate(view.added(), 0))
         .put("removed", selectAlternate(view.removed(), 0));

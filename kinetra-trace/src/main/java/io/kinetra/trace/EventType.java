@@ -45,5 +45,9 @@ public enum EventType {
   /** The start or end of a traced one-way message; see {@link OneWayStep}. */
   ONE_WAY,
   /** One second's untraced one-way messages and moves, as a sample of {@link LedgerCounters}. */
-  LEDGER
+  LEDGER,
+  /** The data loop begins to run under another generation. */
+  GENERATION,
+  /** A release or a grant of a name; see {@link RegistrationStep}. */
+  REGISTRATION
 }

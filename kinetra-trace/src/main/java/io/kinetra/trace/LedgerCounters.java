@@ -22,12 +22,20 @@ public final class LedgerCounters {
   /** The states that were handed over add to it, and the inherited ones subtract. */
   public static final String STATE_HASH = "state_hash";
 
+  private static final String RECORDED_DROPS = "recorded_drops";
+  private static final String RECORDED_OVERLOAD_DROPS = "recorded_overload_drops";
+
   private static final List<String> DROPPED_NAMES =
       Stream.of(Refusal.values())
           .map(reason -> "dropped_" + Records.formatConstant(reason))
           .toList();
 
   private LedgerCounters() {}
+
+  /** Returns the counter of the drops whose sender, target and reason an event has. */
+  public static String getRecordedDropName(Refusal reason) {
+    return reason == Refusal.OVERLOADED ? RECORDED_OVERLOAD_DROPS : RECORDED_DROPS;
+  }
 
   public static String getDroppedName(Refusal reason) {
     return DROPPED_NAMES.get(reason.ordinal());

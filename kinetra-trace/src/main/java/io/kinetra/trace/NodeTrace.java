@@ -13,7 +13,9 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.MoveCause;
+import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.event.ViewOrigin;
 import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
@@ -110,6 +112,10 @@ public final class NodeTrace implements EventSink {
     if (outcome instanceof Outcome.Ok<?> ok) {
       body.writeByte(RequestResult.OK.ordinal()).writeVarLong(addresses.findIndex(ok.host()) + 1L);
       body.writeLong(ok.fencingToken()).writeVarLong(counter);
+      if (writer.getLastNanos() - toRunTime.applyAsLong(startNanos)
+          >= Records.Request.SLOW_REPLY_NANOS) {
+        writeReplicas(body, nameId);
+      }
     } else {
       writeFailure(body, nameId, outcome);
     }
@@ -150,8 +156,16 @@ public final class NodeTrace implements EventSink {
 
   /** Records that this node has accepted a one-way message; see {@link OneWayStep}. */
   public void recordOneWayAccepted(long nowNanos, ActorKey target, long id) {
+    writeShard(
+        beginOneWay(nowNanos, target, node, id).writeByte(OneWayStep.ACCEPTED_CODE),
+        nowNanos,
+        target);
+    writer.commit();
+  }
+
+  /** Writes an {@link OneWayStep.Accepted}. */
+  private void writeShard(WireWriter body, long nowNanos, ActorKey target) {
     View view = recentViews.getLatest();
-    WireWriter body = beginOneWay(nowNanos, target, node, id).writeByte(OneWayStep.ACCEPTED_CODE);
     body.writeVarLong(view.getNumber());
     if (view.getMemberCount() == 0) {
       writeAddress(body, NodeAddress.NONE);
@@ -170,7 +184,6 @@ public final class NodeTrace implements EventSink {
         }
       }
     }
-    writer.commit();
   }
 
   public void recordOneWayHandled(
@@ -181,10 +194,13 @@ public final class NodeTrace implements EventSink {
     writer.commit();
   }
 
-  public void recordOneWayDropped(long nowNanos, int sender, long id, DeadLetter letter) {
-    WireWriter body =
-        beginOneWay(nowNanos, letter.key(), sender, id).writeByte(OneWayStep.DROPPED_CODE);
+  /** Records a dead letter; {@code isCounted} says that its message is untraced. */
+  public void recordOneWayDropped(
+      long nowNanos, int sender, long id, DeadLetter letter, boolean isCounted) {
+    WireWriter body = beginOneWay(nowNanos, letter.key(), sender, id);
+    body.writeByte(isCounted ? OneWayStep.COUNTED_DROP_CODE : OneWayStep.DROPPED_CODE);
     body.writeByte(letter.reason().ordinal()).writeString(letter.detail());
+    writeShard(body, nowNanos, letter.key());
     writer.commit();
   }
 
@@ -216,6 +232,11 @@ public final class NodeTrace implements EventSink {
 
   @Override
   public void onView(long nowNanos, View previous, View view) {
+    onView(nowNanos, previous, view, ViewOrigin.UNKNOWN);
+  }
+
+  @Override
+  public void onView(long nowNanos, View previous, View view, ViewOrigin origin) {
     IntArrayList addedSlots = listDifferentSlots(previous, view);
     recordView(
         nowNanos,
@@ -227,7 +248,9 @@ public final class NodeTrace implements EventSink {
             previous.getId(),
             listMembers(view, addedSlots),
             listMembers(previous, listDifferentSlots(view, previous)),
-            addedSlots));
+            addedSlots,
+            origin,
+            /* wasInstalled= */ false));
   }
 
   /** Records an installed view. */
@@ -244,6 +267,22 @@ public final class NodeTrace implements EventSink {
     for (int i = 0; i < view.addedSlots().size(); i++) {
       body.writeVarLong(view.addedSlots().getInt(i));
     }
+    view.origin().write(body).writeBoolean(view.wasInstalled());
+    writer.commit();
+  }
+
+  @Override
+  public void onGeneration(long nowNanos, int generation) {
+    begin(EventType.GENERATION, nowNanos).writeVarLong(generation);
+    writer.commit();
+  }
+
+  @Override
+  public void onRegistration(
+      long nowNanos, ActorKey key, long fencingToken, RegistrationEvent event) {
+    writeName(begin(EventType.REGISTRATION, nowNanos), key)
+        .writeLong(fencingToken)
+        .writeByte(event.ordinal());
     writer.commit();
   }
 
@@ -394,6 +433,11 @@ public final class NodeTrace implements EventSink {
     } else {
       body.writeByte(RequestResult.UNKNOWN.ordinal());
     }
+    writeReplicas(body, nameId);
+  }
+
+  /** Writes the name's primary and backups in this node's view. */
+  private void writeReplicas(WireWriter body, long nameId) {
     View view = recentViews.getLatest();
     if (view.getMemberCount() > 0) {
       ActorKey key = ActorKey.of(WorkloadNames.KIND_NAME, WorkloadNames.format(nameId));

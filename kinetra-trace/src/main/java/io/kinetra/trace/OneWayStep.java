@@ -5,12 +5,14 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The start or the end of a traced one-way message, on the event's node. */
+/** The start or the end of a traced one-way message, or the drop of any, on the event's node. */
 public record OneWayStep(Records.Name target, int sender, long id, Detail detail) {
   static final int ACCEPTED_CODE = 0;
   static final int HANDLED_CODE = 1;
   static final int DROPPED_CODE = 2;
+  static final int COUNTED_DROP_CODE = 3;
 
   private static final List<Refusal> REASONS = List.of(Refusal.values());
 
@@ -26,8 +28,14 @@ public record OneWayStep(Records.Name target, int sender, long id, Detail detail
   /** The activation with {@code fencingToken} handled the message. */
   public record Handled(long fencingToken) implements Detail {}
 
-  /** The message became a dead letter. */
-  public record Dropped(Refusal reason, String text) implements Detail {}
+  /**
+   * The message became a dead letter.
+   *
+   * @param isCounted whether it is untraced, and so counted in {@link LedgerCounters}
+   * @param shard the target's shard in the dropping node's view; null before release 0.4.0
+   */
+  public record Dropped(Refusal reason, String text, boolean isCounted, @Nullable Accepted shard)
+      implements Detail {}
 
   public static OneWayStep read(TraceEvent event) {
     WireReader body = event.openBody();
@@ -48,13 +56,21 @@ public record OneWayStep(Records.Name target, int sender, long id, Detail detail
     return backups;
   }
 
+  private static Accepted readShard(WireReader body) {
+    return new Accepted(body.readVarInt(), body.readVarInt() - 1, readBackups(body));
+  }
+
   private static Detail readDetail(WireReader body) {
     int code = body.readUnsignedByte();
     return switch (code) {
-      case ACCEPTED_CODE ->
-          new Accepted(body.readVarInt(), body.readVarInt() - 1, readBackups(body));
+      case ACCEPTED_CODE -> readShard(body);
       case HANDLED_CODE -> new Handled(body.readLong());
-      case DROPPED_CODE -> new Dropped(body.readChoice(REASONS), body.readString());
+      case DROPPED_CODE, COUNTED_DROP_CODE ->
+          new Dropped(
+              body.readChoice(REASONS),
+              body.readString(),
+              code == COUNTED_DROP_CODE,
+              body.getRemaining() == 0 ? null : readShard(body));
       default -> throw new MalformedMessageException("one-way step code=" + code + " is unknown");
     };
   }

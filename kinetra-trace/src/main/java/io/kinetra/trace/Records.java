@@ -8,6 +8,7 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.event.ViewOrigin;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.scenario.DiskState;
 import io.kinetra.trace.datagram.DatagramDescriber;
@@ -55,6 +56,10 @@ public final class Records {
     return body.getRemaining() == 0
         ? DiskState.INTACT
         : body.readChoice(List.of(DiskState.values()));
+  }
+
+  public static int readGeneration(TraceEvent event) {
+    return event.openBody().readVarInt();
   }
 
   public static RunPhase readPhase(TraceEvent event) {
@@ -156,6 +161,7 @@ public final class Records {
    * @param added node and generation in turn
    * @param removed node and generation in turn
    * @param addedSlots the slot of each added node; empty in a trace of release 0.1.0
+   * @param wasInstalled whether the event only marks where the recording of the node begins
    */
   public record ViewChange(
       long id,
@@ -165,23 +171,33 @@ public final class Records {
       long previousId,
       IntArrayList added,
       IntArrayList removed,
-      IntArrayList addedSlots) {
+      IntArrayList addedSlots,
+      ViewOrigin origin,
+      boolean wasInstalled) {
     public static ViewChange read(TraceEvent event) {
       WireReader body = event.openBody();
+      long id = body.readLong();
+      int number = body.readVarInt();
+      int memberCount = body.readVarInt();
+      boolean isFirst = body.readBoolean();
+      long previousId = body.readLong();
+      IntArrayList added = readMembers(body);
       return new ViewChange(
-          body.readLong(),
-          body.readVarInt(),
-          body.readVarInt(),
-          body.readBoolean(),
-          body.readLong(),
+          id,
+          number,
+          memberCount,
+          isFirst,
+          previousId,
+          added,
           readMembers(body),
-          readMembers(body),
-          readSlots(body));
+          readSlots(body, added.size() / 2),
+          ViewOrigin.read(body),
+          body.getRemaining() > 0 && body.readBoolean());
     }
 
-    private static IntArrayList readSlots(WireReader body) {
+    private static IntArrayList readSlots(WireReader body, int count) {
       IntArrayList slots = new IntArrayList();
-      while (body.getRemaining() > 0) {
+      while (slots.size() < count && body.getRemaining() > 0) {
         slots.add(body.readVarInt());
       }
       return slots;
@@ -307,6 +323,9 @@ public final class Records {
       long counter,
       int primary,
       List<Integer> backups) {
+    /** A reply that takes this long may have waited for a failover, so its event has a primary. */
+    public static final long SLOW_REPLY_NANOS = 250_000_000;
+
     public static Request read(TraceEvent event) {
       WireReader body = event.openBody();
       long sequence = body.readVarLong();
@@ -428,7 +447,7 @@ public final class Records {
     }
   }
 
-  /** Reads the name's primary in the caller's view, which only a failed call may have. */
+  /** Reads the name's primary in the caller's view, which only a failed or slow call may have. */
   private static int readPrimary(WireReader body) {
     return body.getRemaining() > 0 ? readNode(body) : NodeAddresses.NO_NODE;
   }

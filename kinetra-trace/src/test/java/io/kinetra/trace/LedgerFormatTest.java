@@ -37,13 +37,17 @@ class LedgerFormatTest {
     trace.recordOneWayHandled(5, KEY, 3, 7, 9);
     String handled = takeHex();
     trace.recordOneWayDropped(
-        5, 3, 7, new DeadLetter("k", KEY, new byte[0], Refusal.QUARANTINED, "x"));
+        5,
+        3,
+        7,
+        new DeadLetter("k", KEY, new byte[0], Refusal.QUARANTINED, "x"),
+        /* isCounted= */ false);
 
     assertThat(new String[] {accepted, handled, takeHex()})
         .containsExactly(
             "191a00000501003f2f2f845d15c730026162000700000000000000000000",
             "192000000001003f2f2f845d15c730026162030700000000000000010900000000000000",
-            "191b00000001003f2f2f845d15c73002616203070000000000000002080178");
+            "191d00000001003f2f2f845d15c730026162030700000000000000020801780000");
   }
 
   @Test

@@ -5,6 +5,8 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.DeadLetter;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.trace.EventType;
 import io.kinetra.trace.LedgerCounters;
@@ -12,16 +14,27 @@ import io.kinetra.trace.LedgerIds;
 import io.kinetra.trace.NameSample;
 import io.kinetra.trace.NodeTrace;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Accounts for one process's part in every one-way message (S10) and every moved state (S6). A
  * message to a sampled name has an event at each end. Any other costs one hash and two additions at
- * each end; see {@link LedgerCounters}.
+ * each end, and has an event only if it is dropped; see {@link LedgerCounters}.
  */
 final class LedgerWriter implements EventSink {
   /** A message that ends this many seconds after it was sent only causes an early sample. */
   private static final int SLOT_COUNT = 64;
+
+  /**
+   * The limit on a process's events for untraced drops in one second. Drops as overloaded have a
+   * limit of their own, so that they do not displace the others.
+   */
+  private static final int MAX_DROP_EVENT_COUNT = 2_048;
+
+  /** Drops that are equal in these fields have one path, so the first stands for all. */
+  private record DropKey(ActorKey target, int sender, int sentSecond, Refusal reason) {}
 
   private final NodeTrace trace;
   private final NameSample sample;
@@ -31,6 +44,9 @@ final class LedgerWriter implements EventSink {
   private final LoadTally.Counter handled;
   private final LoadTally.Counter messageHash;
   private final List<ActorKind<? extends IdentifiedMessage, ?>> kinds = new ArrayList<>();
+  private final Set<DropKey> overloadDrops = new LinkedHashSet<>();
+  private final Set<DropKey> otherDrops = new LinkedHashSet<>();
+  private int dropSecond;
   private int idCount;
 
   LedgerWriter(NodeTrace trace, NameSample sample, int processIndex) {
@@ -99,10 +115,32 @@ final class LedgerWriter implements EventSink {
     for (ActorKind<? extends IdentifiedMessage, ?> kind : kinds) {
       IdentifiedMessage message = letter.decodeMessage(kind);
       if (message != null && LedgerIds.isTraced(message.oneWayId())) {
-        trace.recordOneWayDropped(nowNanos, message.sender(), message.oneWayId(), letter);
+        trace.recordOneWayDropped(
+            nowNanos, message.sender(), message.oneWayId(), letter, /* isCounted= */ false);
       } else if (message != null) {
         countMessage(tally.getCounter(LedgerCounters.getDroppedName(letter.reason())), message, -1);
+        recordCountedDrop(nowNanos, message, letter);
       }
+    }
+  }
+
+  private void recordCountedDrop(long nowNanos, IdentifiedMessage message, DeadLetter letter) {
+    if (tally.findSecond(nowNanos) != dropSecond) {
+      dropSecond = tally.findSecond(nowNanos);
+      overloadDrops.clear();
+      otherDrops.clear();
+    }
+    Set<DropKey> recorded = letter.reason() == Refusal.OVERLOADED ? overloadDrops : otherDrops;
+    int sentSecond = LedgerIds.getSecond(message.oneWayId());
+    DropKey key = new DropKey(letter.key(), message.sender(), sentSecond, letter.reason());
+    if (recorded.size() < MAX_DROP_EVENT_COUNT && recorded.add(key)) {
+      trace.recordOneWayDropped(
+          nowNanos, message.sender(), message.oneWayId(), letter, /* isCounted= */ true);
+    }
+    if (recorded.contains(key)) {
+      tally
+          .getCounter(LedgerCounters.getRecordedDropName(letter.reason()))
+          .addToSecond(sentSecond, 1);
     }
   }
 

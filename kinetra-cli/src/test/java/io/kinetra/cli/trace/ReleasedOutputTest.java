@@ -174,7 +174,7 @@ class ReleasedOutputTest {
     Result replay =
         execute("replay", extractRun("wire-2-sockets").resolve("recordings"), "--output", output);
 
-    assertThat(replay.status()).as("%s", replay).isZero();
+    assertOnlyMovesUndecided(replay);
     assertExplainedAndServed(output);
     Map<String, Integer> counts = new TreeMap<>();
     for (String line : execute("trace", "export", output).out().lines().toList()) {
@@ -205,10 +205,20 @@ class ReleasedOutputTest {
     Result replay =
         execute("replay", extractRun("wire-4-sockets").resolve("recordings"), "--output", output);
 
-    assertThat(replay.status()).as("%s", replay).isZero();
+    assertOnlyMovesUndecided(replay);
     assertThat(execute("trace", "export", output, "--types", "datagram").out())
         .hasLineCount(11556)
         .doesNotContain("malformed");
+  }
+
+  @Test
+  void replaysTheRecordingsOfRelease030IntoTheEventsOfItsOwnReplay() throws IOException {
+    Path recordings = extractRun("release-0.3.0-sockets").resolve("recordings");
+
+    Result replay = execute("replay", recordings, "--output", directory.resolve("replay"));
+
+    assertOnlyMovesUndecided(replay);
+    assertThat(replay.out()).contains("13,673 events");
   }
 
   @Test
@@ -235,6 +245,14 @@ class ReleasedOutputTest {
 
     assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
     assertThat(report.countReplayedInputs()).isEqualTo(inputCount);
+  }
+
+  /** These recordings have neither boot ids nor releases, so nothing orders the ends of a move. */
+  private static void assertOnlyMovesUndecided(Result replay) {
+    assertThat(replay.status()).as("%s", replay).isEqualTo(4);
+    assertThat(replay.out().lines().filter(line -> line.startsWith("untested")))
+        .isNotEmpty()
+        .allMatch(line -> line.endsWith("no recorded release orders them"));
   }
 
   private static void assertContainsFields(JsonNode actual, JsonNode expected, String path) {

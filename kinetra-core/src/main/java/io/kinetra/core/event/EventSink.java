@@ -38,6 +38,18 @@ public interface EventSink {
    */
   default void onView(long nowNanos, View previous, View view) {}
 
+  /** Like the other overload, which it calls unless a sink needs {@code origin}. */
+  default void onView(long nowNanos, View previous, View view, ViewOrigin origin) {
+    onView(nowNanos, previous, view);
+  }
+
+  /** Reports that the data loop's next turns run under {@code generation}, or 0 as a non-member. */
+  default void onGeneration(long nowNanos, int generation) {}
+
+  /** Reports a step of the registration of {@code key} that has {@code fencingToken}. */
+  default void onRegistration(
+      long nowNanos, ActorKey key, long fencingToken, RegistrationEvent event) {}
+
   /** Reports, on the node that decided it, that the next view evicts {@code member}. */
   default void onEviction(long nowNanos, Member member, String reason) {}
 

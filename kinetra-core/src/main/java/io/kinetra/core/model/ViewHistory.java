@@ -3,6 +3,7 @@ package io.kinetra.core.model;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,11 @@ public final class ViewHistory {
     return steps.isEmpty()
         ? getView().getDiscardViewNumber()
         : ViewDelta.read(new WireReader().wrap(steps.getFirst().encodedDelta)).discardViewNumber();
+  }
+
+  /** Returns the id of the current view's parent, if the step between them is logged. */
+  public Optional<Long> findParentId() {
+    return Optional.ofNullable(steps.peekFirst()).map(step -> step.parent.id());
   }
 
   public long getFenceNanos() {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param processesByNode each node's processes in order; none for a node without a recording
  * @param unrecordedEnds by node
  * @param clockErrorNanos the estimated bound on the error between two processes' times
+ * @param clockIndexes by node; equal for the nodes between which there is no such error
  */
 public record ClusterHistory(
     List<NodeAddress> addresses,
@@ -29,6 +30,7 @@ public record ClusterHistory(
     Map<Integer, UnrecordedEnd> unrecordedEnds,
     long endNanos,
     long clockErrorNanos,
+    List<Integer> clockIndexes,
     WallClock wallClock,
     Warnings warnings) {
 
@@ -75,6 +77,12 @@ public record ClusterHistory(
     return receiver
         .clock()
         .toRunTime(receiver.received().getLocalNanos(DatagramLog.getIndex(receipt)));
+  }
+
+  /** Returns whether another node's times come from the same clock as those of {@code node}. */
+  public boolean sharesClock(int node) {
+    Integer index = clockIndexes.get(node);
+    return clockIndexes.indexOf(index) != clockIndexes.lastIndexOf(index);
   }
 
   public int getMachineCount() {

@@ -42,6 +42,7 @@ final class HistoryBuilder {
 
   private final Warnings warnings;
   private final List<ProcessSurvey> surveys;
+  private final SharedClocks sharedClocks;
   private final List<ProcessClock> clocks;
   private final long clockErrorNanos;
   private final long originUnixNanos;
@@ -61,7 +62,8 @@ final class HistoryBuilder {
     surveys.parallelStream().forEach(survey -> survey.numberNodes(nodes));
     DatagramMatcher matcher = new DatagramMatcher(surveys, addresses.size());
     matcher.matchUnique();
-    List<ProcessClock> unixClocks = ClockSolver.solve(surveys, warnings);
+    sharedClocks = SharedClocks.unify(surveys, ClockSolver.solve(surveys, warnings));
+    List<ProcessClock> unixClocks = sharedClocks.clocks();
     originUnixNanos =
         surveys.stream()
             .mapToLong(
@@ -157,6 +159,7 @@ final class HistoryBuilder {
         unrecordedEnds,
         lastTimes[lastTimes.length - 1],
         clockErrorNanos,
+        sharedClocks.listClockIndexes(surveysByNode),
         measureWallClock(processes),
         warnings);
   }

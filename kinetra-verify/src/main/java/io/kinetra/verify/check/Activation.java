@@ -31,6 +31,13 @@ final class Activation {
   @Nullable StopReason stopReason;
   long startNanos;
   long stateNanos;
+
+  /** When it was last suspended or ended while it ran; {@link Limits#NEVER} while it runs. */
+  long runEndNanos = Limits.NEVER;
+
+  /** When its host first released or offered its name, relative to its stop. */
+  ReleaseOrder.Release release = ReleaseOrder.Release.NONE;
+
   long supersededNanos = Limits.NEVER;
   int successorHost;
   boolean hasEndedBeforeSuccessor;
@@ -88,6 +95,11 @@ final class Activation {
         && state != ActorEvent.SUSPENDED
         && process.isAlive(nowNanos)
         && process.isLeased(nowNanos);
+  }
+
+  /** Like {@link #isRunning}, for a time before its latest event too. */
+  boolean wasRunning(long timeNanos) {
+    return timeNanos < runEndNanos && process.isAlive(timeNanos) && process.isLeased(timeNanos);
   }
 
   @Override

@@ -38,7 +38,7 @@ final class ClusterStage {
   private final GroundTruth truth;
   private final HostChanges changes;
   private final NodeRoles roles;
-  private final OverloadJudge overload;
+  private final OverloadChecker overload;
   private final MemberTables tables;
   private final DetectionChecker detection;
   private final FalseDeathChecker falseDeaths;
@@ -62,14 +62,11 @@ final class ClusterStage {
         new ProcessTable(nodeCount, context.getLimits().pauseNanos(), context.getAssumedNodes());
     views =
         new ViewHistory(
-            manifest,
-            violations,
-            node -> processes.isRunning(node) && disks.hasStoredView(node),
-            disks::isEmpty);
+            manifest, violations, node -> processes.isRunning(node) && disks.hasStoredView(node));
     truth = new GroundTruth(manifest, processes, views, disks);
-    changes = new HostChanges(measurement, truth, nodeCount);
+    changes = new HostChanges(measurement, truth, context.getLimits().pauseNanos(), nodeCount);
     roles = new NodeRoles(measurement, truth, changes, processes, nodeCount);
-    overload = new OverloadJudge(context, truth, roles, failures, violations);
+    overload = new OverloadChecker(context, truth, roles, failures, violations);
     tables = new MemberTables(nodeCount);
     detection = new DetectionChecker(nodeCount, truth, tables, violations);
     falseDeaths =
@@ -93,6 +90,7 @@ final class ClusterStage {
   }
 
   void finish(long endNanos) {
+    views.finish();
     falseDeaths.closeRemovals(Limits.NEVER);
     for (int node = 0; node < nodeCount; node++) {
       detection.onObserverEnd(endNanos, node);
@@ -196,7 +194,7 @@ final class ClusterStage {
     if (processes.isStaying(removal.node())
         && processes.getGeneration(removal.node()) == removal.generation()) {
       changes.onRemoval(removal);
-      overload.judgeRemoval(removal);
+      overload.checkRemoval(removal);
     }
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * P5, for membership: 30 s after the faults have stopped, the nodes of the serving side have one
  * view that consists of exactly them, regard each other as live, hold leases and have no suspended
- * actor. {@link DuplicateChecker} and {@link CallJudge} cover the names.
+ * actor. {@link DuplicateChecker} and {@link CallChecker} cover the names.
  */
 final class ConvergenceChecker {
   static final long SAMPLE_PERIOD_NANOS = 50 * Limits.MILLISECOND;
@@ -166,7 +166,7 @@ final class ConvergenceChecker {
     long expectedHash = 0;
     for (int node = 0; node < generations.length; node++) {
       int expected = core.get(node) ? processes.getGeneration(node) : 0;
-      // Only its own machine knows when a process opened its sockets, and judges its joining.
+      // Only its own machine knows when a process opened its sockets, and checks its joining.
       if (core.get(node) && expected == 0 && !processes.isAssumed(node)) {
         return "node=" + node + " has not joined";
       }

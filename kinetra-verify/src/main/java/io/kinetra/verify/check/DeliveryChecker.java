@@ -48,7 +48,7 @@ final class DeliveryChecker {
     handledLimits = new int[context.getManifest().nodeCount()];
   }
 
-  /** Judges a request that ended well after its deadline and after its sender's latest pause. */
+  /** Checks a request that ended well after its deadline and after its sender's latest pause. */
   static void checkDeadline(
       ClusterEvent.LateRequest late, GroundTruth truth, Violations violations) {
     Records.Request request = late.request();

@@ -71,7 +71,7 @@ final class DetectionChecker {
         crash.informed.set(observer);
         crash.lateStartTimes.put(observer, nowNanos);
       } else if (!isLive && crash.pending.get(observer)) {
-        judge(crash, observer, nowNanos, true);
+        checkDetection(crash, observer, nowNanos, true);
       }
       crash.pending.set(observer, isLive);
     }
@@ -82,7 +82,7 @@ final class DetectionChecker {
     for (List<Crash> crashes : crashesByNode.values()) {
       for (Crash crash : crashes) {
         if (crash.pending.get(observer)) {
-          judge(crash, observer, nowNanos, false);
+          checkDetection(crash, observer, nowNanos, false);
         }
         crash.pending.clear(observer);
         crash.informed.clear(observer);
@@ -114,7 +114,7 @@ final class DetectionChecker {
         && tables.getLiveGeneration(observer, crash.node) == crash.generation;
   }
 
-  private void judge(Crash crash, int observer, long nowNanos, boolean isDetected) {
+  private void checkDetection(Crash crash, int observer, long nowNanos, boolean isDetected) {
     long startNanos = crash.lateStartTimes.get(observer);
     long elapsedNanos = nowNanos - startNanos;
     if (truth.holdsThroughout(

@@ -54,7 +54,7 @@ final class DuplicateChecker {
         .anyMatch(overlap -> overlap.older() == activation || overlap.newer() == activation);
   }
 
-  /** Judges the open overlaps, at most once a second unless the run has ended. */
+  /** Checks the open overlaps, at most once a second unless the run has ended. */
   void check(long nowNanos, boolean isFinal) {
     if (isFinal || nowNanos >= nextCheckNanos) {
       nextCheckNanos = nowNanos + Limits.SECOND;

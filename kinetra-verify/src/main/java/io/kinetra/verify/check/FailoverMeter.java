@@ -2,29 +2,27 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.trace.RequestResult;
-import io.kinetra.verify.model.FailureHistory;
+import io.kinetra.verify.check.FailoverChecker.Cause;
 import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.HostChanges;
 import io.kinetra.verify.model.HostChanges.Loss;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Measurement;
-import io.kinetra.verify.model.Situation;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Measures, for one shard of names, the time from each loss of hosts until their names answer. */
+/**
+ * Attributes the failed and slow calls to one shard of names to the losses of their hosts, for the
+ * figure of {@link FailoverGaps} and the verdict of {@link FailoverChecker}.
+ */
 final class FailoverMeter {
   /** A name counts as in demand while its failed calls are at most this far apart. */
-  private static final long DEMAND_NANOS = 3 * Limits.SECOND;
+  static final long DEMAND_NANOS = 3 * Limits.SECOND;
 
   /** An answer later than this after the last failure measures the callers' rate. */
-  private static final long RETRY_NANOS = Limits.SECOND / 2;
+  static final long RETRY_NANOS = Limits.SECOND / 2;
 
   /** For this long after an eviction, a call waits for the failover instead of being refused. */
   private static final long HOLD_NANOS = Limits.SECOND;
@@ -33,12 +31,13 @@ final class FailoverMeter {
   private static final long AFTERMATH_NANOS = 5 * Limits.SECOND;
 
   /** Consecutive failed calls to one name. */
-  private record Outage(Loss loss, long lastNanos, boolean hasOtherCause) {}
+  private record Outage(Loss loss, long hostKey, long lastNanos, Cause cause) {}
 
   private final Measurement measurement;
   private final GroundTruth truth;
   private final HostChanges changes;
-  private final FailureHistory failures;
+  private final FailoverGaps gaps;
+  private final FailoverChecker checker;
   private final NameHosts hosts;
   private final Long2ObjectLinkedOpenHashMap<Outage> outages = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -48,28 +47,19 @@ final class FailoverMeter {
   /** The times of the losses of which a name had been failing since an earlier impairment. */
   private final LongOpenHashSet earlyLossTimes = new LongOpenHashSet();
 
-  /** The times of the losses for which {@link #isOverdue} holds. */
-  private final LongOpenHashSet overdueLossTimes = new LongOpenHashSet();
-
-  private final long limitNanos;
-
   FailoverMeter(CheckContext context, ClusterStage cluster, NameHosts hosts) {
     measurement = context.getMeasurement();
-    limitNanos = OverloadJudge.getFailoverLimitNanos(context.getLimits());
+
     truth = cluster.getTruth();
     changes = cluster.getChanges();
-    failures = cluster.getFailures();
+    gaps = new FailoverGaps(truth, changes);
+    checker = new FailoverChecker(context, cluster);
     this.hosts = hosts;
   }
 
   /** {@code outageStartNanos} is when a call to the name first failed since its last answer. */
   void onCall(NameEvent.Call call, long outageStartNanos) {
-    long hostKey = hosts.findHostKey(call);
-    Loss loss = changes.findLoss(hostKey);
-    if (loss == null
-        || !call.isLeased()
-        // A machine that was away has missed the failover, and its last replies are out of date.
-        || (hosts.isFromReplies() && changes.hasReturnedSince(call.node(), loss.timeNanos))
+    if (!call.isLeased()
         || call.refusal() == Refusal.OVERLOADED
         || !measurement.contains(call.startNanos())
         || !truth.holdsThroughout(
@@ -78,19 +68,32 @@ final class FailoverMeter {
             situation -> situation.healthy().get(call.node()))) {
       return;
     }
+    long hostKey = hosts.findHostKey(call);
+    gaps.onCall(call, hosts.getRemovalNanos(hostKey));
+    Loss loss = changes.findLoss(hostKey);
+    // A machine that was away has missed the failover, and its last replies are out of date.
+    if (loss == null
+        || (hosts.isFromReplies() && changes.hasReturnedSince(call.node(), loss.timeNanos))) {
+      return;
+    }
     Outage outage = findOutage(call.nameId(), call.timeNanos());
     Outage ongoing = outage != null && outage.loss().equals(loss) ? outage : null;
     if (ongoing != null || isCausedBy(loss, hosts.getRemovalNanos(hostKey), call)) {
       // A later fault does not explain an outage that began without it.
-      boolean hasOtherCause =
-          (ongoing == null || ongoing.hasOtherCause()) && hasLaterFaultOnPath(loss, hostKey, call);
+      Cause cause = ongoing == null ? Cause.LATER_FAULT : ongoing.cause();
+      Outage next =
+          new Outage(
+              loss,
+              hostKey,
+              call.timeNanos(),
+              cause == Cause.LOSS ? cause : cause.combine(checker.findCause(loss, hostKey, call)));
       // A request that timed out shows only that the name did not answer when it was sent.
       noteUnanswered(
-          loss,
-          call.result() == RequestResult.UNKNOWN ? call.startNanos() : call.timeNanos(),
-          hasOtherCause);
+          call.nameId(),
+          next,
+          call.result() == RequestResult.UNKNOWN ? call.startNanos() : call.timeNanos());
       if (call.result() != RequestResult.OK) {
-        outages.putAndMoveToLast(call.nameId(), new Outage(loss, call.timeNanos(), hasOtherCause));
+        outages.putAndMoveToLast(call.nameId(), next);
       }
       if (outageStartNanos < loss.isolationNanos) {
         earlyLossTimes.add(loss.timeNanos);
@@ -103,27 +106,42 @@ final class FailoverMeter {
     Outage outage = findOutage(nameId, nowNanos);
     if (outage != null) {
       if (isNewlyRunning && nowNanos - outage.lastNanos() <= RETRY_NANOS) {
-        noteUnanswered(outage.loss(), nowNanos, outage.hasOtherCause());
+        noteUnanswered(nameId, outage, nowNanos);
       }
       outages.remove(nameId);
+    }
+    // A lookup finds an owner that answers nothing.
+    if (isNewlyRunning) {
+      gaps.onAnswer(nameId, nowNanos);
+    }
+  }
+
+  void onReply(NameEvent.Reply reply) {
+    if (truth.getSituation(reply.timeNanos()).healthy().get(reply.node())) {
+      gaps.onAnswer(reply.nameId(), reply.timeNanos());
     }
   }
 
   void expire(long nowNanos) {
+    gaps.expire(nowNanos);
     while (!outages.isEmpty() && findOutage(outages.firstLongKey(), nowNanos) == null) {
       outages.removeFirst();
     }
   }
 
-  /** Returns whether a name did not answer after S9's limit, with no later fault on its path. */
-  boolean isOverdue(Loss loss) {
-    return overdueLossTimes.contains(loss.timeNanos);
+  FailoverGaps getGaps() {
+    return gaps;
+  }
+
+  FailoverChecker getChecker() {
+    return checker;
   }
 
   boolean hasFailedBefore(Loss loss) {
     return earlyLossTimes.contains(loss.timeNanos);
   }
 
+  /** Returns the time from the loss to the last at which one of its names did not answer. */
   long getFailoverNanos(Loss loss) {
     return Math.max(
         0, unansweredNanos.getOrDefault(loss.timeNanos, loss.timeNanos) - loss.timeNanos);
@@ -134,39 +152,10 @@ final class FailoverMeter {
     return outage != null && nowNanos - outage.lastNanos() <= DEMAND_NANOS ? outage : null;
   }
 
-  private void noteUnanswered(Loss loss, long timeNanos, boolean hasOtherCause) {
-    unansweredNanos.mergeLong(loss.timeNanos, timeNanos, Math::max);
-    if (timeNanos - loss.timeNanos > limitNanos && !hasOtherCause) {
-      overdueLossTimes.add(loss.timeNanos);
-    }
-  }
-
-  /**
-   * Returns whether a view evicted the host within S9's limit, and a fault after that limit hit the
-   * path of {@code call} during it, or one retransmission before it. The path is the caller, the
-   * name's primary, and the primary's links to the caller and to the name's backups.
-   */
-  private boolean hasLaterFaultOnPath(Loss loss, long hostKey, NameEvent.Call call) {
-    long dueNanos = loss.timeNanos + limitNanos;
-    if (call.startNanos() <= dueNanos || failures.findFirstRemovalNanos(hostKey) > dueNanos) {
-      return false;
-    }
-    List<Predicate<Situation>> conditions = new ArrayList<>();
-    conditions.add(situation -> situation.isRunning(call.node()));
-    int primary = call.primary();
-    if (primary >= 0) {
-      conditions.add(situation -> situation.isRunning(primary));
-      Stream.concat(Stream.of(call.node()), call.backups().stream())
-          .filter(peer -> peer >= 0)
-          .forEach(
-              peer -> conditions.add(situation -> situation.network().canReach(primary, peer)));
-    }
-    long startNanos = Math.max(dueNanos, call.startNanos() - RETRY_NANOS);
-    // A call that had already waited for that long was late before the fault.
-    long endNanos = Math.min(call.timeNanos(), call.startNanos() + RETRY_NANOS);
-    return conditions.stream()
-        .filter(condition -> condition.test(truth.getSituation(dueNanos)))
-        .anyMatch(condition -> !truth.holdsThroughout(startNanos, endNanos, condition));
+  private void noteUnanswered(long nameId, Outage outage, long timeNanos) {
+    unansweredNanos.mergeLong(outage.loss().timeNanos, timeNanos, Math::max);
+    gaps.noteUnanswered(nameId, outage.loss(), outage.hostKey(), timeNanos);
+    checker.noteUnanswered(outage.loss(), timeNanos, outage.cause());
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.verify.check.CallCounts.Column;
+import io.kinetra.verify.check.FailoverChecker.Cause;
 import io.kinetra.verify.model.HostChanges;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Measurement;
@@ -8,7 +9,9 @@ import io.kinetra.verify.report.FaultFigures;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -40,23 +43,29 @@ final class FaultSummary {
     }
   }
 
-  void submitTo(OverloadJudge judge, CallCounts allCalls, NodeCounts signs, long runEndNanos) {
+  void submitTo(OverloadChecker checker, CallCounts allCalls, NodeCounts signs, long runEndNanos) {
     for (HostChanges.Loss loss : changes.getLosses()) {
-      if (nameStages.stream().anyMatch(stage -> stage.getFailover().isOverdue(loss))) {
-        judge.judgeOverdueFailover(loss, getFailoverNanos(loss));
+      Cause cause =
+          nameStages.stream()
+              .map(stage -> stage.getFailover().getChecker().getLateCause(loss))
+              .reduce(Cause.LATER_FAULT, Cause::combine);
+      if (cause != Cause.LATER_FAULT) {
+        checker.checkOverdueFailover(loss, getFailoverNanos(loss), cause);
       }
     }
     int secondCount = measurement.findSecond(measurement.getLoadEndNanos(runEndNanos) - 1) + 1;
-    for (OverloadJudge.Period period : judge.listPeriods(secondCount)) {
-      judge.judgeBystanders(period, allCalls, toBystanders, bystanderFailures, signs);
-      judge.judgeSlowHosts(period, toSlowHosts);
-      judge.judgeCapacities(period, bySlowHost);
-      judge.judgeScaledCapacities(period, bySlowHost, fullSpeedReplyCounts, secondCount);
+    for (OverloadChecker.Period period : checker.listPeriods(secondCount)) {
+      checker.checkBystanders(period, allCalls, toBystanders, bystanderFailures, signs);
+      checker.checkSlowHosts(period, toSlowHosts);
+      checker.checkCapacities(period, bySlowHost);
+      checker.checkScaledCapacities(period, bySlowHost, fullSpeedReplyCounts, secondCount);
     }
   }
 
   FaultFigures computeFigures() {
     List<FaultFigures.Failover> failovers = new ArrayList<>();
+    Map<HostChanges.Loss, Long> gapsByLoss = new HashMap<>();
+    nameStages.forEach(stage -> stage.getFailover().getGaps().addGaps(gapsByLoss));
     for (HostChanges.Loss loss : changes.getLosses()) {
       long startNanos =
           nameStages.stream().anyMatch(stage -> stage.getFailover().hasFailedBefore(loss))
@@ -66,7 +75,7 @@ final class FaultSummary {
           new FaultFigures.Failover(
               toScenarioSeconds(startNanos),
               loss.hostCount,
-              Limits.toSeconds(Math.max(0, loss.timeNanos - startNanos + getFailoverNanos(loss)))));
+              Limits.toSeconds(Math.max(0, gapsByLoss.getOrDefault(loss, 0L)))));
     }
     failovers.sort(Comparator.comparingDouble(FaultFigures.Failover::atSeconds));
     SortedMap<Integer, Long> refusalCounts = new TreeMap<>();

@@ -75,6 +75,10 @@ final class LedgerSums {
     if (step.detail() instanceof OneWayStep.Dropped dropped) {
       name = LedgerCounters.getDroppedName(dropped.reason());
       dropTimes.mergeLong(LedgerIds.getSecond(step.id()), nowNanos, Math::max);
+      if (dropped.shard() != null) {
+        getCounters(LedgerIds.getSecond(step.id()))
+            .merge(LedgerCounters.getRecordedDropName(dropped.reason()), 1L, Long::sum);
+      }
     }
     long hash = LedgerIds.computeHash(step.sender(), step.id());
     SortedMap<String, Long> counters = getCounters(LedgerIds.getSecond(step.id()));

@@ -9,8 +9,8 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes that a traced one-way message to one shard of names may have passed: its sender, the
- * primary and backups of the name, its present and former hosts, and the sender's routes to it.
+ * The nodes that a one-way message to one shard of names may have passed: its sender, the primary
+ * and backups of the name, its present and former hosts, and the sender's routes to it.
  */
 final class MessagePaths {
   /** One of the successive routes of a sender to a name. */
@@ -107,21 +107,42 @@ final class MessagePaths {
         || failures.mayHaveOtherShards(node, start.shard().viewNumber(), sentNanos, lastNanos);
   }
 
+  /** Like {@link #mayBeOnPath}, for a trace that lacks the activations on other machines. */
+  boolean isKnownOnPath(int node, Start start, long lastNanos) {
+    Activation owner = names.findNewest(start.acceptance().step().target().id());
+    return hasKnownRole(node, 0, start, lastNanos)
+        || (owner != null && owner.getHost() == node)
+        || failures.mayHaveOtherShards(
+            node, start.shard().viewNumber(), start.acceptance().timeNanos(), lastNanos);
+  }
+
+  /** Returns the start of a message that has no event there, and so no recorded route. */
+  static Start createStart(long sentNanos, OneWayStep step, OneWayStep.Accepted shard) {
+    return new Start(
+        new NameEvent.OneWay(sentNanos, step.sender(), step),
+        shard,
+        new Route(step.sender(), sentNanos));
+  }
+
+  private boolean hasKnownRole(int node, int generation, Start start, long lastNanos) {
+    NameEvent.OneWay acceptance = start.acceptance();
+    return node == acceptance.node()
+        || node == start.shard().primary()
+        || start.shard().backups().contains(node)
+        || hadRole(generation, hashPrimary(acceptance, node), lastNanos)
+        || hadRole(generation, hashHost(acceptance.step().target().id(), node), lastNanos);
+  }
+
   /**
    * Unless the name ran throughout, apart from direct moves, the path may hold any node that was to
    * start it.
    */
   private boolean mayPassGeneration(int node, int generation, Start start, long lastNanos) {
-    NameEvent.OneWay acceptance = start.acceptance();
-    long nameId = acceptance.step().target().id();
-    if (node == acceptance.node()
-        || node == start.shard().primary()
-        || start.shard().backups().contains(node)
-        || hadRole(generation, hashPrimary(acceptance, node), lastNanos)
-        || hadRole(generation, hashHost(nameId, node), lastNanos)) {
+    if (hasKnownRole(node, generation, start, lastNanos)) {
       return true;
     }
-    Activation owner = names.findNewest(nameId);
+    NameEvent.OneWay acceptance = start.acceptance();
+    Activation owner = names.findNewest(acceptance.step().target().id());
     while (owner != null && owner.startNanos > lastNanos) {
       owner = owner.previous;
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * S6, for the state of one shard's session actors: unless a fault interferes, an actor that its
- * node stops continues elsewhere with all of its state. {@link CallJudge} covers the requests.
+ * node stops continues elsewhere with all of its state. {@link CallChecker} covers the requests.
  */
 final class MoveChecker {
   /** The time after its stop by which an actor must have started again. */
@@ -54,10 +54,10 @@ final class MoveChecker {
     }
   }
 
-  /** Judges the moves that must be complete at {@code nowNanos}. */
+  /** Checks the moves that must be complete at {@code nowNanos}. */
   void check(long nowNanos) {
     while (!stopped.isEmpty() && stopped.getFirst().stateNanos + MOVE_NANOS < nowNanos) {
-      judge(stopped.removeFirst());
+      checkMove(stopped.removeFirst());
     }
   }
 
@@ -65,7 +65,7 @@ final class MoveChecker {
     return moveCount;
   }
 
-  /** Judges the lost states, now that all faults are known. */
+  /** Checks the lost states, now that all faults are known. */
   void finish() {
     Disturbances disturbances = new Disturbances(context, cluster);
     for (Loss loss : losses) {
@@ -76,7 +76,7 @@ final class MoveChecker {
     }
   }
 
-  private void judge(Activation origin) {
+  private void checkMove(Activation origin) {
     Activation successor = findSuccessor(origin);
     if (origin.stopReason == StopReason.MIGRATED && !context.getAssumedNodes().isEmpty()) {
       return; // The successor may run on a machine whose events are not checked.

@@ -5,6 +5,7 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.OneWayStep;
 import io.kinetra.trace.Records;
+import io.kinetra.trace.RegistrationStep;
 import io.kinetra.trace.RequestResult;
 import io.kinetra.trace.StateChange;
 import io.kinetra.trace.WorkloadNames;
@@ -75,6 +76,12 @@ sealed interface NameEvent {
 
   /** The start or end of a traced one-way message. */
   record OneWay(long timeNanos, int node, OneWayStep step) implements NameEvent {}
+
+  /** A release or a grant of the name. */
+  record Registration(long timeNanos, int node, RegistrationStep step) implements NameEvent {}
+
+  /** The drop of a one-way message that is only counted, or whose start another machine has. */
+  record CountedDrop(long timeNanos, int node, OneWayStep step) implements NameEvent {}
 
   /** The node now sends the name's messages to {@code target}. */
   record Route(long timeNanos, int node, long nameId, int target) implements NameEvent {}

@@ -23,6 +23,7 @@ final class NameStage {
   private final Violations violations = new Violations();
   private final NameTable names;
   private final DuplicateChecker duplicates;
+  private final ReleaseOrder releases;
   private final OwnershipChecker ownership;
   private final LookupChecker lookups;
   private final GroundTruth truth;
@@ -36,8 +37,9 @@ final class NameStage {
   private final CheckpointChecker checkpoints;
   private final MoveChecker moves;
   private final OneWayChecker oneWayMessages;
+  private final CountedDropChecker countedDrops;
 
-  /** The events that are judged once their causes on other machines' clocks must have appeared. */
+  /** The events that are checked once their causes on other machines' clocks must have appeared. */
   private final ArrayDeque<NameEvent> deferredEvents = new ArrayDeque<>();
 
   /** The starts and resumes that have not been compared with the activations on their clock. */
@@ -50,7 +52,8 @@ final class NameStage {
     names = new NameTable(context);
     truth = cluster.getTruth();
     duplicates = new DuplicateChecker(truth, violations);
-    ownership = new OwnershipChecker(context, truth, names, duplicates, violations);
+    releases = new ReleaseOrder(clockErrorNanos, names);
+    ownership = new OwnershipChecker(context, truth, names, duplicates, releases, violations);
     lookups = new LookupChecker(context, truth, names, violations);
     hosts = new NameHosts(context, names, cluster.getViews());
     owners = new OwnerSampler(context);
@@ -61,7 +64,9 @@ final class NameStage {
     unknownOutcomes = new UnknownOutcomes(names);
     checkpoints = new CheckpointChecker(context.getLimits(), violations);
     moves = new MoveChecker(context, cluster, names, violations);
-    oneWayMessages = new OneWayChecker(context, cluster, names, violations);
+    MessagePaths paths = new MessagePaths(context.getLimits(), cluster.getFailures(), names);
+    oneWayMessages = new OneWayChecker(context, cluster, names, paths, violations);
+    countedDrops = new CountedDropChecker(context, paths);
   }
 
   void process(List<Outbox> outboxes, long endNanos, boolean isFinal) {
@@ -72,11 +77,11 @@ final class NameStage {
     addReplies(outboxes, events);
     events.sort(NameEvent.ORDER);
     for (NameEvent event : events) {
-      judgeDeferred(event.timeNanos());
+      checkDeferred(event.timeNanos());
       apply(event, outboxes);
     }
     outboxes.forEach(outbox -> outbox.forEachReply(shard, overload::onReply));
-    judgeDeferred(isFinal ? Limits.NEVER : endNanos);
+    checkDeferred(isFinal ? Limits.NEVER : endNanos);
     duplicates.check(endNanos, isFinal);
     moves.check(endNanos);
     if (isFinal) {
@@ -85,6 +90,7 @@ final class NameStage {
     }
     failover.expire(endNanos);
     reachability.expire(endNanos);
+    releases.expire(endNanos);
     names.expire(endNanos);
   }
 
@@ -126,6 +132,10 @@ final class NameStage {
 
   OneWayChecker getOneWayMessages() {
     return oneWayMessages;
+  }
+
+  CountedDropChecker getCountedDrops() {
+    return countedDrops;
   }
 
   MoveChecker getMoves() {
@@ -179,11 +189,16 @@ final class NameStage {
       oneWayMessages.onStep(step);
     } else if (event instanceof NameEvent.Reply reply) {
       reachability.onAnswer(event.timeNanos(), event.node(), reply.nameId(), true);
+      failover.onReply(reply);
     } else if (event instanceof NameEvent.UntracedFailures failures) {
       FailedCalls.Path path =
           new FailedCalls.Path(measurement.findSecond(failures.startNanos()), event.node(), -1, -1);
       settledFailures.onFailures(failures, path);
       unknownOutcomes.onFailures(failures, path);
+    } else if (event instanceof NameEvent.Registration registration) {
+      releases.onRegistration(registration);
+    } else if (event instanceof NameEvent.CountedDrop drop) {
+      countedDrops.onDrop(drop);
     } else if (event instanceof NameEvent.Route route) {
       oneWayMessages.onRoute(route);
     } else {
@@ -199,7 +214,7 @@ final class NameStage {
             hosts.findMemberHost(call),
             call.primary());
     overload.onFailure(call, path);
-    if (!isExcusedRefusal(call, outboxes)) {
+    if (!isExemptRefusal(call, outboxes)) {
       reachability.onFailure(call);
     }
     settledFailures.onFailure(call, path);
@@ -207,11 +222,11 @@ final class NameStage {
   }
 
   /**
-   * S9 excuses from P4 and S7 the refusals as overloaded of a host that keeps answering. A name
+   * S9 exempts from P4 and S7 the refusals as overloaded of a host that keeps answering. A name
    * without a host starts on its primary, which must also be slow; where the trace lacks the
    * primary, any slow node may be it.
    */
-  private boolean isExcusedRefusal(NameEvent.Call call, List<Outbox> outboxes) {
+  private boolean isExemptRefusal(NameEvent.Call call, List<Outbox> outboxes) {
     if (call.refusal() != Refusal.OVERLOADED) {
       return false;
     }
@@ -226,7 +241,7 @@ final class NameStage {
             .anyMatch(isAnswering);
   }
 
-  private void judgeDeferred(long nowNanos) {
+  private void checkDeferred(long nowNanos) {
     while (!uncomparedStarts.isEmpty() && uncomparedStarts.getFirst().timeNanos() < nowNanos) {
       ownership.checkOverlapsOnOneClock(uncomparedStarts.removeFirst());
     }

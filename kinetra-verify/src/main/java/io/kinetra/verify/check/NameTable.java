@@ -41,6 +41,10 @@ final class NameTable {
 
   void apply(NameEvent.Transition transition) {
     Activation activation = transition.activation();
+    boolean isRunning =
+        transition.event() == ActorEvent.STARTED || transition.event() == ActorEvent.RESUMED;
+    activation.runEndNanos =
+        isRunning ? Limits.NEVER : Math.min(activation.runEndNanos, transition.timeNanos());
     activation.state = transition.event();
     activation.stateNanos = transition.timeNanos();
     activation.stopReason = transition.stopReason();

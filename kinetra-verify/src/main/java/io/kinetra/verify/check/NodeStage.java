@@ -11,6 +11,7 @@ import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.OneWayStep;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
+import io.kinetra.trace.RegistrationStep;
 import io.kinetra.trace.RequestResult;
 import io.kinetra.trace.StateChange;
 import io.kinetra.trace.StoredHeader;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * one node, and passes on what the later stages need.
  */
 final class NodeStage {
-  /** A reply that took longer may have waited for a failover. */
-  private static final long SLOW_REPLY_NANOS = 250 * Limits.MILLISECOND;
 
   private final CheckContext context;
   private final Outbox outbox;
@@ -130,6 +129,9 @@ final class NodeStage {
       case NOTE -> onNote(nowNanos, node, state);
       case VIOLATION -> onViolation(nowNanos, node);
       case ROUTE -> onRoute(nowNanos, node);
+      case GENERATION ->
+          state.process.getGenerations().onDataGeneration(nowNanos, Records.readGeneration(event));
+      case REGISTRATION -> onRegistration(nowNanos, node);
       case FAULT, PHASE, CONDITION, FAILURE, TELL, CALLER, MOVE, STEP, EXCEPTION -> {}
     }
   }
@@ -163,6 +165,12 @@ final class NodeStage {
     Records.MemberChange change = Records.MemberChange.read(event);
     if (change.member() == NodeAddresses.NO_NODE || change.generation() == 0) {
       return;
+    }
+    if (change.member() == node && change.isLive()) {
+      state
+          .process
+          .getGenerations()
+          .onAdmission(change.generation(), state.process.getLeaseExpiryNanos());
     }
     boolean wasLive = state.finality.isLive(change.member(), change.generation());
     state.finality.onMember(nowNanos, change, outbox);
@@ -229,10 +237,23 @@ final class NodeStage {
 
   private void onOneWay(long nowNanos, int node) {
     OneWayStep step = OneWayStep.read(event);
-    if (context.getAssumedNodes().isEmpty()) {
-      outbox.add(step.target().id(), new NameEvent.OneWay(nowNanos, node, step));
-    } else {
+    OneWayStep.Dropped dropped = step.detail() instanceof OneWayStep.Dropped drop ? drop : null;
+    if (dropped == null || !dropped.isCounted()) {
+      if (context.getAssumedNodes().isEmpty()) {
+        outbox.add(step.target().id(), new NameEvent.OneWay(nowNanos, node, step));
+        return;
+      }
       statistics.getLedger().addStep(nowNanos, node, step);
+    }
+    if (dropped != null) {
+      outbox.add(step.target().id(), new NameEvent.CountedDrop(nowNanos, node, step));
+    }
+  }
+
+  private void onRegistration(long nowNanos, int node) {
+    if (context.getLimits().clockErrorNanos() > 0) {
+      RegistrationStep step = RegistrationStep.read(event);
+      outbox.add(step.name().id(), new NameEvent.Registration(nowNanos, node, step));
     }
   }
 
@@ -293,7 +314,8 @@ final class NodeStage {
     }
     long elapsedNanos = nowNanos - request.startNanos();
     if (request.isOneWay()
-        || (request.result() == RequestResult.OK && elapsedNanos < SLOW_REPLY_NANOS)) {
+        || (request.result() == RequestResult.OK
+            && elapsedNanos < Records.Request.SLOW_REPLY_NANOS)) {
       return;
     }
     outbox.add(

@@ -97,12 +97,16 @@ final class OneWayChecker {
   private boolean isFinished;
 
   OneWayChecker(
-      CheckContext context, ClusterStage cluster, NameTable names, Violations violations) {
+      CheckContext context,
+      ClusterStage cluster,
+      NameTable names,
+      MessagePaths paths,
+      Violations violations) {
     this.context = context;
     this.cluster = cluster;
     this.names = names;
     this.violations = violations;
-    paths = new MessagePaths(context.getLimits(), cluster.getFailures(), names);
+    this.paths = paths;
   }
 
   /** Runs when the name table has applied a transition of {@code activation}. */
@@ -137,10 +141,10 @@ final class OneWayChecker {
     endMessage(key, event);
   }
 
-  /** Judges the drops and the messages without an end, now that all faults are known. */
+  /** Checks the drops and the messages without an end, now that all faults are known. */
   void finish(long endNanos) {
     TransitBounds bounds = new TransitBounds(context, cluster, endNanos);
-    openMessages.values().forEach(message -> judgeOpenMessage(message, bounds));
+    openMessages.values().forEach(message -> checkOpenMessage(message, bounds));
     Predicate<Drop> isExplained =
         drop ->
             bounds.explainsDrop(
@@ -162,7 +166,7 @@ final class OneWayChecker {
   }
 
   /** Reports the drops as overloaded for which {@code traffic} shows no load on their path. */
-  void judgeOverloadDrops(TrafficStatistics traffic, Violations target) {
+  void checkOverloadDrops(TrafficStatistics traffic, Violations target) {
     if (!isFinished) {
       return;
     }
@@ -252,7 +256,7 @@ final class OneWayChecker {
    * A message that a later one has overtaken was lost before that, so no later failure counts,
    * unless it may have waited for a node that the later one was routed around.
    */
-  private void judgeOpenMessage(OpenMessage message, TransitBounds bounds) {
+  private void checkOpenMessage(OpenMessage message, TransitBounds bounds) {
     long sentNanos = message.acceptance.timeNanos();
     NameEvent.OneWay overtaker = message.overtaker;
     if (overtaker != null && !bounds.isConnected(sentNanos, overtaker.timeNanos())) {

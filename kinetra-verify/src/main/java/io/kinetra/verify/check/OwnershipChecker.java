@@ -21,6 +21,7 @@ final class OwnershipChecker {
   private final GroundTruth truth;
   private final NameTable names;
   private final DuplicateChecker duplicates;
+  private final ReleaseOrder releases;
   private final Violations violations;
   private final List<Activation> newlySuperseded = new ArrayList<>();
   private final long[] transitionCounts = new long[ActorEvent.values().length];
@@ -31,12 +32,14 @@ final class OwnershipChecker {
       GroundTruth truth,
       NameTable names,
       DuplicateChecker duplicates,
+      ReleaseOrder releases,
       Violations violations) {
     isExclusive = context.getManifest().isExclusive();
     limits = context.getLimits();
     this.truth = truth;
     this.names = names;
     this.duplicates = duplicates;
+    this.releases = releases;
     this.violations = violations;
   }
 
@@ -45,6 +48,7 @@ final class OwnershipChecker {
     Activation activation = transition.activation();
     transitionCounts[transition.event().ordinal()]++;
     if (transition.event() == ActorEvent.STARTED) {
+      releases.onStart(activation);
       supersedePredecessors(transition.timeNanos(), activation);
       if (activation.supersededNanos != Limits.NEVER) {
         newlySuperseded.add(activation);
@@ -79,6 +83,44 @@ final class OwnershipChecker {
       return;
     }
     forEachRival(transition, other -> checkPair(transition, other, nowNanos));
+    if (isExclusive && limits.clockErrorNanos() > 0 && transition.event() == ActorEvent.STARTED) {
+      // Another clock can put the successor's start first, and that is not checked if it is the
+      // first.
+      for (Activation newer = names.findNewest(activation.nameId);
+          newer != null && newer != activation;
+          newer = newer.previous) {
+        if (newer.previous == activation && newer.startNanos <= activation.startNanos) {
+          checkOrder(activation, newer);
+        }
+      }
+      if (activation.previous != null) {
+        checkOrder(activation.previous, activation);
+      }
+    }
+  }
+
+  /** Within the clock error, only the causal order shows whether two activations overlapped. */
+  private void checkOrder(Activation earlier, Activation later) {
+    long errorNanos = limits.getClockErrorNanos(earlier.getHost(), later.getHost());
+    if (errorNanos > 0
+        && earlier.wasRunning(later.startNanos - errorNanos)
+        && !earlier.wasRunning(later.startNanos + errorNanos)
+        && !earlier.process.isUnflushed(later.startNanos)
+        && !releases.isOrdered(earlier, later)) {
+      addUndecidedOverlap(
+          later,
+          earlier,
+          "the clocks of the two differ by up to error_ns="
+              + errorNanos
+              + ", and no recorded release orders them");
+    }
+  }
+
+  private void addUndecidedOverlap(Activation activation, Activation other, String cause) {
+    violations.addUndecidedCheck(
+        ("activation=" + activation + " of name=" + activation.getName())
+            + (" at time_ns=" + activation.startNanos)
+            + (" may overlap activation=" + other + " (S1): " + cause));
   }
 
   /** Runs after all events at the time of a start or resume, which one clock orders exactly. */
@@ -141,7 +183,14 @@ final class OwnershipChecker {
     }
     Activation activation = transition.activation();
     String action = Records.formatConstant(transition.event());
-    if (other.isRunning(nowNanos)) {
+    LoopGenerations.Lease lease =
+        other.process.getGenerations().classifyLease(other.generation, nowNanos);
+    if (isExclusive && lease == LoopGenerations.Lease.UNKNOWN && other.isRunning(nowNanos)) {
+      addUndecidedOverlap(
+          activation,
+          other,
+          "its node was admitted again, and the generation of that node's turns is unrecorded");
+    } else if (lease != LoopGenerations.Lease.DOES_NOT_APPLY && other.isRunning(nowNanos)) {
       if (duplicates.addOverlap(transition.timeNanos(), activation, other) && isExclusive) {
         report(
             "S1",

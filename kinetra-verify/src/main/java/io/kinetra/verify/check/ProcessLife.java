@@ -10,6 +10,7 @@ final class ProcessLife {
   /** The start and end of each interval without a lease that is over. */
   private final LongArrayList lapses = new LongArrayList();
 
+  private final LoopGenerations generations = new LoopGenerations();
   private long leaseExpiryNanos = Limits.LONG_AGO;
   private long endNanos = Limits.NEVER;
   private long gapNanos = Limits.NEVER;
@@ -22,6 +23,10 @@ final class ProcessLife {
 
   int getNode() {
     return node;
+  }
+
+  LoopGenerations getGenerations() {
+    return generations;
   }
 
   void extendLease(long nowNanos, long expiryNanos) {

@@ -18,6 +18,7 @@ import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.report.Violations;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -32,7 +33,7 @@ final class ReportBuilder {
   private final ProbeStatistics probes;
   private final long globalEventCount;
   private final TrafficStatistics traffic;
-  private final CallJudge calls;
+  private final CallChecker calls;
   private final List<LedgerRow> ledger;
   private final boolean hasAllNodes;
   private final FaultSummary faults;
@@ -64,19 +65,21 @@ final class ReportBuilder {
     senderStages.forEach(stage -> violations.add(stage.getViolations()));
     nameStages.forEach(stage -> traffic.getOverloadSigns().addAll(stage.getOverload().signs));
     Violations drops = new Violations();
-    nameStages.forEach(stage -> stage.getOneWayMessages().judgeOverloadDrops(traffic, drops));
+    nameStages.forEach(stage -> stage.getOneWayMessages().checkOverloadDrops(traffic, drops));
     violations.add(drops);
-    calls = new CallJudge(context, cluster, traffic, nameStages, runEndNanos);
+    calls = new CallChecker(context, cluster, traffic, nameStages, runEndNanos);
     violations.add(calls.getViolations());
-    ledger =
-        traffic
-            .getLedger()
-            .createRows(
-                context, new TransitBounds(context, cluster, runEndNanos), traffic.getCalls());
+    TransitBounds bounds = new TransitBounds(context, cluster, runEndNanos);
+    ledger = traffic.getLedger().createRows(context, bounds, traffic.getCalls());
+    BitSet busySeconds = new BitSet();
+    ledger.forEach(row -> busySeconds.set(row.second(), !row.isIdle()));
+    nameStages.forEach(
+        stage ->
+            stage.getCountedDrops().checkDrops(bounds, second -> !busySeconds.get(second), drops));
     hasAllNodes = context.getAssumedNodes().isEmpty();
     faults = new FaultSummary(context.getMeasurement(), cluster.getChanges(), nameStages);
     faults.submitTo(
-        new OverloadJudge(
+        new OverloadChecker(
             context,
             cluster.getTruth(),
             cluster.getRoles(),
@@ -88,6 +91,7 @@ final class ReportBuilder {
     if (hasAllNodes) {
       Violations imbalances = new Violations();
       ledger.forEach(row -> row.findViolations().forEach(imbalances::add));
+      ledger.forEach(row -> row.findUndecidedCheck().ifPresent(imbalances::addUndecidedCheck));
       violations.add(imbalances);
     }
   }
@@ -177,7 +181,7 @@ final class ReportBuilder {
         .limit(Violation.MAX_LISTED_COUNT)
         .forEach(reasons::add);
     reasons.addAll(
-        CoverageJudge.listInconclusiveReasons(context, cluster.getTruth(), calls, runEndNanos));
+        CoverageChecker.listInconclusiveReasons(context, cluster.getTruth(), calls, runEndNanos));
     return reasons;
   }
 

@@ -8,7 +8,7 @@ import io.kinetra.verify.model.Situation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the calls to one shard of names that fail in a settled cluster. {@link CallJudge}
+ * Collects the calls to one shard of names that fail in a settled cluster. {@link CallChecker}
  * compares them with what loss and overload explain.
  */
 final class SettledFailures {

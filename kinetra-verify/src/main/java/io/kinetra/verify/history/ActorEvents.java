@@ -8,6 +8,7 @@ import io.kinetra.trace.EventType;
 import io.kinetra.trace.LocalViolation;
 import io.kinetra.trace.OneWayStep;
 import io.kinetra.trace.Records;
+import io.kinetra.trace.RegistrationStep;
 import io.kinetra.trace.StateChange;
 import io.kinetra.trace.Trace;
 import io.kinetra.trace.TraceEvent;
@@ -69,6 +70,7 @@ public final class ActorEvents implements Predicate<TraceEvent> {
       case ONE_WAY -> isTarget(OneWayStep.read(event).target());
       case LOOKUP -> nameIds.contains(Records.Lookup.read(event).nameId());
       case ROUTE -> nameIds.contains(Records.Route.read(event).name().id());
+      case REGISTRATION -> isTarget(RegistrationStep.read(event).name());
       case VIOLATION -> nameIds.contains(LocalViolation.read(event).nameId());
       case HANDLED -> isActivation(event.getNode(), Records.Handled.read(event).fencingToken());
       case STATE -> isActivation(event.getNode(), StateChange.read(event).fencingToken());

@@ -110,7 +110,7 @@ public final class IndexBuilder implements AutoCloseable {
     for (TraceEvent next = new TraceEvent().wrap(chunk); next.advance(); ) {
       boolean isIgnored =
           switch (next.getType()) {
-            case DATAGRAM, HANDLED, ROUTE, ONE_WAY -> true;
+            case DATAGRAM, HANDLED, ROUTE, ONE_WAY, REGISTRATION -> true;
             case REQUEST -> Records.Request.read(next).result() == RequestResult.OK;
             default -> false;
           };
@@ -195,7 +195,9 @@ public final class IndexBuilder implements AutoCloseable {
           LOAD,
           VIOLATION,
           ONE_WAY,
-          LEDGER -> {}
+          LEDGER,
+          GENERATION,
+          REGISTRATION -> {}
     }
   }
 

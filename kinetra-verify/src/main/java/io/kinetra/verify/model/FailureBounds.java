@@ -3,7 +3,7 @@ package io.kinetra.verify.model;
 /** How many failed calls loss and delay can explain. */
 public final class FailureBounds {
   /** Above this probability that a call times out, its failure says nothing about the cluster. */
-  static final double MAX_JUDGED_PROBABILITY = 0.01;
+  static final double MAX_CHECKED_PROBABILITY = 0.01;
 
   /** The accepted probability that chance alone produces a violation. */
   public static final double FALSE_ALARM_PROBABILITY = 1e-9;

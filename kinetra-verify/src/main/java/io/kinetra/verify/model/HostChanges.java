@@ -1,5 +1,6 @@
 package io.kinetra.verify.model;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,9 +44,11 @@ public final class HostChanges {
 
   private final Measurement measurement;
   private final GroundTruth truth;
+  private final long pauseNanos;
   private final List<Loss> losses = new ArrayList<>();
   private final List<Return> returns = new ArrayList<>();
   private final Long2ObjectOpenHashMap<Loss> lossesByHost = new Long2ObjectOpenHashMap<>();
+  private final Long2LongOpenHashMap downTimesByHost = new Long2LongOpenHashMap();
   private final @Nullable Return[] latestReturns;
 
   /** For each node, when its process started. */
@@ -55,7 +58,8 @@ public final class HostChanges {
 
   private int[] generations;
 
-  public HostChanges(Measurement measurement, GroundTruth truth, int nodeCount) {
+  public HostChanges(Measurement measurement, GroundTruth truth, long pauseNanos, int nodeCount) {
+    this.pauseNanos = pauseNanos;
     this.measurement = measurement;
     this.truth = truth;
     latestReturns = new Return[nodeCount];
@@ -64,6 +68,7 @@ public final class HostChanges {
   }
 
   public void onCrash(long nowNanos, int node, int generation) {
+    downTimesByHost.putIfAbsent(ViewHistory.toKey(node, generation), nowNanos);
     addLoss(nowNanos, nowNanos, node, generation);
   }
 
@@ -73,11 +78,14 @@ public final class HostChanges {
     Situation situation = truth.getSituation(beforeNanos);
     if (situation.frozen().get(node)
         || (situation.responsive().get(node) && !situation.healthy().get(node))) {
-      long impairmentNanos = findFault(beforeNanos, earlier -> !earlier.canServe(node));
+      long impairmentNanos = findFault(node, beforeNanos, earlier -> !earlier.canServe(node));
       long isolationNanos =
           situation.isIsolated(node)
-              ? findFault(beforeNanos, earlier -> earlier.isIsolated(node))
+              ? findFault(node, beforeNanos, earlier -> earlier.isIsolated(node))
               : impairmentNanos;
+      downTimesByHost.putIfAbsent(
+          ViewHistory.toKey(node, removal.generation()),
+          situation.isIsolated(node) ? isolationNanos : removal.timeNanos());
       addLoss(
           measurement.hasStarted(impairmentNanos) ? impairmentNanos : isolationNanos,
           isolationNanos,
@@ -116,6 +124,14 @@ public final class HostChanges {
     return lossesByHost.get(hostKey);
   }
 
+  /**
+   * Returns when a lost host crashed, was paused or cut off, or else was evicted. Until then it may
+   * have answered despite its fault.
+   */
+  public long getDownNanos(long hostKey) {
+    return downTimesByHost.get(hostKey);
+  }
+
   public boolean hasReturnedSince(int node, long timeNanos) {
     Return latest = latestReturns[node];
     return latest != null && latest.timeNanos > timeNanos;
@@ -129,8 +145,13 @@ public final class HostChanges {
     return returns;
   }
 
-  private long findFault(long timeNanos, Predicate<Situation> effect) {
-    return truth.findLastDisturbance(truth.findStart(timeNanos, effect));
+  /**
+   * A node counts as frozen only after the longest allowed pause, in which other faults may begin.
+   */
+  private long findFault(int node, long timeNanos, Predicate<Situation> effect) {
+    long startNanos = truth.findStart(timeNanos, effect);
+    boolean isPause = truth.getSituation(startNanos).frozen().get(node);
+    return truth.findLastDisturbance(isPause ? startNanos - pauseNanos : startNanos);
   }
 
   private void addLoss(long timeNanos, long isolationNanos, int node, int generation) {

@@ -2,6 +2,8 @@ package io.kinetra.verify.model;
 
 import io.kinetra.scenario.ClusterSpec;
 import io.kinetra.trace.RunManifest;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The bounds of the promises, and the allowances for a transport's measurement error.
@@ -11,7 +13,7 @@ import io.kinetra.trace.RunManifest;
  * @param timerSlackNanos the time by which a request's deadline may be noticed late
  * @param pauseNanos the longest pause of a healthy node
  * @param failureSecondCount the seconds with failed calls in a settled cluster that violate P5
- * @param clocks its machines are the groups of nodes whose times come from one clock
+ * @param clockIndexes by node; equal for the nodes whose times come from one clock
  */
 public record Limits(
     long clockErrorNanos,
@@ -19,7 +21,7 @@ public record Limits(
     long timerSlackNanos,
     long pauseNanos,
     int failureSecondCount,
-    ClusterSpec clocks) {
+    List<Integer> clockIndexes) {
   public static final long MILLISECOND = 1_000_000;
   public static final long SECOND = 1_000 * MILLISECOND;
 
@@ -36,11 +38,7 @@ public record Limits(
 
   /** Returns the limits for a run whose machines' clock offsets err by at most the given bound. */
   public static Limits of(RunManifest manifest) {
-    // A replay aligns the clock of each process separately.
-    boolean isReplay = manifest.transport().equals(RunManifest.REPLAY);
-    ClusterSpec clocks =
-        new ClusterSpec(
-            manifest.nodeCount(), isReplay ? manifest.nodeCount() : manifest.machineCount());
+    List<Integer> clocks = listClockIndexes(manifest);
     if (manifest.transport().equals(RunManifest.SIMULATOR)) {
       return new Limits(0, 0, 250 * MILLISECOND, 2 * SECOND, 1, clocks);
     }
@@ -50,7 +48,26 @@ public record Limits(
 
   /** Returns the largest error in the difference between the times of the two nodes. */
   public long getClockErrorNanos(int node, int otherNode) {
-    return clocks.getMachine(node) == clocks.getMachine(otherNode) ? 0 : clockErrorNanos;
+    return clockErrorNanos == 0
+            || (node >= 0
+                && otherNode >= 0
+                && clockIndexes.get(node).equals(clockIndexes.get(otherNode)))
+        ? 0
+        : clockErrorNanos;
+  }
+
+  /**
+   * A run has one clock for each machine. A replay has one for each node, unless it records fewer.
+   */
+  private static List<Integer> listClockIndexes(RunManifest manifest) {
+    if (!manifest.checks().clockIndexes().isEmpty()) {
+      return manifest.checks().clockIndexes();
+    }
+    boolean isReplay = manifest.transport().equals(RunManifest.REPLAY);
+    ClusterSpec clocks =
+        new ClusterSpec(
+            manifest.nodeCount(), isReplay ? manifest.nodeCount() : manifest.machineCount());
+    return IntStream.range(0, manifest.nodeCount()).mapToObj(clocks::getMachine).toList();
   }
 
   /** Returns seconds, rounded to microseconds. */

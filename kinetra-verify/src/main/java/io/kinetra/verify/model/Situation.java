@@ -77,6 +77,6 @@ public record Situation(
 
   /** Returns whether the network explains hardly any failed call within the core. */
   public boolean isCoreReliable() {
-    return !core.isEmpty() && timeoutProbability <= FailureBounds.MAX_JUDGED_PROBABILITY;
+    return !core.isEmpty() && timeoutProbability <= FailureBounds.MAX_CHECKED_PROBABILITY;
   }
 }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -34,7 +35,8 @@ public final class ViewHistory {
       boolean isWitnessed,
       boolean wasParentKnown) {}
 
-  private record Entry(int number, int[] generations) {}
+  /** {@code clusterId} is 0 in the output of earlier releases. */
+  private record Entry(long id, long clusterId, int number, int[] generations) {}
 
   private final Violations violations;
   private final boolean isExclusive;
@@ -48,7 +50,7 @@ public final class ViewHistory {
   private Entry latest;
   private boolean hasForked;
   private final IntPredicate hasStoredView;
-  private final IntPredicate hasEmptyDisk;
+  private final ViewLineage lineage = new ViewLineage();
   private final BitSet installers = new BitSet();
 
   /**
@@ -58,17 +60,13 @@ public final class ViewHistory {
   private int maxEntryNumber;
 
   /** {@code hasStoredView} accepts the nodes that have restarted with the disk of a member. */
-  public ViewHistory(
-      RunManifest manifest,
-      Violations violations,
-      IntPredicate hasStoredView,
-      IntPredicate hasEmptyDisk) {
+  public ViewHistory(RunManifest manifest, Violations violations, IntPredicate hasStoredView) {
     this.hasStoredView = hasStoredView;
-    this.hasEmptyDisk = hasEmptyDisk;
+
     this.violations = violations;
     isExclusive = manifest.isExclusive();
     isReplay = manifest.transport().equals(RunManifest.REPLAY);
-    empty = new Entry(0, new int[manifest.nodeCount()]);
+    empty = new Entry(0, 0, 0, new int[manifest.nodeCount()]);
     latest = empty;
     installed = new Entry[manifest.nodeCount()];
     Arrays.fill(installed, empty);
@@ -86,14 +84,18 @@ public final class ViewHistory {
     Entry previous = change.isFirst() ? null : viewsById.get(change.previousId());
     Entry replaced = installed[node];
     boolean isEntry = noteInstaller(node, change);
+    lineage.addInstallation(node, change);
     installed[node] = viewsById.getOrDefault(change.id(), empty);
     if (viewsById.containsKey(change.id()) || (previous == null && !change.isFirst())) {
       return false;
     }
-    Entry view = new Entry(change.number(), applyChange(previous, change));
-    if (isReplay && isExclusive && isNewFounding(node, view)) {
-      beginNewCluster(nowNanos);
-    }
+    Entry view =
+        new Entry(
+            change.id(),
+            change.origin().clusterId(),
+            change.number(),
+            applyChange(previous, change));
+    relateToLatest(nowNanos, node, change, view);
     viewsById.put(change.id(), view);
     installed[node] = view;
     hasForked |= view.number() <= latest.number() || (previous != null && previous != latest);
@@ -121,12 +123,17 @@ public final class ViewHistory {
     }
     if (view.number() <= latest.number()) {
       if (isEntry) {
-        noteEarlierRemovals(nowNanos, node, view);
+        noteEarlierRemovals(nowNanos, view);
       }
       return false;
     }
     latest = view;
     return true;
+  }
+
+  /** Runs after the last installation. */
+  public void finish() {
+    lineage.checkAssumptions(violations);
   }
 
   /** Returns each node's generation in the view with the highest number; 0 for a non-member. */
@@ -173,23 +180,45 @@ public final class ViewHistory {
     return viewsById.size();
   }
 
-  /**
-   * A trace has no cluster ids, but a recovery follows a stored view, so its number exceeds 1 and
-   * one of its members has a disk. A founding with a token floor begins above 1. Neither the
-   * founder nor half of the last view may have come back with their disks.
-   */
-  private boolean isNewFounding(int founder, Entry view) {
+  /** Notes what a replay cannot decide about a new view and the latest one. */
+  private void relateToLatest(long nowNanos, int installer, Records.ViewChange change, Entry view) {
+    boolean isLater = view.number() > latest.number();
+    if (!isReplay
+        || !isExclusive
+        || latest == empty
+        || (isLater && isRecordedFounding(change, view))) {
+      return;
+    }
+    boolean isSameCluster = view.clusterId() != 0 && view.clusterId() == latest.clusterId();
+    if (!isLater && !isSameCluster && hasClusterEnded(installer)) {
+      beginNewCluster(nowNanos);
+    } else if (!isSameCluster && view.clusterId() != 0 && latest.clusterId() != 0) {
+      violations.addUndecidedCheck(
+          String.format(
+              Locale.ROOT,
+              "the views belong to cluster_id=%016x and cluster_id=%016x, and neither evicts the other's members; replay each cluster separately",
+              Math.min(view.clusterId(), latest.clusterId()),
+              Math.max(view.clusterId(), latest.clusterId())));
+    } else if (isLater && lacksMemberOf(view, latest)) {
+      assumeDescent(view, latest);
+    }
+  }
+
+  /** A founding or a recovery admits all members of its view, and declares all others dead. */
+  private static boolean isRecordedFounding(Records.ViewChange change, Entry view) {
+    return !change.wasInstalled()
+        && change.origin().ancestorIds().isEmpty()
+        && Arrays.stream(view.generations())
+            .allMatch(generation -> generation == 0 || generation == view.number());
+  }
+
+  /** Returns whether no process has a view, and neither founder nor half of the disks store one. */
+  private boolean hasClusterEnded(int founder) {
     int[] members =
         IntStream.range(0, installed.length)
             .filter(node -> latest.generations()[node] != 0)
             .toArray();
-    boolean hasOnlyEmptyDisks =
-        IntStream.range(0, installed.length)
-            .filter(node -> node == founder || view.generations()[node] != 0)
-            .allMatch(hasEmptyDisk);
-    return (view.number() == 1 || hasOnlyEmptyDisks)
-        && view.number() <= latest.number()
-        && Arrays.stream(installed).allMatch(entry -> entry == empty)
+    return Arrays.stream(installed).allMatch(entry -> entry == empty)
         && !hasStoredView.test(founder)
         && 2 * Arrays.stream(members).filter(hasStoredView).count() < members.length;
   }
@@ -209,36 +238,39 @@ public final class ViewHistory {
     latest = empty;
   }
 
-  /** A fork begins with a recovery or a founding, and those give each member a new generation. */
-  private boolean hasCommonMember(Entry older) {
-    int[] generations = older.generations();
-    return IntStream.range(0, generations.length)
-        .anyMatch(
-            node -> generations[node] != 0 && generations[node] == latest.generations()[node]);
+  /**
+   * Returns whether {@code later} lacks a generation of {@code earlier} that no view has removed.
+   */
+  private boolean lacksMemberOf(Entry later, Entry earlier) {
+    return IntStream.range(0, installed.length)
+        .anyMatch(node -> isNewlyMissing(node, later, earlier));
   }
 
-  /**
-   * A replay's nodes enter with different views, in any order. A later view has removed what it
-   * lacks, unless the two are a fork. The recordings cannot exclude that for an {@code installer}
-   * that {@code older} admits, and whose removal they do not show.
-   */
-  private void noteEarlierRemovals(long nowNanos, int installer, Entry older) {
-    for (int node = 0;
-        isReplay
-            && isExclusive
-            && older.number() < Math.min(maxEntryNumber, latest.number())
-            && node < installed.length;
-        node++) {
-      int generation = older.generations()[node];
-      if (generation != 0
-          && generation != latest.generations()[node]
-          && getRemovalNanos(node, generation) == Limits.NEVER) {
-        removalTimes.put(toKey(node, generation), nowNanos);
-        if (node == installer && generation == older.number() && !hasCommonMember(older)) {
-          violations.addUndecidedCheck(
-              ("node=" + node + " was admitted by view number=" + generation)
-                  + ", and the recordings do not show whether the later views descend from it;"
-                  + " replay from an earlier time");
+  private boolean isNewlyMissing(int node, Entry later, Entry earlier) {
+    int generation = earlier.generations()[node];
+    return generation != 0
+        && generation != later.generations()[node]
+        && getRemovalNanos(node, generation) == Limits.NEVER;
+  }
+
+  private void assumeDescent(Entry later, Entry earlier) {
+    lineage.assumeDescent(
+        later.id(),
+        earlier.id(),
+        ("view number=" + later.number() + " lacks members of view number=" + earlier.number())
+            + ", and the recordings do not show that it descends from it (P4, S2); replay from an earlier time");
+  }
+
+  /** A replay's nodes enter with different views, in any order. */
+  private void noteEarlierRemovals(long nowNanos, Entry earlier) {
+    if (isReplay
+        && isExclusive
+        && earlier.number() < Math.min(maxEntryNumber, latest.number())
+        && lacksMemberOf(latest, earlier)) {
+      assumeDescent(latest, earlier);
+      for (int node = 0; node < installed.length; node++) {
+        if (isNewlyMissing(node, latest, earlier)) {
+          removalTimes.put(toKey(node, earlier.generations()[node]), nowNanos);
         }
       }
     }
@@ -294,9 +326,7 @@ public final class ViewHistory {
         after.number() > before.number() && node < before.generations().length;
         node++) {
       int generation = before.generations()[node];
-      if (generation != 0
-          && generation != after.generations()[node]
-          && getRemovalNanos(node, generation) == Limits.NEVER) {
+      if (isNewlyMissing(node, after, before)) {
         removalTimes.put(toKey(node, generation), nowNanos);
         newRemovals.add(
             new Removal(

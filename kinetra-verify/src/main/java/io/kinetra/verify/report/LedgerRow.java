@@ -7,6 +7,7 @@ import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.Records;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * The untraced one-way messages and the moved states that were sent in one second of the load. The
- * rows of several machines add up, and the row of all nodes is judged against S6 and S10.
+ * rows of several machines add up, and the row of all nodes is checked against S6 and S10.
  *
  * @param startNanos the run time at which the second begins
  * @param counters see {@link LedgerCounters}
@@ -76,12 +77,12 @@ public record LedgerRow(
         !hasFailure && isDue ? openCount : 0);
   }
 
-  /** Returns the number of moves that {@link #findViolations} judges. */
-  long countJudgedMoves() {
+  /** Returns the number of moves that {@link #findViolations} checks. */
+  long countCheckedMoves() {
     return isUndisturbed ? getCount(LedgerCounters.HANDED_OVER) : 0;
   }
 
-  /** Judges a row that holds the counters of all nodes. */
+  /** Checks a row that holds the counters of all nodes. */
   public List<Violation> findViolations() {
     List<Violation> violations = new ArrayList<>();
     OneWayMessages messages = countMessages(true);
@@ -122,17 +123,39 @@ public record LedgerRow(
     }
     long inheritedCount = getCount(LedgerCounters.INHERITED);
     if (isUndisturbed
-        && (countJudgedMoves() != inheritedCount || !isZeroHash(LedgerCounters.STATE_HASH))) {
+        && (countCheckedMoves() != inheritedCount || !isZeroHash(LedgerCounters.STATE_HASH))) {
       violations.add(
           createViolation(
               "S6",
-              countJudgedMoves()
+              countCheckedMoves()
                   + " actors handed over their state in this second, but "
                   + inheritedCount
                   + " began with one"
-                  + (countJudgedMoves() == inheritedCount ? ", and the states differ" : "")));
+                  + (countCheckedMoves() == inheritedCount ? ", and the states differ" : "")));
     }
     return violations;
+  }
+
+  /** Returns why the drops in a row of all nodes are undecided, if events for them are missing. */
+  public Optional<String> findUndecidedCheck() {
+    long overloadCount = getCount(LedgerCounters.getDroppedName(Refusal.OVERLOADED));
+    long missingCount =
+        countMessages(true).countDropped()
+            - overloadCount
+            - getCount(LedgerCounters.getRecordedDropName(Refusal.UNAVAILABLE));
+    if (isIdle) {
+      missingCount +=
+          overloadCount - getCount(LedgerCounters.getRecordedDropName(Refusal.OVERLOADED));
+    }
+    return missingCount <= 0
+        ? Optional.empty()
+        : Optional.of(
+            ("the trace lacks the targets of "
+                    + missingCount
+                    + " one-way messages that were sent in")
+                + (" second="
+                    + second
+                    + " and dropped, so no fault is known to be on their path (S10)"));
   }
 
   private boolean hasUnexplainedDrops(OneWayMessages messages) {

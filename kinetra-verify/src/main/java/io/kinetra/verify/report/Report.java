@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param warnings the limits of this check, such as missing events
  * @param repliesPerCpuSecond null unless the CPU time is known for the interval of the figures
  * @param load the source of the load's figures, which only a {@link ReportFile} includes
- * @param ledger what merged reports need to judge S6 and S10, also only in a {@link ReportFile}
+ * @param ledger what merged reports need to check S6 and S10, also only in a {@link ReportFile}
  */
 public record Report(
     String name,

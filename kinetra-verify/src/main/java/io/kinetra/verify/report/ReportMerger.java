@@ -24,13 +24,13 @@ public final class ReportMerger {
   private final List<LedgerRow> ledger;
 
   /** Whether the parts hold all nodes together, and none does by itself. */
-  private final boolean judgesLedger;
+  private final boolean checksLedger;
 
   private ReportMerger(List<Report> parts) {
     this.parts = parts;
     first = parts.get(0);
     ledger = LedgerRow.mergeRows(collect(Report::ledger));
-    judgesLedger = parts.size() > 1 && hasAllNodes();
+    checksLedger = parts.size() > 1 && hasAllNodes();
   }
 
   /** Throws {@link BadInputException} unless {@code parts} are different parts of one run. */
@@ -70,7 +70,7 @@ public final class ReportMerger {
         load.summarizeRequests(sum(part -> part.requests().refusedByRestartingCaller()));
     double cpuSeconds = parts.stream().mapToDouble(Report::cpuSeconds).sum();
     List<Violation> imbalances =
-        judgesLedger
+        checksLedger
             ? ledger.stream().flatMap(row -> row.findViolations().stream()).toList()
             : List.of();
     List<Violation> added =
@@ -128,7 +128,11 @@ public final class ReportMerger {
   private List<String> listInconclusiveReasons() {
     List<String> reasons =
         new ArrayList<>(
-            collect(Report::inconclusiveReasons)
+            Stream.concat(
+                    collect(Report::inconclusiveReasons),
+                    checksLedger
+                        ? ledger.stream().flatMap(row -> row.findUndecidedCheck().stream())
+                        : Stream.empty())
                 .distinct()
                 .limit(Violation.MAX_LISTED_COUNT)
                 .toList());
@@ -145,7 +149,7 @@ public final class ReportMerger {
 
   private OneWayMessages mergeOneWayMessages() {
     Stream<OneWayMessages> counts =
-        judgesLedger
+        checksLedger
             ? ledger.stream().map(row -> row.countMessages(true))
             : parts.stream().map(Report::oneWayMessages);
     return counts.reduce(OneWayMessages.NONE, OneWayMessages::add);
@@ -202,7 +206,7 @@ public final class ReportMerger {
         sum(part -> part.coverage().settledCallCount()),
         sum(part -> part.coverage().restoreCount()),
         sum(part -> part.coverage().moveCount())
-            + (judgesLedger ? ledger.stream().mapToLong(LedgerRow::countJudgedMoves).sum() : 0),
+            + (checksLedger ? ledger.stream().mapToLong(LedgerRow::countCheckedMoves).sum() : 0),
         first.coverage().tracedShare(),
         first.coverage().nodeCount(),
         countCheckedNodes());

@@ -55,9 +55,11 @@ public final class Violations {
     add("run", event.getTimeNanos(), event.getNode(), "%s", Records.readNote(event));
   }
 
-  /** Notes a check that a replay's recordings cannot decide, which makes it inconclusive. */
+  /** Notes a check that lacks its evidence, which makes the verdict inconclusive. */
   public void addUndecidedCheck(String reason) {
-    undecidedChecks.add(reason);
+    if (undecidedChecks.size() < Violation.MAX_LISTED_COUNT) {
+      undecidedChecks.add(reason);
+    }
   }
 
   public SortedSet<String> getUndecidedChecks() {

@@ -56,7 +56,7 @@ class AvailabilityCheckerTest {
   }
 
   @Test
-  void excusesOneFailureForEachOverloadedRefusal() {
+  void allowsOneFailureForEachOverloadedRefusal() {
     refuseEachSecond(41, 41).refuse(42, 1, Refusal.OVERLOADED).assertAccepted(60);
     history.refuse(43, 2, Refusal.UNAVAILABLE).assertRejected(60, "P5", "did not answer");
   }
@@ -113,11 +113,11 @@ class AvailabilityCheckerTest {
   void distinguishesAnOutageFromAnOverload() {
     assertThat(history.lose(10, 100, 0.5).check(35).inconclusiveReasons())
         .isNotEmpty()
-        .allMatch(CoverageJudge::isOutageReason);
+        .allMatch(CoverageChecker::isOutageReason);
     assertThat(
             new ScriptedHistory().refuse(41, 0, Refusal.OVERLOADED).check(60).inconclusiveReasons())
         .isNotEmpty()
-        .noneMatch(CoverageJudge::isOutageReason);
+        .noneMatch(CoverageChecker::isOutageReason);
   }
 
   private ScriptedHistory refuseEachSecond(int firstSecond, int lastSecond) {

@@ -82,7 +82,7 @@ class DeliveryCheckerTest {
   }
 
   @Test
-  void excusesItIfTheHostsEventsAreMissing() {
+  void acceptsItIfTheHostsEventsAreMissing() {
     history.add(
         1.5,
         4,

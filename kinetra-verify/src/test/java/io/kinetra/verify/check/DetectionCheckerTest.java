@@ -71,7 +71,7 @@ class DetectionCheckerTest {
   }
 
   @Test
-  void doesNotExcuseAReusedGeneration() {
+  void doesNotExemptAReusedGeneration() {
     history
         .process(11, 4, ProcessEvent.START)
         .member(12, 4, 4, 1, 0, MemberStatus.ALIVE, MemberCause.VIEW);

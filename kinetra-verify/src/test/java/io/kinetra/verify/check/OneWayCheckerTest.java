@@ -16,6 +16,7 @@ import io.kinetra.core.model.View;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.trace.EventType;
 import io.kinetra.trace.Impairment;
+import io.kinetra.trace.LedgerIds;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.ProcessEvent;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 tells an actor on node 1. */
 class OneWayCheckerTest {
@@ -425,13 +425,55 @@ class OneWayCheckerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F93: a fault of any node excuses an untraced drop (S10)",
-      withExceptions = AssertionError.class)
   void rejectsAnUntracedDropBesideASlowBystander() {
+    dropUntraced(Refusal.UNAVAILABLE, "dropped_unavailable=1 recorded_drops=1");
+
+    history.assertRejectedDespite(60, "S10", "were dropped", this::slowBystander);
+  }
+
+  @Test
+  void rejectsAnUntracedDropAsOverloadedInAnIdleClusterBesideASlowBystander() {
+    dropUntraced(Refusal.OVERLOADED, "dropped_overloaded=1 recorded_overload_drops=1");
+
+    history.assertRejectedDespite(60, "S10", "were dropped", this::slowBystander);
+  }
+
+  @Test
+  void passesAnUntracedDropBesideItsSlowHost() {
+    dropUntraced(Refusal.UNAVAILABLE, "dropped_unavailable=1 recorded_drops=1");
+    history.impair(
+        1.5, 3, Impairment.of(Impairment.Kind.SLOW, ScriptedHistory.range(1, 2), new BitSet(), 2));
+
+    assertThat(history.check(60).verdict()).isEqualTo(Verdict.PASS);
+  }
+
+  /** The trace has reached its limit on such events, or release 0.3.0 wrote it. */
+  @Test
+  void leavesAnUntracedDropWithoutAnEventUndecidedBesideAnyFault() {
     count(0, "accepted=1 message_hash=5");
     count(1, "dropped_unavailable=1 message_hash=-5");
-    history.assertRejectedDespite(60, "S10", "were dropped", this::slowBystander);
+    history.assertRejected(60, "S10", "were dropped");
+
+    slowBystander();
+
+    assertThat(history.assertAccepted(60).inconclusiveReasons())
+        .singleElement()
+        .asString()
+        .contains("lacks the targets of 1 one-way messages");
+  }
+
+  /** Node 0 drops a message of second 2. */
+  private void dropUntraced(Refusal reason, String counters) {
+    count(0, "accepted=1 " + counters);
+    DeadLetter letter = new DeadLetter("relay", KEY, new byte[0], reason, "");
+    history.atNode(
+        2.1,
+        0,
+        trace -> {
+          trace.getRecentViews().onView(0, View.EMPTY, firstView);
+          trace.recordOneWayDropped(
+              toNanos(2.1), 0, LedgerIds.createId(0, 1, 2, false), letter, /* isCounted= */ true);
+        });
   }
 
   private void slowBystander() {
@@ -493,7 +535,11 @@ class OneWayCheckerTest {
 
   private void drop(double seconds, long id, Refusal reason) {
     DeadLetter letter = new DeadLetter("relay", KEY, new byte[0], reason, "");
-    history.atNode(seconds, 1, trace -> trace.recordOneWayDropped(toNanos(seconds), 0, id, letter));
+    history.atNode(
+        seconds,
+        1,
+        trace ->
+            trace.recordOneWayDropped(toNanos(seconds), 0, id, letter, /* isCounted= */ false));
   }
 
   private void count(int node, String assignments) {

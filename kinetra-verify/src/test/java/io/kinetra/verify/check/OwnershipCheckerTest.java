@@ -7,8 +7,11 @@ import io.kinetra.core.model.Member;
 import io.kinetra.core.model.View;
 import io.kinetra.trace.Records;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Verdict;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OwnershipCheckerTest {
   private final ScriptedHistory history = new ScriptedHistory().actor(1, 4, 1, ActorEvent.STARTED);
@@ -172,5 +175,26 @@ class OwnershipCheckerTest {
         .actor(5.003, 1, 2, ActorEvent.STOPPED)
         .assertAccepted(10);
     history.useSockets(0.001).assertRejected(10, "S1", "started while");
+  }
+
+  /** Node 4 is evicted, and admitted again at 8 s with a new lease. Its actor reports nothing. */
+  @ParameterizedTest
+  @CsvSource({
+    "its data loop is blocked, 0.5, 12, PASS",
+    "its data loop runs it under the new lease, 0.5, 8.5, FAIL",
+    "the generations are unrecorded, 99, 99, INCONCLUSIVE"
+  })
+  void countsALaterLeaseOnlyForTheTurnsOfItsGeneration(
+      String description, double firstSeconds, double secondSeconds, Verdict expected) {
+    ScriptedHistory rejoin = new ScriptedHistory().actor(1, 4, 1, ActorEvent.STARTED);
+    rejoin.partition(2, 7, 4).expireLease(4, 4).evictLastNode(6);
+    rejoin.changeView(8, List.of(0, 1, 2, 3, 4), List.of(0, 1, 2, 3, 4)).renewLease(8.1, 4);
+    rejoin.atNode(
+        firstSeconds, 4, trace -> trace.onGeneration(ScriptedHistory.toNanos(firstSeconds), 1));
+    rejoin.atNode(
+        secondSeconds, 4, trace -> trace.onGeneration(ScriptedHistory.toNanos(secondSeconds), 3));
+    rejoin.actor(9, 0, 2, ActorEvent.STARTED);
+
+    assertThat(rejoin.check(11).verdict()).as(description).isEqualTo(expected);
   }
 }

@@ -21,6 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplayStrictnessTest {
   private static final List<Integer> ALL_NODES = List.of(0, 1, 2, 3, 4);
 
+  private static final long OTHER_CLUSTER_ID = 78;
+
   private final ScriptedHistory history = new ScriptedHistory();
 
   @Test
@@ -39,10 +41,14 @@ class ReplayStrictnessTest {
     history.renewLease(5.9, 1).assertRejected(6, "S1", "held no lease");
   }
 
-  @Test
-  void leavesAClusterThatIsFoundedAnewUndecided() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesAClusterThatIsFoundedAnewUndecided(boolean lacksOrigins) {
+    if (lacksOrigins) {
+      history.omitViewOrigins();
+    }
     View founded = new View(1, 2_001, 5, List.of(history.getView().getMember(0)));
-    history.atNode(10, 0, trace -> trace.onView(toNanos(10), View.EMPTY, founded));
+    history.installView(10, 0, View.EMPTY, founded, OTHER_CLUSTER_ID);
     history.useReplay().assertRejected(11, "S1", "another node installed");
     ALL_NODES.forEach(node -> history.restart(8, node, DiskState.EMPTY));
     assertThat(history.assertAccepted(11).inconclusiveReasons())
@@ -102,22 +108,58 @@ class ReplayStrictnessTest {
     history.actor(9, 0, 2, ActorEvent.STARTED).assertRejected(10, "P4", "had not been evicted");
 
     assertThat(history.useReplay().assertAccepted(10).inconclusiveReasons())
-        .anyMatch(reason -> reason.contains("node=4 was admitted by view number=2"));
+        .anyMatch(reason -> reason.contains("lacks members of view number=2"));
   }
 
-  /** Node 4 was frozen in the view that admitted it, and the others have evicted it since. */
-  @Test
-  void takesNoViewWithACommonGenerationForAFork() {
-    List.of(1, 4).forEach(node -> history.removeEvents(node).process(0, node, ProcessEvent.START));
+  /** Node 4 was frozen in view 2, with which its recording begins. */
+  @ParameterizedTest
+  @CsvSource({
+    "the later view descends from it, 77, 2002, 5.5, ",
+    "its recording begins first, 77, 2002, 6.5, ",
+    "the later view descends from a fork, 77, 2999, 5.5, descends from it",
+    "a fork begins second, 77, 2999, 6.5, descends from it",
+    "the later view is of another cluster, 78, 2999, 5.5, cluster_id=000000000000004e",
+    "another cluster begins second, 78, 2999, 6.5, cluster_id=000000000000004e",
+    "release 0.3.0 has recorded it, 0, 2002, 5.5, descends from it"
+  })
+  void takesAFrozenNodeForEvictedOnlyByADescendantOfItsView(
+      String description,
+      long clusterId,
+      long ancestorId,
+      double laterSeconds,
+      String expectedReason) {
+    ALL_NODES.forEach(node -> history.removeEvents(node).process(0, node, ProcessEvent.START));
     Member peer = new Member(1, ScriptedHistory.getAddress(1), 1, 1, false);
-    Member joiner = new Member(4, ScriptedHistory.getAddress(4), 2, 4, false);
-    View later = new View(3, 3_000, 5, List.of(history.getView().getMember(0), peer));
-    View earlier = new View(2, 2_002, 5, List.of(peer, joiner));
-    history.atNode(5.5, 1, trace -> trace.onView(toNanos(5.5), View.EMPTY, later));
-    history.atNode(6, 4, trace -> trace.onView(toNanos(6), View.EMPTY, earlier));
+    Member frozen = new Member(4, ScriptedHistory.getAddress(4), 1, 4, false);
+    View earlier = new View(2, 2_002, 5, List.of(peer, frozen));
+    View ancestor = new View(2, ancestorId, 5, List.of(peer));
+    View parent = new View(3, 3_000, 5, List.of(peer));
+    View later = new View(4, 4_000, 5, List.of(peer));
+    history.installView(laterSeconds, 1, View.EMPTY, later, clusterId, parent, ancestor);
+    history.installView(6, 4, View.EMPTY, earlier, ScriptedHistory.CLUSTER_ID);
+    if (clusterId == 0) {
+      history.omitViewOrigins();
+    }
 
-    assertThat(history.useReplay().check(10).inconclusiveReasons())
-        .noneMatch(reason -> reason.contains("was admitted by view"));
+    List<String> reasons =
+        history.useReplay().check(10).inconclusiveReasons().stream()
+            .filter(reason -> reason.contains("view"))
+            .toList();
+
+    if (expectedReason == null) {
+      assertThat(reasons).as(description).isEmpty();
+    } else {
+      assertThat(reasons).as(description).anyMatch(reason -> reason.contains(expectedReason));
+    }
+  }
+
+  @Test
+  void rejectsARepeatedViewNumberOfOneClusterAlthoughAllDisksWereLost() {
+    View repeated = new View(1, 2_001, 5, List.of(history.getView().getMember(0)));
+    ALL_NODES.forEach(node -> history.restart(8, node, DiskState.EMPTY));
+    history.installView(10, 0, View.EMPTY, repeated, ScriptedHistory.CLUSTER_ID);
+
+    history.useReplay().assertRejected(11, "S1", "another node installed");
   }
 
   @Test

@@ -11,11 +11,13 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.ViewOrigin;
 import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.scenario.ClusterSpec;
 import io.kinetra.scenario.DiskState;
 import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.trace.CheckSettings;
@@ -45,6 +47,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +57,7 @@ import org.jspecify.annotations.Nullable;
 public final class ScriptedHistory {
   public static final int NODE_COUNT = 5;
   public static final long NAME_ID = 7;
+  public static final long CLUSTER_ID = 77;
 
   private static final NodeAddresses ADDRESSES =
       new NodeAddresses(
@@ -70,6 +74,7 @@ public final class ScriptedHistory {
   private RunManifest manifest =
       RunManifest.of("scripted", RunManifest.SIMULATOR, 1, NODE_COUNT, NODE_COUNT, true);
   private View view = View.EMPTY;
+  private boolean hasViewOrigins = true;
 
   public ScriptedHistory() {
     Arrays.fill(leaseExpiries, 1e4);
@@ -104,7 +109,8 @@ public final class ScriptedHistory {
    * Declares that the session actors run, which report the steps of their state and use no store.
    */
   public ScriptedHistory useWorkload() {
-    manifest = manifest.withChecks(new CheckSettings(true, Set.of(), 0, 1, 0, 0, true, true));
+    manifest =
+        manifest.withChecks(new CheckSettings(true, Set.of(), 0, 1, 0, 0, true, true, List.of()));
     return this;
   }
 
@@ -124,11 +130,43 @@ public final class ScriptedHistory {
     return this;
   }
 
+  /** The nodes of each of the {@code machineCount} machines have recorded one boot id. */
   public ScriptedHistory useReplay(double clockErrorSeconds, int machineCount) {
     manifest =
         RunManifest.of("scripted", RunManifest.REPLAY, 1, NODE_COUNT, machineCount, true)
             .withHost(0, 0, toNanos(clockErrorSeconds));
+    ClusterSpec machines = new ClusterSpec(NODE_COUNT, machineCount);
+    manifest =
+        manifest.withChecks(
+            manifest
+                .checks()
+                .withClockIndexes(
+                    IntStream.range(0, NODE_COUNT).mapToObj(machines::getMachine).toList()));
     return this;
+  }
+
+  /** Leaves out each view's cluster id and ancestors, as release 0.3.0 does. */
+  public ScriptedHistory omitViewOrigins() {
+    hasViewOrigins = false;
+    return this;
+  }
+
+  /** Installs {@code next} of the cluster {@code clusterId}, whose parent is the first ancestor. */
+  public ScriptedHistory installView(
+      double seconds, int node, View previous, View next, long clusterId, View... ancestors) {
+    ViewOrigin origin =
+        new ViewOrigin(
+            clusterId,
+            Stream.of(ancestors)
+                .filter(ancestor -> ancestor.getNumber() > 0)
+                .map(View::getId)
+                .toList());
+    return atNode(
+        seconds,
+        node,
+        trace ->
+            trace.onView(
+                toNanos(seconds), previous, next, hasViewOrigins ? origin : ViewOrigin.UNKNOWN));
   }
 
   public ScriptedHistory add(double seconds, int node, Consumer<TraceWriter> action) {
@@ -228,7 +266,7 @@ public final class ScriptedHistory {
     view = next;
     for (int observer : observers) {
       View known = previous.isOccupied(observer) ? previous : View.EMPTY;
-      atNode(seconds, observer, trace -> trace.onView(toNanos(seconds), known, next));
+      installView(seconds, observer, known, next, CLUSTER_ID, previous);
       for (int node = 0; node < NODE_COUNT; node++) {
         if (known.getGeneration(node) != next.getGeneration(node)) {
           MemberStatus status = next.isOccupied(node) ? MemberStatus.ALIVE : MemberStatus.DEAD;
@@ -245,7 +283,7 @@ public final class ScriptedHistory {
     Member founder = new Member(node, getAddress(node), number, node, false);
     View next = new View(number, 1_000 + number, NODE_COUNT, List.of(founder));
     view = next;
-    return atNode(seconds, node, trace -> trace.onView(toNanos(seconds), View.EMPTY, next));
+    return installView(seconds, node, View.EMPTY, next, CLUSTER_ID);
   }
 
   public View getView() {
@@ -387,7 +425,7 @@ public final class ScriptedHistory {
         trace -> {
           trace.getRecentViews().onView(0, View.EMPTY, routing);
           trace.recordRequest(
-              toNanos(seconds), sequence, NAME_ID, startNanos, startNanos, outcome, 0);
+              toNanos(seconds), sequence, NAME_ID, startNanos, startNanos, outcome, 1);
         });
   }
 

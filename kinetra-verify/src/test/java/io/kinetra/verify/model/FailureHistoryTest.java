@@ -2,6 +2,7 @@ package io.kinetra.verify.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.core.event.ViewOrigin;
 import io.kinetra.trace.Records;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,16 @@ class FailureHistoryTest {
         20,
         0,
         new Records.ViewChange(
-            3, 3, 1, true, 0, IntArrayList.of(0, 3), IntArrayList.of(), IntArrayList.of(0)),
+            3,
+            3,
+            1,
+            true,
+            0,
+            IntArrayList.of(0, 3),
+            IntArrayList.of(),
+            IntArrayList.of(0),
+            ViewOrigin.UNKNOWN,
+            false),
         /* isExclusive= */ true);
 
     assertThat(history.listFailures()).extracting(failure -> failure.endNanos).containsExactly(20L);

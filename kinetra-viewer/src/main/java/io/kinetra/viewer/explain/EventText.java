@@ -57,7 +57,19 @@ public final class EventText {
       case STEP -> describeStep(node, ActorStep.read(event));
       case EXCEPTION -> describeException(node, ActorException.read(event));
       case DATAGRAM -> describeDatagram(EventFields.describe(event));
-      case LOOKUP, HANDLED, REQUEST, TELL, PROBE, ROUTE, STATE, LOAD, ONE_WAY, LEDGER, VIOLATION ->
+      case LOOKUP,
+          HANDLED,
+          REQUEST,
+          TELL,
+          PROBE,
+          ROUTE,
+          STATE,
+          LOAD,
+          ONE_WAY,
+          LEDGER,
+          VIOLATION,
+          GENERATION,
+          REGISTRATION ->
           node + listFields(EventFields.describe(event));
     };
   }

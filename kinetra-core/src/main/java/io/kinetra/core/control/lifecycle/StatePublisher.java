@@ -4,6 +4,7 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.lease.Lease;
 import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.control.recovery.ClusterMemory;
+import io.kinetra.core.event.ViewOrigin;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;
@@ -32,7 +33,9 @@ final class StatePublisher {
   /** Reports a view before the first snapshot that contains it, and stores it. */
   void announceView(long nowNanos, ViewHistory history) {
     View view = history.getView();
-    context.events().onView(nowNanos, state.view(), view);
+    ViewOrigin origin =
+        new ViewOrigin(memory.getClusterId(), history.findParentId().stream().toList());
+    context.events().onView(nowNanos, state.view(), view, origin);
     context.messenger().setWireVersion(view.getWireVersion());
     memory.getStore().recordView(memory.getClusterId(), history);
   }

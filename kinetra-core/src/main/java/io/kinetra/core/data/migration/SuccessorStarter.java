@@ -175,6 +175,7 @@ final class SuccessorStarter extends DataComponent {
       migration.rejectingSlots.add(target);
     } else if (links.hasCapacity(target, offerLength)) {
       host.sendStreamWatermarks(migration.actor.getKey(), target);
+      registrar.reportOffer(migration.actor);
       sender.send(
           target,
           migration.createOffer(time.getNowNanos(), config.get(DataConfig.REQUEST_TIMEOUT)));

@@ -6,6 +6,7 @@ import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.ShardedMap;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
+import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Predecessor;
 import io.kinetra.core.wire.RegistryMessages;
@@ -205,6 +206,8 @@ public final class Directory extends DataComponent {
     } else if (message instanceof RegistryMessages.Publish) {
       handlePublish(key, entry);
     } else if (entries.remove(key, entry)) {
+      events.onRegistration(
+          time.getNowNanos(), key, entry.token(), RegistrationEvent.RELEASE_RECEIVED);
       history.addOwnership(key);
     }
   }
@@ -292,6 +295,7 @@ public final class Directory extends DataComponent {
     if (!tokens.canIssue()) {
       return false;
     }
+
     grantClaim(claim);
     return true;
   }
@@ -307,6 +311,7 @@ public final class Directory extends DataComponent {
     long token = reclaimedToken;
     if (token == 0) {
       token = tokens.issue();
+      events.onRegistration(time.getNowNanos(), key, token, RegistrationEvent.GRANTED);
       history.addOwnership(key);
     }
     putEntry(key, new Entry(slot, cluster.getView().getGeneration(slot), token));

@@ -6,6 +6,7 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.IncrementalTask;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Predecessor;
 import io.kinetra.core.wire.RegistryMessages;
@@ -112,6 +113,13 @@ public final class Registrar<T extends Registration> extends DataComponent {
     registration.appliedChangeCount = changeCount;
     registrations.put(registration);
     registration.predecessor = predecessor;
+    if (predecessor != null) {
+      events.onRegistration(
+          time.getNowNanos(),
+          registration.key,
+          predecessor.token(),
+          RegistrationEvent.RELEASE_RECEIVED);
+    }
     hasRemoteState = true;
     sendClaim(registration);
   }
@@ -350,7 +358,14 @@ public final class Registrar<T extends Registration> extends DataComponent {
     }
   }
 
+  /** Reports that the name of a stopped activation is being offered to another host. */
+  public void reportOffer(Registration registration) {
+    events.onRegistration(
+        time.getNowNanos(), registration.key, registration.token, RegistrationEvent.RELEASE_SENT);
+  }
+
   private void sendRelease(ActorKey key, long token) {
+    events.onRegistration(time.getNowNanos(), key, token, RegistrationEvent.RELEASE_SENT);
     send(cluster.getPrimary(key), new RegistryMessages.Release(key, token));
   }
 

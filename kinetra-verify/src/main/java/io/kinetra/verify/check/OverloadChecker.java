@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  * S9: overload is local and temporary. It applies while the only faults are slow nodes, up to the
  * CPU factor at which a node can still answer in time, and returning ones.
  */
-final class OverloadJudge {
+final class OverloadChecker {
   /** The time after another fault from which S9 applies. */
   private static final long QUIET_NANOS = 10 * Limits.SECOND;
 
@@ -68,7 +68,7 @@ final class OverloadJudge {
   private final FailureHistory failures;
   private final Violations violations;
 
-  OverloadJudge(
+  OverloadChecker(
       CheckContext context,
       GroundTruth truth,
       NodeRoles roles,
@@ -85,10 +85,10 @@ final class OverloadJudge {
   }
 
   /**
-   * Judges a removal. S2 covers the nodes that are not slow enough to count as starved. S9 requires
+   * Checks a removal. S2 covers the nodes that are not slow enough to count as starved. S9 requires
    * the eviction of a node that cannot answer even one request in time.
    */
-  void judgeRemoval(ViewHistory.Removal removal) {
+  void checkRemoval(ViewHistory.Removal removal) {
     long endNanos = removal.timeNanos() - 1;
     if (isOnlyOverloaded(endNanos - QUIET_NANOS, endNanos)
         && truth.getSituation(endNanos).network().isStarved(removal.node())
@@ -119,13 +119,22 @@ final class OverloadJudge {
     return MAX_FAILOVER_NANOS + limits.handoffNanos() + limits.clockErrorNanos();
   }
 
-  /** Judges a loss of which {@link FailoverMeter#isOverdue} holds. */
-  void judgeOverdueFailover(HostChanges.Loss loss, long failoverNanos) {
+  /** Checks a loss whose names did not answer after the limit, for {@code cause}. */
+  void checkOverdueFailover(
+      HostChanges.Loss loss, long failoverNanos, FailoverChecker.Cause cause) {
     long limitNanos = getFailoverLimitNanos(limits);
     long endNanos = loss.timeNanos + limitNanos;
-    if (!truth.getSituation(loss.timeNanos).network().getSlowNodes().isEmpty()
-        && isOnlyOverloaded(loss.timeNanos - QUIET_NANOS, loss.timeNanos - 1)
-        && isOnlyOverloaded(loss.timeNanos + limits.handoffNanos() + 1, endNanos)) {
+    if (truth.getSituation(loss.timeNanos).network().getSlowNodes().isEmpty()
+        || !isOnlyOverloaded(loss.timeNanos - QUIET_NANOS, loss.timeNanos - 1)
+        || !isOnlyOverloaded(loss.timeNanos + limits.handoffNanos() + 1, endNanos)) {
+      return;
+    }
+    if (cause == FailoverChecker.Cause.UNKNOWN) {
+      violations.addUndecidedCheck(
+          "a name answered late after the crash at time_ns="
+              + loss.timeNanos
+              + ", and the trace does not show whether a later fault hit its primary (S9)");
+    } else {
       violations.add(
           "S9",
           endNanos,
@@ -142,7 +151,7 @@ final class OverloadJudge {
     List<Period> periods = new ArrayList<>();
     int first = 0;
     for (int second = 0; second <= secondCount; second++) {
-      if (second == secondCount || !isJudged(second)) {
+      if (second == secondCount || !isChecked(second)) {
         if (second > first) {
           periods.add(new Period(first, second));
         }
@@ -152,7 +161,7 @@ final class OverloadJudge {
     return periods;
   }
 
-  void judgeBystanders(
+  void checkBystanders(
       Period period, CallCounts all, CallCounts calls, FailedCalls failedCalls, NodeCounts signs) {
     // A bystander's refusals may show its own overload, unless it has had none in a simulation.
     boolean countsRefusals =
@@ -176,7 +185,7 @@ final class OverloadJudge {
     }
   }
 
-  void judgeSlowHosts(Period period, CallCounts calls) {
+  void checkSlowHosts(Period period, CallCounts calls) {
     long failureCount = calls.sum(period.listSeconds(), Column.FAILED);
     long callCount = calls.sum(period.listSeconds(), Column.CALLS);
     long admittedCount = callCount - calls.sum(period.listSeconds(), Column.OVERLOADED);
@@ -190,8 +199,8 @@ final class OverloadJudge {
     }
   }
 
-  /** Judges the slow hosts of each machine together, and each one by itself. */
-  void judgeCapacities(Period period, NodeCounts calls) {
+  /** Checks the slow hosts of each machine together, and each one by itself. */
+  void checkCapacities(Period period, NodeCounts calls) {
     ClusterSpec cluster = context.getCluster();
     IntStream.range(0, cluster.nodeCount())
         .filter(
@@ -200,16 +209,16 @@ final class OverloadJudge {
         .boxed()
         .collect(Collectors.groupingBy(cluster::getMachine, TreeMap::new, Collectors.toList()))
         .values()
-        .forEach(hosts -> judgeMachine(period, calls, hosts));
+        .forEach(hosts -> checkMachine(period, calls, hosts));
   }
 
   /** A router spends its capacity on the other nodes, and the trace does not tell which is one. */
-  private void judgeMachine(Period period, NodeCounts calls, List<Integer> hosts) {
-    Optional<Violation> ofMachine = judgeCapacity(period, calls.sumNodes(hosts), hosts);
+  private void checkMachine(Period period, NodeCounts calls, List<Integer> hosts) {
+    Optional<Violation> ofMachine = checkCapacity(period, calls.sumNodes(hosts), hosts);
     List<Violation> ofHosts =
         hosts.stream()
             .map(List::of)
-            .flatMap(host -> judgeCapacity(period, calls.sumNodes(host), host).stream())
+            .flatMap(host -> checkCapacity(period, calls.sumNodes(host), host).stream())
             .toList();
     ClusterSpec cluster = context.getCluster();
     long nodeCount =
@@ -229,7 +238,7 @@ final class OverloadJudge {
    * A host's capacity is at least its mean rate of replies at full speed, divided by its CPU
    * factor.
    */
-  void judgeScaledCapacities(
+  void checkScaledCapacities(
       Period period, NodeCounts calls, Int2LongMap fullSpeedReplyCounts, int secondCount) {
     for (int host = 0; host < context.getManifest().nodeCount(); host++) {
       CallCounts hostCalls = calls.sumNodes(List.of(host));
@@ -287,7 +296,7 @@ final class OverloadJudge {
    * The hosts' capacity is at least what they have answered in an earlier window under the same
    * faults.
    */
-  private Optional<Violation> judgeCapacity(Period period, CallCounts calls, List<Integer> hosts) {
+  private Optional<Violation> checkCapacity(Period period, CallCounts calls, List<Integer> hosts) {
     long capacity = 0;
     for (int first = period.first(); first + CAPACITY_WINDOW_SECONDS <= period.end(); first++) {
       Period window = new Period(first, first + CAPACITY_WINDOW_SECONDS);
@@ -318,7 +327,7 @@ final class OverloadJudge {
         subject);
   }
 
-  private boolean isJudged(int second) {
+  private boolean isChecked(int second) {
     long startNanos = measurement.getSecondNanos(second);
     long endNanos = startNanos + Limits.SECOND + Limits.REQUEST_TIMEOUT_NANOS;
     NodeRoles.Roles present = roles.getRoles(second);

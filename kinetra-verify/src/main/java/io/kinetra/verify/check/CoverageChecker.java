@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.Set;
 
 /** Finds the reasons why a run without violations could not test its promises. */
-public final class CoverageJudge {
+public final class CoverageChecker {
   /** An unexpected outage may take up this share of a run's time, and of its calls. */
   private static final double MAX_OUTAGE_SHARE = 0.5;
 
@@ -18,7 +18,7 @@ public final class CoverageJudge {
   private static final String NO_QUORUM_REASON = "no quorum was well connected when the run ended";
   private static final String OUTAGE_SUFFIX = "; if that is intended, add expect: outage";
 
-  private CoverageJudge() {}
+  private CoverageChecker() {}
 
   /** Returns whether {@code reason}, one of a report's inconclusive reasons, is an outage. */
   public static boolean isOutageReason(String reason) {
@@ -28,7 +28,7 @@ public final class CoverageJudge {
   }
 
   static List<String> listInconclusiveReasons(
-      CheckContext context, GroundTruth truth, CallJudge calls, long runEndNanos) {
+      CheckContext context, GroundTruth truth, CallChecker calls, long runEndNanos) {
     Measurement measurement = context.getMeasurement();
     long endNanos = measurement.getLoadEndNanos(runEndNanos);
     List<String> reasons = new ArrayList<>();
@@ -54,7 +54,7 @@ public final class CoverageJudge {
           format(
               "no quorum was well connected for %.0f%% of the run" + OUTAGE_SUFFIX, outageShare));
     }
-    if (calls.computeOverloadShare() > CallJudge.OVERLOAD_SHARE
+    if (calls.computeOverloadShare() > CallChecker.OVERLOAD_SHARE
         && !expected.contains(Expectation.OVERLOAD)) {
       reasons.add(
           format(

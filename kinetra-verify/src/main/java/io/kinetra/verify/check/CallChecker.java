@@ -24,10 +24,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Judges the failed calls at the end of a run. A failure that loss or overload may have caused
+ * Checks the failed calls at the end of a run. A failure that loss or overload may have caused
  * counts against a bound, and failures beyond that bound are violations.
  */
-final class CallJudge {
+final class CallChecker {
   /** The share of failed calls from which a cluster without faults counts as overloaded. */
   static final double OVERLOAD_SHARE = 0.01;
 
@@ -51,7 +51,7 @@ final class CallJudge {
    */
   private final CallCounts settledFailureCounts = new CallCounts();
 
-  CallJudge(
+  CallChecker(
       CheckContext context,
       ClusterStage cluster,
       TrafficStatistics traffic,
@@ -65,10 +65,10 @@ final class CallJudge {
     disturbances = new Disturbances(context, cluster);
     measurement = context.getMeasurement();
     secondCount = measurement.findSecond(measurement.getLoadEndNanos(runEndNanos) - 1) + 1;
-    judgeSettledFailures(nameStages);
-    judgePlannedMoves(nameStages);
+    checkSettledFailures(nameStages);
+    checkPlannedMoves(nameStages);
     if (context.getManifest().checks().expectations().contains(Expectation.OVERLOAD)) {
-      judgeRecoveryFromOverload();
+      checkRecoveryFromOverload();
     }
   }
 
@@ -89,7 +89,7 @@ final class CallJudge {
    * cluster.
    */
   double computeOverloadShare() {
-    // Until the cluster has settled after its formation, P5 does not judge any failure.
+    // Until the cluster has settled after its formation, P5 does not check any failure.
     long count =
         listSeconds()
             .filter(this::isCalm)
@@ -113,7 +113,7 @@ final class CallJudge {
    * The failures must stay within the bound both if the whole cluster's overload explains the
    * earliest ones, and if only the overload on a call's own path explains it.
    */
-  private void judgeSettledFailures(List<NameStage> nameStages) {
+  private void checkSettledFailures(List<NameStage> nameStages) {
     List<Group> groups =
         mergeGroups(nameStages, stage -> stage.getSettledFailures().getFailedCalls());
     OverloadBudgets budgets = new OverloadBudgets(context, calls, signs);
@@ -129,11 +129,11 @@ final class CallJudge {
             });
     byPath.forEach(
         (disturbanceNanos, unexplained) -> {
-          if (judgeSettledPeriod(disturbanceNanos, unexplained)) {
+          if (checkSettledPeriod(disturbanceNanos, unexplained)) {
             byCluster.remove(disturbanceNanos);
           }
         });
-    byCluster.forEach(this::judgeSettledPeriod);
+    byCluster.forEach(this::checkSettledPeriod);
   }
 
   /** Returns the calls that {@code explainer} leaves, by the time of the last fault before them. */
@@ -153,10 +153,10 @@ final class CallJudge {
   }
 
   /** Each settled period has its own bound, so that a lossy one explains nothing in another. */
-  private boolean judgeSettledPeriod(long disturbanceNanos, List<Group> groups) {
+  private boolean checkSettledPeriod(long disturbanceNanos, List<Group> groups) {
     int first = measurement.findSecond(disturbanceNanos + Limits.CONVERGENCE_NANOS);
     int last = groups.get(groups.size() - 1).path().second();
-    return judgeGroups(
+    return checkGroups(
         groups,
         IntStream.rangeClosed(Math.max(0, first), last),
         group ->
@@ -165,7 +165,7 @@ final class CallJudge {
   }
 
   /** Overload explains no unknown outcome here, since S9 has the excess refused. */
-  private void judgePlannedMoves(List<NameStage> nameStages) {
+  private void checkPlannedMoves(List<NameStage> nameStages) {
     BitSet drainSeconds = new BitSet();
     listSeconds().filter(this::isNearGracefulStop).forEach(drainSeconds::set);
     List<Group> groups =
@@ -186,9 +186,9 @@ final class CallJudge {
     drainSeconds.stream().filter(this::isOnlyPlanned).forEach(plannedSeconds::set);
     groups.forEach(group -> drainSeconds.set(group.path().second()));
     // The loss in other seconds must not explain the outcomes of a drain without faults.
-    if (!judgeGroups(
+    if (!checkGroups(
         groups, drainSeconds.stream().filter(this::hasNoConcurrentFault), toViolation)) {
-      judgeGroups(
+      checkGroups(
           groups.stream().filter(group -> plannedSeconds.get(group.path().second())).toList(),
           plannedSeconds.stream(),
           toViolation);
@@ -204,10 +204,10 @@ final class CallJudge {
   }
 
   /** Returns whether {@code groups} exceed their bound, and then reports them. */
-  private boolean judgeGroups(
-      List<Group> groups, IntStream judgedSeconds, Function<Group, Violation> toViolation) {
+  private boolean checkGroups(
+      List<Group> groups, IntStream checkedSeconds, Function<Group, Violation> toViolation) {
     double meanCount =
-        judgedSeconds
+        checkedSeconds
             .mapToDouble(
                 second ->
                     calls.get(second, Column.CALLS) * getSituation(second).timeoutProbability())
@@ -221,7 +221,7 @@ final class CallJudge {
     return false;
   }
 
-  private void judgeRecoveryFromOverload() {
+  private void checkRecoveryFromOverload() {
     if (!hasSettledAfterFaults()) {
       return;
     }

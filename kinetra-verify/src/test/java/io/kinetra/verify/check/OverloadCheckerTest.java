@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Node 0 calls one name, and node 3 or 4 is slow. */
-class OverloadJudgeTest {
+class OverloadCheckerTest {
   private static final List<Integer> ALL_NODES = List.of(0, 1, 2, 3, 4);
 
   private final ScriptedHistory history = new ScriptedHistory();
@@ -243,6 +243,33 @@ class OverloadJudgeTest {
         40, "S9", "beside slow nodes", () -> loseLink(17.02, linkSource, linkTarget));
   }
 
+  /** The limit ends at 17 s. Node 2 is the primary, and -1 stands for a trace without it. */
+  @ParameterizedTest
+  @CsvSource({"2, 2, 0, 0", "2, 1, 1, 0", "-1, 2, 0, 1"})
+  void acceptsASlowReplyAfterTheLimitOnlyBehindALaterFaultOfItsPrimary(
+      int primary, int linkTarget, int expectedViolationCount, int expectedUndecidedCount) {
+    crashHostBesideSlowNode(16);
+    callHost(4, 10, 14, 0, Refusal.UNAVAILABLE);
+    loseLink(19, 0, linkTarget);
+    refuseThroughPrimary(19.5, linkTarget);
+    history.actor(20, 1, 2, ActorEvent.STARTED).handle(20.1, 1, 2, sequence);
+    history.endRequestThroughReplicas(
+        19.1,
+        20.2,
+        sequence++,
+        new Outcome.Ok<>("", ScriptedHistory.getAddress(1).toString(), 2),
+        primary < 0 ? List.of() : List.of(primary));
+
+    Report report = history.check(30);
+
+    assertThat(report.violations())
+        .filteredOn(violation -> violation.invariant().equals("S9"))
+        .hasSize(expectedViolationCount);
+    assertThat(report.inconclusiveReasons())
+        .filteredOn(reason -> reason.contains("hit its primary"))
+        .hasSize(expectedUndecidedCount);
+  }
+
   private void crashHostBesideSlowNode(double evictionSeconds) {
     slowNode(3, 40, 10).actor(1, 4, 1, ActorEvent.STARTED);
     history.process(10, 4, ProcessEvent.CRASH).evictLastNode(evictionSeconds);
@@ -295,7 +322,46 @@ class OverloadJudgeTest {
             Impairment.Kind.LOSS, ScriptedHistory.range(4, 5), ScriptedHistory.range(0, 4), 0.9));
     history.actor(1, 4, 1, ActorEvent.STARTED).partition(10, 30, 4).evictLastNode(13);
     assertThat(callHost(4, 5, 14, 0, Refusal.UNAVAILABLE).assertAccepted(20).faults().failovers())
-        .containsExactly(new FaultFigures.Failover(4.999, 1, 8.95));
+        .containsExactly(new FaultFigures.Failover(4.999, 1, 8.9));
+  }
+
+  @Test
+  void datesTheLossOfAPausedHostFromItsPauseDespiteAnotherFaultInItsFirstSeconds() {
+    history.actor(1, 4, 1, ActorEvent.STARTED).pause(10, 25, 4).evictLastNode(13);
+    loseLink(11.5, 1, 2);
+
+    assertThat(callHost(4, 10, 14, 0, Refusal.UNAVAILABLE).check(30).faults().failovers())
+        .containsExactly(new FaultFigures.Failover(9.999, 1, 3.95));
+  }
+
+  @Test
+  void leavesOutTheTimeInWhichALossyHostMayHaveAnswered() {
+    history.impair(
+        5,
+        60,
+        Impairment.of(
+            Impairment.Kind.LOSS, ScriptedHistory.range(4, 5), ScriptedHistory.range(0, 4), 0.5));
+    history
+        .actor(1, 4, 1, ActorEvent.STARTED)
+        .refuse(6, sequence++, Refusal.UNAVAILABLE)
+        .evictLastNode(50);
+
+    assertThat(callHost(4, 48, 51, 0, Refusal.UNAVAILABLE).check(70).faults().failovers())
+        .containsExactly(new FaultFigures.Failover(4.999, 1, 2.9));
+  }
+
+  /** The name may have been able to answer from 14 s on, unless its calls have failed since. */
+  @ParameterizedTest
+  @CsvSource({"14, 3.95, 3.95", "16, 9.95, 0"})
+  void countsFailuresAfterTheNextCrashForThatCrash(
+      int firstEndSeconds, double expectedFirstSeconds, double expectedSecondSeconds) {
+    history.actor(1, 4, 1, ActorEvent.STARTED).process(10, 4, ProcessEvent.CRASH).evictLastNode(13);
+    history.process(16, 3, ProcessEvent.CRASH).changeView(19, List.of(0, 1, 2), List.of(0, 1, 2));
+    callHost(4, 10, firstEndSeconds, 0, Refusal.UNAVAILABLE);
+
+    assertThat(callHost(4, 16, 20, 0, Refusal.UNAVAILABLE).check(30).faults().failovers())
+        .extracting(FaultFigures.Failover::failoverSeconds)
+        .containsExactly(expectedFirstSeconds, expectedSecondSeconds);
   }
 
   @Test
