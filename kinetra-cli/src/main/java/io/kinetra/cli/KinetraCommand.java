@@ -1,6 +1,7 @@
 package io.kinetra.cli;
 
 import io.kinetra.cli.cluster.ClusterCommand;
+import io.kinetra.cli.cluster.StoreCommand;
 import io.kinetra.cli.node.KeyCommand;
 import io.kinetra.cli.node.NodeCommand;
 import io.kinetra.cli.node.TokenCommand;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Option;
       TraceCommand.class,
       NodeCommand.class,
       ClusterCommand.class,
+      StoreCommand.class,
       KeyCommand.class,
       TokenCommand.class
     })

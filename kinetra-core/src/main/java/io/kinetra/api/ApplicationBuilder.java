@@ -56,6 +56,15 @@ public interface ApplicationBuilder {
   }
 
   /**
+   * Adds a checkpoint store, or another fenced store. The node calls exactly this object, so it may
+   * be a proxy, such as Spring's for {@code @Transactional}.
+   */
+  default ApplicationBuilder addStore(FencedStore store) {
+    store.register(this, store);
+    return this;
+  }
+
+  /**
    * Runs {@code handler} as a task after each activation of {@code kind} on this node has ended.
    */
   default ApplicationBuilder addStopHandler(

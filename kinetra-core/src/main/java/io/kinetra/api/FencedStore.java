@@ -11,4 +11,12 @@ public interface FencedStore {
   default long getStoreId() throws Exception {
     return 0;
   }
+
+  /**
+   * Implements {@link ApplicationBuilder#addStore}. A proxy forwards this method to its target, so
+   * {@code caller} is the object that the node must call.
+   */
+  default void register(ApplicationBuilder builder, FencedStore caller) {
+    builder.setFencedStore(caller);
+  }
 }

@@ -69,6 +69,15 @@ public final class AdminCommands {
    */
   public static final String MOVE_CANARIES = "move-canaries";
 
+  /**
+   * Reads the store, and responds with its {@code state}: {@code in_use}, {@code refused}, {@code
+   * failing} or {@code absent}. A refusal has a {@code message} and the {@code server}.
+   */
+  public static final String CHECK_STORE = "check-store";
+
+  /** Performs {@link KinetraNode#acceptStore}. */
+  public static final String ACCEPT_STORE = "accept-store";
+
   private static final int CANARY_COUNT_PER_KIND = 4;
 
   private AdminCommands() {}
@@ -122,6 +131,10 @@ public final class AdminCommands {
         (argument, response) ->
             runtime.control.submitCommand(
                 new ControlCommand.RaiseWireVersion(Integer.parseInt(argument))));
+    handlers.put(
+        CHECK_STORE,
+        (argument, response) -> response.write(StatusJson.write(runtime.storeEpochs.checkStore())));
+    handlers.put(ACCEPT_STORE, (argument, response) -> runtime.storeEpochs.acceptStore());
     addDrainCommands(runtime, handlers);
     handlers.putAll(runtime.stateCommands.createHandlers());
     return handlers;

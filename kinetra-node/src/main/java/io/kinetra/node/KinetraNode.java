@@ -13,6 +13,7 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminHandler;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.Closeable;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -278,6 +279,17 @@ public final class KinetraNode implements AutoCloseable {
   /** Like {@link #initialize()}, with fencing tokens above {@code tokenFloor}. */
   public void initialize(long tokenFloor) {
     runtime.initialize(tokenFloor);
+  }
+
+  /**
+   * Makes the cluster use the database that this node reaches, if the node refuses it: a promoted
+   * standby, a copy, or the store of another cluster. Saves that it lacks are lost, and any other
+   * server or cluster of that store is fenced. It blocks, and needs a node that has joined.
+   *
+   * @throws IOException if the store does not answer, or has another id than the cluster's
+   */
+  public void acceptStore() throws IOException {
+    runtime.storeEpochs.acceptStore();
   }
 
   /**

@@ -97,6 +97,7 @@ final class NodeRuntime {
 
   private final StoreIdCheck storeIds;
   private final @Nullable OwnStoreMonitor storeMonitor;
+  final StoreEpochMonitor storeEpochs;
   private final StoreFloorReader storeFloors;
   final NodeResources resources;
   private final LogQueue logQueue;
@@ -139,11 +140,13 @@ final class NodeRuntime {
     storeIds = new StoreIdCheck(catalog.findStore(), dataDirectory, this::drainAndFail);
     storeMonitor = catalog.fencedStores.needsMonitor() ? new OwnStoreMonitor(storeIds) : null;
     catalog.setStoreGuard(Objects.requireNonNullElse(storeMonitor, storeIds));
+    storeEpochs = new StoreEpochMonitor(catalog.fencedStores, storeIds);
     storeFloors =
         new StoreFloorReader(
             catalog.findStore(), () -> serviceClusterId == 0 && !stopRequest.isDone());
     blockerLog = new BlockerLog(settings, storeFloors);
     startServices(builder, hint);
+    storeEpochs.checkBeforeJoin();
     ExecutorService recorderThread =
         Executors.newSingleThreadExecutor(DaemonThreads.createFactory("recorder"));
     resources.registerExecutor(recorderThread, RECORDER_CLOSE_TIMEOUT_SECONDS);
@@ -179,6 +182,7 @@ final class NodeRuntime {
             clock.getAsLong());
     control =
         new ControlDriver(controlStack, identity, config, hint, new Output(), readControlClock());
+    storeEpochs.setProposer(control::submitCommand);
     controlThread = createLoopThread("kinetra-control", control::run);
 
     watchdog =
@@ -289,7 +293,10 @@ final class NodeRuntime {
         resources.createScheduler("blockers"), this::checkBlocker, BlockerLog.CHECK_INTERVAL_NANOS);
     scheduleTask(
         resources.createScheduler("store"),
-        storeIds::recheckReplacedStore,
+        () -> {
+          storeIds.recheckReplacedStore();
+          storeEpochs.recheckRefusal();
+        },
         BlockerLog.CHECK_INTERVAL_NANOS);
     if (settings.keyRing() instanceof KeyFileWatcher watcher) {
       scheduleTask(
@@ -431,12 +438,14 @@ final class NodeRuntime {
   }
 
   List<String> listServiceProblems() {
-    return Stream.concat(
-            services.stream().map(Service::findProblem),
-            Stream.of(
-                storeIds.findProblem(), storeMonitor == null ? null : storeMonitor.findProblem()))
-        .filter(Objects::nonNull)
-        .toList();
+    return storeEpochs.addProblem(
+        Stream.concat(
+                services.stream().map(Service::findProblem),
+                Stream.of(
+                    storeIds.findProblem(),
+                    storeMonitor == null ? null : storeMonitor.findProblem()))
+            .filter(Objects::nonNull)
+            .toList());
   }
 
   boolean isReady() {

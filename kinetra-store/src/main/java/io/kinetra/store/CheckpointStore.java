@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
  * Each operation is atomic and thread-safe.
  *
  * <p>A store is an {@link Application}: add it to every node beside the application whose actors
- * use it. The node calls the object on which {@link #configure} runs, so it bypasses a proxy that
- * forwards that method, such as the one for Spring's {@code @Transactional}.
+ * use it. Add a proxy, such as the one for Spring's {@code @Transactional}, with {@link
+ * ApplicationBuilder#addStore} instead, because it forwards {@link #configure} to its target.
+ *
+ * <p>Nodes keep the store's epoch as a checkpoint of the kind {@code kinetra.store_epoch}, and load
+ * it before each batch.
  */
 public interface CheckpointStore extends Application, FencedStore {
   Effect<Writer, Loaded> LOAD =
@@ -208,7 +211,13 @@ public interface CheckpointStore extends Application, FencedStore {
 
   @Override
   default void configure(ApplicationBuilder builder) {
-    StoreEffects.addEffects(this, builder);
+    StoreValidation.requireNoProxyAnnotation(this);
+    register(builder, this);
+  }
+
+  @Override
+  default void register(ApplicationBuilder builder, FencedStore caller) {
+    StoreEffects.addEffects(this, (CheckpointStore) caller, builder);
   }
 
   /** With two batches at once, one is encoded or sent while the database commits the other. */

@@ -1,8 +1,8 @@
 package io.kinetra.store;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
-import com.zaxxer.hikari.util.DriverDataSource;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLDecoder;
@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -73,28 +72,10 @@ final class ConnectionPools {
     };
   }
 
-  /** Returns the servers of a valid {@code url}, if it has several. None is connected yet. */
-  static ListedServers listServers(String url) {
-    Matcher location = POSTGRESQL_LOCATION.matcher(url.split("\\?", 2)[0]);
-    String hosts = location.matches() ? location.group(2) : null;
-    if (hosts == null || !hosts.contains(",")) {
-      return ListedServers.NONE;
-    }
-    HikariConfig config = new HikariConfig();
-    configurePostgres(config, url);
-    config.addDataSourceProperty("targetServerType", "any");
-    config.addDataSourceProperty("socketTimeout", "1");
-    return new ListedServers(
-        Stream.of(hosts.split(","))
-            .<DataSource>map(
-                host ->
-                    new DriverDataSource(
-                        config.getJdbcUrl().replace("//" + hosts, "//" + host),
-                        config.getDriverClassName(),
-                        config.getDataSourceProperties(),
-                        null,
-                        null))
-            .toList());
+  /** Returns the {@link StoreServer#locationHash} of a valid {@code url}. */
+  static long hashLocation(String url) {
+    String location = url.split("\\?", 2)[0];
+    return location.contains(",") ? 0 : Hashing.komihash5_0().hashCharsToLong(location);
   }
 
   /** A connection tries this only once per process, even if the temporary directory was full. */
@@ -123,7 +104,8 @@ final class ConnectionPools {
   /** The driver and the pool log a URL that they reject, so they get it without its parameters. */
   private static void configurePostgres(HikariConfig config, String url) {
     String[] parts = url.split("\\?", 2);
-    if (!POSTGRESQL_LOCATION.matcher(parts[0]).matches()) {
+    Matcher location = POSTGRESQL_LOCATION.matcher(parts[0]);
+    if (!location.matches()) {
       throw createUrlFailure("its host or database is malformed");
     }
     config.setDriverClassName("org.postgresql.Driver");
@@ -146,6 +128,10 @@ final class ConnectionPools {
         throw createUrlFailure("its parameters must be separated by &");
       }
       config.addDataSourceProperty(pair[0], value);
+    }
+    String hostList = location.group(2);
+    if (hostList != null && hostList.contains(",")) {
+      config.setDataSource(new HostListDataSource(config, hostList));
     }
   }
 

@@ -12,28 +12,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The connections of a {@link JdbcCheckpointStore}. It opens them on first use, reports each result
- * to the monitor, and probes a failing database, so that readiness returns without any traffic. An
- * idle process probes too, which renews its {@link WriterRegistration}.
+ * to the monitor, and probes a failing database, so that readiness returns without any traffic.
  */
 final class Database implements Service, AutoCloseable {
   private static final String SHARED_ID_NAME = "the id of the checkpoint store";
   private static final long PROBE_INTERVAL_MILLIS = 1_000;
-
-  /** After this long without a result, a marker would only join the operations that wait. */
-  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-  private static final long DEREGISTRATION_TIMEOUT_MILLIS = 2_000;
 
   /** Work on one connection. */
   interface Operation<T> {
@@ -43,6 +33,10 @@ final class Database implements Service, AutoCloseable {
   final StoreMonitor monitor = new StoreMonitor();
 
   final StoreVerifier verifier = new StoreVerifier();
+
+  /** See {@link StoreServer#locationHash}. */
+  final long locationHash;
+
   private final ConnectionPools.Opener opener;
   private final boolean ownsPool;
   private final boolean opensBeforeJoin;
@@ -51,10 +45,8 @@ final class Database implements Service, AutoCloseable {
   /** Whether an operation has failed since the latest probe began. */
   private final AtomicBoolean hasFailed = new AtomicBoolean();
 
-  private final AtomicInteger runningCount = new AtomicInteger();
   private final List<NodeEnvironment> nodes = new CopyOnWriteArrayList<>();
   private @Nullable DataSource dataSource;
-  private volatile long lastSuccessNanos;
   private volatile boolean isClosed;
 
   /** A node asks its store for the id at its start, but never a store that another has replaced. */
@@ -63,48 +55,54 @@ final class Database implements Service, AutoCloseable {
   /** Whether the last of the nodes has stopped, so that no probe may open the database again. */
   private volatile boolean isStopped;
 
-  Database(ConnectionPools.Opener opener, boolean ownsPool, boolean opensBeforeJoin) {
+  Database(
+      ConnectionPools.Opener opener, long locationHash, boolean ownsPool, boolean opensBeforeJoin) {
+    this.locationHash = locationHash;
     this.opensBeforeJoin = opensBeforeJoin;
     this.opener = opener;
     this.ownsPool = ownsPool;
   }
 
-  <T> T execute(Operation<T> operation) throws SQLException {
+  private <T> T execute(Operation<T> operation) throws SQLException {
     if (SimulatedStoreScope.isActive()) {
       throw new SQLException(
           "a simulated node cannot use a JdbcCheckpointStore; use an InMemoryCheckpointStore");
     }
     long startNanos = System.nanoTime();
-    runningCount.incrementAndGet();
     try {
       T result = executeOnPool(operation);
-      lastSuccessNanos = System.nanoTime();
-      monitor.recordSuccess(lastSuccessNanos - startNanos);
-      if (verifier.registration.isActive()) {
-        scheduleProbe();
-      }
+      monitor.recordSuccess(System.nanoTime() - startNanos);
       return result;
+    } catch (EpochEndedException ended) {
+      throw ended;
     } catch (Exception cause) {
       StoreFailure failure = StoreFailure.classify(cause);
       monitor.recordFailure(failure);
-      // The former server is gone and this one has the node's saves, so a rolling restart goes on.
-      if (StoreFailure.UNVERIFIED_STATE.equals(failure.getSQLState())
-          && verifier.registration.stoppedWriters.hasVerifiedEntry) {
-        monitor.recordAnswer();
-      }
       hasFailed.set(true);
       scheduleProbe();
       throw failure;
-    } finally {
-      runningCount.decrementAndGet();
     }
   }
 
-  /** Like {@link #execute}, unless the other members of the cluster use another store. */
+  /** Runs {@code operation} on the cluster's store, and in its epoch if a node has started it. */
   <T> T executeForCluster(Operation<T> operation) throws SQLException {
+    JdbcEpochTable table = EpochGuard.findTable(this);
+    return executeWithoutEpoch(
+        table == null
+            ? operation
+            : (dialect, connection) -> table.runOperation(connection, operation));
+  }
+
+  /** Runs {@code operation} on any database with the id of the cluster's store. */
+  <T> T executeWithoutEpoch(Operation<T> operation) throws SQLException {
     isUsed = true;
     updateClusterStoreId();
     return execute(operation);
+  }
+
+  /** Returns the pool if it is open, and this store has opened an SQLite file itself. */
+  synchronized @Nullable SqlitePool findSqlitePool() {
+    return dataSource instanceof SqlitePool pool ? pool : null;
   }
 
   /** Returns the id of this database, which is 0 if it is empty and the cluster has a store. */
@@ -142,7 +140,6 @@ final class Database implements Service, AutoCloseable {
   public synchronized void start(NodeEnvironment environment) {
     nodes.add(environment);
     isStopped = false;
-    verifier.registration.stoppedWriters.directory = environment.dataDirectory();
   }
 
   @Override
@@ -184,39 +181,7 @@ final class Database implements Service, AutoCloseable {
     closePool();
   }
 
-  /** If the database is down, the next process of this node removes the row. */
-  private boolean tryRemoveRegistration(DataSource source) {
-    FutureTask<Boolean> removal =
-        new FutureTask<>(
-            () -> {
-              try (Connection connection = source.getConnection()) {
-                return executeOn(
-                    connection,
-                    (dialect, verified) -> {
-                      verifier.registration.removeRow(dialect, verified);
-                      verifier.confirmedSaves.marker.removeRows(dialect, verified);
-                      return true;
-                    });
-              }
-            });
-    startDaemon(removal);
-    try {
-      return removal.get(DEREGISTRATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-    } catch (ExecutionException | TimeoutException e) {
-      removal.cancel(true);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    return false;
-  }
-
   private void closePool() {
-    WriterRegistration registration = verifier.registration;
-    // An outage may have discarded the pool.
-    if (registration.isActive() && (dataSource == null || !tryRemoveRegistration(dataSource))) {
-      registration.stoppedWriters.addEntry(verifier.confirmedSaves.createEntry(registration.name));
-    }
-    registration.stoppedWriters.directory = null;
     if (dataSource instanceof SqlitePool pool) {
       pool.checkpointLog();
     }
@@ -253,7 +218,10 @@ final class Database implements Service, AutoCloseable {
     try {
       return source.getConnection();
     } catch (SQLTransientConnectionException timeout) {
-      discardIfEmpty(source);
+      // Without a cause no login has failed, and a slow one may be under way.
+      if (timeout.getCause() != null) {
+        discardIfEmpty(source);
+      }
       throw timeout;
     }
   }
@@ -311,43 +279,23 @@ final class Database implements Service, AutoCloseable {
     }
   }
 
-  private static void startDaemon(Runnable task) {
+  static void startDaemon(Runnable task) {
     Thread thread = new Thread(task, "kinetra-store-recovery");
     thread.setDaemon(true);
     thread.start();
   }
 
   private void runProbe() {
-    boolean isIdle = runningCount.get() == 0 && verifier.registration.isRenewalDue();
     try {
-      if (!isClosed && !isStopped && (hasFailed.getAndSet(false) || isIdle)) {
+      if (!isClosed && !isStopped && hasFailed.getAndSet(false)) {
         execute((prepared, connection) -> prepared.saveAll(connection, List.of()));
       }
-      writeMarkerIfDue();
     } catch (SQLException alreadyRecorded) {
       hasFailed.set(true);
     }
     isProbeScheduled.set(false);
-    if (hasFailed.get() || verifier.registration.isActive()) {
+    if (hasFailed.get()) {
       scheduleProbe();
-    }
-  }
-
-  private void writeMarkerIfDue() throws SQLException {
-    SaveMarker marker = verifier.confirmedSaves.marker;
-    long saveCount = verifier.confirmedSaves.getConfirmedCount();
-    boolean isStalled =
-        runningCount.get() > 0 && System.nanoTime() - lastSuccessNanos > STALL_NANOS;
-    if (!isClosed
-        && !isStopped
-        && !isStalled
-        && verifier.registration.isActive()
-        && saveCount > marker.confirmedCount) {
-      execute(
-          (dialect, connection) -> {
-            marker.writeCount(dialect, connection, saveCount);
-            return true;
-          });
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.kinetra.store;
 
 import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.FencedStore;
 import io.kinetra.api.PartialBatchException;
 import io.kinetra.api.Service;
 import io.kinetra.core.actor.StateScan;
@@ -15,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,11 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
   /** Uses the caller's pool, which stays open when this store is closed. */
   public JdbcCheckpointStore(DataSource dataSource) {
     this(
-        new Database(mayCreate -> dataSource, /* ownsPool= */ false, /* opensBeforeJoin= */ true),
+        new Database(
+            mayCreate -> dataSource,
+            /* locationHash= */ 0,
+            /* ownsPool= */ false,
+            /* opensBeforeJoin= */ true),
         null);
   }
 
@@ -59,7 +63,11 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
     }
     DefaultStore defaultStore = new DefaultStore();
     return new JdbcCheckpointStore(
-        new Database(defaultStore::open, /* ownsPool= */ true, /* opensBeforeJoin= */ false),
+        new Database(
+            defaultStore::open,
+            /* locationHash= */ 0,
+            /* ownsPool= */ true,
+            /* opensBeforeJoin= */ false),
         defaultStore);
   }
 
@@ -76,8 +84,10 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
   public static JdbcCheckpointStore open(String url) {
     Database database =
         new Database(
-            ConnectionPools.createOpener(url), /* ownsPool= */ true, /* opensBeforeJoin= */ true);
-    database.verifier.listedServers = ConnectionPools.listServers(url);
+            ConnectionPools.createOpener(url),
+            ConnectionPools.hashLocation(url),
+            /* ownsPool= */ true,
+            /* opensBeforeJoin= */ true);
     return new JdbcCheckpointStore(database, null);
   }
 
@@ -99,9 +109,13 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
   }
 
   @Override
-  public void configure(ApplicationBuilder builder) {
-    CheckpointStore.super.configure(builder);
+  public void register(ApplicationBuilder builder, FencedStore caller) {
+    CheckpointStore.super.register(builder, caller);
     services.forEach(builder::addService);
+  }
+
+  EpochTable createEpochTable() {
+    return new JdbcEpochTable(database);
   }
 
   @Override
@@ -127,21 +141,7 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
 
   @Override
   public List<Boolean> saveAll(List<Write> writes) throws SQLException {
-    ConfirmedSaves confirmedSaves = database.verifier.confirmedSaves;
-    long startCount = confirmedSaves.getConfirmedCount();
-    AtomicLong markedCount = new AtomicLong();
-    List<@Nullable Boolean> results =
-        batches.run(
-            writes,
-            (dialect, connection, rows) -> {
-              markedCount.set(confirmedSaves.marker.confirmedCount); // After any verification.
-              return dialect.saveAll(connection, rows);
-            });
-    int lastIndex = results.lastIndexOf(true);
-    if (lastIndex >= 0) {
-      confirmedSaves.addSave(startCount, writes.get(lastIndex));
-      confirmedSaves.requireMarker(markedCount.get());
-    }
+    List<@Nullable Boolean> results = batches.run(writes, SqlDialect::saveAll);
     database.monitor.recordRows(
         0, Collections.frequency(results, true), Collections.frequency(results, false));
     return requireUnlocked(results);
@@ -176,10 +176,7 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
     if (defaultStore != null && !defaultStore.hasJoined()) {
       return readHighestTokenBeforeJoin(defaultStore);
     }
-    return database.executeForCluster(
-        (dialect, connection) ->
-            dialect.queryNumber(
-                connection, "SELECT max(fencing_token) FROM kinetra_checkpoint_v1"));
+    return database.executeWithoutEpoch(SqlDialect::readHighestToken);
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -102,9 +103,18 @@ final class PostgresDialect implements SqlDialect {
 
   private static final String LIST_REJECTED_SQL =
       " SELECT number FROM input WHERE (kind, name) NOT IN (SELECT kind, name FROM written)";
-  private static final String SAVE_SQL = WRITE_SQL + LIST_REJECTED_SQL;
+
+  /** The counter's value is the one negative number in the result. */
+  private static final String COUNT_AND_LIST_REJECTED_SQL =
+      ", counted AS ("
+          + SaveCounters.UPDATE_SQL
+          + ")"
+          + LIST_REJECTED_SQL
+          + " UNION ALL SELECT -sequence FROM counted";
+
+  private static final String SAVE_SQL = WRITE_SQL + COUNT_AND_LIST_REJECTED_SQL;
   private static final String SAVE_WITH_WAKE_UPS_SQL =
-      WRITE_SQL + WRITE_WAKE_UPS_SQL + LIST_REJECTED_SQL;
+      WRITE_SQL + WRITE_WAKE_UPS_SQL + COUNT_AND_LIST_REJECTED_SQL;
   private static final String TRANSFER_SQL =
       INPUT_SQL
           + ", written AS ("
@@ -115,12 +125,6 @@ final class PostgresDialect implements SqlDialect {
           + " OR (stored.kind, stored.name, stored.fencing_token)"
           + " IN (SELECT kind, name, (?::bigint[])[number] FROM input)) RETURNING kind, name)"
           + LIST_REJECTED_SQL;
-  private static final String ORIGIN_SQL =
-      "concat_ws(' ', inet_server_addr(), inet_server_port(), to_regclass('kinetra_checkpoint_v1')::oid)";
-
-  private static final String INSTANCE_ID_SQL =
-      "(extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint"
-          + " + to_regclass('kinetra_checkpoint_v1')::oid::bigint";
 
   /** Begins each statement, so that no other client's transaction is taken for a node's. */
   private static final String STATEMENT_TAG = "/* kinetra-store */";
@@ -147,102 +151,73 @@ final class PostgresDialect implements SqlDialect {
   /** The guard's division by zero, and a name that exists, is missing or has other parameters. */
   private static final Set<String> POOLER_STATES = Set.of("22012", "42P05", "26000", "08P01");
 
-  /** A function is unsupported, disabled, denied or missing, as a hosted service may have it. */
-  private static final Set<String> UNSUPPORTED_FUNCTION_STATES =
-      Set.of("0A000", "55000", "42501", "42883", "XX000");
-
-  static final String TABLE_ID_SQL = "to_regclass('kinetra_checkpoint_v1')::oid::text";
   static final String NOW_SQL = "(extract(epoch FROM now()) * 1000)::bigint";
 
   private final PostgresDriver driver;
 
   /**
-   * Empty, or a statement that aborts the transaction on another database. Behind a pooler, a
-   * connection can lead to another server in each transaction.
+   * Empty, or what each transaction requires of its database. Behind a pooler, a connection can
+   * lead to another server in each transaction.
    */
-  private final String identityGuardSql;
+  private final String conditionSql;
 
-  private volatile boolean usesNames;
-  private volatile long abandonmentCheckNanos = System.nanoTime();
+  private final @Nullable SaveCounters counters;
+
+  /** What the dialects of one verification share. */
+  private static final class Session {
+    volatile boolean usesNames;
+    volatile long abandonmentCheckNanos = System.nanoTime();
+  }
+
+  private final Session session;
 
   PostgresDialect(Connection connection) throws SQLException {
     driver = new PostgresDriver(connection);
-    identityGuardSql = "";
-    usesNames = isTrue(connection, "pg_backend_pid() = " + driver.getAnnouncedPid(connection));
+    conditionSql = "";
+    counters = null;
+    session = new Session();
+    session.usesNames =
+        isTrue(connection, "pg_backend_pid() = " + driver.getAnnouncedPid(connection));
   }
 
-  private PostgresDialect(PostgresDialect unguarded, Identity identity) {
-    driver = unguarded.driver;
-    usesNames = unguarded.usesNames;
-    // It has no parameter, so that it cannot run under the name of the process id's guard.
-    identityGuardSql =
-        "SELECT coalesce((SELECT '1'::text"
-            + FROM_ID_ROW_SQL
-            + "AND name = '' AND sequence = "
-            + identity.storeId()
-            + " AND state IS NULL AND "
-            + INSTANCE_ID_SQL
-            + " = "
-            + identity.instanceId()
-            + "), 'another checkpoint store')::int;";
+  private PostgresDialect(
+      PostgresDialect origin, String conditionSql, @Nullable SaveCounters counters) {
+    driver = origin.driver;
+    session = origin.session;
+    this.conditionSql = conditionSql;
+    this.counters = counters;
   }
 
-  @Override
-  public Identity readIdentity(Connection connection) throws SQLException {
-    if (isTrue(connection, "to_regclass('kinetra_checkpoint_v1') IS NULL")) {
-      return Identity.NONE;
-    }
-    String timeline = readTimeline(connection);
-    List<Identity> identities =
-        query(
-            connection,
-            "SELECT sequence, "
-                + INSTANCE_ID_SQL
-                + ", "
-                + ORIGIN_SQL
-                + ", state IS NOT NULL"
-                + FROM_ID_ROW_SQL,
-            row ->
-                new Identity(
-                    row.getLong(1),
-                    row.getLong(2),
-                    row.getString(3) + " " + timeline,
-                    timeline,
-                    row.getBoolean(4)));
-    return identities.isEmpty() ? Identity.NONE : identities.get(0);
-  }
-
-  private String readTimeline(Connection connection) throws SQLException {
-    if (isTrue(connection, "pg_is_in_recovery()")) {
-      // Its promotion would change the timeline, but not the instance id.
+  /** A promotion would change a standby's timeline, but not its instance. */
+  static void requirePrimary(SqlDialect dialect, Connection connection) throws SQLException {
+    if (dialect.queryNumber(connection, "SELECT pg_is_in_recovery()::int") == 1) {
       throw new SQLException("the server is a standby", StoreFailure.READ_ONLY_STATE);
     }
-    String timeline =
-        queryOptionalText(
-            connection, "left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.' || " + TABLE_ID_SQL);
-    // The table of a dump can get the same object id on an unrelated server.
-    return timeline.isEmpty()
-        ? ""
-        : timeline
-            + queryOptionalText(connection, "'-' || system_identifier FROM pg_control_system()");
-  }
-
-  /** Returns an empty string if the server does not offer a function in {@code selection}. */
-  private String queryOptionalText(Connection connection, String selection) throws SQLException {
-    try {
-      String sql = "SELECT " + selection;
-      return query(connection, sql, row -> row.getString(1)).get(0);
-    } catch (SQLException failure) {
-      if (!UNSUPPORTED_FUNCTION_STATES.contains(String.valueOf(failure.getSQLState()))) {
-        throw failure;
-      }
-      return "";
-    }
   }
 
   @Override
-  public SqlDialect withIdentity(Identity identity) {
-    return new PostgresDialect(this, identity);
+  public long readStoreId(Connection connection) throws SQLException {
+    if (isTrue(connection, "to_regclass('kinetra_checkpoint_v1') IS NULL")) {
+      return 0;
+    }
+    requirePrimary(this, connection);
+    return queryNumber(connection, "SELECT sequence" + FROM_ID_ROW_SQL);
+  }
+
+  @Override
+  public PostgresDialect withCondition(String furtherSql) {
+    return new PostgresDialect(
+        this, conditionSql.isEmpty() ? furtherSql : conditionSql + " AND " + furtherSql, counters);
+  }
+
+  /** Returns a dialect whose saves write to {@code newCounters}. */
+  PostgresDialect withCounters(SaveCounters newCounters) {
+    return new PostgresDialect(this, conditionSql, newCounters);
+  }
+
+  @Override
+  public String getEmptyNameSql() {
+    return "''";
   }
 
   /** {@code IF NOT EXISTS} alone fails for a user without the CREATE privilege. */
@@ -280,20 +255,39 @@ final class PostgresDialect implements SqlDialect {
 
   @Override
   public List<Boolean> saveAll(Connection connection, List<Write> writes) throws SQLException {
-    return hasWakeUps(writes)
-        ? writeRows(connection, SAVE_WITH_WAKE_UPS_SQL, writes, listWakeUpColumns(writes))
-        : writeRows(connection, SAVE_SQL, writes, Stream.empty());
+    // The commit of an empty batch need not be durable.
+    SaveCounters.Counter counter =
+        counters == null || writes.isEmpty() ? null : counters.idleCounters.poll();
+    Stream<Object> counterName = Stream.of((Object) (counter == null ? new byte[0] : counter.name));
+    try {
+      List<Long> numbers =
+          hasWakeUps(writes)
+              ? writeRows(
+                  connection,
+                  SAVE_WITH_WAKE_UPS_SQL,
+                  writes,
+                  Stream.concat(listWakeUpColumns(writes), counterName))
+              : writeRows(connection, SAVE_SQL, writes, counterName);
+      for (long number : numbers) {
+        if (number < 0 && counter != null) {
+          counter.confirmedValue = -number;
+        }
+      }
+      return listResults(writes, numbers);
+    } finally {
+      if (counters != null && counter != null) {
+        counters.idleCounters.add(counter);
+      }
+    }
   }
 
   @Override
   public List<Boolean> transferAll(
       Connection connection, List<Write> claims, ToLongFunction<Write> sourceTokens)
       throws SQLException {
-    return writeRows(
-        connection,
-        TRANSFER_SQL,
-        claims,
-        Stream.<Object>of(claims.stream().mapToLong(sourceTokens).toArray()));
+    Stream<Object> tokenColumn =
+        Stream.of((Object) claims.stream().mapToLong(sourceTokens).toArray());
+    return listResults(claims, writeRows(connection, TRANSFER_SQL, claims, tokenColumn));
   }
 
   @Override
@@ -317,10 +311,10 @@ final class PostgresDialect implements SqlDialect {
 
   @Override
   public void endAbandonedTransactions(Connection connection, Duration interval) {
-    if (System.nanoTime() - abandonmentCheckNanos < interval.toNanos()) {
+    if (System.nanoTime() - session.abandonmentCheckNanos < interval.toNanos()) {
       return;
     }
-    abandonmentCheckNanos = System.nanoTime();
+    session.abandonmentCheckNanos = System.nanoTime();
     try {
       long endedCount = queryNumber(connection, END_ABANDONED_SQL);
       if (endedCount > 0) {
@@ -354,15 +348,20 @@ final class PostgresDialect implements SqlDialect {
         + " FOR UPDATE SKIP LOCKED))";
   }
 
-  private List<Boolean> writeRows(
+  private List<Long> writeRows(
       Connection connection, String sql, List<Write> writes, Stream<Object> furtherColumns)
       throws SQLException {
     Object[] columns = Stream.concat(listColumns(writes), furtherColumns).toArray();
+    return execute(connection, SETTINGS_SQL, sql, row -> row.getLong(1), columns);
+  }
+
+  private static List<Boolean> listResults(List<Write> writes, List<Long> rejectedNumbers) {
     Boolean[] results = new Boolean[writes.size()];
     Arrays.fill(results, true);
-    for (int rejectedNumber :
-        execute(connection, SETTINGS_SQL, sql, row -> row.getInt(1), columns)) {
-      results[rejectedNumber - 1] = false;
+    for (long number : rejectedNumbers) {
+      if (number > 0) {
+        results[(int) number - 1] = false;
+      }
     }
     return List.of(results);
   }
@@ -378,10 +377,17 @@ final class PostgresDialect implements SqlDialect {
     int poolTimeoutMillis = connection.getNetworkTimeout();
     connection.setNetworkTimeout(
         Runnable::run, Math.max(poolTimeoutMillis, NETWORK_TIMEOUT_SECONDS * 1_000));
-    boolean isNamed = usesNames;
+    boolean isNamed = session.usesNames;
+    // It has no parameter, so that it cannot run under the name of the process id's guard.
+    String guardSql =
+        conditionSql.isEmpty()
+            ? ""
+            : "SELECT coalesce((SELECT '1'::text WHERE "
+                + conditionSql
+                + "), 'another checkpoint store, server or epoch')::int;";
     // The driver keeps a name for each text, so the two modes must not share a text.
     String text =
-        settingsSql + (isNamed ? PID_GUARD_SQL : "") + ";" + identityGuardSql + STATEMENT_TAG + sql;
+        settingsSql + (isNamed ? PID_GUARD_SQL : "") + ";" + guardSql + STATEMENT_TAG + sql;
     try (PreparedStatement statement = connection.prepareStatement(text)) {
       if (!isNamed) {
         driver.disableNaming(statement);
@@ -392,7 +398,7 @@ final class PostgresDialect implements SqlDialect {
       SqlDialect.bind(statement, Stream.concat(guard, Arrays.stream(parameters)).toArray())
           .execute();
       driver.checkReplicated(statement);
-      if (!identityGuardSql.isEmpty()) {
+      if (!guardSql.isEmpty()) {
         statement.getMoreResults();
       }
       return statement.getMoreResults()
@@ -402,7 +408,7 @@ final class PostgresDialect implements SqlDialect {
       if (!isNamed || !POOLER_STATES.contains(String.valueOf(failure.getSQLState()))) {
         throw failure;
       }
-      usesNames = false;
+      session.usesNames = false;
       return execute(connection, settingsSql, sql, reader, parameters);
     } finally {
       if (!connection.isClosed()) {

@@ -48,9 +48,9 @@ public final class SimulatedStoreScope {
     return CURRENT.get() != null;
   }
 
-  /** Returns the store that handles the effects of {@code configured} on this thread's node. */
-  static CheckpointStore selectStore(CheckpointStore configured) {
+  /** Returns the store that handles the effects of {@code target} on this thread's node. */
+  static CheckpointStore selectStore(CheckpointStore target, CheckpointStore caller) {
     SimulatedStoreScope scope = CURRENT.get();
-    return scope != null && scope.isReplaced.test(configured) ? scope.replacement : configured;
+    return scope != null && scope.isReplaced.test(target) ? scope.replacement : caller;
   }
 }

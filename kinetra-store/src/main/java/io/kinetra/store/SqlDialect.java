@@ -57,51 +57,30 @@ interface SqlDialect {
   /** The id is in a row of a kind that no actor has. */
   String FROM_ID_ROW_SQL = " FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.store_id' ";
 
-  /**
-   * Which data a connection leads to.
-   *
-   * @param storeId the store's id, or 0 if the database has none
-   * @param instanceId changes when the server restarts or fails over, or its table is restored
-   * @param origin the server's address, the table's object id and the timeline, which a restart
-   *     keeps
-   * @param timeline eight hexadecimal digits that rise with each failover, a dot, and the ids of
-   *     the table and of its database system; or empty if unknown
-   * @param isRolledBack whether a node has marked the store as lacking confirmed saves
-   */
-  record Identity(
-      long storeId, long instanceId, String origin, String timeline, boolean isRolledBack) {
-    static final Identity NONE = new Identity(0);
-
-    /** Returns whether this is the table of {@code other} after one or more failovers. */
-    boolean isSuccessorOf(Identity other) {
-      int dotIndex = timeline.indexOf('.');
-      return dotIndex > 0
-          && storeId == other.storeId
-          && other.timeline.endsWith(timeline.substring(dotIndex))
-          && timeline.compareTo(other.timeline) > 0;
-    }
-
-    Identity(long storeId) {
-      this(storeId, 0, "", "", false);
-    }
-  }
-
   /** Reads the current row of a result. */
   interface RowReader<T> {
     T read(ResultSet row) throws SQLException;
   }
 
-  /** Reads the identity, whether or not the tables exist. */
-  Identity readIdentity(Connection connection) throws SQLException;
+  /** Returns the store's id, or 0 if the database has none or lacks the tables. */
+  long readStoreId(Connection connection) throws SQLException;
 
   /**
-   * Returns a dialect for a database with {@code identity}. On another, {@link #checkIdentity} or
-   * else each statement fails as {@link StoreFailure#mayBeOtherIdentity} expects.
+   * Returns a dialect that also requires {@code conditionSql}, which has no parameter. Otherwise
+   * {@link #checkCondition} or else each statement fails as {@link StoreFailure#isGuardFailure}
+   * expects.
    */
-  SqlDialect withIdentity(Identity identity);
+  SqlDialect withCondition(String conditionSql);
 
   /** Precedes each operation. */
-  default void checkIdentity(Connection connection) throws SQLException {}
+  default void checkCondition(Connection connection) throws SQLException {}
+
+  /** Returns the literal for a name without bytes. */
+  String getEmptyNameSql();
+
+  default long readHighestToken(Connection connection) throws SQLException {
+    return queryNumber(connection, "SELECT max(fencing_token) FROM kinetra_checkpoint_v1");
+  }
 
   /** Creates the tables that are missing. */
   void prepareTables(Connection connection) throws SQLException;

@@ -22,35 +22,45 @@ final class SqliteDialect implements SqlDialect {
     T run() throws SQLException;
   }
 
-  private final Identity expectedIdentity;
+  private final String conditionSql;
 
   SqliteDialect() {
-    this(Identity.NONE);
+    this("true");
   }
 
-  private SqliteDialect(Identity expectedIdentity) {
-    this.expectedIdentity = expectedIdentity;
+  private SqliteDialect(String conditionSql) {
+    this.conditionSql = conditionSql;
   }
 
   @Override
-  public Identity readIdentity(Connection connection) throws SQLException {
+  public long readStoreId(Connection connection) throws SQLException {
+    return hasTable(connection) ? queryNumber(connection, "SELECT sequence" + FROM_ID_ROW_SQL) : 0;
+  }
+
+  private boolean hasTable(Connection connection) throws SQLException {
     String countSql = "SELECT count(*) FROM sqlite_master WHERE name = 'kinetra_checkpoint_v1'";
-    return queryNumber(connection, countSql) == 0
-        ? Identity.NONE
-        : new Identity(queryNumber(connection, "SELECT sequence" + FROM_ID_ROW_SQL));
+    return queryNumber(connection, countSql) > 0;
   }
 
   @Override
-  public SqlDialect withIdentity(Identity identity) {
-    return new SqliteDialect(identity);
+  public SqlDialect withCondition(String furtherSql) {
+    return new SqliteDialect(conditionSql + " AND " + furtherSql);
   }
 
-  /** A connection stays with its file, so one check covers all statements of an operation. */
+  /**
+   * A connection stays with its file, so one check covers all statements of an operation. One that
+   * overlaps a takeover is still ordered by its claims.
+   */
   @Override
-  public void checkIdentity(Connection connection) throws SQLException {
-    if (!readIdentity(connection).equals(expectedIdentity)) {
-      throw new SQLException("expected " + expectedIdentity, StoreFailure.OTHER_IDENTITY_STATE);
+  public void checkCondition(Connection connection) throws SQLException {
+    if (!hasTable(connection) || queryNumber(connection, "SELECT " + conditionSql) == 0) {
+      throw new SQLException("expected " + conditionSql, StoreFailure.GUARD_STATE);
     }
+  }
+
+  @Override
+  public String getEmptyNameSql() {
+    return "x''";
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.kinetra.store;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -21,15 +22,45 @@ final class SqlitePool extends HikariDataSource {
 
   private final Path file;
   private final @Nullable Object fileKey;
+  private final String fileId;
 
   SqlitePool(HikariConfig config, Path file) throws IOException {
-    this(config, file, readFileKey(file));
+    this(config, file, readFileKey(file), readFileId(file));
   }
 
-  private SqlitePool(HikariConfig config, Path file, @Nullable Object fileKey) {
+  private SqlitePool(HikariConfig config, Path file, @Nullable Object fileKey, String fileId) {
     super(config);
     this.file = file;
     this.fileKey = fileKey;
+    this.fileId = fileId;
+  }
+
+  /** Returns what a rename of the file keeps, and a copy does not. */
+  String getFileId() {
+    return fileId;
+  }
+
+  /** Tells other processes, until this pool is closed, that {@code clusterId} uses the file. */
+  void registerCluster(long clusterId) {
+    try {
+      SqliteUsers.register(this, file, clusterId);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  boolean isClusterRegistered(long clusterId) throws IOException {
+    return SqliteUsers.isRegistered(file, clusterId);
+  }
+
+  @Override
+  public void close() {
+    super.close();
+    try {
+      SqliteUsers.unregister(this);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot release the lock on {}-users: {}", file, e.toString());
+    }
   }
 
   /** Throws if the file was deleted or replaced; SQLite would go on committing to the old one. */
@@ -60,6 +91,13 @@ final class SqlitePool extends HikariDataSource {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** The number of a device can change with each boot, so only the inode counts. */
+  private static String readFileId(Path file) throws IOException {
+    return file.getFileSystem().supportedFileAttributeViews().contains("unix")
+        ? Files.getAttribute(file, "unix:ino").toString()
+        : file.toRealPath().toString();
   }
 
   private static @Nullable Object readFileKey(Path file) throws IOException {

@@ -1,13 +1,13 @@
 package io.kinetra.store;
 
 import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.BatchEffectHandler;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.Write;
-import java.util.Arrays;
 import java.util.List;
 
 /** Connects a {@link CheckpointStore} to a node. */
@@ -59,42 +59,49 @@ final class StoreEffects {
 
   private StoreEffects() {}
 
-  static void addEffects(CheckpointStore configured, ApplicationBuilder builder) {
-    // The default alone is not atomic.
-    if (!overridesMethod(configured, "transferAll")) {
-      throw new IllegalArgumentException(
-          configured.getClass().getName()
-              + " must implement CheckpointStore.transferAll, as one atomic step");
-    }
-    boolean hasWakeUps = overridesMethod(configured, "takeWakeUps");
-    CheckpointStore store = SimulatedStoreScope.selectStore(configured);
+  /** {@code caller} is {@code target}, or a proxy of it. */
+  static void addEffects(
+      CheckpointStore target, CheckpointStore caller, ApplicationBuilder builder) {
+    StoreValidation.requireOwnTransfer(target);
+    boolean hasWakeUps = StoreValidation.overridesMethod(target, "takeWakeUps");
+    CheckpointStore store = SimulatedStoreScope.selectStore(target, caller);
+    EpochGuard guard = new EpochGuard(store);
     builder
-        .addBatchEffect(CheckpointStore.LOAD, store::loadAll)
-        .addBatchEffect(CheckpointStore.SAVE, store::saveAll)
-        .addBatchEffect(CHECK_CLAIM, claims -> FirstSaves.checkClaims(store, claims))
+        .addBatchEffect(CheckpointStore.LOAD, guardBatches(guard, store::loadAll))
+        .addBatchEffect(CheckpointStore.SAVE, guardBatches(guard, store::saveAll))
+        .addBatchEffect(
+            CHECK_CLAIM, guardBatches(guard, claims -> FirstSaves.checkClaims(store, claims)))
         .addBatchEffect(
             LOAD_AND_SAVE,
-            writes ->
-                FirstSaves.saveAll(
-                    store,
-                    writes.stream()
-                        .map(write -> new MovedWrite(new long[0], write, false))
-                        .toList()))
-        .addBatchEffect(TRANSFER_AND_SAVE, writes -> FirstSaves.saveAll(store, writes))
+            guardBatches(
+                guard,
+                writes ->
+                    FirstSaves.saveAll(
+                        store,
+                        writes.stream()
+                            .map(write -> new MovedWrite(new long[0], write, false))
+                            .toList())))
+        .addBatchEffect(
+            TRANSFER_AND_SAVE, guardBatches(guard, writes -> FirstSaves.saveAll(store, writes)))
         .addEffect(
             TAKE_WAKE_UPS,
-            poll -> hasWakeUps ? takeWakeUps(store, poll) : new TakenWakeUps(List.of(), 0))
+            poll ->
+                hasWakeUps
+                    ? guard.runOperation(() -> takeWakeUps(store, poll))
+                    : new TakenWakeUps(List.of(), 0))
         .setFencedStore(
             new FencedStores.CheckpointHandler(
-                store, CheckpointSession::of, hasWakeUps, store instanceof JdbcCheckpointStore));
+                store,
+                guard.link,
+                CheckpointSession::of,
+                hasWakeUps,
+                StoreValidation.overridesMethod(target, "getStoreId"),
+                target instanceof JdbcCheckpointStore));
   }
 
-  private static boolean overridesMethod(CheckpointStore store, String name) {
-    return Arrays.stream(store.getClass().getMethods())
-        .noneMatch(
-            method ->
-                method.getName().equals(name)
-                    && method.getDeclaringClass() == CheckpointStore.class);
+  private static <I, O> BatchEffectHandler<I, O> guardBatches(
+      EpochGuard guard, BatchEffectHandler<I, O> handler) {
+    return inputs -> guard.runOperation(() -> handler.handle(inputs));
   }
 
   /** All nodes lease by the store's clock, so that one node's wrong clock delays nothing. */

@@ -12,17 +12,8 @@ final class StoreFailure extends SQLException {
   /** The standard's "transaction resolution unknown". */
   static final String UNREPLICATED_STATE = "08007";
 
-  /** PostgreSQL's "invalid text representation", which the identity's guard provokes. */
-  static final String OTHER_IDENTITY_STATE = "22P02";
-
-  /** In a class that the standard leaves to implementations. */
-  static final String ROLLED_BACK_STATE = "KR001";
-
-  /** Of the same class, for a failover that not all writers have checked. */
-  static final String UNVERIFIED_STATE = "KR002";
-
-  /** Of the same class, for a former primary whose successor runs. */
-  static final String REPLACED_STATE = "KR003";
+  /** PostgreSQL's "invalid text representation", which a transaction's guard provokes. */
+  static final String GUARD_STATE = "22P02";
 
   static final String READ_ONLY_STATE = "25006";
 
@@ -40,6 +31,12 @@ final class StoreFailure extends SQLException {
     this.isMisconfiguration = isMisconfiguration;
   }
 
+  /** Creates the failure of a database that answers. */
+  StoreFailure(String problem) {
+    super("the checkpoint store " + problem);
+    isMisconfiguration = false;
+  }
+
   static StoreFailure classify(Exception cause) {
     if (cause instanceof StoreMismatchException) {
       return new StoreFailure(String.valueOf(cause.getMessage()), true, cause);
@@ -51,12 +48,6 @@ final class StoreFailure extends SQLException {
     SQLException driverFailure = cause.getCause() instanceof SQLException inner ? inner : outer;
     String state = getState(driverFailure);
     int code = driverFailure.getErrorCode();
-    if (state.equals(ROLLED_BACK_STATE)) {
-      return new StoreFailure("has lost confirmed saves", true, driverFailure);
-    }
-    if (state.equals(REPLACED_STATE)) {
-      return new StoreFailure("has two writable servers", true, driverFailure);
-    }
     if (state.startsWith("28") || state.equals("42501")) {
       return new StoreFailure("denies access", true, driverFailure);
     }
@@ -76,8 +67,6 @@ final class StoreFailure extends SQLException {
       return "has another client that locks this actor's row";
     } else if (state.equals(UNREPLICATED_STATE)) {
       return "has no synchronous standby that confirms its writes";
-    } else if (state.equals(UNVERIFIED_STATE)) {
-      return "may lack saves after a failover, and waits for the nodes that made them";
     } else if (state.equals("53100") || code == SQLITE_FULL) {
       return "has a full disk";
     } else if (state.isEmpty() || state.startsWith("08") || state.startsWith("57")) {
@@ -87,9 +76,9 @@ final class StoreFailure extends SQLException {
     }
   }
 
-  /** Returns whether {@code failure} calls for reading the database's identity again. */
-  static boolean mayBeOtherIdentity(SQLException failure) {
-    return OTHER_IDENTITY_STATE.equals(failure.getSQLState())
+  /** Returns whether {@code failure} comes from another database, server or epoch. */
+  static boolean isGuardFailure(SQLException failure) {
+    return GUARD_STATE.equals(failure.getSQLState())
         || MISSING_TABLE_STATE.equals(failure.getSQLState());
   }
 

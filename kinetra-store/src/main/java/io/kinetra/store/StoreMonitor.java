@@ -17,6 +17,7 @@ final class StoreMonitor {
   private @Nullable StoreFailure pollMisconfiguration;
 
   private boolean hasSucceeded;
+  private boolean isRefused;
   private boolean isFailureLogged;
   private long nextLogNanos = System.nanoTime();
   private long operationCount;
@@ -50,9 +51,9 @@ final class StoreMonitor {
     }
   }
 
-  /** Makes the present failure an outage of a store that has worked. */
-  synchronized void recordAnswer() {
-    hasSucceeded = true;
+  /** Records whether a node refuses the store for its epoch, which that node reports itself. */
+  synchronized void setRefused(boolean newIsRefused) {
+    isRefused = newIsRefused;
   }
 
   synchronized void recordPollResult(@Nullable StoreFailure pollFailure) {
@@ -97,7 +98,7 @@ final class StoreMonitor {
     sink.addGauge(
         "kinetra_store_up",
         "1 if the latest operation on the checkpoint store succeeded.",
-        hasSucceeded && failure == null && pollMisconfiguration == null ? 1 : 0);
+        hasSucceeded && !isRefused && failure == null && pollMisconfiguration == null ? 1 : 0);
     sink.addCounter(
         "kinetra_store_failures_total",
         "Operations on the store that failed.",

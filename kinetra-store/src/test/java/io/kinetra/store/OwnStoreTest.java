@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.api.Application;
+import io.kinetra.api.Codecs;
 import io.kinetra.api.FencedStore;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.StoreEpochLink;
+import io.kinetra.core.actor.StoreMembership;
+import io.kinetra.core.model.StoreEpoch;
 import java.io.InputStream;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -15,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OwnStoreTest {
   /** Like a proxy of Spring, it forwards each method, including the default ones. */
@@ -34,15 +39,57 @@ class OwnStoreTest {
             });
   }
 
+  @Retention(RetentionPolicy.RUNTIME)
+  private @interface Transactional {}
+
+  /** Its steps are atomic only through a proxy. */
+  private static final class AnnotatedStore implements CheckpointStore {
+    private final InMemoryCheckpointStore rows = new InMemoryCheckpointStore();
+
+    @Override
+    @Transactional
+    public Loaded load(Writer writer) {
+      return rows.load(writer);
+    }
+
+    @Override
+    public boolean save(Write write) {
+      return rows.save(write);
+    }
+
+    @Override
+    public List<Boolean> transferAll(List<Transfer> transfers) {
+      return rows.transferAll(transfers);
+    }
+  }
+
   @Test
-  @ExpectedToFail("The node calls the target to which the proxy has forwarded configure")
   void callsAStoreThroughItsProxy() throws Exception {
     List<String> methodNames = new ArrayList<>();
-    CheckpointStore proxy = createProxy(new InMemoryCheckpointStore(), methodNames);
+    CheckpointStore proxy = createProxy(new AnnotatedStore(), methodNames);
+    ApplicationCatalog catalog = ApplicationCatalog.of(List.of(builder -> builder.addStore(proxy)));
+    StoreEpochLink link = catalog.fencedStores.findEpochLink();
+    link.setMembership(new StoreMembership(1, 1, 1, "host:1", StoreEpoch.NONE, false, true));
+    link.guard.verifyEpoch(true);
+    methodNames.clear();
+    byte[] writer =
+        Codecs.toBytes(
+            CheckpointStore.LOAD.inputCodec(), new CheckpointStore.Writer("wallet", "a", 5));
 
-    ApplicationCatalog.of(List.of(proxy)).findStore().getStoreId();
+    catalog.executeEffect(
+        CheckpointStore.LOAD.name(),
+        Codecs.toBytes(ApplicationCatalog.BATCH_CODEC, List.of(writer)),
+        result -> assertThat(result.isSuccess()).isTrue());
 
-    assertThat(methodNames).contains("getStoreId");
+    assertThat(methodNames).contains("loadAll");
+  }
+
+  @Test
+  void refusesToBypassTheProxyOfAnAnnotatedStore() {
+    CheckpointStore proxy = createProxy(new AnnotatedStore(), new ArrayList<>());
+
+    assertThatThrownBy(() -> ApplicationCatalog.of(List.of(proxy)))
+        .hasMessageContainingAll("AnnotatedStore is annotated @Transactional", "addStore");
   }
 
   /** The fixture has only {@code load} and {@code save}, and was compiled against release 0.2.0. */
@@ -123,20 +170,21 @@ class OwnStoreTest {
       public boolean save(Write write) {
         return rows.save(write);
       }
+
+      @Override
+      public List<Boolean> transferAll(List<Transfer> transfers) throws Exception {
+        return CheckpointStore.super.transferAll(transfers);
+      }
     };
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The default transfer cannot move a claim whose token the store does not name",
-      withExceptions = IllegalStateException.class)
-  void transfersTheSourcesClaimAlthoughTheStoreNamesNoToken() throws Exception {
-    CheckpointStore store = createStoreWithoutTokens();
-    store.load(new CheckpointStore.Writer("wallet", "a", 5));
-    CheckpointStore.Writer successor = new CheckpointStore.Writer("wallet", "a", 9);
+  void refusesAtItsStartAStoreThatCannotTransferAClaimedName() {
+    ApplicationCatalog catalog = ApplicationCatalog.of(List.of(createStoreWithoutTokens()));
 
-    assertThat(store.transferAll(List.of(new CheckpointStore.Transfer(5, successor))))
-        .containsExactly(true);
+    assertThatThrownBy(catalog.fencedStores.findEpochLink().guard::checkBeforeJoin)
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("transferAll must return true", "fencingToken");
   }
 
   @Test

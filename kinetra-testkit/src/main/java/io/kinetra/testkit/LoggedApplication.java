@@ -90,6 +90,12 @@ record LoggedApplication(Application application, int node, CallLog log) impleme
     }
 
     @Override
+    public ApplicationBuilder addStore(FencedStore store) {
+      target.addStore(store);
+      return this;
+    }
+
+    @Override
     public ApplicationBuilder setFencedStore(FencedStore store) {
       target.setFencedStore(store);
       return this;

@@ -1,6 +1,9 @@
 package io.kinetra.system;
 
+import static io.kinetra.node.EmbeddedCluster.waitUntil;
+
 import io.kinetra.node.process.FreePorts;
+import io.kinetra.node.process.JvmLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,12 +27,19 @@ final class PostgresServer implements AutoCloseable {
   /** Not an ephemeral port, which the kernel could assign to another socket before a start. */
   private int port = FreePorts.findNodePorts(1).get(0);
 
+  private long pausedPid;
+
   PostgresServer() throws IOException, InterruptedException {
     this(null);
   }
 
   /** Starts a streaming standby of {@code primary}, or an empty server if that is null. */
   PostgresServer(PostgresServer primary) throws IOException, InterruptedException {
+    this(primary, "");
+  }
+
+  private PostgresServer(PostgresServer primary, String connectionOptions)
+      throws IOException, InterruptedException {
     if (IS_ROOT) {
       Files.setOwner(
           directory,
@@ -41,7 +51,7 @@ final class PostgresServer implements AutoCloseable {
     if (primary == null) {
       runTool("initdb", "--no-sync", "--auth=trust", "--username=kinetra", "-D", "data");
     } else {
-      String source = "host=127.0.0.1 user=kinetra port=" + primary.port;
+      String source = "host=127.0.0.1 user=kinetra port=" + primary.port + connectionOptions;
       runTool("pg_basebackup", "--no-sync", "-R", "-c", "fast", "-d", source, "-D", "data");
     }
     start();
@@ -57,6 +67,37 @@ final class PostgresServer implements AutoCloseable {
     } catch (SQLException e) {
       throw new IOException("cannot connect to address=" + getAddress(), e);
     }
+  }
+
+  /** Starts a standby with {@code name}, and waits until it streams. */
+  PostgresServer createStandby(String name) throws Exception {
+    PostgresServer standby = new PostgresServer(this, " application_name=" + name);
+    String sql =
+        "SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming' AND application_name = '"
+            + name
+            + "'";
+    waitUntil(() -> queryNumber(sql) == 1);
+    return standby;
+  }
+
+  /** Sets {@code synchronous_standby_names}, and waits until it applies. */
+  void setStandbyNames(String setting) throws Exception {
+    execute(
+        "ALTER SYSTEM SET synchronous_standby_names = '" + setting + "'",
+        "SELECT pg_reload_conf()");
+    String sql = "SELECT (current_setting('synchronous_standby_names') = '" + setting + "')::int";
+    waitUntil(() -> queryNumber(sql) == 1);
+  }
+
+  void waitForCommitsOf(PostgresServer primary) throws Exception {
+    long position = primary.queryNumber("SELECT pg_current_wal_flush_lsn() - '0/0'");
+    waitUntil(() -> queryNumber("SELECT pg_last_wal_replay_lsn() - '0/0'") >= position);
+  }
+
+  /** Keeps this standby connected, but stops its acknowledgements until it is closed. */
+  void pauseReceiver() throws Exception {
+    pausedPid = queryNumber("SELECT pid FROM pg_stat_wal_receiver");
+    JvmLauncher.sendSignal(pausedPid, "STOP");
   }
 
   Path getDirectory() {
@@ -130,6 +171,9 @@ final class PostgresServer implements AutoCloseable {
 
   @Override
   public void close() throws IOException, InterruptedException {
+    if (pausedPid != 0) {
+      JvmLauncher.sendSignal(pausedPid, "CONT");
+    }
     if (Files.exists(directory.resolve("data/postmaster.pid"))) {
       crash();
     }

@@ -3,6 +3,7 @@ package io.kinetra.system;
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.node.KinetraNode;
 import io.kinetra.store.JdbcCheckpointStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,16 +11,20 @@ import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** The backup and restore procedures of docs/durable-state.md, and backups of release 0.2.0. */
+/** The backup and restore procedures of docs/durable-state.md, and stores of earlier releases. */
 @Execution(ExecutionMode.CONCURRENT)
 class StoreBackupTest {
   /** Release 0.2.0 wrote these for ten wallets and an alarm. They are never regenerated. */
   private static final Path RELEASED = Path.of("src/test/resources/release-0.2.0");
+
+  /** The same, from release 0.3.0. */
+  private static final Path RELEASE_030 = Path.of("src/test/resources/release-0.3.0-store");
 
   private interface Step {
     void run() throws Exception;
@@ -69,7 +74,7 @@ class StoreBackupTest {
       node.stop();
 
       restore.run();
-      node.start(url);
+      acceptStore(node.start(url));
 
       assertThat(node.spendCoins("a", 1)).isEqualTo(101);
       waitUntil(() -> node.ask(Alarm.KIND.getRef("a"), Long.MAX_VALUE / 2).firedCount() == 1);
@@ -88,6 +93,8 @@ class StoreBackupTest {
       node.stop();
 
       node.start("jdbc:sqlite:" + Files.copy(file, directory.resolve("copy.db")));
+      node.waitForRefusal("is a copy");
+      node.acceptStore();
 
       assertThat(node.spendCoins("a", 1)).isEqualTo(101);
     }
@@ -111,9 +118,95 @@ class StoreBackupTest {
         WalletNode node = new WalletNode(directory.resolve("data"))) {
       postgres.execute(Files.readString(RELEASED.resolve("store.sql")));
       node.start(postgres.getUrl()).initialize();
+      node.waitForRefusal("belongs to another cluster");
+      node.acceptStore();
 
       checkReleasedStates(node, 1_155_422_035_319_494_230L);
     }
+  }
+
+  @Test
+  void continuesWithTheSqliteFileAndTheDataDirectoryOfRelease030() throws Exception {
+    copyDataDirectory("sqlite");
+    Path file = Files.copy(RELEASE_030.resolve("sqlite/store.db"), directory.resolve("store.db"));
+    try (WalletNode node = new WalletNode(directory.resolve("data"))) {
+      node.start("jdbc:sqlite:" + file);
+
+      checkReleasedStates(node, 380_202_969_395_833_136L);
+    }
+  }
+
+  /** The tables have a marker and a writer's row, and the directory a file of a stopped writer. */
+  @Test
+  void continuesWithThePostgresTablesAndTheDataDirectoryOfRelease030() throws Exception {
+    copyDataDirectory("postgres");
+    try (PostgresServer postgres = new PostgresServer();
+        WalletNode node = new WalletNode(directory.resolve("data"))) {
+      postgres.execute(Files.readString(RELEASE_030.resolve("postgres/store.sql")));
+      node.start(postgres.getUrl());
+
+      checkReleasedStates(node, 420_040_139_813_342_351L);
+    }
+  }
+
+  @Test
+  void refusesAStoreThatRelease030HasMarkedUntilItIsAccepted() throws Exception {
+    copyDataDirectory("postgres");
+    try (PostgresServer postgres = new PostgresServer();
+        WalletNode node = new WalletNode(directory.resolve("data"))) {
+      postgres.execute(Files.readString(RELEASE_030.resolve("postgres/store.sql")));
+      postgres.execute(
+          "UPDATE kinetra_checkpoint_v1 SET state = 'rolled back' WHERE kind = 'kinetra.store_id'");
+      node.start(postgres.getUrl());
+      node.waitForRefusal("has lost confirmed saves");
+
+      node.acceptStore();
+
+      checkReleasedStates(node, 420_040_139_813_342_351L);
+      String stateSql =
+          "SELECT count(state) FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.store_id'";
+      assertThat(postgres.queryNumber(stateSql)).as("what stops release 0.3.0").isZero();
+    }
+  }
+
+  /** Until {@code cluster upgrade}, nodes of that release may run, and wait for such a row. */
+  @Test
+  void leavesAWriterRowForRelease030UntilAFailoverIsAccepted() throws Exception {
+    copyDataDirectory("postgres");
+    try (PostgresServer postgres = new PostgresServer();
+        PostgresServer standby = postgres.createStandby("a");
+        WalletNode node = new WalletNode(directory.resolve("data"))) {
+      postgres.execute(Files.readString(RELEASE_030.resolve("postgres/store.sql")));
+      postgres.execute("DELETE FROM kinetra_host_v1");
+      postgres.setStandbyNames("a");
+      node.start(postgres.getUrl().replace("//", "//" + standby.getAddress() + ","));
+      node.spendCoins("w0", 1);
+      String countSql =
+          "SELECT count(*) FROM kinetra_host_v1 WHERE kind LIKE 'kinetra.writer.00000001.%'";
+
+      postgres.crash();
+      standby.promote();
+
+      node.waitForRefusal("is a promoted standby");
+      assertThat(standby.queryNumber(countSql)).isOne();
+      node.acceptStore();
+      assertThat(standby.queryNumber(countSql)).isZero();
+      assertThat(node.spendCoins("w0", 1)).isEqualTo(102);
+    }
+  }
+
+  private void copyDataDirectory(String storeType) throws Exception {
+    Path target = Files.createDirectory(directory.resolve("data"));
+    try (Stream<Path> files = Files.list(RELEASE_030.resolve(storeType).resolve("data"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+    }
+  }
+
+  private static void acceptStore(KinetraNode node) throws Exception {
+    waitUntil(node::isReady);
+    node.acceptStore();
   }
 
   private void checkReleasedStates(WalletNode node, long expectedStoreId) throws Exception {

@@ -11,6 +11,8 @@ import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.store.JdbcCheckpointStore;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -24,13 +26,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The JDBC store against databases that crash, fail over or are set up wrongly. */
 class StoreFaultTest {
-  private static final String MARKED_COUNT_SQL =
-      "SELECT coalesce(max(host::bigint), 0) FROM kinetra_host_v1 WHERE kind LIKE 'kinetra.marker.%'";
 
   private static PostgresServer postgres;
 
@@ -171,71 +170,26 @@ class StoreFaultTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
-  void takesNoPurgedRowForALoss(boolean isDeletion, boolean failsOver) throws Exception {
-    try (PostgresServer primary = new PostgresServer();
-        PostgresServer standby = new PostgresServer(primary);
+  @Test
+  void connectsAgainAlthoughEachLoginOutlastsThePoolsTimeout() throws Exception {
+    try (PostgresServer server = new PostgresServer();
+        JdbcCheckpointStore store = JdbcCheckpointStore.open(server.getUrl())) {
+      server.execute("ALTER SYSTEM SET pre_auth_delay = 3", "SELECT pg_reload_conf()");
+
+      waitUntil(() -> trySave(store, "a", 1));
+    }
+  }
+
+  /** The driver alone would wait for the first host's answer for as long as these timeouts say. */
+  @Test
+  void passesOverAListedHostThatAcceptsConnectionsAndHangs() throws Exception {
+    try (ServerSocket hung = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
+        PostgresServer server = new PostgresServer();
         JdbcCheckpointStore store =
             JdbcCheckpointStore.open(
-                primary.getUrl().replace("//", "//" + standby.getAddress() + ","))) {
-      save(store, "purged", 1);
-      store.save(new Write(new Writer("test", "purged", 1), 2, isDeletion ? null : new byte[1]));
-      if (failsOver && !isDeletion) {
-        waitUntil(() -> primary.queryNumber(MARKED_COUNT_SQL) == 2);
-      }
-      primary.execute(
-          "DELETE FROM kinetra_checkpoint_v1 WHERE name = 'purged'", "CREATE TABLE replicated ()");
-      waitUntil(() -> standby.queryNumber("SELECT count(to_regclass('replicated'))") == 1);
-
-      primary.crash();
-      if (failsOver) {
-        standby.promote();
-      } else {
-        primary.start();
-      }
-
-      waitUntil(() -> trySave(store, "other", 1) || getService(store).findProblem() != null);
-      assertThat(getService(store).findProblem()).isNull();
-    }
-  }
-
-  @Test
-  void detectsARollbackAtTheSameAddressAlthoughTheLastSaveWasOfANewName() throws Exception {
-    try (PostgresServer server = new PostgresServer();
-        JdbcCheckpointStore store = JdbcCheckpointStore.open(server.getUrl())) {
-      save(store, "old", 2);
-      save(store, "new", 1);
-      server.execute(
-          "UPDATE kinetra_checkpoint_v1 SET sequence = 1 WHERE name = 'old'",
-          "DELETE FROM kinetra_checkpoint_v1 WHERE name = 'new'");
-
-      server.crash();
-      server.start();
-
-      waitUntil(() -> trySave(store, "other", 1) || getService(store).findProblem() != null);
-      assertThat(getService(store).findProblem()).contains("has lost confirmed saves");
-    }
-  }
-
-  @Test
-  void detectsARollbackAtTheSameAddressBehindManyNewNames() throws Exception {
-    try (PostgresServer server = new PostgresServer();
-        JdbcCheckpointStore store = JdbcCheckpointStore.open(server.getUrl())) {
-      for (int index = 0; index < 100; index++) {
-        save(store, "new" + index, 1);
-      }
-      waitUntil(() -> server.queryNumber(MARKED_COUNT_SQL) == 100);
-      save(store, "last", 1);
-      waitUntil(() -> server.queryNumber(MARKED_COUNT_SQL) == 101);
-      server.execute(
-          "DELETE FROM kinetra_checkpoint_v1 WHERE kind = 'test'", "DELETE FROM kinetra_host_v1");
-
-      server.crash();
-      server.start();
-
-      waitUntil(() -> trySave(store, "other", 1) || getService(store).findProblem() != null);
-      assertThat(getService(store).findProblem()).contains("has lost confirmed saves");
+                server.getUrl().replace("//", "//127.0.0.1:" + hung.getLocalPort() + ",")
+                    + "&socketTimeout=100&sslResponseTimeout=100000")) {
+      waitUntil(() -> trySave(store, "a", 1));
     }
   }
 

@@ -1,399 +1,282 @@
 package io.kinetra.system;
 
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
-import static io.kinetra.system.StoreFaultTest.getService;
-import static io.kinetra.system.StoreFaultTest.save;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.api.NodeEnvironment;
-import io.kinetra.store.CheckpointStore;
-import io.kinetra.store.CheckpointStore.Writer;
-import io.kinetra.store.JdbcCheckpointStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
-import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A failover to an asynchronous standby that lacks a confirmed save. */
+/** A PostgreSQL server that may lack confirmed saves serves nothing until it is accepted. */
 @Execution(ExecutionMode.CONCURRENT)
 class StoreRollbackTest {
+  private static final String PROMOTED = "is a promoted standby";
+  private static final String COPY = "is a copy or a restored backup";
+  private static final String OUTDATED = "is a former primary or an older copy";
+  private static final String LOST_SAVES = "has lost confirmed saves";
+
   @AutoClose private final PostgresServer primary = new PostgresServer();
-  @AutoClose private final PostgresServer standby;
-  @AutoClose private final JdbcCheckpointStore writer;
-  @AutoClose private final JdbcCheckpointStore reader;
-  private final String url;
+  @AutoClose private WalletNode node;
 
-  StoreRollbackTest() throws Exception {
-    try (JdbcCheckpointStore creator = JdbcCheckpointStore.open(primary.getUrl())) {
-      save(creator, "a", 1);
-    }
-    standby = new PostgresServer(primary);
-    url = primary.getUrl().replace("//", "//" + standby.getAddress() + ",");
-    writer = JdbcCheckpointStore.open(url);
-    reader = JdbcCheckpointStore.open(url);
+  StoreRollbackTest() throws Exception {}
+
+  @BeforeEach
+  void saveOneCoin(@TempDir Path directory) throws Exception {
+    node = new WalletNode(directory.resolve("data"));
+    node.start(primary.getUrl()).initialize();
+    node.spendCoins("a", 1);
   }
 
-  private void loseTheSecondSave(JdbcCheckpointStore store) throws Exception {
-    stopStandby();
-    reader.getHighestToken();
-    assertThat(save(store, "a", 2)).isTrue();
-    failOver();
-  }
-
-  /** Stops the standby once it has all commits. */
-  private void stopStandby() throws Exception {
-    primary.execute("CREATE TABLE marker ()");
-    waitUntil(() -> standby.queryNumber("SELECT count(to_regclass('marker'))") == 1);
-    standby.crash();
-  }
-
-  private void failOver() throws Exception {
-    primary.crash();
-    standby.start();
-    standby.promote();
-  }
-
-  /** Returns the restored state or the failure, once {@code store} has connected again. */
-  private static String describeLoad(JdbcCheckpointStore store) throws Exception {
-    AtomicReference<String> result = new AtomicReference<>();
-    waitUntil(
-        () -> {
-          try {
-            result.set(Arrays.toString(store.load(new Writer("test", "a", 2)).state()));
-          } catch (SQLException failure) {
-            result.set(failure.getMessage());
-          }
-          return !result.get().contains("does not answer");
-        });
-    return result.get();
+  /** The node that has made the saves is lost, so only its data directory knows anything. */
+  private void restartNode(String url) throws Exception {
+    node.crash();
+    node.start(url);
   }
 
   @Test
-  void servesNothingOnAnyNodeUntilTheOperatorAcceptsTheLoss() throws Exception {
-    loseTheSecondSave(writer);
+  void refusesAnAsynchronousStandbyUntilTheOperatorAcceptsIt() throws Exception {
+    try (PostgresServer standby = new PostgresServer(primary)) {
+      standby.crash();
+      node.spendCoins("a", 20);
+      primary.crash();
+      standby.start();
+      standby.promote();
 
-    assertThat(describeLoad(writer)).contains("has lost confirmed saves");
-    assertThat(describeLoad(reader)).contains("has lost confirmed saves");
-    assertThat(getService(reader).findProblem()).isNotNull();
+      restartNode(standby.getUrl());
+      node.waitForRefusal(PROMOTED);
 
-    standby.execute(
-        "UPDATE kinetra_checkpoint_v1 SET state = NULL WHERE kind = 'kinetra.store_id'");
-
-    assertThat(describeLoad(writer)).isEqualTo("[1]");
-    assertThat(describeLoad(reader)).isEqualTo("[1]");
-  }
-
-  @Test
-  void servesTheSaveWhenTheFormerPrimaryIsBack() throws Exception {
-    loseTheSecondSave(writer);
-    assertThat(describeLoad(writer)).contains("has lost confirmed saves");
-
-    standby.crash();
-    primary.start();
-
-    assertThat(describeLoad(writer)).isEqualTo("[2]");
-  }
-
-  @Test
-  void servesNoOlderStateWhileTheWriterHasNotReachedTheNewServer() throws Exception {
-    try (JdbcCheckpointStore cutOff = JdbcCheckpointStore.open(primary.getUrl());
-        JdbcCheckpointStore restarted = JdbcCheckpointStore.open(url)) {
-      cutOff.getHighestToken();
-      loseTheSecondSave(cutOff);
-
-      assertThat(describeLoad(reader)).contains("may lack saves");
-      assertThat(describeLoad(restarted)).contains("may lack saves");
-      assertThat(getService(restarted).findProblem()).contains("may lack saves");
-
-      standby.execute("DELETE FROM kinetra_host_v1 WHERE kind LIKE 'kinetra.writer.%'");
-
-      assertThat(describeLoad(reader)).isEqualTo("[1]");
+      node.acceptStore();
+      assertThat(node.spendCoins("a", 0)).isEqualTo(1);
     }
   }
 
   @Test
-  void continuesAfterALosslessFailoverBesideAnIdleAndAStoppedWriter() throws Exception {
-    assertThat(save(writer, "a", 2)).isTrue();
-    stopStandby();
+  void servesTheSavesWhenTheFormerPrimaryIsBackBeforeAnAcceptance() throws Exception {
+    try (PostgresServer standby = new PostgresServer(primary)) {
+      restartNode(primary.getUrl().replace("//", "//" + standby.getAddress() + ","));
+      node.spendCoins("a", 1);
+      standby.waitForCommitsOf(primary);
+      standby.crash();
+      node.spendCoins("a", 20);
+      primary.crash();
+      standby.start();
+      standby.promote();
+      node.waitForRefusal(PROMOTED);
 
-    failOver();
+      standby.crash();
+      primary.start();
 
-    waitUntil(() -> describeLoad(reader).equals("[2]"));
-  }
-
-  @Test
-  void continuesIfAWriterRestartsWithTheNewServersUrl(@TempDir Path directory) throws Exception {
-    NodeEnvironment node = new NodeEnvironment(directory, true, () -> 1);
-    try (JdbcCheckpointStore before = JdbcCheckpointStore.open(primary.getUrl());
-        JdbcCheckpointStore after = JdbcCheckpointStore.open(standby.getUrl())) {
-      getService(before).start(node);
-      assertThat(save(before, "a", 2)).isTrue();
-      stopStandby();
-      failOver();
-
-      for (int attempt = 0; attempt < 2; attempt++) {
-        assertThat(StoreFaultTest.trySave(before, "a", 3)).isFalse(); // The pool becomes empty.
-      }
-      getService(before).stop(node);
-      getService(after).start(node);
-
-      assertThat(describeLoad(after)).isEqualTo("[2]");
+      assertThat(node.spendCoins("a", 1)).isEqualTo(23);
     }
   }
 
   @Test
-  void isReadyAfterSuchARestartWhileOtherWritersHaveTheOldUrl(@TempDir Path directory)
-      throws Exception {
-    NodeEnvironment node = new NodeEnvironment(directory, true, () -> 1);
-    try (JdbcCheckpointStore other = JdbcCheckpointStore.open(primary.getUrl());
-        JdbcCheckpointStore before = JdbcCheckpointStore.open(primary.getUrl());
-        JdbcCheckpointStore after = JdbcCheckpointStore.open(standby.getUrl())) {
-      getService(before).start(node);
-      assertThat(save(before, "a", 2)).isTrue();
-      assertThat(save(other, "b", 1)).isTrue();
-      stopStandby();
-      failOver();
+  void refusesAFormerPrimaryWhoseSuccessorIsNotListed() throws Exception {
+    try (PostgresServer standby = new PostgresServer(primary)) {
+      primary.crash();
+      standby.promote();
+      restartNode(standby.getUrl());
+      node.waitForRefusal(PROMOTED);
+      node.acceptStore();
+      node.spendCoins("a", 20);
+      node.stop();
+      standby.crash();
+      primary.start();
 
-      getService(before).stop(node);
-      getService(after).start(node);
+      node.start(primary.getUrl());
 
-      assertThat(describeLoad(after)).contains("may lack saves");
-      assertThat(getService(after).findProblem()).isNull();
+      node.waitForRefusal(OUTDATED);
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "F19: nothing that survives has heard of such a writer",
-      withExceptions = AssertionError.class)
-  void servesNoOlderStateIfTheWriterBeganAfterTheStandbyStoppedAndEndedWithThePrimary()
-      throws Exception {
-    try (JdbcCheckpointStore lost = JdbcCheckpointStore.open(primary.getUrl())) {
-      loseTheSecondSave(lost);
-    }
-
-    assertThat(describeLoad(reader)).isNotEqualTo("[1]");
-  }
-
-  @Test
-  void usesABackupFromBeforeAFailover() throws Exception {
-    assertThat(save(writer, "a", 2)).isTrue();
-    String dump = primary.getDirectory().resolve("backup.dump").toString();
-    primary.runClient("pg_dump", "--format=custom", "--table=kinetra_*", "--file=" + dump);
-    writer.close();
-    stopStandby();
-    failOver();
-
-    standby.runClient("pg_restore", "--clean", "--if-exists", "--single-transaction", dump);
-
-    assertThat(describeLoad(reader)).isEqualTo("[2]");
-  }
-
-  @Test
-  void takesNoPurgedRowThatWasClaimedAgainForALoss() throws Exception {
-    Writer erased = new Writer("test", "erased", 1);
-    writer.save(new CheckpointStore.Write(erased, 2, null));
-    primary.execute("DELETE FROM kinetra_checkpoint_v1 WHERE name = 'erased'");
-    writer.transferAll(List.of(new CheckpointStore.Transfer(1, erased)));
-
-    primary.crash();
-    primary.start();
-
-    assertThat(describeLoad(writer)).isEqualTo("[1]");
-  }
-
-  @Test
-  void detectsTheLostFirstSaveOfANewName() throws Exception {
-    stopStandby();
-    assertThat(save(writer, "new", 1)).isTrue();
-
-    failOver();
-
-    assertThat(describeLoad(writer)).contains("has lost confirmed saves");
-  }
-
-  @Test
-  void usesADumpOnAnUnrelatedServerThatHasFailedOver() throws Exception {
-    assertThat(save(writer, "a", 2)).isTrue();
-    String dump = primary.getDirectory().resolve("backup.dump").toString();
-    primary.runClient("pg_dump", "--format=custom", "--table=kinetra_*", "--file=" + dump);
-    try (PostgresServer first = new PostgresServer();
-        PostgresServer second = new PostgresServer(first);
-        JdbcCheckpointStore restored = JdbcCheckpointStore.open(second.getUrl())) {
-      first.crash();
-      second.promote();
-
-      second.runClient("pg_restore", "--clean", "--if-exists", "--single-transaction", dump);
-
-      String tableIdSql = "SELECT 'kinetra_checkpoint_v1'::regclass::oid::bigint";
-      assertThat(second.queryNumber(tableIdSql)).isEqualTo(primary.queryNumber(tableIdSql));
-      assertThat(describeLoad(restored)).isEqualTo("[2]");
-    }
-  }
-
-  private void waitForMarker(PostgresServer server, int saveCount) throws Exception {
-    String sql =
-        "SELECT count(*) FROM kinetra_host_v1 WHERE kind LIKE 'kinetra.marker.%' AND host = '";
-    waitUntil(() -> server.queryNumber(sql + saveCount + "'") == 1);
-  }
-
-  @Test
-  void detectsALostSaveBehindManyDeletions() throws Exception {
-    save(writer, "a", 2);
-    save(writer, "a", 3);
-    waitForMarker(standby, 2);
-    stopStandby();
-    save(writer, "a", 4);
-    waitForMarker(primary, 3);
-    for (int index = 0; index < 70; index++) {
-      writer.save(new CheckpointStore.Write(new Writer("test", "brief" + index, 1), 1, null));
-    }
-
-    failOver();
-
-    assertThat(describeLoad(writer)).contains("has lost confirmed saves");
-  }
-
-  @Test
-  void detectsARestoreOfTheCheckpointTableAlone() throws Exception {
-    String dump = primary.getDirectory().resolve("backup.dump").toString();
-    primary.runClient(
-        "pg_dump", "--format=custom", "--table=kinetra_checkpoint_v1", "--file=" + dump);
-    save(writer, "new", 1);
-    save(writer, "new", 2);
-    waitForMarker(primary, 2);
-
-    primary.runClient("pg_restore", "--clean", "--if-exists", "--single-transaction", dump);
-
-    assertThat(describeLoad(writer)).contains("has lost confirmed saves");
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void detectsTheLossAgainOnASecondStandby(boolean hasSameAddress) throws Exception {
-    try (PostgresServer second = new PostgresServer(primary);
-        JdbcCheckpointStore store =
-            JdbcCheckpointStore.open(url.replace("//", "//" + second.getAddress() + ","))) {
-      store.getHighestToken();
-      second.crash();
-      loseTheSecondSave(store);
-      assertThat(describeLoad(store)).contains("has lost confirmed saves");
+  @ValueSource(strings = {"*", "a", "ANY 1 (a, absent)"})
+  void failsOverToTheOnlySynchronousStandbyWithoutAnOperator(String setting) throws Exception {
+    try (PostgresServer standby = primary.createStandby("a")) {
+      restartNode(primary.getUrl().replace("//", "//" + standby.getAddress() + ","));
+      primary.setStandbyNames(setting);
+      node.spendCoins("a", 20);
+      node.spendCoins("purged", 1);
+      primary.execute("DELETE FROM kinetra_checkpoint_v1 WHERE name = 'purged'");
+      primary.crash();
+      standby.promote();
 
-      standby.crash();
-      second.startInPlaceOf(hasSameAddress ? standby : second);
+      assertThat(node.spendCoins("a", 1)).isEqualTo(22);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "FIRST 1 (a, b)"})
+  void tellsTheSynchronousStandbyFromAnotherBesideIt(String setting) throws Exception {
+    try (PostgresServer synchronous = primary.createStandby("a");
+        PostgresServer other = primary.createStandby("b")) {
+      primary.setStandbyNames(setting);
+      node.spendCoins("a", 20);
+      other.waitForCommitsOf(primary);
+      primary.crash();
+      other.promote();
+      synchronous.promote();
+
+      restartNode(other.getUrl());
+      node.waitForRefusal(PROMOTED);
+
+      restartNode(synchronous.getUrl());
+      assertThat(node.spendCoins("a", 1)).isEqualTo(22);
+    }
+  }
+
+  @Test
+  void refusesOneOfSeveralStandbysOfAQuorum() throws Exception {
+    try (PostgresServer first = primary.createStandby("a");
+        PostgresServer second = primary.createStandby("b")) {
+      primary.setStandbyNames("ANY 1 (a, b)");
+      node.spendCoins("a", 20);
+      second.waitForCommitsOf(primary);
+      primary.crash();
+      first.crash();
       second.promote();
 
-      assertThat(describeLoad(store)).contains("has lost confirmed saves");
-    }
-  }
+      restartNode(second.getUrl());
 
-  private void loseASaveBehindDeletions(JdbcCheckpointStore store) throws Exception {
-    store.getHighestToken();
-    stopStandby();
-    save(store, "a", 2);
-    save(store, "a", 3);
-    waitForMarker(primary, 2);
-    for (int index = 0; index < 70; index++) {
-      store.save(new CheckpointStore.Write(new Writer("test", "brief" + index, 1), 1, null));
-    }
-    failOver();
-  }
-
-  @Test
-  void detectsALostSaveBehindDeletionsOnAStandbyWithoutAMarker() throws Exception {
-    loseASaveBehindDeletions(writer);
-
-    assertThat(describeLoad(writer)).contains("has lost confirmed saves");
-  }
-
-  @Test
-  void detectsSuchALossOfAStoppedWriter(@TempDir Path directory) throws Exception {
-    NodeEnvironment node = new NodeEnvironment(directory, true, () -> 1);
-    try (JdbcCheckpointStore before = JdbcCheckpointStore.open(primary.getUrl());
-        JdbcCheckpointStore after = JdbcCheckpointStore.open(standby.getUrl())) {
-      getService(before).start(node);
-      loseASaveBehindDeletions(before);
-
-      getService(before).stop(node);
-      getService(after).start(node);
-
-      assertThat(describeLoad(after)).contains("may lack saves");
+      node.waitForRefusal(PROMOTED);
     }
   }
 
   @Test
-  void refusesAFormerPrimaryThatRunsBesideItsSuccessor() throws Exception {
-    stopStandby();
-    failOver();
-    assertThat(save(writer, "a", 2)).isTrue();
-    primary.start();
-    primary.execute("SELECT 1"); // The driver would remember for a second that it was down.
-
-    String formerFirstUrl = standby.getUrl().replace("//", "//" + primary.getAddress() + ",");
-    try (JdbcCheckpointStore restarted = JdbcCheckpointStore.open(formerFirstUrl)) {
-      assertThat(describeLoad(restarted)).contains("two writable servers");
-
+  void refusesAStandbyThatWasSynchronousUntilItStopped() throws Exception {
+    try (PostgresServer standby = primary.createStandby("a")) {
+      primary.setStandbyNames("a");
+      node.spendCoins("a", 1);
+      standby.crash();
+      primary.setStandbyNames("");
+      node.spendCoins("a", 20);
+      node.stop();
       primary.crash();
-
-      waitUntil(() -> describeLoad(restarted).equals("[2]"));
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A new process knows no server but those of its URL",
-      withExceptions = AssertionError.class)
-  void refusesAFormerPrimaryWhoseSuccessorIsNotListed() throws Exception {
-    stopStandby();
-    failOver();
-    save(writer, "a", 2);
-    primary.start();
-
-    try (JdbcCheckpointStore restarted = JdbcCheckpointStore.open(primary.getUrl())) {
-      assertThat(describeLoad(restarted)).isNotEqualTo("[1]");
-    }
-  }
-
-  @Test
-  void waitsForNoOtherWriterOnceTheLossIsAccepted() throws Exception {
-    try (JdbcCheckpointStore cutOff = JdbcCheckpointStore.open(primary.getUrl())) {
-      cutOff.getHighestToken();
-      loseTheSecondSave(writer);
-      assertThat(describeLoad(writer)).contains("has lost confirmed saves");
-
-      standby.execute(
-          "UPDATE kinetra_checkpoint_v1 SET state = NULL WHERE kind = 'kinetra.store_id'");
-
-      assertThat(describeLoad(writer)).isEqualTo("[1]");
-    }
-  }
-
-  /** A probe during the restart may also take the store to the successor. */
-  @Test
-  void claimsNothingOnARestartedFormerPrimaryAfterMissingTheFailover() throws Exception {
-    String formerFirstUrl = standby.getUrl().replace("//", "//" + primary.getAddress() + ",");
-    try (JdbcCheckpointStore unaware = JdbcCheckpointStore.open(formerFirstUrl)) {
-      unaware.getHighestToken();
+      standby.start();
       standby.promote();
-      primary.crash();
-      primary.start();
 
-      String result = describeLoad(unaware);
+      node.start(standby.getUrl());
 
-      assertThat(
-              primary.queryNumber(
-                  "SELECT fencing_token FROM kinetra_checkpoint_v1 WHERE name = 'a'"))
-          .as(result)
-          .isEqualTo(1);
+      node.waitForRefusal(OUTDATED);
     }
+  }
+
+  /** The server lets a waiting commit succeed, without a warning, when the setting is cleared. */
+  @Test
+  void confirmsNoCommitThatAClearedSettingHasReleasedBeforeTheViewKnows() throws Exception {
+    try (PostgresServer standby = primary.createStandby("a")) {
+      primary.setStandbyNames("a");
+      node.spendCoins("a", 1);
+      String epochSql =
+          "SELECT sequence FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.store_epoch'";
+      long synchronousEpochId = primary.queryNumber(epochSql);
+      standby.pauseReceiver();
+      var purchase = node.requestPurchase("a", 20);
+      waitUntil(
+          () ->
+              primary.queryNumber(
+                      "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+                  > 0);
+
+      primary.setStandbyNames("");
+
+      purchase.get();
+      assertThat(primary.queryNumber(epochSql)).isNotEqualTo(synchronousEpochId);
+    }
+  }
+
+  @Test
+  void refusesALogicalCopyAndFencesTheOriginalOnceItIsAccepted() throws Exception {
+    String dump = primary.getDirectory().resolve("backup.dump").toString();
+    primary.runClient("pg_dump", "--format=custom", "--table=kinetra_*", "--file=" + dump);
+    node.spendCoins("a", 20);
+    try (PostgresServer copy = new PostgresServer()) {
+      copy.runClient("pg_restore", "--clean", "--if-exists", "--single-transaction", dump);
+
+      restartNode(copy.getUrl());
+      node.waitForRefusal(COPY);
+
+      node.acceptStore();
+      assertThat(node.spendCoins("a", 0)).isEqualTo(1);
+      node.stop();
+      node.start(primary.getUrl());
+      node.waitForRefusal(OUTDATED);
+    }
+  }
+
+  @Test
+  void refusesAPhysicalCopyOnTheSameTimeline() throws Exception {
+    try (PostgresServer copy = createSnapshot()) {
+      node.spendCoins("a", 20);
+      copy.start();
+
+      restartNode(copy.getUrl());
+
+      node.waitForRefusal(COPY);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void findsItsSavesMissingFromARestoredDiskSnapshot(int laterNameCount) throws Exception {
+    try (PostgresServer snapshot = createSnapshot()) {
+      node.spendCoins("b", 20);
+      for (int index = 0; index < laterNameCount; index++) {
+        node.spendCoins("new" + index, 1);
+      }
+      primary.crash();
+
+      snapshot.startInPlaceOf(primary);
+
+      node.waitForRefusal(LOST_SAVES);
+      restartNode(primary.getUrl());
+      node.waitForRefusal(LOST_SAVES);
+      node.acceptStore();
+      assertThat(node.spendCoins("b", 0)).isZero();
+    }
+  }
+
+  @Test
+  void continuesAfterACrashOfTheServerAndAPurgeOfRows() throws Exception {
+    node.spendCoins("purged", 1);
+    primary.execute("DELETE FROM kinetra_checkpoint_v1 WHERE name = 'purged'");
+
+    primary.crash();
+    primary.start();
+
+    assertThat(node.spendCoins("a", 1)).isEqualTo(2);
+  }
+
+  @Test
+  void refusesAPromotedStandbyBehindAPoolerWhoseConnectionsStayOpen() throws Exception {
+    try (PostgresServer standby = new PostgresServer(primary);
+        PgBouncer pooler = new PgBouncer(primary)) {
+      restartNode(pooler.getUrl());
+      node.spendCoins("a", 1);
+      standby.waitForCommitsOf(primary);
+      standby.crash();
+      node.spendCoins("a", 20);
+      primary.crash();
+
+      standby.startInPlaceOf(primary);
+      standby.promote();
+
+      node.waitForRefusal(PROMOTED);
+    }
+  }
+
+  /** Returns a stopped copy of the primary's files, which will start as a primary. */
+  private PostgresServer createSnapshot() throws Exception {
+    PostgresServer snapshot = new PostgresServer(primary);
+    snapshot.crash();
+    Files.delete(snapshot.getDirectory().resolve("data/standby.signal"));
+    return snapshot;
   }
 }

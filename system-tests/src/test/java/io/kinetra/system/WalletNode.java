@@ -1,8 +1,10 @@
 package io.kinetra.system;
 
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.Application;
 import io.kinetra.api.Outcome;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
@@ -10,6 +12,7 @@ import io.kinetra.store.JdbcCheckpointStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** A cluster of one node with wallets and alarms, which can restart with another store. */
@@ -25,18 +28,36 @@ final class WalletNode implements AutoCloseable {
 
   /** Starts the node. As in an application's {@code configure}, nobody closes its store. */
   KinetraNode start(String storeUrl) throws IOException {
+    return start(JdbcCheckpointStore.open(storeUrl));
+  }
+
+  KinetraNode start(Application store) throws IOException {
     node =
-        cluster.startNode(
-            0,
-            builder ->
-                builder
-                    .addApplication(JdbcCheckpointStore.open(storeUrl))
-                    .dataDirectory(dataDirectory));
+        cluster.startNode(0, builder -> builder.addApplication(store).dataDirectory(dataDirectory));
     return node;
   }
 
   void stop() {
     node.close();
+  }
+
+  void crash() {
+    node.abort();
+  }
+
+  void acceptStore() throws IOException {
+    node.acceptStore();
+  }
+
+  /** Waits until the node names {@code reason}, and checks that it then confirms nothing. */
+  void waitForRefusal(String reason) throws Exception {
+    waitUntil(() -> node.findServiceProblems().toString().contains(reason));
+    assertThat(requestPurchase("a", 0).get()).isNotInstanceOf(Outcome.Ok.class);
+    assertThat(node.getStatus().isReady()).isFalse();
+  }
+
+  CompletableFuture<Outcome<Long>> requestPurchase(String wallet, long price) {
+    return node.ask(Wallet.KIND.getRef(wallet), new Wallet.Buy(UUID.randomUUID(), price));
   }
 
   /** Repeats the request until it has a reply. */

@@ -65,7 +65,8 @@ public final class ClusterCommand {
   @Command(
       name = "init",
       description = "Found a cluster of the waiting nodes. It is safe to repeat.")
-  void initializeCluster(@Mixin ClusterTarget target, @Mixin TokenFloorOption floor)
+  void initializeCluster(
+      @Mixin ClusterTarget target, @Mixin TokenFloorOption floor, @Mixin AcceptStoreOption store)
       throws IOException, InterruptedException {
     ClusterClient client = target.createClient();
     ClusterClient.Contact contact = waitForSeeds(client);
@@ -74,9 +75,11 @@ public final class ClusterCommand {
         && ClusterClient.getViewNumber(contact.status()) > floor.getViewNumber()) {
       getOut()
           .println("Cluster " + ClusterClient.getClusterId(contact.status()) + " already exists");
+      store.acceptIfConfirmed(client, contact.address(), getOut());
       return;
     }
     client.admin().call(contact.address(), AdminCommands.INITIALIZE, floor.toArgument());
+    store.acceptIfConfirmed(client, contact.address(), getOut());
     waitUntilServing(spec, client, contact.address(), floor.getViewNumber(), BLOCKED_TIMEOUT);
   }
 

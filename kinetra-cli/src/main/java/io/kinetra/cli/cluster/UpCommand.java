@@ -61,6 +61,7 @@ final class UpCommand implements Callable<Integer> {
   @Nullable Integer basePort;
 
   @Mixin ApplicationOptions applicationOptions;
+  @Mixin AcceptStoreOption store;
   @Mixin LocalCluster cluster;
 
   @Override
@@ -93,6 +94,12 @@ final class UpCommand implements Callable<Integer> {
       }
       waitForAll(client, processes, ClusterClient::isReachable);
       foundOrRecover(client, storedStates);
+      store.acceptIfConfirmed(client, addresses.get(0), spec.commandLine().getOut());
+      waitForAll(
+          client,
+          processes,
+          status -> ClusterClient.isServingNames(status) || AcceptStoreOption.isRefused(status));
+      AcceptStoreOption.requireNoRefusal(client, addresses.get(0));
       waitForAll(
           client,
           processes,

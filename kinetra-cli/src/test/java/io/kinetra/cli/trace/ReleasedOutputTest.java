@@ -52,7 +52,9 @@ class ReleasedOutputTest {
 
   /** The exported fields that the release did not have. */
   private static final Pattern NEW_FIELDS =
-      Pattern.compile(",\"wall_time\":\"[^\"]*\"|,\"(min_)?discard_view_number\":0");
+      Pattern.compile(
+          ",\"wall_time\":\"[^\"]*\"|,\"(min_)?discard_view_number\":0"
+              + "|,\"store_epoch\":\\{[^}]*\"number\":0,[^}]*}");
 
   @TempDir Path directory;
 

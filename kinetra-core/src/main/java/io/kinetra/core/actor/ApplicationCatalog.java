@@ -19,6 +19,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.ViewNumbers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.charset.StandardCharsets;
@@ -49,7 +50,7 @@ public final class ApplicationCatalog {
           });
 
   /** What a {@link FencedStore} reports. */
-  public record StoreSummary(long storeId, long highestToken) {
+  public record StoreSummary(long storeId, long highestToken, StoreEpoch epoch) {
     public StoreSummary {
       int unusedViewNumber =
           ViewNumbers.toViewFloor(highestToken); // It throws for an invalid token.
@@ -68,14 +69,18 @@ public final class ApplicationCatalog {
   /** Begins the name of each effect of a checkpoint store. */
   public static final String STORE_EFFECT_PREFIX = "kinetra.checkpoint.";
 
+  /** Its input says whether the node may take the store over for its founding. */
   public static final Effect<Boolean, StoreSummary> INSPECT_STORE =
       new Effect<>(
           "kinetra.checkpoint.get_highest_token",
           Codecs.BOOLEAN,
           Codecs.of(
               (summary, writer) ->
-                  writer.writeLong(summary.storeId()).writeLong(summary.highestToken()),
-              reader -> new StoreSummary(reader.readLong(), reader.readLong())));
+                  summary
+                      .epoch()
+                      .write(writer.writeLong(summary.storeId()).writeLong(summary.highestToken())),
+              reader ->
+                  new StoreSummary(reader.readLong(), reader.readLong(), StoreEpoch.read(reader))));
 
   private record Binding<I, O>(Effect<I, O> effect, EffectHandler<I, O> handler) {
     @Nullable CompletionStage<?> execute(
@@ -228,9 +233,7 @@ public final class ApplicationCatalog {
     @Override
     public ApplicationBuilder setFencedStore(FencedStore store) {
       fencedStores.addStore(store);
-      return addEffect(
-          INSPECT_STORE,
-          unused -> new StoreSummary(fencedStores.getStoreId(), fencedStores.getHighestToken()));
+      return addEffect(INSPECT_STORE, fencedStores::inspectStores);
     }
 
     @Override

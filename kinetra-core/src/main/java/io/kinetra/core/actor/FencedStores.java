@@ -2,6 +2,8 @@ package io.kinetra.core.actor;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.FencedStore;
+import io.kinetra.core.actor.ApplicationCatalog.StoreSummary;
+import io.kinetra.core.model.StoreEpoch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,8 +18,10 @@ public final class FencedStores implements FencedStore {
    */
   public record CheckpointHandler(
       FencedStore store,
+      StoreEpochLink epochLink,
       Consumer<ActorContext<?, ?>> sessionOpener,
       boolean hasWakeUps,
+      boolean hasIdSupport,
       boolean isMonitored)
       implements FencedStore {
     @Override
@@ -47,6 +51,19 @@ public final class FencedStores implements FencedStore {
     return !stores.isEmpty() && stores.get(0) instanceof CheckpointHandler;
   }
 
+  /** Returns null unless the node has a checkpoint store. */
+  public @Nullable StoreEpochLink findEpochLink() {
+    return hasCheckpoints() ? ((CheckpointHandler) stores.get(0)).epochLink() : null;
+  }
+
+  /** The epoch comes first, so that no earlier founding can claim above the token. */
+  StoreSummary inspectStores(boolean mayTakeOver) throws Exception {
+    long storeId = getStoreId();
+    StoreEpochLink link = findEpochLink();
+    StoreEpoch epoch = link == null ? StoreEpoch.NONE : link.guard.verifyEpoch(mayTakeOver);
+    return new StoreSummary(storeId, getHighestToken(), epoch);
+  }
+
   /** Returns false if the checkpoint store does not implement wake-ups. */
   public boolean hasWakeUps() {
     return !hasCheckpoints() || ((CheckpointHandler) stores.get(0)).hasWakeUps();
@@ -67,8 +84,11 @@ public final class FencedStores implements FencedStore {
   /** Returns false if an id of 0 is only the default, and so does not mean an empty database. */
   public boolean hasIdSupport() {
     return stores.stream()
-        .map(store -> store instanceof CheckpointHandler handler ? handler.store() : store)
-        .anyMatch(FencedStores::overridesStoreId);
+        .anyMatch(
+            store ->
+                store instanceof CheckpointHandler handler
+                    ? handler.hasIdSupport()
+                    : overridesStoreId(store));
   }
 
   private static boolean overridesStoreId(FencedStore store) {

@@ -59,8 +59,11 @@ public sealed interface ControlCommand {
     }
   }
 
-  /** From the data loop: proposes a {@link View#getStoreId}, above the floors raised until now. */
-  record SetStoreId(int generation, long storeId) implements ControlCommand {}
+  /**
+   * From the data loop or an effect: proposes a {@link View#getStoreId}, above the floors raised
+   * until now, unless it is 0; and a {@link View#getStoreEpoch}, unless it is {@code NONE}.
+   */
+  record SetStoreId(int generation, long storeId, StoreEpoch epoch) implements ControlCommand {}
 
   /** Asks for a view in which {@code version} is active; every member must support it. */
   record RaiseWireVersion(int version) implements ControlCommand {}

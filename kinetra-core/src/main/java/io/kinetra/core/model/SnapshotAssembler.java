@@ -12,13 +12,20 @@ public final class SnapshotAssembler {
   private final int wireVersion;
   private final long storeId;
   private final int discardViewNumber;
+  private final StoreEpoch storeEpoch;
   private final SlotTable slots;
   private final @Nullable MemberProfile[] profilesBySlot;
   private List<MemberProfile> dictionary = List.of();
   private int nextSlot;
 
   public SnapshotAssembler(
-      ViewRef ref, int slotCount, int wireVersion, long storeId, int discardViewNumber) {
+      ViewRef ref,
+      int slotCount,
+      int wireVersion,
+      long storeId,
+      int discardViewNumber,
+      StoreEpoch storeEpoch) {
+    this.storeEpoch = storeEpoch;
     this.discardViewNumber = discardViewNumber;
     this.storeId = storeId;
     this.wireVersion = wireVersion;
@@ -58,6 +65,12 @@ public final class SnapshotAssembler {
 
   public View build() {
     return new View(
-        ref, slots, new ProfileColumn(profilesBySlot), wireVersion, storeId, discardViewNumber);
+        ref,
+        slots,
+        new ProfileColumn(profilesBySlot),
+        wireVersion,
+        storeId,
+        discardViewNumber,
+        storeEpoch);
   }
 }

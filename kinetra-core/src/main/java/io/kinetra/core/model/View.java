@@ -37,6 +37,7 @@ public final class View {
   private final int wireVersion;
   private final long storeId;
   private final int discardViewNumber;
+  private final StoreEpoch storeEpoch;
   private final boolean isAwaitingFloor;
 
   /** Open addressing from an address to its slot plus one; vacant slots are included. */
@@ -64,7 +65,8 @@ public final class View {
         ProfileColumn.of(slotCount, members),
         WireVersions.OLDEST,
         StoreIds.UNIDENTIFIED,
-        0);
+        0,
+        StoreEpoch.NONE);
   }
 
   View(
@@ -73,7 +75,9 @@ public final class View {
       ProfileColumn profiles,
       int wireVersion,
       long storeId,
-      int discardViewNumber) {
+      int discardViewNumber,
+      StoreEpoch storeEpoch) {
+    this.storeEpoch = storeEpoch;
     this.discardViewNumber = discardViewNumber;
     this.wireVersion = wireVersion;
     this.profiles = profiles;
@@ -154,6 +158,11 @@ public final class View {
   /** Returns the latest view that recorded a {@link ControlCommand.DiscardNewComponents}, or 0. */
   public int getDiscardViewNumber() {
     return discardViewNumber;
+  }
+
+  /** Returns the epoch in which members may use that store. */
+  public StoreEpoch getStoreEpoch() {
+    return storeEpoch;
   }
 
   /** Returns whether a member's store may hold tokens above this view's. */
@@ -299,7 +308,7 @@ public final class View {
   public View withoutMember(int slot) {
     SlotTable copy = new SlotTable(slots, slots.size());
     copy.vacate(slot, getNumber(), /* hasLeft= */ false);
-    return new View(ref, copy, profiles, wireVersion, storeId, discardViewNumber);
+    return new View(ref, copy, profiles, wireVersion, storeId, discardViewNumber, storeEpoch);
   }
 
   /** Encodes up to {@code maxCount} slots from {@code firstSlot} for {@link SnapshotAssembler}. */

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  * @param discardViewNumber the successor's {@link View#getDiscardViewNumber}. Every delta repeats
  *     it, so a data directory has it in its last step
  * @param zoneChanges empty before wire version 6
+ * @param storeEpoch the successor's {@link View#getStoreEpoch}, or {@code NONE} for its parent's
  * @param resumedSlots members that no longer drain; it is empty before wire version 6
  */
 public record ViewDelta(
@@ -42,6 +43,7 @@ public record ViewDelta(
     long storeId,
     int discardViewNumber,
     List<ZoneChange> zoneChanges,
+    StoreEpoch storeEpoch,
     IntList resumedSlots) {
 
   /** Set in the encoded wire version if {@code storeId} follows it. */
@@ -82,6 +84,7 @@ public record ViewDelta(
         storeId,
         discardViewNumber,
         List.of(),
+        StoreEpoch.NONE,
         IntList.of());
   }
 
@@ -122,6 +125,7 @@ public record ViewDelta(
     IntList leftSlots = SlotLists.read(reader);
     IntList drainingSlots = SlotLists.read(reader);
     int flaggedVersion = reader.readUnsignedByte();
+    int wireVersion = flaggedVersion % STORE_ID_FLAG;
     long storeId = flaggedVersion < STORE_ID_FLAG ? 0 : reader.readVarLong();
     List<Admission> admissions = reader.readList(Admission::read);
     int flaggedCount = reader.readVarInt();
@@ -134,14 +138,15 @@ public record ViewDelta(
         Stream.generate(() -> MemberProfile.read(reader))
             .limit(flaggedCount % SLOW_START_FLAG)
             .toList(),
-        flaggedVersion % STORE_ID_FLAG,
+        wireVersion,
         (flaggedCount & SLOW_START_FLAG) == 0 ? new IntArrayList() : SlotLists.read(reader),
         (flaggedCount & SLOW_START_FLAG) == 0 ? new IntArrayList() : SlotLists.read(reader),
         storeId,
-        flaggedVersion % STORE_ID_FLAG < WireVersions.V6 ? 0 : ViewRef.readNumber(reader),
-        flaggedVersion % STORE_ID_FLAG < WireVersions.V6
-            ? List.of()
-            : reader.readList(ZoneChange::read),
+        wireVersion < WireVersions.V6 ? 0 : ViewRef.readNumber(reader),
+        wireVersion < WireVersions.V6 ? List.of() : reader.readList(ZoneChange::read),
+        wireVersion >= WireVersions.V6 && reader.readUnsignedByte() != 0
+            ? StoreEpoch.read(reader)
+            : StoreEpoch.NONE,
         (flaggedCount & RESUME_FLAG) == 0 ? IntList.of() : SlotLists.read(reader));
   }
 
@@ -163,8 +168,14 @@ public record ViewDelta(
       SlotLists.write(startingSlots, writer);
       SlotLists.write(promotedSlots, writer);
     }
-    if (wireVersion >= WireVersions.V6) {
-      writer.writeVarLong(discardViewNumber).writeList(zoneChanges, ZoneChange::write);
+    if (wireVersion < WireVersions.V6) {
+      return writer;
+    }
+    writer.writeVarLong(discardViewNumber).writeList(zoneChanges, ZoneChange::write);
+    if (storeEpoch.equals(StoreEpoch.NONE)) {
+      writer.writeByte(0);
+    } else {
+      storeEpoch.write(writer.writeByte(1));
     }
     if (!resumedSlots.isEmpty()) {
       SlotLists.write(resumedSlots, writer);
@@ -202,6 +213,7 @@ public record ViewDelta(
         storeId,
         discardViewNumber == number ? newNumber : discardViewNumber,
         zoneChanges,
+        storeEpoch,
         resumedSlots);
   }
 
@@ -275,7 +287,8 @@ public record ViewDelta(
                 .admit(slotCount, admissions, profiles),
             wireVersion,
             storeId == 0 ? parent.getStoreId() : storeId,
-            discardViewNumber);
+            discardViewNumber,
+            storeEpoch.equals(StoreEpoch.NONE) ? parent.getStoreEpoch() : storeEpoch);
     require(view.getMemberCount() > 0, "memberCount", view.getMemberCount());
     return view;
   }

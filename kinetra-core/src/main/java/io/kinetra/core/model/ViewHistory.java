@@ -37,7 +37,8 @@ public final class ViewHistory {
       ProfileColumn profiles,
       int wireVersion,
       long storeId,
-      int discardViewNumber) {}
+      int discardViewNumber,
+      StoreEpoch storeEpoch) {}
 
   /** Newest first. */
   private final ArrayDeque<Step> steps = new ArrayDeque<>();
@@ -119,7 +120,8 @@ public final class ViewHistory {
             parent.profiles,
             parent.getWireVersion(),
             parent.getStoreId(),
-            parent.getDiscardViewNumber());
+            parent.getDiscardViewNumber(),
+            parent.getStoreEpoch());
     steps.addFirst(new Step(parent.getRef(), delta.encode(), undoLog));
     byteCount += steps.getFirst().countBytes();
     current = next;
@@ -183,7 +185,13 @@ public final class ViewHistory {
     }
     View view =
         new View(
-            ref, slots, log.profiles(), log.wireVersion(), log.storeId(), log.discardViewNumber());
+            ref,
+            slots,
+            log.profiles(),
+            log.wireVersion(),
+            log.storeId(),
+            log.discardViewNumber(),
+            log.storeEpoch());
     return new FencedView(view, log.fenceNanos());
   }
 

@@ -1,5 +1,6 @@
 package io.kinetra.core.wire;
 
+import static io.kinetra.core.codec.WireVersions.V6;
 import static io.kinetra.core.wire.Encoded.Form.BYTE;
 import static io.kinetra.core.wire.Encoded.Form.FIXED;
 import static io.kinetra.core.wire.Encoded.Form.PADDING;
@@ -11,6 +12,7 @@ import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewRef;
 import java.util.List;
@@ -140,6 +142,7 @@ public final class JoinMessages {
       ViewRef view,
       @Encoded(BYTE) int wireVersion,
       long storeId,
+      @Since(V6) StoreEpoch storeEpoch,
       @Encoded(SLOT) int slotCount,
       @Encoded(SLOT) int firstSlot,
       boolean hasFence,

@@ -7,6 +7,7 @@ import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.SlotLists;
+import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewRef;
@@ -55,6 +56,7 @@ public final class Layouts {
     addLayout(String.class, WireReader::readString, (value, writer) -> writer.writeString(value));
     addLayout(byte[].class, WireReader::readBytes, (value, writer) -> writer.writeBytes(value));
     addLayout(IntList.class, SlotLists::read, SlotLists::write);
+    addLayout(StoreEpoch.class, StoreEpoch::read, StoreEpoch::write);
     addLayout(ActorKey.class, ActorKey::read, ActorKey::write);
     addLayout(
         Envelope.class,

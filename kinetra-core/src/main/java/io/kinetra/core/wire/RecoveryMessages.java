@@ -1,5 +1,6 @@
 package io.kinetra.core.wire;
 
+import static io.kinetra.core.codec.WireVersions.V6;
 import static io.kinetra.core.wire.Encoded.Form.BYTE;
 import static io.kinetra.core.wire.Encoded.Form.FIXED;
 import static io.kinetra.core.wire.Encoded.Form.SLOT;
@@ -10,6 +11,7 @@ import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.StoreEpoch;
 import java.util.List;
 
 /** The messages that select, found and recover a cluster. They are valid between any processes. */
@@ -94,6 +96,7 @@ public final class RecoveryMessages {
    * @param isContending whether it is bound to another founder, or is being admitted
    * @param isCompatible whether it can be a member of the view that the requester will found
    * @param joinId the id of its join attempt, or 0 if it is a member
+   * @param storeEpoch that of its last view
    * @param profile empty unless it may be a founder
    */
   public record StateReport(
@@ -109,6 +112,7 @@ public final class RecoveryMessages {
       boolean isCompatible,
       @Encoded(FIXED) int machineId,
       @Encoded(FIXED) int joinId,
+      @Since(V6) StoreEpoch storeEpoch,
       MemberProfile profile)
       implements EpochMessage {}
 

@@ -1,10 +1,11 @@
 package io.kinetra.core.wire;
 
+import static io.kinetra.core.codec.WireVersions.V6;
 import static io.kinetra.core.wire.Encoded.Form.BYTE;
 import static io.kinetra.core.wire.Encoded.Form.OPTIONAL;
 import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
 
-import io.kinetra.core.codec.WireVersions;
+import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.ZoneChange;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +13,13 @@ import org.jspecify.annotations.Nullable;
  * Asks the leader for a view whose number exceeds {@code floorViewNumber}, and whose active wire
  * version is at least {@code wireVersion}. It also proposes {@code storeId}, unless that is 0, and
  * a view from {@code minDiscardViewNumber} on that records the decision to discard components, and
- * {@code zoneChange}. A member repeats it until its view satisfies it.
+ * {@code zoneChange} and {@code storeEpoch}. A member repeats it until its view satisfies it.
  */
 public record ViewRequest(
     @Encoded(VIEW_NUMBER) int floorViewNumber,
     @Encoded(BYTE) int wireVersion,
     long storeId,
-    @Since(WireVersions.V6) @Encoded(VIEW_NUMBER) int minDiscardViewNumber,
-    @Since(WireVersions.V6) @Encoded(OPTIONAL) @Nullable ZoneChange zoneChange)
+    @Since(V6) @Encoded(VIEW_NUMBER) int minDiscardViewNumber,
+    @Since(V6) @Encoded(OPTIONAL) @Nullable ZoneChange zoneChange,
+    @Since(V6) StoreEpoch storeEpoch)
     implements ControlMessage {}

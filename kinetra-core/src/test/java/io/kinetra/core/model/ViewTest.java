@@ -99,7 +99,8 @@ class ViewTest {
               expected.getSlotCount(),
               expected.getWireVersion(),
               expected.getStoreId(),
-              expected.getDiscardViewNumber());
+              expected.getDiscardViewNumber(),
+              expected.getStoreEpoch());
       while (!assembler.isComplete()) {
         assembler.append(actual.view().encodeSlots(assembler.getNextSlot(), 16));
       }

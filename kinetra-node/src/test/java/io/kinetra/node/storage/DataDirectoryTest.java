@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.core.control.recovery.StoredState;
+import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.process.JvmLauncher;
 import java.io.IOException;
@@ -82,7 +83,20 @@ class DataDirectoryTest {
   void keepsTheClusterButNotTheMemberIdOfAHintThatMissedAWrite() throws IOException {
     try (DataDirectory directory = new DataDirectory(path)) {
       directory.storeHint(
-          new StoredState(7, 90, 11, 0, 0, 90, 2, List.of(), List.of(), new byte[0], List.of(), 0)
+          new StoredState(
+                  7,
+                  90,
+                  11,
+                  0,
+                  0,
+                  90,
+                  2,
+                  List.of(),
+                  List.of(),
+                  new byte[0],
+                  List.of(),
+                  0,
+                  StoreEpoch.NONE)
               .encode(),
           () -> {});
     }

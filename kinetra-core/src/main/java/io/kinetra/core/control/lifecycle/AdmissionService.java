@@ -88,6 +88,7 @@ final class AdmissionService {
               request.view(),
               snapshot.view().getWireVersion(),
               snapshot.view().getStoreId(),
+              snapshot.view().getStoreEpoch(),
               snapshot.view().getSlotCount(),
               request.firstSlot(),
               hasFence,

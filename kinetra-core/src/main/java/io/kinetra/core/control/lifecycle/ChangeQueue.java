@@ -5,6 +5,7 @@ import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.recovery.ContractExchange;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
@@ -70,6 +71,7 @@ final class ChangeQueue {
   private int wireVersion;
   private long storeId;
   private boolean isDiscardRequested;
+  private StoreEpoch storeEpoch = StoreEpoch.NONE;
 
   ChangeQueue(View view, int selfSlot) {
     this.view = view;
@@ -103,6 +105,7 @@ final class ChangeQueue {
     wireVersion = 0;
     storeId = 0;
     isDiscardRequested = false;
+    storeEpoch = StoreEpoch.NONE;
     drainingSlots.clear();
     resumedSlots.clear();
     leavingSlots.clear();
@@ -191,6 +194,10 @@ final class ChangeQueue {
         && zoneChanges.size() * zoneChange.zone().length() < MAX_ADMISSION_BYTE_COUNT) {
       noteChange(nowNanos, zoneChanges.put(zoneChange.slot(), zoneChange) == null);
     }
+    if (storeEpoch.number() == 0 && isNextEpoch(request.storeEpoch())) {
+      noteChange(nowNanos, true);
+      storeEpoch = request.storeEpoch();
+    }
     if (request.floorViewNumber() >= view.getNumber()
         && request.floorViewNumber() < View.MAX_NUMBER
         && (floorViewNumber != 0 || nowNanos >= nextFloorNanos)) {
@@ -213,13 +220,22 @@ final class ChangeQueue {
     }
   }
 
+  /** The founders' stores may differ, and the view must take its id and its epoch from one. */
+  private boolean isNextEpoch(StoreEpoch epoch) {
+    return view.getWireVersion() >= WireVersions.V6
+        && view.getStoreEpoch().canBeReplacedBy(epoch)
+        && (epoch.storeId() == 0
+            || epoch.storeId() == (storeId == 0 ? view.getStoreId() : storeId));
+  }
+
   /** Returns whether {@code delta}, a result of {@link #createDelta}, grants any request. */
   boolean isRequested(ViewDelta delta) {
     return delta.countChanges() > 0
         || floorViewNumber != 0
         || wireVersion != 0
         || storeId != 0
-        || isDiscardRequested;
+        || isDiscardRequested
+        || storeEpoch.number() != 0;
   }
 
   /** Returns when the batch is complete, or {@code NEVER} if it is empty. */
@@ -265,6 +281,7 @@ final class ChangeQueue {
         storeId,
         isDiscardRequested ? floorNumber + 1 : view.getDiscardViewNumber(),
         List.copyOf(zoneChanges.values()),
+        storeEpoch,
         new IntArrayList(resumedSlots));
   }
 

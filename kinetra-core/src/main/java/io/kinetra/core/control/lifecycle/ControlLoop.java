@@ -141,7 +141,7 @@ public final class ControlLoop implements Loop {
       session.requestShards(request.shardStep());
     } else if (command instanceof ControlCommand.SetStoreId request
         && request.generation() == session.getGeneration()) {
-      requester.setStoreId(nowNanos, request.generation(), request.storeId());
+      requester.setStoreId(nowNanos, request);
     }
   }
 

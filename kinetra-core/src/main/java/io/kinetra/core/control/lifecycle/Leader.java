@@ -160,7 +160,8 @@ final class Leader implements LeaseManager.ReportListener {
   }
 
   void handleViewRequest(long nowNanos, ViewRequest request) {
-    if (!context.storeIds().isOtherStore(request.storeId())) {
+    if (!context.storeIds().isOtherStore(request.storeId())
+        && !context.storeIds().isOtherStore(request.storeEpoch().storeId())) {
       changes.addViewRequest(nowNanos, request);
     }
   }

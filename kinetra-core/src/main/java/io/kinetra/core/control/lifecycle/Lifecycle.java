@@ -13,6 +13,7 @@ import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodePhase;
+import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
@@ -133,6 +134,7 @@ final class Lifecycle implements RecoveryHost {
               profiles.size()));
     }
     IntList none = IntList.of();
+    long nonce = context.random().nextLong();
     View view =
         new ViewDelta(
                 founders.get(0).viewNumber(),
@@ -145,13 +147,28 @@ final class Lifecycle implements RecoveryHost {
                 none,
                 none,
                 isCommanded ? StoreIds.FLOOR_REQUIRED : StoreIds.FLOOR_EXPECTED,
-                needsFence ? memory.getStore().getDiscardViewNumber() : 0)
-            .applyTo(new View(0, context.random().nextLong(), 0, List.of()));
+                needsFence ? memory.getStore().getDiscardViewNumber() : 0,
+                List.of(),
+                wireVersion < WireVersions.V6
+                    ? StoreEpoch.NONE
+                    : findLatestEpoch(reports)
+                        .withFounding(founders.get(0).viewNumber(), nonce, isCommanded),
+                none)
+            .applyTo(new View(0, nonce, 0, List.of()));
     long fenceNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
     becomeMember(
         nowNanos,
         new ViewHistory(
             new FencedView(view, needsFence ? fenceNanos : ClusterState.NO_FENCE), new byte[0]));
+  }
+
+  /** Returns the latest store epoch that a responder's disk knows for this cluster. */
+  private StoreEpoch findLatestEpoch(Map<NodeAddress, StateReport> reports) {
+    return reports.values().stream()
+        .filter(report -> report.sender().clusterId() == memory.getClusterId())
+        .map(StateReport::storeEpoch)
+        .max(StoreEpoch.RECENCY)
+        .orElse(StoreEpoch.NONE);
   }
 
   /** Returns the wire version of a new cluster: the newest that every responder supports. */

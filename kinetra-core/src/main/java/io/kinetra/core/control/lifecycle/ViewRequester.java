@@ -1,7 +1,9 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ZoneChange;
@@ -9,8 +11,8 @@ import io.kinetra.core.wire.ViewRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the leader for a higher view number or wire version, or for this member's zone, until a view
- * has it.
+ * Asks the leader for a higher view number, wire version or store epoch, or for this member's zone,
+ * until a view has it.
  */
 final class ViewRequester {
   private static final long INTERVAL_NANOS = 200 * Durations.MILLISECOND;
@@ -27,6 +29,7 @@ final class ViewRequester {
   private long discardEndNanos;
   private int storeIdGeneration;
   private long storeId;
+  private StoreEpoch storeEpoch = StoreEpoch.NONE;
   private long deadlineNanos = Durations.NEVER;
 
   ViewRequester(NodeIdentity identity) {
@@ -57,9 +60,14 @@ final class ViewRequester {
    * The request ends with {@code generation}, because a recovery needs a floor that is read after
    * it.
    */
-  void setStoreId(long nowNanos, int generation, long id) {
-    storeId = generation == storeIdGeneration ? Math.max(storeId, id) : id;
-    storeIdGeneration = generation;
+  void setStoreId(long nowNanos, ControlCommand.SetStoreId request) {
+    if (request.generation() != storeIdGeneration) {
+      storeIdGeneration = request.generation();
+      storeId = 0;
+      storeEpoch = StoreEpoch.NONE;
+    }
+    storeId = Math.max(storeId, request.storeId());
+    storeEpoch = request.epoch().number() >= storeEpoch.number() ? request.epoch() : storeEpoch;
     deadlineNanos = nowNanos;
   }
 
@@ -80,7 +88,11 @@ final class ViewRequester {
           session.getGeneration() == storeIdGeneration
               && StoreIds.canReplace(view.getStoreId(), storeId);
       ZoneChange zoneChange = findZoneChange(view);
+      boolean proposesEpoch =
+          session.getGeneration() == storeIdGeneration
+              && view.getStoreEpoch().canBeReplacedBy(storeEpoch);
       if (!proposesId
+          && !proposesEpoch
           && zoneChange == null
           && view.getNumber() > floorViewNumber
           && view.getWireVersion() >= wireVersion
@@ -94,7 +106,8 @@ final class ViewRequester {
                 wireVersion,
                 proposesId ? storeId : 0,
                 minDiscardViewNumber,
-                zoneChange));
+                zoneChange,
+                proposesEpoch ? storeEpoch : StoreEpoch.NONE));
       }
     }
   }

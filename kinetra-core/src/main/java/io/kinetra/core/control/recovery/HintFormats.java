@@ -7,6 +7,7 @@ import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.ViewRef;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +39,7 @@ final class HintFormats {
     writer.writeBytes(state.lastSteps());
     if (format == 3) {
       writeAddresses(state.lostAddresses(), writer);
-      writeHash(writer.writeVarLong(state.recoveryEpoch()));
+      writeHash(state.storeEpoch().write(writer.writeVarLong(state.recoveryEpoch())));
     } else {
       writeHash(writer);
       writeMembers(List.of(), writer);
@@ -80,7 +81,8 @@ final class HintFormats {
         List.of(),
         new byte[0],
         List.of(),
-        0);
+        0,
+        StoreEpoch.NONE);
   }
 
   private static StoredState readLaterFormat(int format, WireReader reader) {
@@ -96,6 +98,7 @@ final class HintFormats {
     byte[] lastSteps = reader.readBytes();
     List<NodeAddress> lostAddresses = format == 3 ? reader.readList(NodeAddress::read) : List.of();
     int recoveryEpoch = format == 3 ? reader.readVarInt() : 0;
+    StoreEpoch storeEpoch = format == 3 ? StoreEpoch.read(reader) : StoreEpoch.NONE;
     checkHash(reader);
     if (format == 2) {
       lostAddresses = readExtension(reader, viewNumber, members);
@@ -112,7 +115,8 @@ final class HintFormats {
         candidates,
         lastSteps,
         lostAddresses,
-        recoveryEpoch);
+        recoveryEpoch,
+        storeEpoch);
   }
 
   /**

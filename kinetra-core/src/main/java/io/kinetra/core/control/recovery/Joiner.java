@@ -223,7 +223,8 @@ public final class Joiner {
               page.slotCount(),
               page.wireVersion(),
               page.storeId(),
-              page.discardViewNumber());
+              page.discardViewNumber(),
+              page.storeEpoch());
     }
     if (page.firstSlot() != assembler.getNextSlot()) {
       return null;

@@ -174,6 +174,7 @@ final class StateResponder {
             && profile.supportsWireVersion(request.wireVersion()),
         context.identity().machineId(),
         getJoinId(),
+        store.getStoreEpoch(),
         mayBeFounder ? profile : MemberProfile.EMPTY);
   }
 }

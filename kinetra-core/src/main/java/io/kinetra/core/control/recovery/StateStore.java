@@ -6,6 +6,7 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.consensus.ProposalLog;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewHistory;
@@ -143,6 +144,17 @@ public final class StateStore implements ProposalLog {
     return Math.max(
         recoveryEpoch == 0 ? context.identity().profile().minWireVersion() : WireVersions.V6,
         hasJoined() ? view.getWireVersion() : initial.wireVersion());
+  }
+
+  /** Returns the store epoch of the last view, unless an operator has abandoned that store. */
+  StoreEpoch getStoreEpoch() {
+    if (hasJoined()) {
+      return view.getStoreEpoch();
+    }
+    long storeId = initial.storeEpoch().storeId();
+    return storeId == 0 || storeId == context.identity().storeId()
+        ? initial.storeEpoch()
+        : StoreEpoch.NONE;
   }
 
   /** Returns the join id of an earlier process that has provably ended, or 0. */
@@ -321,7 +333,8 @@ public final class StateStore implements ProposalLog {
                 listCandidates(),
                 history.encodeStepsBefore(View.MAX_NUMBER),
                 listLostAddresses(),
-                recoveryEpoch)
+                recoveryEpoch,
+                getStoreEpoch())
             .encode());
   }
 

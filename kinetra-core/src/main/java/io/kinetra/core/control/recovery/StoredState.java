@@ -2,6 +2,7 @@ package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.StoreEpoch;
 import java.util.List;
 
 /**
@@ -21,6 +22,7 @@ import java.util.List;
  * @param lostAddresses the addresses outside the last view at which another side may run: evicted
  *     members, and those that a recovery has declared dead
  * @param recoveryEpoch the highest {@link RecoveryEpochs epoch} that this disk knows
+ * @param storeEpoch that of the last installed view
  */
 public record StoredState(
     long clusterId,
@@ -34,9 +36,11 @@ public record StoredState(
     List<MemberRecord> candidates,
     byte[] lastSteps,
     List<NodeAddress> lostAddresses,
-    int recoveryEpoch) {
+    int recoveryEpoch,
+    StoreEpoch storeEpoch) {
   public static final StoredState EMPTY =
-      new StoredState(0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), new byte[0], List.of(), 0);
+      new StoredState(
+          0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), new byte[0], List.of(), 0, StoreEpoch.NONE);
 
   /** Reads a hint of any release; any other content counts as {@link #EMPTY}. */
   public static StoredState decode(byte[] bytes) {
@@ -67,7 +71,8 @@ public record StoredState(
         candidates,
         lastSteps,
         lostAddresses,
-        recoveryEpoch);
+        recoveryEpoch,
+        storeEpoch);
   }
 
   public byte[] encode() {

@@ -13,6 +13,7 @@ import io.kinetra.core.actor.Turn;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
@@ -90,7 +91,8 @@ public final class ActorRuntime extends DataComponent {
     ExecutorEnvironment environment = createEnvironment(identity, config, driver, catalog);
 
     this.catalog = catalog;
-    storeInspector = new StoreInspector(output, cluster);
+    storeInspector =
+        new StoreInspector(output, cluster, config.get(ControlConfig.POLICY).hasOneHistory());
     registrar = new Registrar<>(context, transfers);
     this.router = router;
     this.directory = directory;
@@ -243,6 +245,7 @@ public final class ActorRuntime extends DataComponent {
       discardDecision =
           DiscardDecision.of(
               cluster.getView().getDiscardViewNumber(), cluster.getState().generation());
+      storeInspector.publishMembership(catalog.fencedStores.findEpochLink());
       registrar.handleView(previous, hasLostShards);
       outbound.handleView();
       drain.handleView(previous);

@@ -4,13 +4,22 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.ApplicationCatalog.StoreSummary;
+import io.kinetra.core.actor.StoreEpochLink;
+import io.kinetra.core.actor.StoreMembership;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.StoreIds;
+import io.kinetra.core.model.View;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the id and the highest token of this node's store, and asks for a view that has both. */
+/**
+ * Reads the id, the epoch and the highest token of this node's store, and asks for a view that has
+ * them. After a founding or a recovery, that read takes the store over.
+ */
 final class StoreInspector {
   private static final long RETRY_NANOS = 1_000_000_000;
 
@@ -19,46 +28,79 @@ final class StoreInspector {
 
   private final DataOutput output;
   private final ClusterContext cluster;
+  private final boolean isExclusive;
   private int generation;
+  private boolean hasViewEpochs;
   private long ownStoreId;
 
-  StoreInspector(DataOutput output, ClusterContext cluster) {
+  /** The view's epoch when the latest successful inspection began. */
+  private StoreEpoch inspectedEpoch = StoreEpoch.NONE;
+
+  StoreInspector(DataOutput output, ClusterContext cluster, boolean isExclusive) {
     this.cluster = cluster;
     this.output = output;
+    this.isExclusive = isExclusive;
+  }
+
+  /** Must precede each effect that starts in the current view. */
+  void publishMembership(@Nullable StoreEpochLink link) {
+    ClusterState state = cluster.getState();
+    View view = state.view();
+    if (link != null) {
+      link.setMembership(
+          new StoreMembership(
+              state.clusterId(),
+              view.getMemberId(state.selfSlot()),
+              state.generation(),
+              view.getHostName(state.selfSlot()),
+              view.getStoreEpoch(),
+              view.getWireVersion() >= WireVersions.V6,
+              isExclusive));
+    }
   }
 
   void handleState(ActorSystem system, ClusterState state) {
+    View view = state.view();
     int newGeneration = state.generation();
-    if (newGeneration == generation) {
+    boolean isUpgrade = !hasViewEpochs && view.getWireVersion() >= WireVersions.V6;
+    if (newGeneration == generation && !isUpgrade) {
       return;
     }
-    long viewStoreId = state.view().getStoreId();
     generation = newGeneration;
-    if (ownStoreId == 0 || StoreIds.canReplace(viewStoreId, ownStoreId)) {
-      inspect(system, newGeneration);
+    hasViewEpochs |= isUpgrade;
+    StoreEpoch epoch = view.getStoreEpoch();
+    if (ownStoreId == 0
+        || StoreIds.canReplace(view.getStoreId(), ownStoreId)
+        || (hasViewEpochs && epoch.number() == 0)
+        || epoch.foundingId() != inspectedEpoch.foundingId()) {
+      inspect(system, state, /* mayTakeOver= */ true);
     }
-    if (viewStoreId == StoreIds.FLOOR_EXPECTED) {
+    if (view.getStoreId() == StoreIds.FLOOR_EXPECTED) {
       system.schedule(
           EXPECTED_FLOOR_TIMEOUT_NANOS,
           () ->
               output.sendCommand(
-                  new ControlCommand.SetStoreId(newGeneration, StoreIds.UNIDENTIFIED)));
+                  new ControlCommand.SetStoreId(
+                      newGeneration, StoreIds.UNIDENTIFIED, StoreEpoch.NONE)));
     }
   }
 
-  private void inspect(ActorSystem system, int startGeneration) {
+  private void inspect(ActorSystem system, ClusterState start, boolean mayTakeOver) {
     system.runEffect(
         ApplicationCatalog.INSPECT_STORE,
-        true,
+        mayTakeOver,
         outcome -> {
           if (outcome instanceof Outcome.Ok<StoreSummary> ok) {
             cluster.setLacksStore(false);
             ownStoreId = Math.max(StoreIds.UNIDENTIFIED, ok.value().storeId());
+            inspectedEpoch = start.view().getStoreEpoch();
             output.sendCommand(new ControlCommand.RaiseTokenFloor(ok.value().highestToken()));
-            output.sendCommand(new ControlCommand.SetStoreId(startGeneration, ownStoreId));
-          } else if (startGeneration == generation) {
+            output.sendCommand(
+                new ControlCommand.SetStoreId(start.generation(), ownStoreId, ok.value().epoch()));
+          } else if (start.generation() == generation) {
             cluster.setLacksStore(ownStoreId == 0);
-            system.schedule(RETRY_NANOS, () -> inspect(system, startGeneration));
+            // Without a lease, a later recovery may have replaced this founding.
+            system.schedule(RETRY_NANOS, () -> inspect(system, start, cluster.isLeased()));
           }
         });
   }

@@ -1,0 +1,85 @@
+package io.kinetra.cli.cluster;
+
+import static io.kinetra.cli.cluster.ClusterCommandTest.runCommand;
+import static io.kinetra.node.EmbeddedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.cli.support.ExitStatus;
+import io.kinetra.node.EmbeddedCluster;
+import io.kinetra.node.KinetraNode;
+import io.kinetra.store.JdbcCheckpointStore;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class StoreCommandTest {
+  @TempDir Path directory;
+
+  private KinetraNode startNode(EmbeddedCluster cluster, int index, String fileName)
+      throws Exception {
+    return cluster.startNode(
+        index,
+        builder ->
+            builder.addApplication(JdbcCheckpointStore.openEmbedded(directory.resolve(fileName))));
+  }
+
+  private static void waitForRefusal(KinetraNode node, String reason) throws Exception {
+    waitUntil(() -> node.getStatus().blocker().contains(reason));
+  }
+
+  @Test
+  void acceptsACopyOnlyOnceNoMemberUsesTheOriginal() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(2, builder -> {})) {
+      String target = "--seeds=" + cluster.getAddress(0) + "," + cluster.getAddress(1);
+      List<KinetraNode> nodes = new ArrayList<>();
+      nodes.add(startNode(cluster, 0, "live.db"));
+      nodes.add(startNode(cluster, 1, "live.db"));
+      runCommand(ExitStatus.SUCCESS, "cluster", "init", target);
+      assertThat(runCommand(ExitStatus.SUCCESS, "store", "accept", target))
+          .contains("nothing to accept");
+      try (Connection connection =
+          DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("live.db"))) {
+        connection.createStatement().execute("VACUUM INTO '" + directory.resolve("copy.db") + "'");
+      }
+
+      for (int index = 0; index < 2; index++) {
+        nodes.get(index).drain().join();
+        nodes.set(index, startNode(cluster, index, "copy.db"));
+        waitForRefusal(nodes.get(index), "is a copy");
+        if (index == 0) {
+          assertThat(runCommand(ExitStatus.FAILURE, "store", "accept", target))
+              .contains(cluster.getAddress(1) + " still saves to the cluster's store");
+        }
+      }
+
+      assertThat(runCommand(ExitStatus.SUCCESS, "store", "accept", target))
+          .contains("Accepted, although the checkpoint store is a copy");
+      waitUntil(() -> nodes.stream().allMatch(node -> node.getStatus().isReady()));
+    }
+  }
+
+  @Test
+  void foundsAClusterOnAnothersStoreOnlyWithTheOption() throws Exception {
+    try (EmbeddedCluster blue = new EmbeddedCluster(1, builder -> {});
+        EmbeddedCluster green = new EmbeddedCluster(1, builder -> {})) {
+      startNode(blue, 0, "live.db");
+      startNode(green, 0, "live.db");
+      String blueTarget = "--seeds=" + blue.getAddress(0);
+      String greenTarget = "--seeds=" + green.getAddress(0);
+      runCommand(ExitStatus.SUCCESS, "cluster", "init", blueTarget);
+
+      assertThat(runCommand(ExitStatus.FAILURE, "cluster", "init", greenTarget))
+          .contains("belongs to another cluster");
+      runCommand(ExitStatus.SUCCESS, "cluster", "init", "--accept-store", greenTarget);
+
+      assertThat(runCommand(ExitStatus.SUCCESS, "store", "accept", blueTarget))
+          .contains("Accepted, although the checkpoint store belongs to another cluster");
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.kinetra.core.actor;
+
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.StoreEpoch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Carries the view's store epoch to the threads of a node's effects, and their proposals back. */
+public final class StoreEpochLink {
+  /** Ends the message of each {@link Refusal}. */
+  public static final String ACCEPT_COMMAND = "`kinetra store accept`";
+
+  /** The side of the checkpoint store, which checks each operation. Its methods may block. */
+  public interface Guard {
+    /**
+     * Compares the store's epoch with the view's, and raises it if that is due.
+     *
+     * @param mayTakeOver whether a founding or recovery may begin its first epoch
+     * @return the epoch that the view should have
+     */
+    StoreEpoch verifyEpoch(boolean mayTakeOver) throws Exception;
+
+    /** Begins an epoch on the database as it is, unless this node may use it already. */
+    void acceptStore() throws Exception;
+
+    /** Throws {@code IllegalArgumentException} if the store answers, and cannot work. */
+    void checkBeforeJoin();
+
+    /** Returns why the latest comparison refused the store, or null. */
+    @Nullable Refusal findRefusal();
+
+    /** Returns whether any comparison has succeeded. */
+    boolean wasVerified();
+  }
+
+  /**
+   * Why a node does not use its store until an operator accepts it.
+   *
+   * @param server identifies the database that the node has reached
+   */
+  public record Refusal(String message, String server) {}
+
+  public final Guard guard;
+
+  private volatile StoreMembership membership = StoreMembership.NONE;
+  private volatile @Nullable Consumer<ControlCommand> proposer;
+
+  public StoreEpochLink(Guard guard) {
+    this.guard = guard;
+  }
+
+  public StoreMembership getMembership() {
+    return membership;
+  }
+
+  /** Called by the data loop with each view in which the node is a member. */
+  public void setMembership(StoreMembership newMembership) {
+    if (!newMembership.equals(membership)) {
+      synchronized (this) {
+        membership = newMembership;
+        notifyAll();
+      }
+    }
+  }
+
+  /**
+   * Connects a real node's control loop. Without it, as in a simulation, only inspections propose,
+   * and no thread waits.
+   */
+  public void setProposer(Consumer<ControlCommand> newProposer) {
+    proposer = newProposer;
+  }
+
+  /** Returns whether nobody can accept a store, so that a command to found a cluster implies it. */
+  public boolean isUnattended() {
+    return proposer == null;
+  }
+
+  /** Asks for a view with {@code epoch}. */
+  public void proposeEpoch(StoreMembership current, StoreEpoch epoch) {
+    Consumer<ControlCommand> target = proposer;
+    if (target != null) {
+      target.accept(new ControlCommand.SetStoreId(current.generation(), 0, epoch));
+    }
+  }
+
+  /** Returns whether the membership has changed from {@code current} within the timeout. */
+  public synchronized boolean awaitChange(StoreMembership current, long timeoutNanos)
+      throws InterruptedException {
+    if (proposer != null && membership.equals(current)) {
+      TimeUnit.NANOSECONDS.timedWait(this, timeoutNanos);
+    }
+    return !membership.equals(current);
+  }
+}

@@ -1,0 +1,129 @@
+package io.kinetra.node;
+
+import io.kinetra.core.actor.FencedStores;
+import io.kinetra.core.actor.StoreEpochLink;
+import io.kinetra.core.actor.StoreEpochLink.Refusal;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.node.support.DaemonThreads;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reports that a node refuses its store's epoch, and lets an operator accept the store. */
+final class StoreEpochMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KinetraNode.class);
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int START_TIMEOUT_SECONDS = 2;
+
+  private final FencedStores stores;
+  private final StoreIdCheck storeIds;
+  private final @Nullable StoreEpochLink link;
+  private long nextLogNanos = System.nanoTime();
+  private boolean isRefusalLogged;
+
+  StoreEpochMonitor(FencedStores stores, StoreIdCheck storeIds) {
+    this.stores = stores;
+    this.storeIds = storeIds;
+    link = stores.findEpochLink();
+  }
+
+  void setProposer(Consumer<ControlCommand> proposer) {
+    if (link != null) {
+      link.setProposer(proposer);
+    }
+  }
+
+  /** Throws if the store cannot work. A node starts while its store is down or hangs. */
+  void checkBeforeJoin() {
+    if (link == null) {
+      return;
+    }
+    try {
+      CompletableFuture.runAsync(
+              link.guard::checkBeforeJoin,
+              task -> DaemonThreads.createFactory("store-check").newThread(task).start())
+          .completeOnTimeout(null, START_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof IllegalArgumentException refusal ? refusal : failure;
+    }
+  }
+
+  /** Returns {@code problems} and why the epoch keeps the node from being ready, if it does. */
+  List<String> addProblem(List<String> problems) {
+    String refusal = findRefusal();
+    if (refusal != null) {
+      return Stream.concat(Stream.of(refusal), problems.stream()).toList();
+    }
+    return problems.isEmpty() && link != null && !link.guard.wasVerified()
+        ? List.of("the checkpoint store has not answered yet")
+        : problems;
+  }
+
+  private @Nullable String findRefusal() {
+    Refusal refusal = link == null ? null : link.guard.findRefusal();
+    return refusal == null ? null : refusal.message();
+  }
+
+  /** Notices the end of a refusal, also if no actor uses the store. It may block. */
+  void recheckRefusal() {
+    String message = findRefusal();
+    if (message == null) {
+      if (isRefusalLogged) {
+        LOGGER.info("The checkpoint store is in use again");
+      }
+      isRefusalLogged = false;
+      return;
+    }
+    if (System.nanoTime() - nextLogNanos >= 0) {
+      nextLogNanos = System.nanoTime() + LOG_INTERVAL_NANOS;
+      isRefusalLogged = true;
+      LOGGER.error("No state can be restored or saved, because {}", message);
+    }
+    var unused = checkStore();
+  }
+
+  /** Reads the store now, and returns the response to {@link AdminCommands#CHECK_STORE}. */
+  Map<String, String> checkStore() {
+    if (link == null) {
+      return Map.of("state", "absent");
+    }
+    Refusal earlier = link.guard.findRefusal();
+    try {
+      storeIds.checkStore(stores, /* isInspection= */ true);
+      var unused = link.guard.verifyEpoch(/* mayTakeOver= */ false);
+      return Map.of("state", "in_use");
+    } catch (Exception failure) {
+      Refusal refusal = link.guard.findRefusal();
+      @SuppressWarnings("ReferenceEquality") // Each comparison that refuses creates an instance.
+      boolean isCurrent = refusal != earlier;
+      return refusal != null && isCurrent
+          ? Map.of("state", "refused", "message", refusal.message(), "server", refusal.server())
+          : Map.of("state", "failing", "message", String.valueOf(failure.getMessage()));
+    }
+  }
+
+  void acceptStore() throws IOException {
+    if (link == null) {
+      throw new IOException("the node has no checkpoint store");
+    }
+    String message = findRefusal();
+    try {
+      storeIds.checkStore(stores, /* isInspection= */ true);
+      link.guard.acceptStore();
+    } catch (Exception failure) {
+      throw new IOException("cannot accept the store: " + failure.getMessage(), failure);
+    }
+    if (message != null) {
+      LOGGER.warn("An operator has accepted the store, although {}", message.split(";", 2)[0]);
+    }
+  }
+}

@@ -1,0 +1,259 @@
+package io.kinetra.store;
+
+import io.kinetra.core.actor.StoreEpochLink;
+import io.kinetra.core.actor.StoreMembership;
+import io.kinetra.core.model.StoreEpoch;
+import io.kinetra.store.EpochRules.Verdict;
+import io.kinetra.store.EpochTable.Reading;
+import java.sql.SQLException;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one node's operations on its store only in the epoch of its view, and carries out the
+ * verdicts of {@link EpochRules}.
+ *
+ * <p>The guard belongs to the thread during an operation. A {@link JdbcCheckpointStore} finds it
+ * there, also behind a proxy or a wrapper, and replaces the {@link CheckpointEpochTable} with a
+ * table that knows its server.
+ */
+final class EpochGuard implements StoreEpochLink.Guard {
+  private static final ThreadLocal<@Nullable EpochGuard> CURRENT = new ThreadLocal<>();
+
+  /** A view takes a few round trips, or an eviction if the leader has just failed. */
+  private static final long AGREEMENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Enough to adopt an epoch, raise it, adopt that, and lose some races. */
+  private static final int MAX_STEP_COUNT = 8;
+
+  /** On whose behalf the epochs are compared. */
+  private enum Purpose {
+    /** Returns at once if only an inspection can take the next step. */
+    OPERATION,
+    CHECK,
+    TAKEOVER,
+    ACCEPTANCE
+  }
+
+  /** What the view said when the table was activated. */
+  private record Activation(StoreEpoch viewEpoch, boolean hasViewEpochs) {
+    boolean isValidIn(StoreMembership membership) {
+      return viewEpoch.equals(membership.epoch()) && hasViewEpochs == membership.hasViewEpochs();
+    }
+  }
+
+  final StoreEpochLink link = new StoreEpochLink(this);
+  private final CheckpointStore store;
+  private final CheckpointEpochTable defaultTable;
+  private volatile EpochTable table;
+  private volatile @Nullable Activation activation;
+  private volatile StoreEpochLink.@Nullable Refusal refusal;
+  private volatile boolean wasVerified;
+
+  /** Stands in for the view's epoch while that has none, as before wire version 6. */
+  private StoreEpoch localEpoch = StoreEpoch.NONE;
+
+  EpochGuard(CheckpointStore store) {
+    this.store = store;
+    defaultTable = new CheckpointEpochTable(store);
+    table = store instanceof JdbcCheckpointStore jdbc ? jdbc.createEpochTable() : defaultTable;
+  }
+
+  /**
+   * Returns the table for the statements of {@code database} on this thread, or null outside a
+   * node's operation. If that node has yet to verify the database, this throws, and the node does.
+   */
+  static @Nullable JdbcEpochTable findTable(Database database) throws SQLException {
+    EpochGuard guard = CURRENT.get();
+    if (guard == null) {
+      return null;
+    }
+    if (guard.table instanceof JdbcEpochTable jdbc) {
+      return jdbc.isTableOf(database) ? jdbc : null;
+    }
+    if (guard.wasVerified) {
+      return null; // The application keeps the epoch in another database.
+    }
+    guard.table = new JdbcEpochTable(database);
+    throw new SQLException("the checkpoint store has not been verified yet");
+  }
+
+  /** Runs {@code operation}, which must be idempotent, again if the epoch ends during it. */
+  <T> T runOperation(Callable<T> operation) throws Exception {
+    for (int attempt = 1; ; attempt++) {
+      awaitActivation();
+      try {
+        return callInScope(operation);
+      } catch (Exception failure) {
+        if (!EpochEndedException.isCauseOf(failure) || attempt == MAX_STEP_COUNT) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  @Override
+  public StoreEpoch verifyEpoch(boolean mayTakeOver) throws Exception {
+    return advanceEpoch(mayTakeOver ? Purpose.TAKEOVER : Purpose.CHECK);
+  }
+
+  @Override
+  public void acceptStore() throws Exception {
+    var unused = advanceEpoch(Purpose.ACCEPTANCE);
+  }
+
+  @Override
+  public void checkBeforeJoin() {
+    if (table.equals(defaultTable)) {
+      defaultTable.checkTransfer();
+    }
+  }
+
+  @Override
+  public StoreEpochLink.@Nullable Refusal findRefusal() {
+    return refusal;
+  }
+
+  @Override
+  public boolean wasVerified() {
+    return wasVerified;
+  }
+
+  private <T> T callInScope(Callable<T> task) throws Exception {
+    EpochGuard outer = CURRENT.get();
+    CURRENT.set(this);
+    try {
+      return task.call();
+    } finally {
+      CURRENT.set(outer);
+    }
+  }
+
+  private void awaitActivation() throws Exception {
+    long startNanos = System.nanoTime();
+    while (true) {
+      StoreMembership membership = link.getMembership();
+      if (isActivatedIn(membership) && callInScope(table::checkActive)) {
+        return;
+      }
+      var unused = advanceEpoch(Purpose.OPERATION);
+      if (isActivatedIn(membership)) {
+        return;
+      }
+      long remainingNanos = AGREEMENT_TIMEOUT_NANOS - (System.nanoTime() - startNanos);
+      if (!link.awaitChange(membership, remainingNanos)) {
+        throw new StoreFailure("has an epoch that the cluster has not recorded yet");
+      }
+    }
+  }
+
+  private boolean isActivatedIn(StoreMembership membership) {
+    Activation current = activation;
+    return current != null && current.isValidIn(membership);
+  }
+
+  /** Takes the steps that need no view, and returns the epoch that the view should have. */
+  private synchronized StoreEpoch advanceEpoch(Purpose purpose) throws Exception {
+    if (link.getMembership().clusterId() == 0) {
+      throw new StoreFailure("is used only once the node has joined a cluster");
+    }
+    for (int step = 0; step < MAX_STEP_COUNT; step++) {
+      StoreMembership membership = link.getMembership();
+      EpochTable stepTable = table;
+      try {
+        StoreEpoch epoch = callInScope(() -> takeStep(membership, purpose));
+        if (epoch != null) {
+          return epoch;
+        }
+      } catch (Exception failure) {
+        if (stepTable.equals(table) && membership.equals(link.getMembership())) {
+          throw failure;
+        }
+      }
+    }
+    throw new StoreFailure("changes its epoch or its server with each read");
+  }
+
+  /** Returns null if the store must be read again. */
+  private @Nullable StoreEpoch takeStep(StoreMembership membership, Purpose purpose)
+      throws Exception {
+    Reading reading = table.readEpoch(membership);
+    boolean isLocal = membership.epoch().equals(StoreEpoch.NONE);
+    StoreEpoch known = isLocal ? localEpoch : membership.epoch();
+    boolean mayTakeOver = purpose == Purpose.TAKEOVER || purpose == Purpose.ACCEPTANCE;
+    EpochRules rules = new EpochRules(membership, known, reading, mayTakeOver);
+    Verdict verdict =
+        rules.decide(
+            link.isUnattended() || (rules.isNewToStore() && !table.mayBeInUse(reading.row())));
+    if (verdict instanceof EpochRules.Refuse refuse && purpose != Purpose.ACCEPTANCE) {
+      throw refuseStore(refuse.refusal(), reading, known);
+    }
+    if (verdict instanceof EpochRules.Wait) {
+      activation = null;
+      if (purpose == Purpose.OPERATION) {
+        return known;
+      }
+      throw new StoreFailure("has not been taken over since the cluster's recovery");
+    }
+    if (reading.lacksStandby()) {
+      activation = null;
+      throw table.reportMissingStandby();
+    }
+    if (verdict instanceof EpochRules.Refuse) {
+      table.replaceRow(reading, rules.createAcceptedRow(), membership);
+      return null;
+    }
+    if (table.markLostSaves(reading)) {
+      return null;
+    }
+    if (verdict instanceof EpochRules.Raise raise) {
+      table.replaceRow(reading, raise.next(), membership);
+      return null;
+    }
+    StoreEpoch epoch =
+        Objects.requireNonNull(reading.row()).toViewEpoch(store.getStoreId(), known.foundingId());
+    if (verdict instanceof EpochRules.Serve) {
+      table.activate(reading, membership);
+      activation = new Activation(membership.epoch(), membership.hasViewEpochs());
+    } else if (isLocal) {
+      localEpoch = epoch;
+      return null;
+    } else {
+      activation = null;
+    }
+    return confirmEpoch(membership, epoch);
+  }
+
+  private StoreEpoch confirmEpoch(StoreMembership membership, StoreEpoch epoch) {
+    refusal = null;
+    wasVerified = true;
+    table.setRefused(false);
+    if (!membership.hasViewEpochs()) {
+      return StoreEpoch.NONE;
+    }
+    if (membership.epoch().canBeReplacedBy(epoch)) {
+      link.proposeEpoch(membership, epoch);
+    }
+    return epoch;
+  }
+
+  private StoreFailure refuseStore(EpochRefusal reason, Reading reading, StoreEpoch known) {
+    EpochRow row = reading.row();
+    StoreServer server = reading.server();
+    activation = null;
+    refusal =
+        new StoreEpochLink.Refusal(
+            reason.getMessage()
+                + " (its epoch="
+                + (row == null ? 0 : row.number())
+                + ", the cluster's epoch="
+                + known.number()
+                + "); "
+                + reason.getAdvice(),
+            server.dataId() + "/" + server.instance());
+    table.setRefused(true);
+    return new StoreFailure(reason.getPredicate());
+  }
+}

@@ -1,0 +1,74 @@
+package io.kinetra.store;
+
+import io.kinetra.core.actor.StoreMembership;
+import org.jspecify.annotations.Nullable;
+
+/** One node's access to the {@link EpochRow} of a store. */
+interface EpochTable {
+  /** What the store says about saves that it lacks. */
+  enum Loss {
+    NONE,
+    /** A node has missed one of its confirmed saves, and has marked the store. */
+    MARKED,
+    /** Release 0.3.0 used an earlier timeline, and has not found its saves on this one. */
+    UNVERIFIED
+  }
+
+  /**
+   * The name under which a promoted server was a standby.
+   *
+   * @param isCertain false if its connection string, which takes precedence, cannot be read
+   */
+  record StandbyName(String name, boolean isCertain) {
+    static final StandbyName UNKNOWN = new StandbyName("", false);
+  }
+
+  /**
+   * The store as one read has found it.
+   *
+   * @param storeId 0 if the store has none, so that each node may have its own instance
+   * @param lacksStandby whether commits wait for more standbys than are connected
+   */
+  record Reading(
+      long storeId,
+      @Nullable EpochRow row,
+      StoreServer server,
+      StandbyName standbyName,
+      boolean lacksStandby,
+      Loss loss) {
+    Reading(long storeId, @Nullable EpochRow row, StoreServer server) {
+      this(storeId, row, server, StandbyName.UNKNOWN, false, Loss.NONE);
+    }
+  }
+
+  /** Reads the row and the server at one instant. */
+  Reading readEpoch(StoreMembership membership) throws Exception;
+
+  /**
+   * Returns whether the cluster of {@code row} may still use the store. Without a row, that is any
+   * cluster of an earlier release.
+   */
+  boolean mayBeInUse(@Nullable EpochRow row) throws Exception;
+
+  /** Marks the store and returns true if it lacks a save that this process had confirmed. */
+  default boolean markLostSaves(Reading reading) throws Exception {
+    return false;
+  }
+
+  /** Writes {@code next} durably, unless the row or the server has changed since the reading. */
+  void replaceRow(Reading reading, EpochRow next, StoreMembership membership) throws Exception;
+
+  /** Lets operations run for as long as the store is as in {@code reading}. */
+  void activate(Reading reading, StoreMembership membership) throws Exception;
+
+  /** Precedes each operation, and returns false if the store has left the activated epoch. */
+  boolean checkActive() throws Exception;
+
+  /** Returns the failure for {@link Reading#lacksStandby}, which the store's monitor gets too. */
+  default StoreFailure reportMissingStandby() {
+    throw new IllegalStateException("the store has no standbys");
+  }
+
+  /** Tells the store's metrics whether the node refuses it. */
+  default void setRefused(boolean isRefused) {}
+}

@@ -1,0 +1,87 @@
+package io.kinetra.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.scenario.TimelineEvent;
+import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.DurableKind;
+import io.kinetra.store.InMemoryCheckpointStore;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which founding of a cluster may use the store. */
+class StoreEpochTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final int NAME_COUNT = 10;
+
+  private static final ActorKind<Long, Long> SUM =
+      DurableKind.<Long, Long, Long>of(
+              "sum",
+              Codecs.LONG,
+              () -> 0L,
+              Codecs.LONG,
+              Codecs.LONG,
+              () ->
+                  (context, addend, reply) -> {
+                    context.persist(context.getState() + addend);
+                    reply.send(context.getState());
+                  })
+          .toKind();
+
+  private static SimulatedCluster startCluster(SimulationRun run) {
+    SimulatedCluster cluster =
+        run.startCluster(3, new InMemoryCheckpointStore(), builder -> builder.addKind(SUM));
+    assertThat(countConfirmedSaves(cluster.runFor(Duration.ofSeconds(2)), 0)).isEqualTo(NAME_COUNT);
+    return cluster;
+  }
+
+  private static long countConfirmedSaves(SimulatedCluster cluster, int node) {
+    return IntStream.range(0, NAME_COUNT)
+        .filter(name -> cluster.ask(node, SUM.getRef("n" + name), 1L) instanceof Outcome.Ok)
+        .count();
+  }
+
+  /** The operator's statement is false, so names have two owners, which the checkers report. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void confirmsNoSaveOfAMajorityThatARecoveryHasLeftOut(long seed) {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.builder(seed, 3)
+            .addApplication(new InMemoryCheckpointStore())
+            .addApplication(builder -> builder.addKind(SUM))
+            .start()) {
+      cluster.runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(2));
+      assertThat(countConfirmedSaves(cluster, 0)).isEqualTo(NAME_COUNT);
+      cluster.isolate(2);
+      cluster.runFor(Duration.ofSeconds(10));
+
+      cluster.perform(new TimelineEvent.Recover(cluster.getNowNanos(), 2, 0, false));
+      cluster.runFor(Duration.ofSeconds(20));
+
+      assertThat(countConfirmedSaves(cluster, 0)).as("the hidden majority").isZero();
+      assertThat(countConfirmedSaves(cluster, 2)).as("the recovery").isEqualTo(NAME_COUNT);
+      cluster.crash(0, 1).restart(0, 1).runFor(Duration.ofSeconds(20));
+      assertThat(countConfirmedSaves(cluster, 0)).as("the restarted majority").isZero();
+      assertThat(countConfirmedSaves(cluster, 2)).as("the recovery").isEqualTo(NAME_COUNT);
+      assertThat(cluster.finish().violations()).as("what the false statement causes").isNotEmpty();
+    }
+  }
+
+  @SimulationTest(seedCount = 2)
+  void continuesAfterEachOfSeveralCrashesOfAllNodes(SimulationRun run) {
+    SimulatedCluster cluster = startCluster(run);
+
+    // Some crashes fall between the takeover of the store and the view that records it.
+    for (int millis = 2_000; millis <= 6_000; millis += 37) {
+      cluster.crash(0, 1, 2).restart(0, 1, 2).runFor(Duration.ofMillis(millis));
+    }
+    cluster.runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(10));
+
+    assertThat(countConfirmedSaves(cluster, 0)).isEqualTo(NAME_COUNT);
+  }
+}
