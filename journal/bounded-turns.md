@@ -46,3 +46,47 @@ states were lost. SIGTERM to a node with 706,000 actors lost all of them. Both w
 The requests' figure was not traced. The caller's route cache, which doubles up to `routing.cache_size`, is the likely cause.
 `IncrementalViewTest` installs further views during a scan. The open failure F53 came at a later seed after this change, probably because suspensions and
 transfers have another order. It is not fixed, and its row now tries 48 seeds.
+
+The seed search's nodes fit into one step. So it also ran on a build with segments of 6 records and steps of 8, 3 ms apart.
+
+## Real processes
+
+JDK 17, with all nodes on five cores of a machine whose load was three times its cores, and 2,000 requests a second. An agent logged the data thread's CPU time
+from the end of one poll to the end of the next, which leaves out collections and preemption. Each row is one run, with 1.8 to 2 million actors on each of two hosts.
+
+| Event | Longest turn, ms | Result |
+|---|---|---|
+| Join, 0.3.0 | 7,495 | Both hosts evicted, 3.9 million states lost |
+| Join | 60 | No eviction, no loss |
+| Join, with a recording segment each minute | 49 | The same |
+| Then a crash of the joiner | below 25 | No eviction of the hosts; 292,002 states lost, and the joiner had about 293,000 |
+| Then a pause of all nodes for 8 s | below 25 | No eviction, no further loss |
+| A host is cut off for 15 s | 57 | 1,871,403 of its 1,876,886 actors resumed; the others had successors |
+| Then its drain, with the drain's own bounded passes | 51 | No loss, at 18,700 actors/s |
+
+**The target of 50 ms is missed by up to a fifth.** The turns above were not sampled. In a later run, nodes without any actor took 46 to 65 ms to install a view:
+about ten loops over the 16,384 shards, in code that runs too rarely to be compiled. That does not grow with the node. A process's first turns take up to 105 ms.
+
+In a profile of filling and draining a host, a third of the data thread's samples were in the registry, with no method above 5%.
+A drain first publishes every name, because the draining node loses its shards.
+
+## Cost
+
+| | Before | After |
+|---|---|---|
+| Bytes of tables for each local actor, at 100,000 actors | 42.2 | 52.7 |
+| The same at 1 million, and at 2 million | 33.5, 33.5 | 35.3, 34.5 |
+| One lookup among 2,500 records, ns, three alternating runs | 38, 29, 32 | 25, 28, 27 |
+| Among 100,000 | 124, 125, 131 | 169, 131, 123 |
+| Among 2 million | 264, 230, 227 | 352, 251, 279 |
+
+The lookups ran without the prefetcher. A host's record still has 88 bytes. The `creation` benchmark was too noisy on that machine to show the difference:
+235, 325, 308 and 309 bytes before, and 322, 276, 262 and 298 after. The whole request path was not timed.
+
+## What remains
+
+- A callback for all actors needs a scan, so `onSuspend` and its event can come after the control loop has rejoined.
+- The recorder's queue overflowed once in these runs, which leaves a reported gap. Two million suspensions or a baseline can fill it.
+- With `recording.actor_kinds`, the rotation of the actors' ring was not examined.
+- A view still visits all watchers, of which `actor.max_pending_requests` allows 262,144.
+- The arrays of timers and of queued transfers grow by copying.
