@@ -41,6 +41,7 @@ states were lost. SIGTERM to a node with 706,000 actors lost all of them. Both w
 | Join | 17,537 | 1,127 | 1,081 |
 | Lapse of the lease | 12,158 | 1,303 | 1,316 |
 | Eviction and reclaim | 14,984 | 2,691 | 2,708 |
+| Drain | 18,213 | 1,571 | 1,703 at 300,000 |
 | Crash of another host | 1,410 | 555 | 564 |
 
 The requests' figure was not traced. The caller's route cache, which doubles up to `routing.cache_size`, is the likely cause.

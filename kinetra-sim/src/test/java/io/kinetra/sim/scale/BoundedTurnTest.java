@@ -11,13 +11,24 @@ class BoundedTurnTest {
   /** About twice the counts of full steps, which four times as many actors do not exceed. */
   private static final Map<String, Long> MAX_OPERATION_COUNTS =
       Map.of(
-          "creation", 400_000L,
-          "requests", 1_500_000L,
-          "join", 2_200_000L,
-          "lease lapse", 2_600_000L,
-          "eviction", 5_000_000L,
-          "later requests", 1_500_000L,
-          "crash", 2_200_000L);
+          "creation",
+          400_000L,
+          "requests",
+          1_500_000L,
+          "join",
+          2_200_000L,
+          "lease lapse",
+          2_600_000L,
+          "eviction",
+          5_000_000L,
+          "later requests",
+          1_500_000L,
+          "drain",
+          3_200_000L,
+          "crash",
+          2_200_000L,
+          "full stop",
+          3_200_000L);
 
   @Test
   @SuppressWarnings("unchecked") // The other class loader's scenario is known only by its name.

@@ -82,8 +82,10 @@ public final class LargeNodeScenario implements Supplier<Map<String, Long>> {
       measure("join", () -> cluster.restart(SPARE).runFor(Duration.ofSeconds(15)));
       measure("lease lapse", this::pauseOtherNodes);
       measure("eviction", this::evictHost);
+      measure("drain", this::drainHost);
       measure("later requests", () -> askAll(2));
       measure("crash", () -> cluster.crash(SPARE).runFor(Duration.ofSeconds(20)));
+      measure("full stop", this::stopCluster);
     }
     return operationCounts;
   }
@@ -157,5 +159,15 @@ public final class LargeNodeScenario implements Supplier<Map<String, Long>> {
     isolation.cancel();
     cluster.runUntil("all resumed", TIMEOUT, () -> resumptionCount == suspensionCount);
     assertThat(getGeneration()).isGreaterThan(generation);
+  }
+
+  private void drainHost() {
+    cluster.leave(HOST).runUntil("the host has left", TIMEOUT, () -> !cluster.isRunning(HOST));
+  }
+
+  private void stopCluster() {
+    cluster.forceLeave(1, 2);
+    cluster.runUntil(
+        "all have left", TIMEOUT, () -> !cluster.isRunning(1) && !cluster.isRunning(2));
   }
 }

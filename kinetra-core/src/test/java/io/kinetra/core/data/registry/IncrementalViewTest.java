@@ -2,7 +2,6 @@ package io.kinetra.core.data.registry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.LoopFixture;
 import io.kinetra.core.data.ShardTable;
@@ -24,23 +23,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slot 0 hosts so many names that the scan of each view takes more than ten turns. */
 class IncrementalViewTest {
-  private static final class Name extends Registration {
-    Name(ActorKey key) {
-      super(key);
-    }
-
-    @Override
-    protected void onGranted() {}
-
-    @Override
-    protected void onDenied(Owner winner) {}
-  }
-
   private final LoopFixture fixture = new LoopFixture(4);
   private final TransferQueue transfers = new TransferQueue(fixture.context);
-  private final Registrar<Name> registrar = new Registrar<>(fixture.context, transfers);
-  private final List<Name> names =
-      IntStream.range(0, 40_000).mapToObj(i -> new Name(ActorKey.of("kind", "n" + i))).toList();
+  private final Registrar<TestRegistration> registrar = new Registrar<>(fixture.context, transfers);
+  private final List<TestRegistration> names =
+      IntStream.range(0, 40_000)
+          .mapToObj(i -> new TestRegistration(ActorKey.of("kind", "n" + i)))
+          .toList();
 
   @BeforeEach
   void installFirstView() {
@@ -75,7 +64,7 @@ class IncrementalViewTest {
     assertThat(fixture.commands).containsExactly(new CompleteView(1, new ViewCompletion(3)));
     Set<ActorKey> unpublishedKeys = new HashSet<>();
     names.stream()
-        .map(Name::getKey)
+        .map(TestRegistration::getKey)
         .filter(key -> fixture.cluster.getPrimary(key) == 2)
         .forEach(unpublishedKeys::add);
     assertThat(unpublishedKeys).isNotEmpty();
@@ -91,7 +80,7 @@ class IncrementalViewTest {
 
     installView(2, slot -> slot != 2);
     installView(3, slot -> true);
-    for (Name name : names) {
+    for (TestRegistration name : names) {
       registrar.handleGrant(fixture.cluster.getPrimary(name.key), new Grant(name.key, 5, 1));
     }
 

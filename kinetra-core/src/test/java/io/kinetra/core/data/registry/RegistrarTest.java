@@ -2,7 +2,6 @@ package io.kinetra.core.data.registry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.LoopFixture;
 import io.kinetra.core.data.ShardTable;
@@ -25,21 +24,9 @@ class RegistrarTest {
     WHILE_ENTRIES_ARE_QUEUED
   }
 
-  private static final class Name extends Registration {
-    Name(ActorKey key) {
-      super(key);
-    }
-
-    @Override
-    protected void onGranted() {}
-
-    @Override
-    protected void onDenied(Owner winner) {}
-  }
-
   private final LoopFixture fixture = new LoopFixture(3);
   private final TransferQueue transfers = new TransferQueue(fixture.context);
-  private final Registrar<Name> registrar = new Registrar<>(fixture.context, transfers);
+  private final Registrar<TestRegistration> registrar = new Registrar<>(fixture.context, transfers);
 
   @ParameterizedTest
   @EnumSource
@@ -49,7 +36,7 @@ class RegistrarTest {
         IntStream.range(0, 20)
             .mapToObj(index -> ActorKey.of("kind", fixture.findName(2, index)))
             .toList();
-    keys.forEach(key -> registrar.addGranted(new Name(key), 5));
+    keys.forEach(key -> registrar.addGranted(new TestRegistration(key), 5));
     fixture.unreachableSlots.set(1);
     fixture.pollTask =
         () -> {
@@ -72,6 +59,6 @@ class RegistrarTest {
   }
 
   private void claimAsSuccessors(List<ActorKey> keys) {
-    keys.forEach(key -> registrar.claim(new Name(key), new Predecessor(0, 1, 5, 0)));
+    keys.forEach(key -> registrar.claim(new TestRegistration(key), new Predecessor(0, 1, 5, 0)));
   }
 }

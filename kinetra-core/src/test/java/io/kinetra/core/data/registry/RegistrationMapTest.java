@@ -2,7 +2,6 @@ package io.kinetra.core.data.registry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.random.SeededRandom;
 import java.util.ArrayList;
@@ -13,18 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RegistrationMapTest {
-  private static final class TestRegistration extends Registration {
-    TestRegistration(ActorKey key) {
-      super(key);
-    }
-
-    @Override
-    protected void onGranted() {}
-
-    @Override
-    protected void onDenied(Owner winner) {}
-  }
-
   @Test
   void keepsNamesWithEqualHashCodesApart() {
     List<ActorKey> keys = findCollidingKeys(4);
