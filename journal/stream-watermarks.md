@@ -57,6 +57,11 @@ the two former expected failures. `StreamOrderTest` runs in the simulator; remov
 
 The first version of these tests passed without the copies ahead of a grant and of an offer, because the primary had one and refused the old message itself.
 
+On 0.3.0 the frozen gateway's older direction wins, and here its five messages are dropped and counted. In a model-written load test, twelve real
+clients called, told and watched three nodes through rolling restarts, on a heavily loaded machine. Five of six runs held, one of them with the client of 0.3.0.
+In the sixth, one socket ended with code 1006 in a drain, so one call was `unknown` and four `tell`s were lost unreported. **Its cause is not known.** Four runs
+of 0.3.0 itself held. Of 1,000 search seeds, which send no stamps, 37700000231 (S6) and 37700000764 (S9) fail, as they do without this change.
+
 ## Cost
 
 All calculated from the layouts. A client's message is about 18 bytes shorter, and its envelope 12 or 13 bytes longer. A host does one check

@@ -37,11 +37,29 @@ class ClientOrderTest {
                 reply.send(value);
               });
 
+  /** An actor of this kind answers no lookup until its start has been released. */
+  private final CompletableFuture<Boolean> startRelease = new CompletableFuture<>();
+
+  private final ActorKind<Long, Long> slowKind =
+      ActorKind.<Long, Long>of(
+              "slow",
+              Codecs.LONG,
+              Codecs.LONG,
+              () -> {
+                startRelease.join();
+                return (context, value, reply) -> handledValues.add(value);
+              })
+          .withActivationOnDemand()
+          .withParallelExecution();
+
   private final GatewayApplication application =
       new GatewayApplication() {
         @Override
         public void configure(ApplicationBuilder builder) {
-          builder.addKind(kind).addDeadLetterHandler((system, letter) -> deadLetters.add(letter));
+          builder
+              .addKind(kind)
+              .addKind(slowKind)
+              .addDeadLetterHandler((system, letter) -> deadLetters.add(letter));
         }
 
         @Override
@@ -50,6 +68,7 @@ class ClientOrderTest {
               .expose(kind)
               .addMethod("add", Long.class, (caller, value) -> value)
               .authorizeWith(access -> authorizer.get());
+          routes.expose(slowKind).addMethod("add", Long.class, (caller, value) -> value);
         }
       };
 
@@ -68,6 +87,7 @@ class ClientOrderTest {
 
   @AfterEach
   void closeCluster() {
+    startRelease.complete(true);
     cluster.close();
   }
 
@@ -135,6 +155,18 @@ class ClientOrderTest {
     next.request(formatFields("call", 2));
 
     assertThat(handledValues).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void answersAFlushOnlyAfterTheHostHasAnswered() throws Exception {
+    socket.send("{'op':'tell','actor':'slow/a','method':'add','body':1}");
+    socket.send("{'op':'flush','id':100}");
+    Thread.sleep(300);
+    socket.send("{'op':'ping','id':101}");
+
+    assertThat(socket.takeMessage().path("id").asInt()).isEqualTo(101);
+    startRelease.complete(true);
+    assertThat(socket.takeMessage().path("id").asInt()).isEqualTo(100);
   }
 
   @ParameterizedTest
