@@ -297,6 +297,34 @@ class CheckpointReleasesTest {
     assertThat(exchangeState(null)).isEqualTo("Gems[coins=2, gems=700]");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void clearsTheOutermostComponentsOnlyInADeletion(boolean isDeleted) {
+    ActorKind<Boolean, String> newKind = createDurableKind(GEMS, new Gems(0, 0));
+    startAndSave(newKind, new Gems(100, 700));
+    restartAll(
+        DurableKind.<Coins, Boolean, String>of(
+                "account",
+                COINS,
+                () -> new Coins(0),
+                Codecs.BOOLEAN,
+                Codecs.STRING,
+                () ->
+                    (context, message, reply) -> {
+                      if (isDeleted) {
+                        context.deleteState();
+                      }
+                      context.persist(new Coins(0));
+                      reply.send("reset");
+                    })
+            .toKind());
+
+    assertThat(exchangeState(null)).isEqualTo("reset");
+    restartAll(newKind);
+
+    assertThat(exchangeState(null)).isEqualTo(new Gems(0, isDeleted ? 0 : 700).toString());
+  }
+
   @Test
   void keepsAppendedComponentsIfADeletionIsTakenBack() {
     ActorKind<Boolean, String> newKind = createDurableKind(GEMS, new Gems(0, 0));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.kinetra.api.Application;
 import io.kinetra.api.Outcome;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.core.model.NodeAddress;
@@ -15,7 +14,6 @@ import io.kinetra.node.support.Release;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,12 +41,7 @@ class BadReleaseTest {
   }
 
   private Path writeRelease(Class<?> application) throws IOException {
-    Path release = directory.resolve(application.getSimpleName());
-    Files.writeString(
-        Files.createDirectories(release.resolve("META-INF/services"))
-            .resolve(Application.class.getName()),
-        application.getName());
-    return release;
+    return WalletReleases.writeRelease(directory, application);
   }
 
   private JsonNode queryMembers() throws IOException {

@@ -8,6 +8,9 @@ import io.kinetra.api.Codecs;
 import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableKind;
 import io.kinetra.store.JdbcCheckpointStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.function.Supplier;
 
 /** A release with durable wallets, and four faulty successors. */
@@ -42,6 +45,16 @@ public final class WalletReleases {
       createLobbyKind(() -> (context, message, reply) -> reply.send(message));
 
   private WalletReleases() {}
+
+  /** Returns a class path entry in {@code directory} that provides {@code application}. */
+  static Path writeRelease(Path directory, Class<?> application) throws IOException {
+    Path release = directory.resolve(application.getSimpleName());
+    Files.writeString(
+        Files.createDirectories(release.resolve("META-INF/services"))
+            .resolve(Application.class.getName()),
+        application.getName());
+    return release;
+  }
 
   private static ActorKind<Long, Long> createLobbyKind(Supplier<Actor<Long, Long>> factory) {
     return ActorKind.of("lobby", Codecs.LONG, Codecs.LONG, factory).withActivationOnDemand();

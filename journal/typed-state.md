@@ -1,0 +1,56 @@
+# Typed state, in place of tracking objects and scanning bytes
+
+## The problem
+
+Release 0.3.0 listed three ways in which a rollback or a deploy lost or misplaced a state's components, and an independent model-run test found a
+fourth. `RecordTracker` guessed by object identity which record owned a component that the release did not know. `StateRestorer` found values by
+byte hashes, within five size limits, and called `saveState` three times. `StateLayout` learned a type by calling `restoreState` with invented bytes.
+Each fix had added a case ([1](bug-components-by-location.md), [2](bug-hand-written-state-unchecked.md), [3](bug-tracker-fills-heap.md)), and the manual's section was a list of exceptions.
+
+## Why nested components cannot be kept
+
+Let two new releases handle one message by `put("hand", new Item("spoon", 0))` and by `put("hand", new Item("spoon", old.level()))`. Both have
+the same old release, which runs `put("hand", new Item("spoon"))`, and both stored the same bytes. No function of the old code, its run and the stored
+state gives both results. Only a refusal is never wrong.
+
+The same argument holds for the outermost record: `persist(new Wallet(0))` may be an update or a reset. Refusing it would stop every actor after
+any rollback, so it is an update by definition, and `deleteState` is the reset. A sealed type at the root has no such identity, and counts as nested.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| How a target knows its own type | A declaration on every kind | Breaks every program. It is optional, as `withState` |
+| | The class of the sender's name | Needs wire version 6, and is wrong for a renamed class and for two releases in one simulated cluster. It is the last resort |
+| | **The codecs that `restoreState` uses on the real state** | Chosen. If it decodes later, one call of `saveState` shows them |
+| Whether a component is set | The sender lists the set ones | It would scan every moved state, also between equal releases |
+| | **The target scans a value as it is decoded, if the schemas differ** | Chosen. It works with the headers of 0.3.0 too |
+| What `--discard-new-components` records | A setting of the restarted nodes | A supervisor starts those, and a later joiner would lack it |
+| | A flag in the view that a later deploy clears | A type that is not declared changes no digest, so nothing would clear it. A killed command would leave it set |
+| | Rewriting the store at once | Loses components of actors that the old release never changes, and needs a scan of every store |
+| | **The number of a view** | Chosen. It covers the processes admitted up to that view. A checkpoint records which decision its writer knew, and whether that covered it |
+| How a rollback finds stored states | By canaries | An actor that is not running is never seen |
+| | By schemas alone | Stops a rollback past a component that nobody has set |
+| | **By schemas, and then a search of the store** | Chosen. A store that cannot be searched stops by schemas alone |
+
+## Wrong guesses
+
+- A type that the sender encoded and the target never decoded first conflicted with any unrelated type that the target did decode. An existing test
+  showed an actor that could not move within one release. The target now looks at its `saveState` first.
+- The decision first lived only in the view, and a restart of all nodes lost it. Every delta now repeats it, so each data directory has it.
+- With the decision, keys that differ only in a discarded component would merge, and entries with known values would be lost. They stay refused.
+
+## Cost
+
+- A rollback past a set nested component, or any set component of a wrapped state, needs the option. Map values were kept before.
+- A conflict in an undeclared moved type is found at the first move, not when the node joins.
+- Under wire version 4 an offer cannot say whether its sender must stop. So a target holds each refused state of a drain, as 0.3.0 did.
+- Two cases are unchecked without `withState`: reordered components in bytes that were encoded before `saveState`, and, under wire version 4, bytes that
+  neither `restoreState` nor `saveState` decodes. No node has the fact.
+- The main code is about 470 lines shorter, although it has gained the decision and the search. A kept component costs its bytes, and no tracker.
+
+## Test
+
+`TypeChangePropertyTest` compiles random histories of a type, and predicts each deploy, rollback, read and write from the manual's rules.
+On 300 new histories it predicted all 7,200 deploys: of the 4,800 with a moved state, 538 were refused for a component and 277 discarded one.
+`DiscardNewComponentsTest` runs the command on processes. `MovedStatesTest`, `ReleasedRewriteTest` and `ReleasedRollbackReplayTest` read what 0.3.0 wrote.
