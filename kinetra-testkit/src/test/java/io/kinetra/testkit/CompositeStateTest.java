@@ -153,7 +153,11 @@ class CompositeStateTest {
   private void deployRelease(Release<?, ?> release, Layout layout) {
     kind = release.createKind(layout);
     for (int node : new int[] {1, 0}) {
-      cluster.leave(node).runFor(Duration.ofSeconds(5)).restart(node).runFor(Duration.ofSeconds(3));
+      cluster
+          .forceLeave(node)
+          .runUntil("the drain", Duration.ofSeconds(40), () -> !cluster.isRunning(node))
+          .restart(node)
+          .runFor(Duration.ofSeconds(3));
     }
   }
 
@@ -268,7 +272,11 @@ class CompositeStateTest {
     sendCommand("fill");
 
     for (int node : new int[] {1, 0}) {
-      cluster.leave(node).runFor(Duration.ofSeconds(5)).restart(node).runFor(Duration.ofSeconds(3));
+      cluster
+          .forceLeave(node)
+          .runUntil("the drain", Duration.ofSeconds(40), () -> !cluster.isRunning(node))
+          .restart(node)
+          .runFor(Duration.ofSeconds(3));
     }
 
     assertThat(sendCommand("get")).isEqualTo("NewPurse[coins=1, gems=1]");

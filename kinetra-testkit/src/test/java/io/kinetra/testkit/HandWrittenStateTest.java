@@ -9,6 +9,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
+import io.kinetra.api.StartReason;
 import io.kinetra.sim.SimulatedCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -19,10 +20,11 @@ import java.util.Arrays;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A state visits another release, unless that release is refused, and must return unchanged. */
+/** A state visits another release, which runs or refuses it, and must return unchanged. */
 class HandWrittenStateTest {
   private static final Duration STEP_DURATION = Duration.ofSeconds(3);
   private static final Wallet WALLET = new Wallet(5, 9);
@@ -34,12 +36,16 @@ class HandWrittenStateTest {
     DEFERRED,
     /** A version byte precedes the record. */
     PREFIXED,
-    /** Like {@link #DEFERRED}, but a save encodes the initial state until then. */
+    /** The start decodes the state, and a save encodes the initial one until then. */
     INITIALIZED,
     /** A header of 16 bytes precedes the record. */
     LONG_HEADER,
     COMPRESSED,
-    DEFERRED_COMPRESSED;
+    DEFERRED_COMPRESSED,
+    /** A message encodes the state, and a save returns those bytes. */
+    CACHED,
+    /** Like {@link #CACHED} and {@link #DEFERRED}, for a kind that declares its type. */
+    DECLARED;
 
     boolean isCompressed() {
       return this == COMPRESSED || this == DEFERRED_COMPRESSED;
@@ -73,6 +79,13 @@ class HandWrittenStateTest {
     }
 
     @Override
+    public void onStart(ActorContext<String, String> context, StartReason reason) {
+      if (encoding == Encoding.INITIALIZED && encodedState != null) {
+        state = Codecs.fromBytes(Codecs.forType(type), encodedState);
+      }
+    }
+
+    @Override
     public void onMessage(
         ActorContext<String, String> context, String command, Reply<String> reply) {
       if (encodedState != null) {
@@ -81,12 +94,18 @@ class HandWrittenStateTest {
       if (command.equals("fill")) {
         state = type.cast(WALLET);
       }
+      if (encoding == Encoding.CACHED || encoding == Encoding.DECLARED) {
+        encodedState = Codecs.toBytes(Codecs.forType(type), getState());
+      }
       reply.send(
           command.equals("coins") ? Long.toString(getState().coins()) : getState().toString());
     }
 
     @Override
     public byte[] saveState() {
+      if (encoding == Encoding.CACHED || encoding == Encoding.DECLARED) {
+        return encodedState;
+      }
       byte[] body = Codecs.toBytes(Codecs.forType(type), getState());
       byte[] bytes = new byte[prefixLength + body.length];
       System.arraycopy(body, 0, bytes, prefixLength, body.length);
@@ -100,6 +119,7 @@ class HandWrittenStateTest {
           prefixLength == 0 ? bytes : Arrays.copyOfRange(bytes, prefixLength, bytes.length);
       if (encoding != Encoding.DEFERRED
           && encoding != Encoding.INITIALIZED
+          && encoding != Encoding.DECLARED
           && encoding != Encoding.DEFERRED_COMPRESSED) {
         getState();
       }
@@ -138,25 +158,33 @@ class HandWrittenStateTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"CACHED", "DECLARED"})
   void doesNotMisreadAState(Encoding encoding) {
-    assertStateSurvives(ReorderedWallet.class, encoding, "START_FAILED");
+    assertStateSurvives(ReorderedWallet.class, encoding, "would misread");
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DIRECT", "DEFERRED", "INITIALIZED"})
+  @EnumSource(names = {"DIRECT", "DEFERRED", "INITIALIZED", "DECLARED"})
   void keepsAnAppendedComponentOfATypedState(Encoding encoding) {
-    assertStateSurvives(OldWallet.class, encoding, Long.toString(WALLET.coins()));
+    assertStateSurvives(OldWallet.class, encoding, null);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"PREFIXED", "LONG_HEADER", "COMPRESSED", "DEFERRED_COMPRESSED"})
   void doesNotRunAWrappedStateWithAnAppendedComponent(Encoding encoding) {
-    assertStateSurvives(OldWallet.class, encoding, "START_FAILED");
+    assertStateSurvives(OldWallet.class, encoding, "would lose state.gems");
   }
 
+  @Test
+  void doesNotRunCachedBytesWithAnAppendedComponent() {
+    assertStateSurvives(OldWallet.class, Encoding.CACHED, "saved without a schema");
+  }
+
+  /** {@code refusal} is null if {@code otherType} accepts the state. */
   private void assertStateSurvives(
-      Class<? extends Balance> otherType, Encoding encoding, String otherAnswer) {
+      Class<? extends Balance> otherType, Encoding encoding, String refusal) {
     ActorKind<String, String> kind = createKind(Wallet.class, encoding);
     Arrays.fill(kindsByNode, kind);
     cluster =
@@ -168,11 +196,16 @@ class HandWrittenStateTest {
 
     kindsByNode[1] = createKind(otherType, encoding);
     cluster.leave(1).runFor(STEP_DURATION).restart(1).runFor(STEP_DURATION);
-    if (cluster.getProcess(1).getClusterState().isMember()) {
-      cluster.leave(0).runFor(STEP_DURATION);
-      assertThat(askWallet(1, "coins")).isEqualTo(otherAnswer);
-      cluster.restart(0).runFor(STEP_DURATION).leave(1).runFor(STEP_DURATION);
+    cluster.leave(0).runFor(Duration.ofSeconds(20));
+    assertThat(askWallet(1, "coins")).isEqualTo(Long.toString(WALLET.coins()));
+    if (refusal == null) {
+      assertThat(cluster.isRunning(0)).isFalse();
+    } else {
+      assertThat(cluster.findDrainFailure(0).orElseThrow().toString()).contains(refusal);
+      cluster.forceLeave(0).runFor(Duration.ofSeconds(20));
+      assertThat(askWallet(1, "coins")).isEqualTo("START_FAILED");
     }
+    cluster.restart(0).runFor(STEP_DURATION).leave(1).runFor(STEP_DURATION);
 
     assertThat(askWallet(0, "show")).isEqualTo(WALLET.toString());
   }
@@ -190,7 +223,9 @@ class HandWrittenStateTest {
 
   private static ActorKind<String, String> createKind(
       Class<? extends Balance> type, Encoding encoding) {
-    return ActorKind.of(
-        "wallet", Codecs.STRING, Codecs.STRING, () -> new WalletActor<>(type, encoding));
+    ActorKind<String, String> kind =
+        ActorKind.of(
+            "wallet", Codecs.STRING, Codecs.STRING, () -> new WalletActor<>(type, encoding));
+    return encoding == Encoding.DECLARED ? kind.withState(Codecs.forType(type)) : kind;
   }
 }

@@ -92,7 +92,11 @@ class MixedReleasesTest {
   private void deploy(SimulatedCluster cluster, ActorKind<?, ?> kind, int... nodes) {
     for (int node : nodes) {
       kindsByNode[node] = kind;
-      cluster.leave(node).runFor(Duration.ofSeconds(3)).restart(node).runFor(Duration.ofSeconds(3));
+      cluster
+          .forceLeave(node)
+          .runUntil("the drain", Duration.ofSeconds(40), () -> !cluster.isRunning(node))
+          .restart(node)
+          .runFor(Duration.ofSeconds(3));
     }
   }
 

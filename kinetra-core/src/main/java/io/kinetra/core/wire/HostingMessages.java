@@ -24,12 +24,17 @@ public final class HostingMessages {
   /**
    * Offers the state of the stopped activation with {@code token}, its callers' watermarks, and the
    * messages that waited for it.
+   *
+   * @param isLastOffer whether the sender ends the actor unless the receiver keeps the state
+   * @param returnReason why the actor has failed to start on the sender, or empty
    */
   public record Migrate(
       ActorKey key,
       long token,
       @Encoded(OPTIONAL) byte @Nullable [] state,
       List<Watermark> watermarks,
+      @Since(WireVersions.V6) boolean isLastOffer,
+      @Since(WireVersions.V6) String returnReason,
       @Encoded(REST) List<MovedMessage> messages)
       implements DataMessage {
     /** Every state has a header, so an empty one stands for the preceding {@link StatePart}s. */

@@ -13,6 +13,7 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.Schema;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -85,6 +86,34 @@ class ActorExecutorTest {
     assertThat(runTurn(started, new Input.Start(StartReason.CREATED, null, null)).outputs)
         .containsExactly(new Output.Started());
     return started;
+  }
+
+  record Wallet(long coins, long gems) {}
+
+  record SwappedWallet(long gems, long coins) {}
+
+  /**
+   * Starts an actor that never decodes its state, which a class named {@code className} encoded.
+   */
+  private String startWithWrappedWallet(String className) {
+    byte[] schema = ((Schema.Provider) Codecs.forType(Wallet.class)).getEncodedSchema();
+    StateTypes types =
+        new StateTypes(
+            List.of(new StateTypes.Type(className, schema, new byte[0])), false, new byte[0]);
+    Input.Start start =
+        new Input.Start(
+            StartReason.MIGRATED, new byte[] {1}, null, new StateArrival(types, true, false));
+    return runTurn(
+            new Activation<>(kind, new Identity(kind.getRef("one").key(), 2), executor), start)
+        .outputs
+        .toString();
+  }
+
+  @Test
+  void comparesAStateThatIsDecodedLaterWithTheClassOfTheSameName() {
+    assertThat(startWithWrappedWallet(Wallet.class.getName())).contains("Started");
+    assertThat(startWithWrappedWallet(SwappedWallet.class.getName())).contains("would misread");
+    assertThat(startWithWrappedWallet("game.Removed")).contains("would lose", "game.Removed");
   }
 
   private Turn runTurn(Activation<?, ?> target, Input... inputs) {

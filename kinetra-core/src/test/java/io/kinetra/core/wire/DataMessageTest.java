@@ -110,6 +110,8 @@ class DataMessageTest {
                 1,
                 new byte[] {0x77},
                 List.of(new HostingMessages.Watermark(2, 3, 4)),
+                false,
+                "",
                 List.of(
                     new HostingMessages.MovedMessage(5, 6, createEnvelope(DataMessageType.TELL)))),
             true,

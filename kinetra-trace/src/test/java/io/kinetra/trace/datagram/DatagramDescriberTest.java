@@ -47,7 +47,9 @@ class DatagramDescriberTest {
             "{type=bounce, suggested_slot=2, suggested_generation=4, id=7, attempt=1, name=a, payload_size=3}");
     assertThat(describe(new RoutingMessages.Refused(7, Refusal.OVERLOADED, "detail")))
         .isEqualTo("{type=refused, id=7, reason=overloaded, payload_size=0}");
-    assertThat(describe(new HostingMessages.Migrate(KEY, 9, new byte[5], List.of(), List.of())))
+    assertThat(
+            describe(
+                new HostingMessages.Migrate(KEY, 9, new byte[5], List.of(), false, "", List.of())))
         .isEqualTo("{type=migrate, view=6, name=a, fencing_token=9, payload_size=5}");
     assertThat(describe(new HostingMessages.Migrated(HostingMessages.Answer.REJECTED, KEY)))
         .isEqualTo("{type=migrated, view=6, accepted=false, name=a, payload_size=0}");

@@ -217,7 +217,9 @@ final class Activations extends DataComponent {
       events.onStartFailure(
           time.getNowNanos(), actor.getKindName(), actor.getKey(), String.valueOf(cause));
     }
-    if (hasFailed && start != null && outbound.tryStartReturn(actor, start)) {
+    if (hasFailed
+        && start != null
+        && outbound.tryStartReturn(actor, start, String.valueOf(cause))) {
       mailbox.pendingStart = null;
       nextState = start.getState();
     } else if (mailbox.isStarting && !actor.hasLostName()) {

@@ -4,6 +4,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.registry.Directory;
@@ -170,7 +171,11 @@ public final class InboundMigrations extends DataComponent {
           .forEach(moved -> messages.add(new BufferedMessage(moved, time.getNowNanos())));
       InboundMigration migration =
           new InboundMigration(message.state(), message.watermarks(), messages, listener);
-      migration.isLastOffer = cluster.getView().isDraining(slot);
+      // Under version 4 no offer says whether its sender must stop.
+      migration.isLastOffer =
+          cluster.getView().getWireVersion() < WireVersions.V6
+              ? cluster.getView().isDraining(slot)
+              : message.isLastOffer();
       migration.origin =
           returnFailureListener == null && message.state() != null ? predecessor : null;
       claim(key, predecessor, migration);

@@ -76,6 +76,9 @@ final class OutboundMigration {
   /** Whether the state goes back to {@link #targetSlot}, because the actor failed to start here. */
   boolean isReturn;
 
+  /** Why the actor of a return has failed to start here. */
+  String returnReason = "";
+
   /** Whether a forced drain ends the actor unless a target keeps this state, readable or not. */
   boolean isLastOffer;
 
@@ -124,7 +127,9 @@ final class OutboundMigration {
   }
 
   private long computeHeaderLength() {
-    return MAX_HEADER_LENGTH + MAX_WATERMARK_LENGTH * actor.listWatermarks().size();
+    return MAX_HEADER_LENGTH
+        + 3L * returnReason.length()
+        + MAX_WATERMARK_LENGTH * actor.listWatermarks().size();
   }
 
   HostingMessages.Migrate createOffer(long nowNanos, long defaultTimeoutNanos) {
@@ -133,6 +138,8 @@ final class OutboundMigration {
         actor.getFencingToken(),
         needsParts() ? new byte[0] : state,
         actor.listWatermarks(),
+        isLastOffer,
+        returnReason,
         messages.stream().map(message -> message.toMoved(nowNanos, defaultTimeoutNanos)).toList());
   }
 

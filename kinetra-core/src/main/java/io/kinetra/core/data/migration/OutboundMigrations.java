@@ -175,7 +175,7 @@ public final class OutboundMigrations extends DataComponent {
   /**
    * Arranges that the state of a moved actor, whose {@code start} has thrown, goes back at its end.
    */
-  public boolean tryStartReturn(MovableActor actor, PendingStart start) {
+  public boolean tryStartReturn(MovableActor actor, PendingStart start, String reason) {
     Predecessor origin = start.getOrigin();
     if (origin == null || actor.migration != null || host.isQuarantined(actor.getKey())) {
       return false;
@@ -183,6 +183,7 @@ public final class OutboundMigrations extends DataComponent {
     OutboundMigration migration =
         addStop(actor, origin.slot(), result -> start.onRefused(Refusal.START_FAILED));
     migration.isReturn = true;
+    migration.returnReason = reason;
     migration.targetGeneration = origin.generation();
     return true;
   }

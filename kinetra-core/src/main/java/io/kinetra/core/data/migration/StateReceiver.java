@@ -63,6 +63,8 @@ public final class StateReceiver extends DataComponent {
             offer.token(),
             reservation.state().array(),
             offer.watermarks(),
+            offer.isLastOffer(),
+            offer.returnReason(),
             offer.messages());
   }
 

@@ -106,6 +106,7 @@ final class SuccessorStarter extends DataComponent {
     if (migration == null || !migration.actor.isRegistered()) {
       inbound.handleMigrate(slot, message, null);
     } else {
+      migration.rejectionReason = message.returnReason();
       pending.addFailedTarget(message.key(), slot);
       pending.finish(migration, MoveResult.REJECTED);
       inbound.handleMigrate(
