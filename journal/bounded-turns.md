@@ -48,7 +48,9 @@ The requests' figure was not traced. The caller's route cache, which doubles up 
 `IncrementalViewTest` installs further views during a scan. The open failure F53 came at a later seed after this change, probably because suspensions and
 transfers have another order. It is not fixed, and its row now tries 48 seeds.
 
-The seed search's nodes fit into one step. So it also ran on a build with segments of 6 records and steps of 8, 3 ms apart.
+The seed search's nodes fit into one step. So it also ran on a build with segments of 6 records and steps of 8, 3 ms apart: 600 seeds
+of 3 to 20 nodes had no violation. One was inconclusive, as it is on 0.3.0. With the real sizes, seed 37300001254 failed with a late
+request under slow handlers (S3, like F45). Its schedule fails that way with 6 of 100 seeds on 0.3.0.
 
 ## Real processes
 
