@@ -404,7 +404,7 @@ final class NodeRuntime {
   CompletableFuture<@Nullable Void> startDrain(
       boolean isForced, CompletableFuture<@Nullable Void> end) {
     return end.applyToEither(
-        drainMonitor.start(isForced, () -> submitDrain(isForced)), result -> result);
+        drainMonitor.start(isForced, () -> submitDrain(isForced)), unused -> null);
   }
 
   private void submitDrain(boolean isForced) {
