@@ -136,7 +136,7 @@ public final class AdminCommands {
         (argument, response) -> response.write(StatusJson.write(runtime.storeEpochs.checkStore())));
     handlers.put(ACCEPT_STORE, (argument, response) -> runtime.storeEpochs.acceptStore());
     addDrainCommands(runtime, handlers);
-    handlers.putAll(runtime.stateCommands.createHandlers());
+    handlers.putAll(runtime.createStateCommands().createHandlers());
     return handlers;
   }
 

@@ -68,7 +68,7 @@ final class NodeRuntime {
   final LoopWatchdog watchdog;
   final AdminServer adminServer;
   final List<Service> services;
-  final StateCommands stateCommands;
+  private final ApplicationCatalog catalog;
   final FailureMonitor failures = new FailureMonitor();
   private final DataPortMonitor dataPort = new DataPortMonitor();
   final BlockerLog blockerLog;
@@ -128,7 +128,7 @@ final class NodeRuntime {
     drainMonitor = new DrainMonitor(stopRequest, config.get(NodeConfig.DRAIN_TIMEOUT));
     clock = builder.clock;
     restartReservation = new RestartReservation(clock);
-    ApplicationCatalog catalog = ApplicationCatalog.of(builder.applications);
+    catalog = ApplicationCatalog.of(builder.applications);
     logQueue = resources.register(new LogQueue());
     dataDirectory =
         builder.dataDirectory == null
@@ -136,7 +136,6 @@ final class NodeRuntime {
             : resources.register(new DataDirectory(builder.dataDirectory));
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     services = catalog.getServices();
-    stateCommands = new StateCommands(catalog, () -> clusterState, this::submitCommand);
     storeIds = new StoreIdCheck(catalog.findStore(), dataDirectory, this::drainAndFail);
     storeMonitor = catalog.fencedStores.needsMonitor() ? new OwnStoreMonitor(storeIds) : null;
     catalog.setStoreGuard(Objects.requireNonNullElse(storeMonitor, storeIds));
@@ -354,6 +353,10 @@ final class NodeRuntime {
     if (settings.seeds().refresh()) {
       submitCommand(new ControlCommand.UpdateSeeds(settings.seeds().getAddresses()));
     }
+  }
+
+  StateCommands createStateCommands() {
+    return new StateCommands(catalog, () -> clusterState, this::submitCommand);
   }
 
   private void submitCommand(ControlCommand command) {
