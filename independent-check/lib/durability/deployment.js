@@ -53,8 +53,9 @@ export class Deployment {
    *
    * @param {Command} command
    * @param {Record<number, string>} disks
+   * @param {string[]} storeOptions further options of the command
    */
-  async restartAll(command, disks, basePort = this.#firstBasePort) {
+  async restartAll(command, disks, basePort = this.#firstBasePort, storeOptions = []) {
     await this.processes.stop(listNames(NODES), "SIGKILL");
     this.#basePort = basePort;
     const nodes = NODES.filter((node) => node in disks);
@@ -72,9 +73,9 @@ export class Deployment {
     if (command === "recover") {
       // Every earlier process was killed, and any address may have had another disk.
       const options = NODES.map((node) => `--dead=${this.getAddress(node)}`);
-      await this.runClusterCommand(command, ...options);
+      await this.runClusterCommand(command, ...options, ...storeOptions);
     } else if (command === "init") {
-      await this.runClusterCommand(command);
+      await this.runClusterCommand(command, ...storeOptions);
     }
     await this.waitForPath(nodes, "/health/ready");
   }

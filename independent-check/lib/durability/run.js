@@ -112,25 +112,28 @@ export class DurabilityRun {
   async #runRecoveries() {
     const empty = { 0: "empty", 1: "empty", 2: "empty" };
     const otherPort = this.#firstBasePort + NODES.length * PORTS_PER_NODE;
-    /** @type {[string, Command, Record<number, string>, number?][]} */
+    const takeover = ["--accept-store"];
+    /** @type {[string, Command, Record<number, string>, number?, string[]?][]} */
     const steps = [
       ["automatic recovery", "none", CURRENT_DISKS],
       ["recovery of two nodes", "recover", { 0: "current", 1: "current" }],
       ["recovery from an old and an empty disk", "recover", { 0: "empty", 2: "current" }],
       ["restart of all", "recover", CURRENT_DISKS],
-      ["refounding on other ports", "init", empty, otherPort],
-      ["refounding on the same ports", "init", empty, otherPort],
+      ["refounding on other ports", "init", empty, otherPort, takeover],
+      ["refounding on the same ports", "init", empty, otherPort, takeover],
       [
         "recovery of the first cluster's oldest disks",
         "recover",
         { 0: "first", 1: "first", 2: "first" },
+        this.#firstBasePort,
+        takeover,
       ],
     ];
-    for (const [name, command, disks, basePort] of steps) {
+    for (const [name, command, disks, basePort, storeOptions] of steps) {
       await this.#runPhase(name, async () => {
         await this.#deployment.processes.stop(listNames(NODES), "SIGKILL");
         this.#writers.isPaused = true;
-        await this.#deployment.restartAll(command, disks, basePort);
+        await this.#deployment.restartAll(command, disks, basePort, storeOptions);
         await sleep(1_000);
         await this.#writers.appendInOrder(command);
         this.#writers.isPaused = false;

@@ -51,6 +51,7 @@ final class RecoverCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ClusterTarget target;
   @Mixin TokenFloorOption floor;
+  @Mixin AcceptStoreOption store;
 
   @Option(
       names = "--dead",
@@ -95,6 +96,7 @@ final class RecoverCommand implements Callable<Integer> {
             AdminCommands.encodeRecovery(
                 floor.getLowestToken(),
                 listing.isRelease030() ? List.of() : List.copyOf(declared)));
+    store.acceptIfConfirmed(client, listing.coordinator(), spec.commandLine().getOut());
     ClusterCommand.waitUntilServing(
         spec, client, listing.coordinator(), floor.getViewNumber(), ClusterCommand.LEASE_TIMEOUT);
     return ExitStatus.SUCCESS;

@@ -25,11 +25,13 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,7 @@ public final class NodeMain {
   private @Nullable KinetraNode node;
   private @Nullable Long scenarioStartNanos;
   private volatile boolean isStopRequested;
+  private boolean usesStore;
 
   private NodeMain(NodePlan plan, PrintStream output)
       throws IOException, ReflectiveOperationException {
@@ -135,7 +138,8 @@ public final class NodeMain {
         .clock(clock)
         .wallClock(clock::getWallClockMillis)
         .addApplication(workload);
-    if (scenario.workload().needsStore()) {
+    usesStore = scenario.workload().needsStore();
+    if (usesStore) {
       String url = System.getenv(JdbcCheckpointStore.URL_VARIABLE);
       builder.addApplication(
           url == null
@@ -210,6 +214,19 @@ public final class NodeMain {
       getNode().recover(getNode().listMissingMembers(), tokenFloor);
     } else if (advice.contains("cluster init") && mayInitialize) {
       getNode().initialize(tokenFloor);
+      if (usesStore) {
+        DaemonThreads.createFactory("operator").newThread(this::acceptStore).start();
+      }
+    }
+  }
+
+  /** The store belongs to the run's lost cluster, so its operator confirms the new one. */
+  private void acceptStore() {
+    try {
+      getNode().awaitReady(Duration.ofMinutes(1));
+      getNode().acceptStore();
+    } catch (IOException | InterruptedException | TimeoutException e) {
+      throw new IllegalStateException("cannot accept the store after the founding", e);
     }
   }
 
