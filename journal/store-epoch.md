@@ -44,8 +44,12 @@ standbys. `EpochRules` has the decisions, and `models/epoch.pml` checks them in 
 - A failover without proof, a restored backup, a moved database, a copied SQLite file and a new cluster on a used PostgreSQL need one command.
 - With a required standby, each operation has a second round trip.
 - A restart of the server, or a standby that connects or leaves, takes one view, during which operations wait.
-COST
+- A batch of one save on an idle server took 0.78, 1.00 and 0.83 ms, against 0.71, 0.68 and 0.73 ms in 0.3.0. With a synchronous standby it
+  took 1.83, 2.04 and 2.05 ms, against 1.32, 1.66 and 1.43 ms. The builds ran alternately for 4 s each, on three cores of a busy machine.
 - The code is larger than the detectors were (502 lines), because it also fences foundings, reads the standbys and has a command.
+
+**Runs.** 1,000 new search seeds, from 37100001000, had no violation and one inconclusive run. Three real nodes under load went from 0.3.0 to this
+build, one of them back and forward again, through `cluster upgrade`, and through a synchronous failover: all 4,213 calls were `ok` and stored.
 
 **Not covered.** Two foundings that reach two servers share nothing, so a hidden majority on a former primary keeps confirming saves.
 Under `available`, two sides can begin different epochs on two servers; after the merge one server is refused.
