@@ -10,6 +10,7 @@ after 5 s in the move's buffer.
 **Fix.** From wire version 6 a renewal only confirms a subscription that has moved with the state. It is then safe to repeat until a host
 answers. The moving subscription no longer expires. A longer limit alone was rejected unrun: it trades one fault for the other.
 
-**Tests.** `WatchAcrossMoveTest.followsAMoveThatTakesLongerThanSeveralRequestTimeouts` and `WatchInSplitTest`.
+**Test.** `WatchAcrossMoveTest.followsAMoveThatTakesLongerThanSeveralRequestTimeouts`, which fails without the fix. The wrong attachment was
+not reproduced: a simulated drain with a split at five different instants passed without the fix too, so that cause is only read.
 
 **Cost.** One byte in a renewal. A watch whose actor is lost during a move ends only once the name answers again.

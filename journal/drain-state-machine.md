@@ -35,6 +35,21 @@ that was cut off during a rolling upgrade failed its drain, and so kept the old 
 all the same, which refuses that node for good. No operator would go on there, so the upgrades that the search generates keep the forced
 drains that they had (`force: true`). Its other drains are commanded.
 
+A second search of 1,000 seeds had three failures, none with a drain. 37200001406 (S3) and 37200001534 (S7) also fail on the parent commit.
+37200001850 (S5, a late reminder) passes there and on later commits, and was not traced.
+
+## A large node
+
+The drain visits a few thousand actors in a turn, and its maps by name are segmented. Single runs, with three hosts, a driver and 2.2 million
+small actors on four cores; no state was lost in either:
+
+| Limits | Actors | Time | Actors a second |
+|---|---|---|---|
+| 50,000 moves a second, 256 active, 1,024 pending (kept) | 764,272 | 21 s | 36,000 |
+| 250,000 moves a second, 2,048 active, 4,096 pending | 757,262 | 15 s | 50,000 |
+
+Both miss the target of 100,000, and the remaining limit was not profiled. The higher limits have not been through a seed search.
+
 ## Cost
 
 - A polling loop that a message starts needs `runAsStart`. Without it a commanded drain fails after 19 s, and a forced one reports a loss.
