@@ -49,7 +49,8 @@ None of the rejected options was built.
 | Two cores, unprivileged, empty Maven and npm caches; one class a module, models and browser tests stubbed | 752 s. Every shard passed offline, and the run failed with the names of the omitted classes |
 
 The failed parts of the first run were `DurableProcessTest`, above, and `StoreIdentityTest`, which found a table in a
-database that the node had refused. That is no timeout, and its cause is not established.
+database that the node had refused. That is no timeout, and its cause is not established. Both classes passed in one
+rerun on six cores without JUnit's concurrency, at a load average above 100; that does not explain the table.
 
 No run on an idle machine was measured. The CPU time bounds it below at 5.7 minutes; the parts' reserved cores suggest about 10.
 Neither was a whole run on two cores, or one without namespaces, which only the runner's unit test covers.
