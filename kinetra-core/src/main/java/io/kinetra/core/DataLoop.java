@@ -213,6 +213,11 @@ public final class DataLoop implements Loop {
     return Math.min(deadline, actors.getNextDeadlineNanos());
   }
 
+  /** Returns whether a turn waits that {@link ExecutorDriver#canRunInline} denies this thread. */
+  public boolean needsOtherThread() {
+    return actors.needsOtherThread();
+  }
+
   /** Returns a pass over the actors that changes nothing. */
   public ActorScan startActorScan() {
     return actors.startActorScan();

@@ -12,7 +12,6 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A parallel actor that has been cheap so far blocks the data loop's thread. */
 @Timeout(120)
@@ -49,9 +48,6 @@ class LoopThreadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F72: a slow parallel actor moves the serial actors to another thread",
-      withExceptions = AssertionError.class)
   void keepsTheThreadOfSerialActors() throws Exception {
     checkBystander(true);
   }

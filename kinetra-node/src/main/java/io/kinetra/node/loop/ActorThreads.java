@@ -117,7 +117,7 @@ final class ActorThreads implements ExecutorDriver {
   /** Whether no application code has started since the last {@link #awaitActivity}. */
   private volatile boolean isIdle;
 
-  private volatile @Nullable Thread loopThread;
+  final LoopThreads loopThreads = new LoopThreads();
   private @Nullable Turn inlineTurn;
 
   /** The sequence number of the running turn, or 0. */
@@ -230,11 +230,11 @@ final class ActorThreads implements ExecutorDriver {
   /** Makes the calling thread the loop's. */
   void adoptLoop() {
     inlineSequence = 0;
-    loopThread = Thread.currentThread();
+    loopThreads.adoptLoop();
   }
 
   @Nullable Thread getLoopThread() {
-    return loopThread;
+    return loopThreads.getOwner();
   }
 
   /** Returns, on any thread, the actor that is running on the loop's thread, or null. */
@@ -244,8 +244,16 @@ final class ActorThreads implements ExecutorDriver {
   }
 
   @Override
+  public boolean canRunInline(boolean isParallel) {
+    return loopThreads.canRun(isParallel);
+  }
+
+  @Override
   public void runInline(ActorExecutor executor, Turn turn, long nowNanos) {
     noteActivity();
+    if (!turn.isParallel()) {
+      loopThreads.recordSerialTurn();
+    }
     long sequence = lastSequence += PHASE_MASK + 1;
     inlineTurn = turn;
     inlineSequence = sequence;
@@ -272,7 +280,7 @@ final class ActorThreads implements ExecutorDriver {
   @Override
   public void beginLoopAccess() {
     long sequence = inlineSequence;
-    if (!Thread.currentThread().equals(loopThread)) {
+    if (!Thread.currentThread().equals(getLoopThread())) {
       throw new IllegalStateException(
           "thread '"
               + Thread.currentThread().getName()
@@ -426,7 +434,7 @@ final class ActorThreads implements ExecutorDriver {
     inlineCheckCount = checkCount;
     checkedSequence = sequence;
     Turn turn = inlineTurn;
-    Thread thread = loopThread;
+    Thread thread = getLoopThread();
     Activation<?, ?> activation = turn == null ? null : turn.findActivation();
     if (checkCount == 0 || turn == null || activation == null || thread == null) {
       return;
@@ -449,7 +457,7 @@ final class ActorThreads implements ExecutorDriver {
       runs.remove(thread);
       return;
     }
-    loopThread = null;
+    loopThreads.revokeLoop();
     thread.setName("kinetra-actor");
     listener.onTakeover();
     if (!isParallel || isLoopDamaged) {

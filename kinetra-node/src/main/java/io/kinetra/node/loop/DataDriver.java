@@ -95,6 +95,7 @@ public final class DataDriver {
             stack.getEvents(),
             threads,
             nowNanos);
+    stack.getEventLoop().setIterationHook(this::switchThreadIfNeeded);
   }
 
   /** Starts the thread that drives the loop until its event loop is stopped. */
@@ -204,10 +205,18 @@ public final class DataDriver {
         loop.handleTakeover(threads.readNanos());
       }
       stack.run(loop);
+      threads.loopThreads.stop();
     } catch (ThreadAbandonedError expected) {
       // Another thread drives the loop now.
     } catch (IOException | RuntimeException | Error failure) {
+      threads.loopThreads.stop();
       owner.fail(failure); // The loop may have broken its invariants.
+    }
+  }
+
+  private void switchThreadIfNeeded() {
+    if (loop.needsOtherThread()) {
+      threads.loopThreads.switchThread(() -> startLoopThread(false));
     }
   }
 

@@ -51,6 +51,7 @@ public final class EventLoop {
   private final AtomicBoolean isSleeping = new AtomicBoolean();
   private final AtomicLong iterationCount = new AtomicLong();
   private final byte[] datagram = new byte[UdpSocket.BUFFER_LENGTH];
+  private Runnable iterationHook = () -> {};
   private long receiveStartNanos;
   private boolean isSocketEmpty = true;
 
@@ -100,6 +101,11 @@ public final class EventLoop {
     }
   }
 
+  /** Runs {@code hook} before each iteration, where another thread may continue the loop. */
+  void setIterationHook(Runnable hook) {
+    iterationHook = hook;
+  }
+
   /** Tells the loop how crowded its host is; it must be called on the loop's thread. */
   void setNodesPerCore(double ratio) {
     batchPolicy.setNodesPerCore(ratio);
@@ -113,6 +119,7 @@ public final class EventLoop {
   /** Drives {@code loop} on the calling thread until {@link #stop}. */
   public void run(Loop loop) throws IOException {
     while (!isStopped) {
+      iterationHook.run();
       runIteration(loop);
     }
   }

@@ -277,8 +277,13 @@ public final class ActorRuntime extends DataComponent {
     outbound.poll();
   }
 
+  /** See {@link ExecutorDriver#canRunInline}. */
+  public boolean needsOtherThread() {
+    return scheduler.affinity.needsOtherThread();
+  }
+
   public long getNextDeadlineNanos() {
-    if (scheduler.hasWork()) {
+    if (scheduler.hasWork() || needsOtherThread()) {
       return time.getNowNanos();
     }
     return leaseTerms.isLeased()

@@ -89,7 +89,7 @@ final class ClaimChecks extends DataComponent {
     }
     boolean mayHaveMerged = observeMembers(previous);
     if (mayHaveMerged) {
-      mailboxes.spillBatch();
+      mailboxes.spillBatches();
       startRound(/* isMerge= */ true);
     }
     if (mayHaveMerged || stepTimer == null || isRoundDue()) {

@@ -54,6 +54,14 @@ public interface ExecutorDriver extends NodeClock, ThreadSupport {
   }
 
   /**
+   * Returns whether the loop's present thread may run such turns. If one waits, the driver must
+   * continue the loop on a thread that may; see {@code DataLoop.needsOtherThread}.
+   */
+  default boolean canRunInline(boolean isParallel) {
+    return true;
+  }
+
+  /**
    * Runs {@code turn} on the calling thread, which is the data loop's. If that takes long, the
    * driver may continue the loop on another thread, starting with {@code DataLoop.handleTakeover};
    * this call then ends with a {@link ThreadAbandonedError}. For up to {@link

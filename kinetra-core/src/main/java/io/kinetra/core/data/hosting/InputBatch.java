@@ -14,8 +14,8 @@ final class InputBatch extends RunQueue {
   private final @Nullable Input[] inputs = new Input[CAPACITY];
   private int firstInputIndex;
 
-  InputBatch(long slowNanos) {
-    super(Speed.FAST, slowNanos, false);
+  InputBatch(long slowNanos, boolean isParallel) {
+    super(Speed.FAST, slowNanos, isParallel);
   }
 
   void add(HostedActor actor, Input input) {

@@ -17,7 +17,6 @@ final class Mailboxes extends DataComponent {
 
   final Mailbox nodeMailbox = new Mailbox();
   final RunQueues runQueues;
-  private final InputBatch batch;
   private final long maxBatchBytes;
 
   /** Runs before a message is queued for an actor. */
@@ -35,7 +34,6 @@ final class Mailboxes extends DataComponent {
   Mailboxes(DataContext context) {
     super(context);
     runQueues = new RunQueues(config.get(ExecutorConfig.SLOW_HANDLER_THRESHOLD));
-    batch = runQueues.batch;
     maxBatchBytes = config.get(ExecutorConfig.MAX_MAILBOX_SIZE) / BATCH_SHARE_DIVISOR;
   }
 
@@ -62,7 +60,7 @@ final class Mailboxes extends DataComponent {
     }
     accept(actor, input, queuedNanos);
     if (canJoinBatch(actor, input)) {
-      batch.add(actor, input);
+      runQueues.getBatch(actor).add(actor, input);
     } else {
       ActorMailbox mailbox = getMailbox(actor);
       if (input.isForStore() && mailbox.hasGatedInput()) {
@@ -97,7 +95,7 @@ final class Mailboxes extends DataComponent {
   private boolean canJoinBatch(HostedActor actor, Input input) {
     return actor.mailbox == null
         && actor.isRunning()
-        && batch.count < InputBatch.CAPACITY
+        && runQueues.getBatch(actor).count < InputBatch.CAPACITY
         && byteCount < maxBatchBytes
         && runQueues.getQueue(actor, input.isAwaited()).speed == RunQueue.Speed.FAST;
   }
@@ -114,7 +112,7 @@ final class Mailboxes extends DataComponent {
     if (mailbox == null) {
       mailbox = new ActorMailbox(actor);
 
-      batch.moveInputs(mailbox);
+      runQueues.getBatch(actor).moveInputs(mailbox);
       if (mailbox.getCount() > 0) {
         schedule(mailbox);
       }
@@ -122,8 +120,13 @@ final class Mailboxes extends DataComponent {
     return mailbox;
   }
 
-  /** Moves all inputs of the batch into mailboxes. */
-  void spillBatch() {
+  void spillBatches() {
+    spillBatch(runQueues.serialBatch);
+    spillBatch(runQueues.parallelBatch);
+  }
+
+  /** Moves all inputs of {@code batch} into mailboxes. */
+  void spillBatch(InputBatch batch) {
     for (; batch.count > 0; batch.removeFirstInput()) {
       schedule(getMailbox(batch.getActor(0)));
     }

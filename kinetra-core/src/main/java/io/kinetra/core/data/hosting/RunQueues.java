@@ -16,7 +16,13 @@ final class RunQueues {
   private static final int FAST_LIMIT_NANOS = 4_000;
   private static final int CLASS_RATIO = 8;
 
-  final InputBatch batch;
+  // The classes of work, as bits. Each can have another thread.
+  static final int SERIAL = 1;
+  static final int PARALLEL = 2;
+  static final int SLOW_PARALLEL = 4;
+
+  final InputBatch serialBatch;
+  final InputBatch parallelBatch;
   private final long slowNanos;
   private final ObjectArrayList<RunQueue> activeQueues = new ObjectArrayList<>();
   private long virtualNanos;
@@ -24,7 +30,21 @@ final class RunQueues {
 
   RunQueues(long slowNanos) {
     this.slowNanos = slowNanos;
-    batch = new InputBatch(slowNanos);
+    serialBatch = new InputBatch(slowNanos, /* isParallel= */ false);
+    parallelBatch = new InputBatch(slowNanos, /* isParallel= */ true);
+  }
+
+  InputBatch getBatch(HostedActor actor) {
+    return actor.hostedKind.isParallel ? parallelBatch : serialBatch;
+  }
+
+  int countBatchedInputs() {
+    return serialBatch.count + parallelBatch.count;
+  }
+
+  /** Returns the number of mailboxes and batches that wait for a turn. */
+  int countRunnable() {
+    return mailboxCount + Integer.signum(serialBatch.count) + Integer.signum(parallelBatch.count);
   }
 
   int getMailboxCount() {
@@ -71,25 +91,29 @@ final class RunQueues {
    * Returns the queue that has received the least time, or null.
    *
    * @param isFastOnly whether to ignore the queues of slower actors
-   * @param mayRunSlowParallel whether slow actors of parallel kinds have a thread to run on
-   * @param mayRunSerial whether the other kinds have one
+   * @param workClasses the classes of work that have a thread to run on
    */
-  @Nullable RunQueue selectQueue(
-      boolean isFastOnly, boolean mayRunSlowParallel, boolean mayRunSerial) {
-    RunQueue selected = batch.count > 0 ? batch : null;
+  @Nullable RunQueue selectQueue(boolean isFastOnly, int workClasses) {
+    RunQueue selected = selectEarlier(null, serialBatch, workClasses);
+    selected = selectEarlier(selected, parallelBatch, workClasses);
     for (int index = 0; index < activeQueues.size(); index++) {
       RunQueue queue = activeQueues.get(index);
-      boolean isEligible =
-          queue.isParallel
-              ? mayRunSlowParallel || queue.speed != RunQueue.Speed.SLOW
-              : mayRunSerial;
-      if (isEligible
-          && (!isFastOnly || queue.speed == RunQueue.Speed.FAST)
-          && (selected == null || queue.virtualNanos < selected.virtualNanos)) {
-        selected = queue;
+      if (!isFastOnly || queue.speed == RunQueue.Speed.FAST) {
+        selected = selectEarlier(selected, queue, workClasses);
       }
     }
     return selected;
+  }
+
+  private static @Nullable RunQueue selectEarlier(
+      @Nullable RunQueue selected, RunQueue queue, int workClasses) {
+    int workClass =
+        !queue.isParallel ? SERIAL : queue.speed == RunQueue.Speed.SLOW ? SLOW_PARALLEL : PARALLEL;
+    return queue.count > 0
+            && (workClasses & workClass) != 0
+            && (selected == null || queue.virtualNanos < selected.virtualNanos)
+        ? queue
+        : selected;
   }
 
   /**

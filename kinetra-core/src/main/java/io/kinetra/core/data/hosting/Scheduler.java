@@ -76,6 +76,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
   private final ObjectArrayList<Turn> spareTurns = new ObjectArrayList<>(0);
   private final HandlerBacklog backlog = new HandlerBacklog();
   private final BlockingTurns blockingTurns;
+  final ThreadAffinity affinity;
   private final OutputDispatcher outputs;
   private final ActorRuntime runtime;
   private final ActorPrefetcher prefetcher;
@@ -89,7 +90,6 @@ public final class Scheduler extends DataComponent implements DirectPort {
   /** The actor whose turn is running on the loop's thread. */
   private @Nullable HostedActor inlineActor;
 
-  private boolean hasSerialThread = true;
   private long assignedNanos;
   private long spentNanos;
   private long owedNanos;
@@ -114,6 +114,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
     blockingTurns = new BlockingTurns(context, mailboxes);
     workerWindowNanos =
         ExecutorConfig.getWorkerCount(config, driver.getCoreCount()) * WORKER_WINDOW_NANOS;
+    affinity = new ThreadAffinity(driver, runQueues, workerWindowNanos > 0);
     serialExecutor = new ActorExecutor(environment, this);
     inlineExecutor = new ActorExecutor(environment);
     nodeScope = new NodeScope(serialExecutor);
@@ -121,11 +122,12 @@ public final class Scheduler extends DataComponent implements DirectPort {
 
   /** Returns whether {@link #poll} has something to run. */
   boolean hasWork() {
-    return (hasSerialThread && mailboxes.nodeMailbox.getCount() > 0) || selectQueue(false) != null;
+    return (affinity.hasSerialThread && mailboxes.nodeMailbox.getCount() > 0)
+        || selectQueue(false) != null;
   }
 
   void execute(Consumer<ActorSystem> task) {
-    if (hasSerialThread) {
+    if (affinity.hasSerialThread) {
       nodeScope.runTask(time.getNowNanos(), task);
       releaseNodeCalls();
     }
@@ -156,7 +158,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
     if (mailboxes.nodeMailbox.getCount() >= FAST_BATCH_SIZE) {
       runNodeCallbacks(FAST_BUDGET_NANOS);
     }
-    if (runQueues.getMailboxCount() + runQueues.batch.count >= FAST_BATCH_SIZE) {
+    if (runQueues.getMailboxCount() + runQueues.countBatchedInputs() >= FAST_BATCH_SIZE) {
       spentNanos = POLL_BUDGET_NANOS - FAST_BUDGET_NANOS;
       runTurns(true);
     }
@@ -195,7 +197,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
     ActorMailbox mailbox = mailboxes.getMailbox(Objects.requireNonNull(inlineActor));
     mailbox.turn = inlineTurn;
     assignments.put(inlineTurn, new Assignment(mailbox, null, 0));
-    hasSerialThread &= mailbox.actor.hostedKind.isParallel;
+    affinity.hasSerialThread &= mailbox.actor.hostedKind.isParallel;
     serialExecutor.bindThread();
     inlineExecutor = new ActorExecutor(environment);
     inlineTurn = new Turn(QUANTUM_NANOS);
@@ -303,7 +305,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
 
   private void runNodeCallbacks(long budgetNanos) {
     Mailbox mailbox = mailboxes.nodeMailbox;
-    int count = hasSerialThread ? mailbox.getCount() : 0;
+    int count = affinity.hasSerialThread ? mailbox.getCount() : 0;
     long endNanos = time.getNowNanos() + budgetNanos;
     for (int index = 1; index <= count && time.getNowNanos() <= endNanos; index++) {
       nodeScope.runCallback(
@@ -317,7 +319,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
 
   /** Gives as many turns as there are runnable actors; returns false if the poll must end. */
   private boolean runTurns(boolean isFastOnly) {
-    int count = runQueues.getMailboxCount() + Integer.signum(runQueues.batch.count);
+    int count = runQueues.countRunnable();
     if (count > 0) {
       refreshTime();
       copyNodeState(inlineTurn);
@@ -342,7 +344,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
 
   private @Nullable RunQueue selectQueue(boolean isFastOnly) {
     return runQueues.selectQueue(
-        isFastOnly, workerWindowNanos == 0 || assignedNanos < workerWindowNanos, hasSerialThread);
+        isFastOnly, affinity.getRunnableClasses(assignedNanos < workerWindowNanos));
   }
 
   private boolean needsWorker(RunQueue queue) {
@@ -371,8 +373,8 @@ public final class Scheduler extends DataComponent implements DirectPort {
       prefetchQueue(batch);
       HostedActor actor = batch.getActor(0);
       boolean awaitsSuspension = !actor.isRunning() && actor.mailbox == null;
-      if (spentNanos - startNanos >= QUANTUM_NANOS || !hasSerialThread || awaitsSuspension) {
-        mailboxes.spillBatch();
+      if (spentNanos - startNanos >= QUANTUM_NANOS || awaitsSuspension) {
+        mailboxes.spillBatch(batch);
         break;
       }
       Input input = batch.removeFirstInput();

@@ -18,6 +18,9 @@ class RunQueuesTest {
       ActorKind.of("kind", Codecs.LONG, Codecs.LONG, () -> (context, message, reply) -> {});
 
   private final HostedKind hostedKind = new HostedKind(KIND, null);
+  private static final int ALL_CLASSES =
+      RunQueues.SERIAL | RunQueues.PARALLEL | RunQueues.SLOW_PARALLEL;
+
   private final RunQueues queues = new RunQueues(250_000);
 
   @Test
@@ -33,8 +36,8 @@ class RunQueuesTest {
     queues.add(new ActorMailbox(createActor(20_000)), 0);
     queues.add(new ActorMailbox(createActor(FAST_NANOS)), 0);
 
-    assertThat(queues.selectQueue(/* isFastOnly= */ true, true, true).speed).isEqualTo(Speed.FAST);
-    assertThat(queues.selectQueue(/* isFastOnly= */ false, true, true).speed)
+    assertThat(queues.selectQueue(/* isFastOnly= */ true, ALL_CLASSES).speed).isEqualTo(Speed.FAST);
+    assertThat(queues.selectQueue(/* isFastOnly= */ false, ALL_CLASSES).speed)
         .isEqualTo(Speed.MEDIUM);
   }
 
@@ -43,7 +46,7 @@ class RunQueuesTest {
     List<HostedActor> actors = List.of(createActor(), createActor(), createActor());
     List<List<Input>> expected = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     SeededRandom random = new SeededRandom(1);
-    InputBatch batch = queues.batch;
+    InputBatch batch = queues.serialBatch;
     for (int step = 0; step < 20_000; step++) {
       int index = random.nextInt(actors.size());
       int addPercent = step / 2_000 % 2 == 0 ? 70 : 25;
