@@ -218,6 +218,11 @@ public final class DataLoop implements Loop {
     return actors.needsOtherThread();
   }
 
+  /** Returns whether the present thread has a callback or a turn to run. */
+  public boolean hasInlineWork() {
+    return actors.scheduler.hasWork();
+  }
+
   /** Returns a pass over the actors that changes nothing. */
   public ActorScan startActorScan() {
     return actors.startActorScan();

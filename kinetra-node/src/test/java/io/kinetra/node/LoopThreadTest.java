@@ -8,6 +8,8 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,30 @@ class LoopThreadTest {
   @Test
   void keepsTheThreadOfSerialActors() throws Exception {
     checkBystander(true);
+  }
+
+  @Test
+  void runsSerialAndParallelActorsOnTwoThreadsUnderLoadAndEndsBoth() throws Exception {
+    Set<Long> serialIds = new HashSet<>();
+    Set<Long> parallelIds = new HashSet<>();
+    try (EmbeddedCluster cluster =
+        new EmbeddedCluster(1, builder -> builder.addKind(serialKind).addKind(parallelKind))) {
+      KinetraNode node = cluster.startAll(builder -> builder).get(0);
+      waitUntil(() -> node.ask(serialKind.getRef("a"), false).join() instanceof Outcome.Ok);
+      for (int round = 0; round < 2_000; round++) {
+        node.tell(parallelKind.getRef("b" + round % 50), false);
+        serialIds.add(getThreadId(node, serialKind.getRef("a" + round % 50)));
+        node.tell(serialKind.getRef("a" + round % 50), false);
+        parallelIds.add(getThreadId(node, parallelKind.getRef("b" + round % 50)));
+      }
+    }
+
+    assertThat(serialIds).hasSize(1).doesNotContainAnyElementsOf(parallelIds);
+    parallelIds.addAll(serialIds);
+    waitUntil(
+        () ->
+            Thread.getAllStackTraces().keySet().stream()
+                .noneMatch(thread -> parallelIds.contains(thread.getId())));
   }
 
   private void checkBystander(boolean isBystanderSerial) throws Exception {

@@ -43,6 +43,9 @@ public final class DataDriver {
   /** How long a node that must exit goes on, so that the others learn which name to quarantine. */
   private static final long NOTICE_MILLIS = 500;
 
+  /** How long a thread with work keeps the loop from the other. A switch takes about 20 µs. */
+  private static final long THREAD_QUANTUM_NANOS = 250_000;
+
   /** The node around the loop; any thread may call it. */
   public interface Owner {
     void submitCommands(List<ControlCommand> commands);
@@ -65,6 +68,8 @@ public final class DataDriver {
 
   /** The effects without a result; only the loop's thread uses it. */
   private final Map<Long, CompletableFuture<Cancellable>> startedEffects = new HashMap<>();
+
+  private long switchNanos;
 
   public DataDriver(
       ChannelStack stack,
@@ -215,7 +220,9 @@ public final class DataDriver {
   }
 
   private void switchThreadIfNeeded() {
-    if (loop.needsOtherThread()) {
+    if (loop.needsOtherThread()
+        && (!loop.hasInlineWork() || threads.readNanos() - switchNanos >= THREAD_QUANTUM_NANOS)) {
+      switchNanos = threads.readNanos();
       threads.loopThreads.switchThread(() -> startLoopThread(false));
     }
   }

@@ -121,7 +121,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
   }
 
   /** Returns whether {@link #poll} has something to run. */
-  boolean hasWork() {
+  public boolean hasWork() {
     return (affinity.hasSerialThread && mailboxes.nodeMailbox.getCount() > 0)
         || selectQueue(false) != null;
   }
