@@ -77,7 +77,8 @@ class RestartCommandTest {
           .map(member -> member.at("/node/zone").asText())
           .containsExactly("second", "second", "second");
       assertThat(runCommand(ExitStatus.SUCCESS, "status"))
-          .contains("Warning: zone second has 3 of 3 members", "Warning: the machine of 127.0.0.1");
+          .contains("Warning: zone second has 3 of 3 members")
+          .doesNotContain("Warning: the machine");
       assertThat(directory.resolve("node.yaml")).content().doesNotContain("drain_timeout");
 
       assertThat(runCommand(ExitStatus.BAD_INPUT, "restart --app=missing.jar"))

@@ -54,6 +54,7 @@ class ReleasedOutputTest {
   private static final Pattern NEW_FIELDS =
       Pattern.compile(
           ",\"wall_time\":\"[^\"]*\"|,\"(min_)?discard_view_number\":0"
+              + "|,\"zone\":\"\"|,\"zone_change\":null|,\"(zone_changes|resumed_slots)\":\\[]"
               + "|,\"store_epoch\":\\{[^}]*\"number\":0,[^}]*}");
 
   @TempDir Path directory;

@@ -4,7 +4,7 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
-import io.kinetra.core.wire.StreamStamp;
+import io.kinetra.core.codec.StreamStamp;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

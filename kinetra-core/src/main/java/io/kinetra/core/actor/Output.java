@@ -4,7 +4,7 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.wire.StreamStamp;
+import io.kinetra.core.codec.StreamStamp;
 import org.jspecify.annotations.Nullable;
 
 /**

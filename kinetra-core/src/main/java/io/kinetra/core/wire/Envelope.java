@@ -2,6 +2,7 @@ package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import org.jspecify.annotations.Nullable;

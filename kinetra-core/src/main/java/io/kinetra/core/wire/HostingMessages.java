@@ -4,6 +4,7 @@ import static io.kinetra.core.wire.Encoded.Form.OPTIONAL;
 import static io.kinetra.core.wire.Encoded.Form.REST;
 
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireVersions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,7 @@
 package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.MemberProfile;
@@ -75,6 +76,7 @@ public final class Layouts {
         ViewCompletion.class,
         reader -> new ViewCompletion(ViewRef.readNumber(reader), SlotLists.read(reader)),
         Layouts::write);
+    addLayout(StreamStamp.class, StreamStamp::read, StreamStamp::write);
     addLayout(ViewDelta.class, ViewDelta::read, ViewDelta::write);
     addLayout(ZoneChange.class, ZoneChange::read, ZoneChange::write);
     addLayout(ViewRef.class, ViewRef::read, ViewRef::write);

@@ -7,7 +7,7 @@ import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.NodeScope;
-import io.kinetra.core.wire.StreamStamp;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.gateway.auth.AccessRequest;
 import io.kinetra.gateway.auth.Authenticator;
 import io.kinetra.gateway.auth.Caller;

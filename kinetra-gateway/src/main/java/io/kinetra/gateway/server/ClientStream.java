@@ -1,6 +1,6 @@
 package io.kinetra.gateway.server;
 
-import io.kinetra.core.wire.StreamStamp;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.gateway.protocol.ClientMessage;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

@@ -2,6 +2,7 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.BufferedMessage;
@@ -16,7 +17,6 @@ import io.kinetra.core.data.registry.Resolution;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
-import io.kinetra.core.wire.StreamStamp;
 import io.kinetra.core.wire.WatchMessages;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,4 @@
-package io.kinetra.core.wire;
-
-import static io.kinetra.core.wire.Encoded.Form.FIXED;
-
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
+package io.kinetra.core.codec;
 
 /**
  * The origin of a message whose sender reaches the cluster through one node after another, such as
@@ -14,12 +9,12 @@ import io.kinetra.core.codec.WireWriter;
  * @param retentionSeconds for how long messages of lower epochs may still arrive; with 0, this
  *     stamp is only checked, and sets no watermark
  */
-public record StreamStamp(@Encoded(FIXED) long streamId, int epoch, int retentionSeconds) {
-  static StreamStamp read(WireReader reader) {
+public record StreamStamp(long streamId, int epoch, int retentionSeconds) {
+  public static StreamStamp read(WireReader reader) {
     return new StreamStamp(reader.readLong(), reader.readVarInt(), reader.readVarInt());
   }
 
-  void write(WireWriter writer) {
+  public void write(WireWriter writer) {
     writer.writeLong(streamId).writeVarLong(epoch).writeVarLong(retentionSeconds);
   }
 }
