@@ -121,7 +121,8 @@ class SecurityTest {
     assertThat(
             getStatus(gateway, "POST /v1/admin/drain", issueToken(Caller.Role.ADMIN, FAR_FUTURE)))
         .isEqualTo(202);
-    node.getTermination().join();
+    // The only member has nowhere to move the room's state, so the accepted drain must fail.
+    waitUntil(() -> String.valueOf(node.getStatus().drainFailure()).contains("room/a"));
   }
 
   private static JWTCreator.Builder createClaims() {
