@@ -13,6 +13,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | 9bdd085 | Release 0.1.0, first build |
 | 5c0f94f | Release 0.1.0, second build |
 | 40f2d225 | Release 0.2.0 |
+| 487b573f | Release 0.3.0 |
 
 ## Membership and ownership
 
@@ -36,6 +37,10 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [restart-without-lease-wait](restart-without-lease-wait.md) | A file lock proves that a predecessor has ended | Yes |
 | [wire-layouts](wire-layouts.md) | A message's record defines its bytes | Yes |
 | [wire-versions](wire-versions.md) | The view holds the active wire version | Yes |
+| [zones](zones.md) | A profile holds the zone, over which ranks and backups are spread | Yes |
+| [confirmed-recovery](confirmed-recovery.md) | An operator confirms the dead, and a recovery begins an epoch | Yes |
+| [full-stop-keeps-members](full-stop-keeps-members.md) | Nodes that stop together stay members on disk | Yes |
+| [only-hosts-vote](only-hosts-vote.md) | Members without actors count in no quorum | Modelled, not built |
 
 ## Names, actors and moves
 
@@ -54,6 +59,9 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [actor-executors](actor-executors.md) | The data loop owns the mailboxes, and slow turns run on workers | Yes |
 | [derived-codecs](derived-codecs.md) | Derived codecs are compiled, not interpreted | Yes |
 | [type-contracts](type-contracts.md) | A joiner compares its schemas with the members' | Yes |
+| [typed-state](typed-state.md) | A state is judged by its types, and never patched | Yes |
+| [drain-state-machine](drain-state-machine.md) | A commanded drain fails instead of destroying | Yes |
+| [bounded-turns](bounded-turns.md) | No turn grows with a node's actors | Yes |
 
 ## Network and overload
 
@@ -96,9 +104,14 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | Entry | Decision | Does it hold? |
 |---|---|---|
 | [checkpoint-claims](checkpoint-claims.md) | A write needs a claim, and a state carries its schema | Yes; [store-faults](store-faults.md) added the claims of moved states |
+| [store-epoch](store-epoch.md) | The view and the store record one epoch | Yes |
+| [replication](replication.md) | Each host has two backups, recorded in the view | Modelled, not built |
 | [durable-actors](durable-actors.md) | Outputs wait for their write, and reminders are part of the state | Yes |
 | [store-faults](store-faults.md) | The store is safe behind poolers, standbys and locks | Yes |
 | [gateway](gateway.md) | Clients call declared methods, and slow ones skip updates | Yes |
+| [stream-watermarks](stream-watermarks.md) | An actor's host enforces a client's order | Yes |
+| [exact-numbers](exact-numbers.md) | A number arrives exactly or is refused | Yes |
+| [client-protocol](client-protocol.md) | Binary frames, deltas and connections that resume | Designed, not built |
 | [gateway-calls](gateway-calls.md) | What a WebSocket call may cost | Yes |
 | [gateway-defaults](gateway-defaults.md) | A gateway without tokens cannot administer a cluster | Yes |
 | [gateway-discovery](gateway-discovery.md) | One URL template gives every member's gateway | Yes |
@@ -128,4 +141,6 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [actor-replay](actor-replay.md) | Actors are recorded and replayed one by one | Yes |
 | [replay-speed](replay-speed.md), [clock-time](clock-time.md) | A replay runs in parallel, and states its clocks' error | Yes |
 | [build](build.md) | The launcher builds into a directory named by a hash | Yes |
+| [parallel-ci](parallel-ci.md) | The parts of the test suite run concurrently | Yes |
+| [missing-evidence](missing-evidence.md) | A check without its evidence is inconclusive | Yes |
 | [design-review](design-review.md) | The core has almost no dead code; only fewer mechanisms would shrink it much | Yes |
