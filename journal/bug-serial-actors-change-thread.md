@@ -22,6 +22,9 @@ Thousand replies per CPU-second, for two nodes in one JVM on four cores, with ec
 | 256 of each | 1,764, 2,101, 1,901 | 1,332, 1,090, 1,274 | 1,547, 1,447, 1,365 | 918, 1,022, 1,105 |
 | 4 of each | 1,074, 1,050, 1,084 | 53, 54, 55 | 979, 867, 747 | 206, 200, 277 |
 
+**Went wrong.** The node's scope stayed bound to the previous thread until its next callback. An event sink of the demo's load uses that scope, and so ended a node.
+Each iteration now binds it.
+
 **Tests.** `LoopThreadTest.keepsTheThreadOfSerialActors` was an expected failure. Another case alternates both sorts, and checks that both threads end with the node.
 The simulator has one thread, so the search reaches the two batches but not the switch.
 

@@ -218,6 +218,11 @@ public final class DataLoop implements Loop {
     return actors.needsOtherThread();
   }
 
+  /** Lets the calling thread, which now drives the loop, use the node's scope outside a turn. */
+  public void bindThread() {
+    actors.scheduler.serialExecutor.bindThread();
+  }
+
   /** Returns whether the present thread has a callback or a turn to run. */
   public boolean hasInlineWork() {
     return actors.scheduler.hasWork();

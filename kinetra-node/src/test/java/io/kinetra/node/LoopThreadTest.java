@@ -5,12 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.transport.Channel;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -76,6 +84,47 @@ class LoopThreadTest {
         () ->
             Thread.getAllStackTraces().keySet().stream()
                 .noneMatch(thread -> parallelIds.contains(thread.getId())));
+  }
+
+  @Test
+  void letsAnEventSinkUseTheNodesScopeOnEitherThread() throws Exception {
+    ActorKind<Boolean, Long> stoppingKind =
+        ActorKind.<Boolean, Long>of(
+                "stopping",
+                Codecs.BOOLEAN,
+                Codecs.LONG,
+                () -> (context, message, reply) -> context.stop())
+            .withActivationOnDemand()
+            .withParallelExecution();
+    CompletableFuture<ActorSystem> scope = new CompletableFuture<>();
+    Semaphore stops = new Semaphore(0);
+    EventSink sink =
+        new EventSink() {
+          @Override
+          public void onActor(
+              long nowNanos,
+              String kindName,
+              ActorKey key,
+              long token,
+              int generation,
+              ActorEvent event,
+              StopReason reason) {
+            if (event == ActorEvent.STOPPED && kindName.equals(stoppingKind.name())) {
+              scope.join().schedule(Duration.ZERO, stops::release);
+            }
+          }
+        };
+    try (EmbeddedCluster cluster =
+        new EmbeddedCluster(1, builder -> builder.addKind(serialKind).addKind(stoppingKind))) {
+      KinetraNode node =
+          cluster.startAll(builder -> builder.addEventSink(Channel.DATA, sink)).get(0);
+      node.execute(scope::complete);
+      waitUntil(() -> node.ask(serialKind.getRef("a"), false).join() instanceof Outcome.Ok);
+
+      node.tell(stoppingKind.getRef("b"), false);
+
+      assertThat(stops.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+    }
   }
 
   private void checkBystander(boolean isBystanderSerial) throws Exception {

@@ -225,6 +225,7 @@ public final class DataDriver {
       switchNanos = threads.readNanos();
       threads.loopThreads.switchThread(() -> startLoopThread(false));
     }
+    loop.bindThread();
   }
 
   private void submitInput(LongConsumer input) {

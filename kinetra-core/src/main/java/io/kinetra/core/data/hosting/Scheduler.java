@@ -68,7 +68,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
   private final Mailboxes mailboxes;
   private final RunQueues runQueues;
   private final Admission admission;
-  final ActorExecutor serialExecutor;
+  public final ActorExecutor serialExecutor;
   private final NodeScope nodeScope;
   private final long workerWindowNanos;
   private final Object2ObjectOpenHashMap<Turn, Assignment> assignments =
