@@ -54,3 +54,6 @@ rerun on six cores without JUnit's concurrency, at a load average above 100; tha
 
 No run on an idle machine was measured. The CPU time bounds it below at 5.7 minutes; the parts' reserved cores suggest about 10.
 Neither was a whole run on two cores, or one without namespaces, which only the runner's unit test covers.
+
+On 14d1fb02, with little other load, a run on 32 cores took 15 min 7 s and 159 minutes of user time. All parts but one had ended after about 12 minutes. That one waited without
+end in a test, because `CompletableFuture.join` ignores JUnit's timeout, and was killed by hand.
