@@ -45,6 +45,9 @@ public final class ShardTable {
   /** For each step, the number of slots that have reached it. */
   private final int[] slotCounts = new int[View.LAST_SHARD_STEP + 1];
 
+  /** For each step, whether those slots belong to more than one process. */
+  private final boolean[] hasSeveralProcesses = new boolean[View.LAST_SHARD_STEP + 1];
+
   private ShardTable(View view, short[] firstCandidates) {
     this.view = view;
     this.firstCandidates = firstCandidates;
@@ -98,7 +101,9 @@ public final class ShardTable {
     return primaries[shard];
   }
 
-  /** Returns the next candidate in another zone, or else on another machine, or else any, or -1. */
+  /**
+   * Returns the next candidate in another zone, or else machine, or else process, or any, or -1.
+   */
   public int findBackup(int shard) {
     return findBackup(shard, 0);
   }
@@ -132,7 +137,9 @@ public final class ShardTable {
         slotCounts[step] > 1 && (attempt <= MAX_BACKUP_ATTEMPTS || fallback < 0);
         attempt++) {
       int slot = getCandidate(shard, attempt);
-      if (slot != primary && steps[slot] >= step) {
+      if (slot != primary
+          && steps[slot] >= step
+          && !(hasSeveralProcesses[step] && view.isSameProcess(slot, primary))) {
         if (view.getMachineId(slot) != view.getMachineId(primary) && skippedCount++ == rank) {
           return slot;
         }
@@ -171,11 +178,14 @@ public final class ShardTable {
   private void assignSteps(IntPredicate filter, IntUnaryOperator stepBySlot) {
     if (slotCounts[View.LAST_SHARD_STEP] == 0) {
       Arrays.fill(slotCounts, 0);
+      Arrays.fill(hasSeveralProcesses, false);
+      int[] firstSlots = new int[slotCounts.length];
       for (int slot = 0; slot < steps.length; slot++) {
         steps[slot] =
             (byte) (view.isOccupied(slot) && filter.test(slot) ? stepBySlot.applyAsInt(slot) : 0);
         for (int step = 1; step <= steps[slot]; step++) {
-          slotCounts[step]++;
+          firstSlots[step] = slotCounts[step]++ == 0 ? slot : firstSlots[step];
+          hasSeveralProcesses[step] |= !view.isSameProcess(firstSlots[step], slot);
         }
       }
     }

@@ -16,6 +16,7 @@ import java.util.TreeSet;
  * @param gatewayUrl the template of the URL at which clients reach the member, or an empty string
  * @param contractDigest the result of {@link Contract#computeDigest}
  * @param zone the label of the machines that fail together, or an empty string
+ * @param core the member's position among those of its process
  */
 public record MemberProfile(
     int minWireVersion,
@@ -26,7 +27,8 @@ public record MemberProfile(
     String gatewayUrl,
     long contractDigest,
     boolean hasStore,
-    String zone) {
+    String zone,
+    Core core) {
   /** The role of a node that runs actors. A node without it advertises no kinds. */
   public static final String HOST_ROLE = "host";
 
@@ -65,7 +67,8 @@ public record MemberProfile(
             "",
             0,
             hasStore,
-            "");
+            "",
+            Core.SINGLE);
     int length = profile.getEncodedLength();
     if (length > MAX_ENCODED_LENGTH) {
       throw new IllegalArgumentException(
@@ -87,7 +90,8 @@ public record MemberProfile(
         gatewayUrl,
         digest,
         hasStore,
-        zone);
+        zone,
+        core);
   }
 
   public MemberProfile withGatewayUrl(String url) {
@@ -100,7 +104,8 @@ public record MemberProfile(
         url,
         contractDigest,
         hasStore,
-        zone);
+        zone,
+        core);
   }
 
   public MemberProfile withZone(String newZone) {
@@ -113,7 +118,23 @@ public record MemberProfile(
         gatewayUrl,
         contractDigest,
         hasStore,
-        newZone);
+        newZone,
+        core);
+  }
+
+  /** Views hold cores since wire version 6, so a process with several speaks no earlier one. */
+  public MemberProfile withCore(Core newCore) {
+    return new MemberProfile(
+        newCore.count() > 1 ? Math.max(minWireVersion, WireVersions.V6) : minWireVersion,
+        maxWireVersion,
+        applicationVersion,
+        kinds,
+        roles,
+        gatewayUrl,
+        contractDigest,
+        hasStore,
+        zone,
+        newCore);
   }
 
   /** Returns what a view of {@code wireVersion} can hold, so that all members hash equal bytes. */
@@ -134,7 +155,8 @@ public record MemberProfile(
         reader.readString(),
         reader.getRemaining() == 0 ? 0 : reader.readLong(),
         reader.getRemaining() > 0 && reader.readBoolean(),
-        reader.getRemaining() == 0 ? "" : reader.readString());
+        reader.getRemaining() == 0 ? "" : reader.readString(),
+        reader.getRemaining() == 0 ? Core.SINGLE : Core.read(reader));
   }
 
   public WireWriter write(WireWriter writer) {
@@ -165,12 +187,18 @@ public record MemberProfile(
     writer.writeList(kinds, (kind, output) -> output.writeString(kind));
     writer.writeList(roles, (role, output) -> output.writeString(role));
     writer.writeString(gatewayUrl);
-    if (contractDigest != 0 || hasStore || !zone.isEmpty()) {
+    // Trailing fields with their default values are omitted, as releases without them do.
+    boolean hasCore = core.count() > 1;
+    boolean hasZone = hasCore || !zone.isEmpty();
+    if (contractDigest != 0 || hasStore || hasZone) {
       writer.writeLong(contractDigest);
     }
-    if (hasStore || !zone.isEmpty()) {
+    if (hasStore || hasZone) {
       writer.writeBoolean(hasStore);
     }
-    return (zone.isEmpty() ? writer : writer.writeString(zone)).toByteArray();
+    if (hasZone) {
+      writer.writeString(zone);
+    }
+    return (hasCore ? core.write(writer) : writer).toByteArray();
   }
 }

@@ -232,6 +232,16 @@ public final class View {
     return getMachineId(slot) == getMachineId(otherSlot);
   }
 
+  /** Returns the id of the process of the last member in {@code slot}: its first core's address. */
+  public NodeAddress getProcessAddress(int slot) {
+    return getProfile(slot).core().getProcessAddress(getLastAddress(slot));
+  }
+
+  /** Returns whether the last members in both slots are one, or cores of one process. */
+  public boolean isSameProcess(int slot, int otherSlot) {
+    return getProcessAddress(slot).equals(getProcessAddress(otherSlot));
+  }
+
   /** Returns the zone of the last member in {@code slot}, or an empty string. */
   public String getZone(int slot) {
     return getProfile(slot).zone();
