@@ -144,6 +144,12 @@ public final class DataLoop implements Loop {
     actors.handleLeak(activation, evidence);
   }
 
+  /** Begins or ends a pause of {@code activation}, which lasts while the heap is measured. */
+  public void setPaused(long nowNanos, Activation<?, ?> activation, boolean isPaused) {
+    advanceTime(nowNanos);
+    actors.setPaused(activation, isPaused);
+  }
+
   /** Sets whether a running handler of {@code key} is about to exhaust the heap. */
   public void setSuspected(long nowNanos, ActorKey key, boolean isSuspected) {
     advanceTime(nowNanos);

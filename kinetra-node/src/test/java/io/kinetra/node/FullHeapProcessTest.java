@@ -128,4 +128,20 @@ class FullHeapProcessTest {
 
     assertThat(hosts).filteredOn(Process::isAlive).hasSizeGreaterThanOrEqualTo(2);
   }
+
+  @Test
+  void quarantinesALeakIntoAStaticFieldAndKeepsAnActorThatMakesGarbage() throws Exception {
+    jvmOptions = List.of("-Xmx128m", "-XX:ActiveProcessorCount=4");
+    startCluster(1);
+    assertThat(ask("match", "churn")).isInstanceOf(Outcome.Ok.class);
+    waitUntil(
+        () -> {
+          assertThat(hosts).allMatch(Process::isAlive);
+          return ask("leaker", "leak shared").equals(new Outcome.Refused<>(Refusal.QUARANTINED));
+        });
+    assertThat(directory.resolve("0.log"))
+        .content()
+        .contains("actor parallel/leaker makes the heap grow")
+        .doesNotContain("actor parallel/match");
+  }
 }

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -37,6 +39,8 @@ final class HarmfulNode {
 
   static final int RESTORE_COUNT = 2_000;
 
+  private static final Queue<byte[]> SHARED = new ConcurrentLinkedQueue<>();
+
   private HarmfulNode() {}
 
   private static final class HarmfulActor implements Actor<String, String> {
@@ -49,6 +53,7 @@ final class HarmfulNode {
       switch (message.strip()) {
         case "hang" -> sleepForever();
         case "leak" -> leaked.add(new byte[256 << 10]);
+        case "leak shared" -> SHARED.add(new byte[128 << 10]);
         case "allocate" -> leaked.add(new byte[1 << 30]);
         case "fill" -> {
           while (true) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what the turns of each activation allocate. Any thread may call it. */
@@ -22,9 +23,12 @@ final class AllocationTracker {
    */
   private static final int LEAD_FACTOR = 4;
 
-  private record Total(long byteCount, long inputCount) {
+  private record Total(long byteCount, long inputCount, long uncheckedBytes) {
     Total add(Total other) {
-      return new Total(byteCount + other.byteCount, inputCount + other.inputCount);
+      return new Total(
+          byteCount + other.byteCount,
+          inputCount + other.inputCount,
+          uncheckedBytes + other.uncheckedBytes);
     }
 
     long getBytesPerInput() {
@@ -48,25 +52,56 @@ final class AllocationTracker {
     this.youngBytes = youngBytes;
   }
 
-  void runTurn(ActorExecutor executor, Turn turn, long nowNanos) {
+  /** Runs {@code turn}, and returns what its activation has allocated since {@link #markCheck}. */
+  long runTurn(ActorExecutor executor, Turn turn, long nowNanos) {
     long turnStartBytes = threads.getCurrentThreadAllocatedBytes();
     executor.run(turn, nowNanos);
     long byteCount = threads.getCurrentThreadAllocatedBytes() - turnStartBytes;
-    if (byteCount >= minTurnBytes) {
-      totals.merge(
-          turn.getActivation(), new Total(byteCount, Math.max(1, turn.handledCount)), Total::add);
-      if (totals.size() > MAX_ACTOR_COUNT) {
-        removeSmallest();
-      }
+    if (byteCount < minTurnBytes) {
+      return 0;
     }
+    Total total =
+        totals.merge(
+            turn.getActivation(),
+            new Total(byteCount, Math.max(1, turn.handledCount), byteCount),
+            Total::add);
+    if (totals.size() > MAX_ACTOR_COUNT) {
+      removeSmallest();
+    }
+    return total.uncheckedBytes();
+  }
+
+  void markCheck() {
+    totals.replaceAll((activation, total) -> new Total(total.byteCount(), total.inputCount(), 0));
+  }
+
+  /** Returns what the turns of {@code activation} have allocated. */
+  long getAllocatedBytes(Activation<?, ?> activation) {
+    Total total = totals.get(activation);
+    return total == null ? 0 : total.byteCount();
+  }
+
+  /**
+   * Returns the activations that have allocated at least half of {@code growthBytes}, by descending
+   * allocation for each input.
+   */
+  List<Activation<?, ?>> listCandidates(long growthBytes) {
+    return streamCandidates(growthBytes).<Activation<?, ?>>map(Map.Entry::getKey).toList();
+  }
+
+  private Stream<Map.Entry<Activation<?, ?>, Total>> streamCandidates(long growthBytes) {
+    return totals.entrySet().stream()
+        .filter(entry -> entry.getValue().byteCount() >= growthBytes / 2)
+        .sorted(Comparator.comparingLong(entry -> -entry.getValue().getBytesPerInput()));
   }
 
   /**
    * Returns the one activation that explains {@code growthBytes} of live objects, or null. A busy
    * actor allocates much too, but little for each input. What it allocates may be garbage, so it
-   * must also hold half of the growth, unless all other code together has allocated less than that.
+   * must also hold half of the growth and {@code minHeldBytes}, unless all other code together has
+   * allocated less than that half.
    */
-  @Nullable Activation<?, ?> findSuspect(long growthBytes) {
+  @Nullable Activation<?, ?> findSuspect(long growthBytes, long minHeldBytes) {
     long allBytes =
         youngBytes
             + readAllocatedBytes().entrySet().stream()
@@ -75,13 +110,12 @@ final class AllocationTracker {
                 .filter(byteCount -> byteCount > 0)
                 .sum();
     List<Map.Entry<Activation<?, ?>, Total>> candidates =
-        totals.entrySet().stream()
-            .filter(entry -> entry.getValue().byteCount() >= growthBytes / 2)
-            .sorted(Comparator.comparingLong(entry -> -entry.getValue().getBytesPerInput()))
+        streamCandidates(growthBytes)
             .filter(
                 entry ->
                     allBytes - entry.getValue().byteCount() < growthBytes / 2
-                        || ReachableSize.isHolding(entry.getKey(), growthBytes / 2))
+                        || ReachableSize.isHolding(
+                            entry.getKey(), Math.max(minHeldBytes, growthBytes / 2)))
             .limit(2)
             .toList();
     boolean isClear =

@@ -319,6 +319,11 @@ public final class DataDriver {
     }
 
     @Override
+    public void setPaused(Activation<?, ?> activation, boolean isPaused) {
+      submitInput(nowNanos -> loop.setPaused(nowNanos, activation, isPaused));
+    }
+
+    @Override
     public void onLeak(Activation<?, ?> activation, Throwable evidence) {
       submitInput(nowNanos -> loop.handleLeak(nowNanos, activation, evidence));
     }

@@ -3,11 +3,9 @@ package io.kinetra.node.loop;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ActorExecutor;
 import io.kinetra.core.actor.Turn;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
-import java.lang.management.MemoryUsage;
-import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +43,21 @@ final class HeapMonitor {
   /** The actors count as more numerous once they have grown by one part in this many. */
   private static final int ACTOR_GROWTH_DIVISOR = 16;
 
+  // Parts of the long-lived space: the least growth that is examined, the least growth in a trial
+  // of a LeakExperiment, and the least memory that makes its holder a suspect.
+  private static final int GROWTH_DIVISOR = 32;
+  private static final int TRIAL_GROWTH_DIVISOR = 64;
+  private static final int HELD_DIVISOR = 8;
+
+  // The length of an experiment's phase. A pause of up to 2 s drops no message.
+  private static final long MIN_PHASE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_PHASE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** Receives the decisions, on the monitoring thread. */
   interface Listener {
     void onHeapLow(boolean isLow);
+
+    void setPaused(Activation<?, ?> activation, boolean isPaused);
 
     void onLeak(Activation<?, ?> activation, Throwable evidence);
 
@@ -59,7 +69,16 @@ final class HeapMonitor {
   private final IntSupplier actorCount;
   private volatile @Nullable AllocationTracker tracker;
   private volatile boolean isCollectionRequested;
-  private volatile @Nullable MemoryPoolMXBean pool;
+  private final LiveEstimator estimator = new LiveEstimator();
+
+  /**
+   * An actor that has allocated this much since a check waits for the next, so none outruns them.
+   */
+  private final long maxUncheckedBytes = Runtime.getRuntime().maxMemory() / 12;
+
+  private final Queue<Activation<?, ?>> throttled = new ConcurrentLinkedQueue<>();
+  private @Nullable LeakExperiment experiment;
+  private long trackedSinceNanos;
   private long trackedSinceBytes;
   private long liveBytes;
   private int measuredActorCount;
@@ -84,17 +103,18 @@ final class HeapMonitor {
     AllocationTracker current = tracker;
     if (current == null) {
       executor.run(turn, nowNanos);
-    } else {
-      current.runTurn(executor, turn, nowNanos);
+    } else if (current.runTurn(executor, turn, nowNanos) >= maxUncheckedBytes) {
+      listener.setPaused(turn.getActivation(), true);
+      throttled.add(turn.getActivation());
     }
   }
 
   /** Returns the used long-lived space, or 0 if most of the heap is free. */
   long readLongLivedBytes() {
-    return isMostlyFree() ? 0 : getPool().getUsage().getUsed();
+    return isMostlyFree() ? 0 : LongLivedSpace.readUsedBytes();
   }
 
-  /** The management classes take time and memory to load, and most nodes never need them. */
+  /** Needs no management class. */
   private static boolean isMostlyFree() {
     return readHeapBytes() < Runtime.getRuntime().maxMemory() / 4;
   }
@@ -104,13 +124,16 @@ final class HeapMonitor {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
-  /**
-   * Returns whether a young space of fixed size must count as live. While the actors do not become
-   * more, it is taken for garbage, so that a steady load causes no full collection.
-   */
-  private boolean mayOverflow(long maxBytes) {
-    return maxBytes < Runtime.getRuntime().maxMemory()
-        && actorCount.getAsInt() > measuredActorCount + measuredActorCount / ACTOR_GROWTH_DIVISOR;
+  /** Returns the long-lived space's usage, with what a young space of fixed size may add to it. */
+  private long estimateUsedBytes(long oldBytes, long maxBytes) {
+    if (maxBytes >= Runtime.getRuntime().maxMemory()) {
+      return oldBytes;
+    }
+    long youngBytes = Math.max(0, readHeapBytes() - oldBytes);
+    long estimatedBytes = estimator.estimateBytes(oldBytes, youngBytes);
+    boolean hasMoreActors =
+        actorCount.getAsInt() > measuredActorCount + measuredActorCount / ACTOR_GROWTH_DIVISOR;
+    return hasMoreActors ? oldBytes + youngBytes : estimatedBytes;
   }
 
   /**
@@ -120,41 +143,52 @@ final class HeapMonitor {
     if (isMostlyFree()) {
       return false;
     }
-    MemoryUsage usage = getPool().getUsage();
-    boolean isNeeded = usage.getUsed() >= RESTORE_SHARE * getMaxBytes(usage);
+    boolean isNeeded =
+        LongLivedSpace.readUsedBytes() >= RESTORE_SHARE * LongLivedSpace.readMaxBytes();
     if (isNeeded) {
       isCollectionRequested = true;
     }
     return isNeeded;
   }
 
-  private static long getMaxBytes(MemoryUsage usage) {
-    return usage.getMax() > 0 ? usage.getMax() : Runtime.getRuntime().maxMemory();
-  }
-
   /** Runs on one thread, several times a second. */
   void checkHeap() {
-    if (isCollectionRequested) {
-      isCollectionRequested = false;
-      collect(getMaxBytes(getPool().getUsage()));
-      return;
+    measureIfNeeded();
+    AllocationTracker current = tracker;
+    if (current != null) {
+      current.markCheck();
     }
-    if (tracker == null && isMostlyFree()) {
-      return;
+    for (Activation<?, ?> actor = throttled.poll(); actor != null; actor = throttled.poll()) {
+      listener.setPaused(actor, false);
     }
-    MemoryUsage usage = getPool().getUsage();
-    long maxBytes = getMaxBytes(usage);
-    long usedBytes = mayOverflow(maxBytes) ? readHeapBytes() : usage.getUsed();
+  }
 
+  private void measureIfNeeded() {
+    if (!isCollectionRequested && tracker == null && isMostlyFree()) {
+      return;
+    }
+    long maxBytes = LongLivedSpace.readMaxBytes();
+    long oldBytes = LongLivedSpace.readUsedBytes();
+    long usedBytes = estimateUsedBytes(oldBytes, maxBytes);
+    if (isCollectionRequested
+        || (experiment != null && experiment.isMeasurementDue(System.nanoTime()))) {
+      isCollectionRequested = false;
+      collect(maxBytes);
+      return;
+    }
     boolean isFillingSoon = predictUsedBytes(usedBytes) >= COLLECTION_SHARE * maxBytes;
-    if ((usedBytes < TRACKING_SHARE * maxBytes || !isFillingSoon) && lowCollectionCount == 0) {
+    if ((usedBytes < TRACKING_SHARE * maxBytes || !isFillingSoon)
+        && lowCollectionCount == 0
+        && experiment == null) {
       tracker = null;
       return;
     }
-    boolean isGrowing = usedBytes > liveBytes + (maxBytes - liveBytes) / 3;
+    long freeBytes = Math.max(maxBytes, capacityBytes) - liveBytes;
+    boolean isGrowing = usedBytes > liveBytes + freeBytes / 3;
     if (tracker == null) {
-      restartTracking(usage.getUsed(), readHeapBytes() - usage.getUsed());
-    } else if ((usedBytes >= COLLECTION_SHARE * maxBytes && isGrowing)
+      restartTracking(oldBytes, readHeapBytes() - oldBytes);
+    }
+    if ((usedBytes >= COLLECTION_SHARE * maxBytes && isGrowing)
         || (lowCollectionCount > 0 && System.nanoTime() - nextCollectionNanos >= 0)) {
       collect(maxBytes);
     }
@@ -179,7 +213,11 @@ final class HeapMonitor {
             + Math.max(
                 TimeUnit.SECONDS.toNanos(1), COLLECTION_PAUSE_FACTOR * (endNanos - startNanos));
     // A full collection leaves live objects that did not fit in the young space.
+    long previousLiveBytes = liveBytes;
     liveBytes = readHeapBytes();
+    long oldBytes = LongLivedSpace.readUsedBytes();
+    estimator.recordCollection(
+        oldBytes, Math.max(0, liveBytes - oldBytes), liveBytes - previousLiveBytes);
     measuredActorCount = actorCount.getAsInt();
     lowCollectionCount = liveBytes >= LOW_SHARE * maxBytes ? lowCollectionCount + 1 : 0;
     if (lowCollectionCount <= 1) {
@@ -199,42 +237,64 @@ final class HeapMonitor {
             + (capacityBytes >> 20)
             + " MiB that the heap has for them";
     long growthBytes = liveBytes - trackedSinceBytes;
-    Activation<?, ?> suspect =
-        tracker == null || lowCollectionCount == 0 || growthBytes < maxBytes / 32
-            ? null
-            : tracker.findSuspect(growthBytes);
+    boolean wasExperimenting = experiment != null;
+    Activation<?, ?> suspect = findSuspect(growthBytes, maxBytes);
     if (suspect != null) {
+      String cause =
+          wasExperimenting
+              ? " makes the heap grow, which it does not while that actor is paused"
+              : " has allocated most of the last " + (growthBytes >> 20) + " MiB";
       listener.onLeak(
-          suspect,
-          new IllegalStateException(
-              "actor "
-                  + suspect
-                  + " has allocated most of the last "
-                  + (growthBytes >> 20)
-                  + " MiB, and "
-                  + summary));
-    } else if (share >= DRAIN_SHARE && lowCollectionCount > 1) {
+          suspect, new IllegalStateException("actor " + suspect + cause + ", and " + summary));
+    } else if (share >= (experiment == null ? DRAIN_SHARE : EXIT_SHARE) && lowCollectionCount > 1) {
       listener.onHeapExhausted(new IllegalStateException(summary), share < EXIT_SHARE);
     }
-    if (suspect != null || lowCollectionCount == 0) {
+    // Until the first measurement, the growth is only known with garbage and untracked allocations.
+    if (suspect != null || lowCollectionCount <= 1 || wasExperimenting || experiment != null) {
       restartTracking(liveBytes, 0);
+    }
+  }
+
+  /** Returns the actor that is proven to cause the growth, or null. It may start an experiment. */
+  private @Nullable Activation<?, ?> findSuspect(long growthBytes, long maxBytes) {
+    AllocationTracker allocations = tracker;
+    if (allocations == null) {
+      return null;
+    }
+    if (experiment != null) {
+      Activation<?, ?> cause =
+          experiment.handleMeasurement(
+              System.nanoTime(), growthBytes, allocations::getAllocatedBytes);
+      experiment = experiment.hasEnded() ? null : experiment;
+      return cause;
+    }
+    if (lowCollectionCount == 0 || growthBytes < maxBytes / GROWTH_DIVISOR) {
+      return null;
+    }
+    Activation<?, ?> suspect = allocations.findSuspect(growthBytes, maxBytes / HELD_DIVISOR);
+    if (suspect == null && lowCollectionCount > 1) {
+      startExperiment(allocations.listCandidates(growthBytes), growthBytes, maxBytes);
+    }
+    return suspect;
+  }
+
+  /** Starts an experiment if the growth is fast enough to show in its longest phases. */
+  private void startExperiment(List<Activation<?, ?>> candidates, long growthBytes, long maxBytes) {
+    long nowNanos = System.nanoTime();
+    long minGrowthBytes = maxBytes / TRIAL_GROWTH_DIVISOR;
+    long growthNanos =
+        (long) ((double) (nowNanos - trackedSinceNanos) * minGrowthBytes / growthBytes);
+    // A trial also handles the inputs that have waited during the phase before it.
+    if (!candidates.isEmpty() && growthNanos <= 2 * MAX_PHASE_NANOS) {
+      long phaseNanos = Math.max(MIN_PHASE_NANOS, Math.min(MAX_PHASE_NANOS, 2 * growthNanos));
+      experiment =
+          new LeakExperiment(nowNanos, candidates, minGrowthBytes, phaseNanos, listener::setPaused);
     }
   }
 
   private void restartTracking(long usedBytes, long youngBytes) {
     tracker = new AllocationTracker(youngBytes);
     trackedSinceBytes = usedBytes;
-  }
-
-  /** Returns the pool of long-lived objects, which is the one with a usage threshold. */
-  private MemoryPoolMXBean getPool() {
-    if (pool == null) {
-      pool =
-          ManagementFactory.getMemoryPoolMXBeans().stream()
-              .filter(candidate -> candidate.getType() == MemoryType.HEAP)
-              .max(Comparator.comparing(MemoryPoolMXBean::isUsageThresholdSupported))
-              .orElseThrow();
-    }
-    return pool;
+    trackedSinceNanos = System.nanoTime();
   }
 }

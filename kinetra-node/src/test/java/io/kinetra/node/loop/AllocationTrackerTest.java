@@ -13,12 +13,14 @@ import io.kinetra.core.actor.Turn;
 import io.kinetra.core.data.hosting.ExecutorDriver;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongBiFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heap grows by 8 MiB in a list that no actor references, and other code makes garbage. */
 class AllocationTrackerTest {
@@ -78,7 +80,7 @@ class AllocationTrackerTest {
   void neverBlamesAnActorForItsGarbage() {
     runActor(false);
     SHARED.add(new byte[GROWTH_BYTES]);
-    assertThat(tracker.findSuspect(GROWTH_BYTES)).isNull();
+    assertThat(tracker.findSuspect(GROWTH_BYTES, 0)).isNull();
   }
 
   @Test
@@ -86,7 +88,7 @@ class AllocationTrackerTest {
     LinkedList<Object> list = new LinkedList<>(Collections.nCopies(2_200_000, ""));
     runActor("holder", () -> garbage = new byte[list.isEmpty() ? 0 : 128 << 20]);
     garbage = new byte[128 << 20];
-    assertThat(tracker.findSuspect(160 << 20)).isNull();
+    assertThat(tracker.findSuspect(160 << 20, 0)).isNull();
   }
 
   @Test
@@ -95,16 +97,60 @@ class AllocationTrackerTest {
     Activation<?, ?> leaker =
         runActor("chain", () -> list.addAll(Collections.nCopies(3_000_000, "")));
     garbage = new byte[128 << 20];
-    assertThat(tracker.findSuspect(120 << 20)).isSameAs(leaker);
+    assertThat(tracker.findSuspect(120 << 20, 0)).isSameAs(leaker);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F46: a leak into shared state has no suspect while other code makes garbage",
-      withExceptions = AssertionError.class)
+  void neverBlamesAnActorThatHoldsLessThanTheMinimum() {
+    byte[] state = new byte[GROWTH_BYTES];
+    Activation<?, ?> holder = runActor("holder", () -> garbage = state.clone());
+    assertThat(tracker.findSuspect(GROWTH_BYTES, 0)).isSameAs(holder);
+    assertThat(tracker.findSuspect(GROWTH_BYTES, 2 * GROWTH_BYTES)).isNull();
+  }
+
+  @Test
   void findsALeakIntoSharedStateBesideAnActorThatMakesGarbage() {
-    runActor(false);
+    Activation<?, ?> innocent = runActor(false);
     Activation<?, ?> leaker = runActor(true);
-    assertThat(tracker.findSuspect(GROWTH_BYTES)).isSameAs(leaker);
+    assertThat(tracker.listCandidates(GROWTH_BYTES)).containsExactlyInAnyOrder(innocent, leaker);
+    for (var candidates :
+        List.<List<Activation<?, ?>>>of(List.of(innocent, leaker), List.of(leaker, innocent))) {
+      assertThat(runExperiment(candidates, (paused, index) -> paused.contains(leaker) ? 0 : 100))
+          .isSameAs(leaker);
+    }
+  }
+
+  @Test
+  void provesNothingUnlessTheGrowthFollowsOneCandidate() {
+    List<Activation<?, ?>> candidates = List.of(runActor(false));
+    assertThat(runExperiment(candidates, (paused, index) -> 100)).as("steady").isNull();
+    assertThat(runExperiment(candidates, (paused, index) -> 0)).as("ended").isNull();
+    assertThat(runExperiment(candidates, (paused, index) -> index > 1 ? 100 : 0))
+        .as("begins in the trial")
+        .isNull();
+    assertThat(
+            runExperiment(candidates, (paused, index) -> index == 2 ? 100 : index == 3 ? -100 : 0))
+        .as("temporary")
+        .isNull();
+  }
+
+  /** Runs phases with the growth that the paused actors and the phase's index give. */
+  private static Activation<?, ?> runExperiment(
+      List<Activation<?, ?>> candidates, ToLongBiFunction<Set<Activation<?, ?>>, Integer> growth) {
+    Set<Activation<?, ?>> paused = new HashSet<>();
+    LeakExperiment experiment =
+        new LeakExperiment(
+            0,
+            candidates,
+            /* minGrowthBytes= */ 50,
+            /* phaseNanos= */ 1,
+            (actor, isPaused) ->
+                assertThat(isPaused ? paused.add(actor) : paused.remove(actor)).isTrue());
+    Activation<?, ?> cause = null;
+    for (int index = 1; !experiment.hasEnded(); index++) {
+      cause = experiment.handleMeasurement(index, growth.applyAsLong(paused, index), actor -> 0);
+    }
+    assertThat(paused).isEmpty();
+    return cause;
   }
 }

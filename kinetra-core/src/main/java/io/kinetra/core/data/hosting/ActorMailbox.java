@@ -47,6 +47,9 @@ final class ActorMailbox extends Mailbox {
   /** Whether the actor holds its messages. */
   boolean isGateClosed;
 
+  /** The heap monitor's pauses that have not ended; the actor gets no turn while there is one. */
+  int pauseCount;
+
   /** What requests get while the actor holds only one-way messages. */
   Outcome.@Nullable Refused<?> requestRefusal;
 
@@ -87,12 +90,13 @@ final class ActorMailbox extends Mailbox {
 
   /** Returns whether a turn would have an input. */
   boolean isRunnable() {
-    return urgentInput != null || (actor.isRunning() && (isResumeDue || hasInput(isGateClosed)));
+    return urgentInput != null
+        || (actor.isRunning() && pauseCount == 0 && (isResumeDue || hasInput(isGateClosed)));
   }
 
   /** Returns whether a new mailbox would be the same. */
   boolean isDisposable() {
-    return getCount() == 0 && pendingStart == null && !isGateClosed;
+    return getCount() == 0 && pendingStart == null && !isGateClosed && pauseCount == 0;
   }
 
   /**

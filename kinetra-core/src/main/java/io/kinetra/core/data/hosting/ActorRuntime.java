@@ -215,6 +215,13 @@ public final class ActorRuntime extends DataComponent {
     }
   }
 
+  /** Begins or ends a pause, in which the inputs of {@code activation} wait. Pauses may overlap. */
+  public void setPaused(Activation<?, ?> activation, boolean isPaused) {
+    ActorMailbox mailbox = mailboxes.getMailbox((HostedActor) activation.getRecord());
+    mailbox.pauseCount += isPaused ? 1 : -1;
+    mailboxes.schedule(mailbox);
+  }
+
   public void setSuspected(ActorKey key, boolean isSuspected) {
     quarantine.setSuspected(key, isSuspected);
   }

@@ -1,0 +1,40 @@
+# A leak was found only by luck, or not at all
+
+## A young space hid the leak
+
+**Found by** CI: `ContainmentProcessTest.stopsAndQuarantinesAnActorThatLeaks` failed once in three runs. With three runs and three busy loops on three
+cores, it failed in 4 of 12. The actor was quarantined for an `OutOfMemoryError`, which could as well have hit another actor or a thread of the node.
+
+**Cause.** The monitor read only the long-lived space, 88 of the 124 MiB. The leak filled the young space unseen, and arrived 32 MiB at a time. Even passing runs
+first measured 101 to 114 MiB of live objects. If the tracking began at that promotion, the "growth" also included what had been allocated before it, so no
+actor had allocated half of it, and the baseline was never corrected. The first guess, a starved monitor thread, was wrong: contention only shifts the promotions.
+
+**Fix.** `LiveEstimator` counts the young space by the share that survived its last collection. The first collection on a low heap becomes the baseline. Since a
+growth can now be small, a suspect must also hold an eighth of the space.
+
+With only that, five of six leaks were stopped at 73 to 84 MiB, and one at 105: the leak still raced with the checks. So a tracked actor that has allocated a
+twelfth of the heap since a check now waits for the next. This limits one actor to about two thirds of the heap per second, only while the heap is on course to fill.
+
+## A leak into a static field drained one node after another
+
+[Requiring a proof](bug-actor-blamed-without-proof.md) had left it without a suspect on any busy node (S8).
+
+| Option | Result |
+|---|---|
+| Blame an actor that was the largest allocator on two full heaps | On paper: a leak in all actors fills every heap, and the one that makes most garbage loses its state |
+| Collect before and after one turn | On paper: the serial collector leaves up to 5% of dead objects, far more than a turn retains |
+| JFR's samples of old objects | On paper: one sample for each allocation buffer is about five for the growth in question, and it starts on a heap that is nearly full |
+| **Pause the candidates, and resume one at a time** | Chosen (`LeakExperiment`). Pausing also stops the leak while the node decides |
+
+**Test.** `FullHeapProcessTest.quarantinesALeakIntoAStaticFieldAndKeepsAnActorThatMakesGarbage`; `AllocationTrackerTest` has the growth patterns that prove nothing.
+
+**Cost.** Up to three innocent actors wait for up to four phases of 0.1 to 2 s, and there are up to five more full collections. It happens only on a heap that
+still grows while the node refuses new actors.
+
+**Open.** A trial must show 1/64 of the space within 2 s of running and 2 s of backlog. A slower leak, which takes over four minutes to fill a heap, still drains
+its node without a loss of state and continues on the next.
+
+## Collectors with two pools (generational Shenandoah and ZGC)
+
+Both pools have a usage threshold, and the monitor took the first, the young one. Their boundary moves, so `LongLivedSpace` takes the whole heap whenever more or
+fewer than one pool has a threshold.
