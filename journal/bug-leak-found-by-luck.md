@@ -15,6 +15,12 @@ growth can now be small, a suspect must also hold an eighth of the space.
 With only that, five of six leaks were stopped at 73 to 84 MiB, and one at 105: the leak still raced with the checks. So a tracked actor that has allocated a
 twelfth of the heap since a check now waits for the next. This limits one actor to about two thirds of the heap per second, only while the heap is on course to fill.
 
+## A node drained for the memory of one running handler
+
+In one of the next nine runs, two collections fell into the one turn of `fill`, which no tracker counts before it ends. The node drained, although the
+handler then failed and freed its memory. An exhausted heap now counts only if a further collection finds it so after all turns of that time have ended.
+That delays a drain by 250 ms, or by up to `actor.handler_timeout`.
+
 ## A leak into a static field drained one node after another
 
 [Requiring a proof](bug-actor-blamed-without-proof.md) had left it without a suspect on any busy node (S8).

@@ -354,6 +354,12 @@ final class ActorThreads implements ExecutorDriver {
     checkAllocations();
   }
 
+  /** Returns how many calls of {@link #checkProgress} have seen the oldest running turn. */
+  int countOldestTurnChecks() {
+    int inlineCount = (inlineState.get() & PHASE_MASK) == ENDED ? 0 : inlineCheckCount + 1;
+    return runs.values().stream().mapToInt(run -> run.checkCount).reduce(inlineCount, Math::max);
+  }
+
   private void checkAllocations() {
     for (Run suspect : List.copyOf(suspects)) {
       if (!suspect.equals(runs.get(suspect.thread))) {

@@ -132,7 +132,7 @@ public final class DataDriver {
   public void supervise() {
     try {
       threads.checkProgress();
-      heap.checkHeap();
+      heap.checkHeap(threads.countOldestTurnChecks());
       if (stack.getEventLoop().getBusyIteration() < 0) {
         threads.awaitActivity();
       }

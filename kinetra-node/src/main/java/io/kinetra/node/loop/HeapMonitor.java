@@ -79,6 +79,13 @@ final class HeapMonitor {
   private final Queue<Activation<?, ?>> throttled = new ConcurrentLinkedQueue<>();
   private @Nullable LeakExperiment experiment;
   private long trackedSinceNanos;
+
+  /** The checks since a collection first found the heap exhausted, or -1. */
+  private int exhaustedCheckCount = -1;
+
+  /** Whether the turns of that time have ended. One that fails for lack of memory frees it. */
+  private boolean isExhaustionLasting;
+
   private long trackedSinceBytes;
   private long liveBytes;
   private int measuredActorCount;
@@ -151,8 +158,16 @@ final class HeapMonitor {
     return isNeeded;
   }
 
-  /** Runs on one thread, several times a second. */
-  void checkHeap() {
+  /**
+   * Runs on one thread, several times a second.
+   *
+   * @param turnCheckCount the checks, this one included, that have seen the oldest running turn
+   */
+  void checkHeap(int turnCheckCount) {
+    if (exhaustedCheckCount >= 0) {
+      exhaustedCheckCount++;
+      isExhaustionLasting = exhaustedCheckCount > Math.max(1, turnCheckCount);
+    }
     measureIfNeeded();
     AllocationTracker current = tracker;
     if (current != null) {
@@ -171,6 +186,7 @@ final class HeapMonitor {
     long oldBytes = LongLivedSpace.readUsedBytes();
     long usedBytes = estimateUsedBytes(oldBytes, maxBytes);
     if (isCollectionRequested
+        || isExhaustionLasting
         || (experiment != null && experiment.isMeasurementDue(System.nanoTime()))) {
       isCollectionRequested = false;
       collect(maxBytes);
@@ -246,9 +262,17 @@ final class HeapMonitor {
               : " has allocated most of the last " + (growthBytes >> 20) + " MiB";
       listener.onLeak(
           suspect, new IllegalStateException("actor " + suspect + cause + ", and " + summary));
-    } else if (share >= (experiment == null ? DRAIN_SHARE : EXIT_SHARE) && lowCollectionCount > 1) {
+    }
+    boolean isExhausted =
+        suspect == null
+            && lowCollectionCount > 1
+            && share >= (experiment == null ? DRAIN_SHARE : EXIT_SHARE);
+    if (isExhausted && isExhaustionLasting) {
       listener.onHeapExhausted(new IllegalStateException(summary), share < EXIT_SHARE);
     }
+    exhaustedCheckCount =
+        isExhausted && !isExhaustionLasting ? Math.max(0, exhaustedCheckCount) : -1;
+    isExhaustionLasting = false;
     // Until the first measurement, the growth is only known with garbage and untracked allocations.
     if (suspect != null || lowCollectionCount <= 1 || wasExperimenting || experiment != null) {
       restartTracking(liveBytes, 0);
