@@ -27,6 +27,7 @@ import io.kinetra.core.data.link.LinkListener;
 import io.kinetra.core.data.migration.DrainListener;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.TransferQueue;
+import io.kinetra.core.data.replica.Copies;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
@@ -59,6 +60,7 @@ public final class DataLoop implements Loop {
   private final TransferQueue transfers;
   private final Directory directory;
   private final Router router;
+  private final Copies copies;
   private final ActorRuntime actors;
   private final InboundBatch inbound;
   private final ProgressReporter progress;
@@ -91,6 +93,7 @@ public final class DataLoop implements Loop {
     transfers = new TransferQueue(context);
     directory = new Directory(context, transfers);
     router = new Router(context);
+    copies = new Copies(context);
     actors = new ActorRuntime(context, identity, catalog, driver, router, directory, transfers);
     inbound = new InboundBatch(router, actors, dispatcher::rejectMalformed);
     progress = new ProgressReporter(nowNanos);
@@ -159,6 +162,7 @@ public final class DataLoop implements Loop {
   /** Sets whether so little of the heap is free that no further actor may start. */
   public void setHeapLow(boolean isHeapLow) {
     actors.setHeapLow(isHeapLow);
+    copies.table.setHeapLow(isHeapLow);
   }
 
   /** Starts a drain, or makes a commanded one forced; the driver polls afterwards. */
@@ -244,6 +248,10 @@ public final class DataLoop implements Loop {
     return actors.getActorCount();
   }
 
+  public Copies getCopies() {
+    return copies;
+  }
+
   public LinkCounters getLinkCounters() {
     return links.getCounters();
   }
@@ -295,6 +303,7 @@ public final class DataLoop implements Loop {
     cluster.installState(state);
     links.applyClusterState(time.getNowNanos(), state);
     if (!cluster.getShards().equals(previous)) {
+      copies.handleView(previous.getView());
       boolean hasLostShards = false;
       if (state.isMember()) {
         transfers.handleView(previous);
@@ -330,6 +339,8 @@ public final class DataLoop implements Loop {
             inbound.flush();
             router.handleMessage(slot, type.readBody(message));
           }
+          case COPY, COPY_PART, COPY_ACK, DROP_COPY, COPIES_OPENED ->
+              copies.handleMessage(slot, type.readBody(message));
           case UPDATE -> {
             inbound.flush();
             actors.handleUpdate(slot, senderRefutation, WatchMessages.Update.read(message));
@@ -356,6 +367,7 @@ public final class DataLoop implements Loop {
       try {
         switch (message.type()) {
           case GRANT, DENY, MIGRATE, MIGRATED -> actors.handleMessage(slot, message);
+          case OPEN_COPIES, CLOSE_COPIES -> copies.handleMessage(slot, message);
           default -> directory.handleMessage(slot, senderView, message);
         }
       } catch (MalformedMessageException e) {

@@ -55,6 +55,7 @@ class ReleasedOutputTest {
       Pattern.compile(
           ",\"wall_time\":\"[^\"]*\"|,\"(min_)?discard_view_number\":0"
               + "|,\"zone\":\"\"|,\"zone_change\":null|,\"(zone_changes|resumed_slots)\":\\[]"
+              + "|,\"pair_change\":null|,\"pair_changes\":\\[]"
               + "|,\"core\":\\{\"index\":0,\"count\":1}"
               + "|,\"store_epoch\":\\{[^}]*\"number\":0,[^}]*}");
 

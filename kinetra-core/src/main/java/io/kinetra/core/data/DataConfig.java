@@ -64,5 +64,13 @@ public final class DataConfig {
           "24h",
           "How long after an eviction the evicted node's actors can still resume.");
 
+  public static final ConfigKey<Long> MAX_COPY_SIZE =
+      ConfigKey.ofSize(
+          "replication.max_copy_size",
+          "16GiB",
+          "1KiB",
+          "1024GiB",
+          "Limit on the copies of other nodes' replicated actors that one node holds.");
+
   private DataConfig() {}
 }

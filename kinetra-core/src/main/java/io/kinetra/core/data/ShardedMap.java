@@ -4,6 +4,8 @@ import io.kinetra.core.codec.ActorKey;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,34 @@ public final class ShardedMap<V> {
   /** Returns the shards that have entries. */
   public int[] listShards() {
     return tables.keySet().toIntArray();
+  }
+
+  /**
+   * Returns each key that is present throughout the iteration once. The map may change meanwhile,
+   * so a returned key can be absent.
+   */
+  public Iterator<ActorKey> iterateKeys() {
+    int[] shards = listShards();
+    return new Iterator<>() {
+      private Iterator<ActorKey> keys = Collections.emptyIterator();
+      private int nextIndex;
+
+      @Override
+      public boolean hasNext() {
+        while (!keys.hasNext() && nextIndex < shards.length) {
+          keys =
+              List.copyOf(tables.getOrDefault(shards[nextIndex++], Collections.emptyMap()).keySet())
+                  .iterator();
+        }
+        return keys.hasNext();
+      }
+
+      @Override
+      public ActorKey next() {
+        boolean unused = hasNext();
+        return keys.next();
+      }
+    };
   }
 
   /** Removes the entries of {@code shard}, and returns them. */

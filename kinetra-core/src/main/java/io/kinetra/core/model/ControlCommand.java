@@ -98,6 +98,9 @@ public sealed interface ControlCommand {
   /** From the data loop of a starting member: it can take the shards of {@code shardStep}. */
   record RequestShards(int generation, int shardStep) implements ControlCommand {}
 
+  /** From the data loop: the holders of its next pair have caught up, so a view may record it. */
+  record RequestPair(PairChange change) implements ControlCommand {}
+
   /** From the data loop: a link to {@code address} has stalled, so the peer should be probed. */
   record ProbePeer(NodeAddress address) implements ControlCommand {}
 

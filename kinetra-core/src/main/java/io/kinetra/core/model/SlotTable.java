@@ -4,6 +4,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The columns of a view. It is mutated only until a {@link View} takes it over. */
 final class SlotTable {
@@ -16,6 +17,9 @@ final class SlotTable {
 
   private static final int STEP_MASK = 3 << STEP_SHIFT;
 
+  /** Set only in the encoded flags, if a pair follows the slot. */
+  private static final int PAIR_FLAG = 0x80;
+
   final NodeAddress[] addresses;
   private final byte[] flags;
   final int[] generations;
@@ -24,6 +28,9 @@ final class SlotTable {
 
   /** The join id of an occupied slot, or the number of the view that vacated it. */
   final int[] tags;
+
+  /** Null until a member has a pair; a null entry is {@link BackupPair#INITIAL}. */
+  private @Nullable BackupPair @Nullable [] pairs;
 
   SlotTable(int slotCount) {
     addresses = new NodeAddress[slotCount];
@@ -44,6 +51,7 @@ final class SlotTable {
     machineIds = Arrays.copyOf(source.machineIds, slotCount);
     memberIds = Arrays.copyOf(source.memberIds, slotCount);
     tags = Arrays.copyOf(source.tags, slotCount);
+    pairs = source.pairs == null ? null : Arrays.copyOf(source.pairs, slotCount);
   }
 
   static SlotTable of(int slotCount, List<Member> members) {
@@ -90,6 +98,20 @@ final class SlotTable {
     tags[slot] = admission.joinId();
   }
 
+  BackupPair getPair(int slot) {
+    BackupPair pair = pairs == null ? null : pairs[slot];
+    return pair == null ? BackupPair.INITIAL : pair;
+  }
+
+  void setPair(int slot, BackupPair pair) {
+    if (pairs == null && pair.revision() != 0) {
+      pairs = new BackupPair[size()];
+    }
+    if (pairs != null) {
+      pairs[slot] = pair;
+    }
+  }
+
   void markDraining(int slot) {
     flags[slot] |= DRAINING_FLAG;
   }
@@ -122,7 +144,7 @@ final class SlotTable {
 
   void vacate(int slot, int viewNumber, boolean hasLeft) {
     flags[slot] = (byte) (VACANT_FLAG | (hasLeft ? LEFT_FLAG : 0));
-
+    setPair(slot, BackupPair.INITIAL);
     tags[slot] = viewNumber;
   }
 
@@ -132,7 +154,8 @@ final class SlotTable {
     for (int slot = 0; slot < size(); slot++) {
       // The other columns change only together with one of these.
       if (flags[slot] != successor.flags[slot]
-          || generations[slot] != successor.generations[slot]) {
+          || generations[slot] != successor.generations[slot]
+          || getPair(slot).revision() != successor.getPair(slot).revision()) {
         writeSlot(slot, writer.writeVarLong(slot));
       }
     }
@@ -140,17 +163,24 @@ final class SlotTable {
   }
 
   void writeSlot(int slot, WireWriter writer) {
-    addresses[slot].write(writer).writeByte(flags[slot]).writeVarLong(generations[slot]);
+    boolean hasPair = getPair(slot).revision() != 0;
+    addresses[slot].write(writer).writeByte(flags[slot] | (hasPair ? PAIR_FLAG : 0));
+    writer.writeVarLong(generations[slot]);
     writer.writeInt(machineIds[slot]).writeLong(memberIds[slot]).writeInt(tags[slot]);
+    if (hasPair) {
+      getPair(slot).write(writer);
+    }
   }
 
   void readSlot(int slot, WireReader reader) {
     addresses[slot] = NodeAddress.read(reader);
-    flags[slot] = (byte) reader.readUnsignedByte();
+    int encodedFlags = reader.readUnsignedByte();
+    flags[slot] = (byte) (encodedFlags & ~PAIR_FLAG);
     generations[slot] = ViewRef.readNumber(reader);
     machineIds[slot] = reader.readInt();
     memberIds[slot] = reader.readLong();
     tags[slot] = reader.readInt();
+    setPair(slot, (encodedFlags & PAIR_FLAG) == 0 ? BackupPair.INITIAL : BackupPair.read(reader));
   }
 
   private boolean hasFlag(int slot, int flag) {

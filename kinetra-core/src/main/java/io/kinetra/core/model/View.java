@@ -259,6 +259,11 @@ public final class View {
     return slots.memberIds[slot];
   }
 
+  /** Returns the backups of the member in {@code slot}; a vacant slot has none. */
+  public BackupPair getPair(int slot) {
+    return slots.getPair(slot);
+  }
+
   public boolean isDraining(int slot) {
     return slots.isDraining(slot);
   }

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  * @param zoneChanges empty before wire version 6
  * @param storeEpoch the successor's {@link View#getStoreEpoch}, or {@code NONE} for its parent's
  * @param resumedSlots members that no longer drain; it is empty before wire version 6
+ * @param pairChanges new pairs of members that stay; it is empty before wire version 6
  */
 public record ViewDelta(
     int number,
@@ -44,7 +45,8 @@ public record ViewDelta(
     int discardViewNumber,
     List<ZoneChange> zoneChanges,
     StoreEpoch storeEpoch,
-    IntList resumedSlots) {
+    IntList resumedSlots,
+    List<PairChange> pairChanges) {
 
   /** Set in the encoded wire version if {@code storeId} follows it. */
   private static final int STORE_ID_FLAG = 0x80;
@@ -58,7 +60,10 @@ public record ViewDelta(
   /** Set in the same count if {@code resumedSlots} ends the delta. */
   private static final int RESUME_FLAG = 2 * SLOW_START_FLAG;
 
-  /** Creates a delta that changes no zone and resumes no member. */
+  /** Set in the same count if {@code pairChanges} follows that. */
+  private static final int PAIR_FLAG = 2 * RESUME_FLAG;
+
+  /** Creates a delta that changes no zone or pair, and resumes no member. */
   public ViewDelta(
       int number,
       IntList evictedSlots,
@@ -85,7 +90,8 @@ public record ViewDelta(
         discardViewNumber,
         List.of(),
         StoreEpoch.NONE,
-        IntList.of());
+        IntList.of(),
+        List.of());
   }
 
   /**
@@ -147,7 +153,8 @@ public record ViewDelta(
         wireVersion >= WireVersions.V6 && reader.readUnsignedByte() != 0
             ? StoreEpoch.read(reader)
             : StoreEpoch.NONE,
-        (flaggedCount & RESUME_FLAG) == 0 ? IntList.of() : SlotLists.read(reader));
+        (flaggedCount & RESUME_FLAG) == 0 ? IntList.of() : SlotLists.read(reader),
+        (flaggedCount & PAIR_FLAG) == 0 ? List.of() : reader.readList(PairChange::read));
   }
 
   public WireWriter write(WireWriter writer) {
@@ -162,7 +169,8 @@ public record ViewDelta(
     writer.writeVarLong(
         newProfiles.size()
             | (hasSlowStart ? SLOW_START_FLAG : 0)
-            | (resumedSlots.isEmpty() ? 0 : RESUME_FLAG));
+            | (resumedSlots.isEmpty() ? 0 : RESUME_FLAG)
+            | (pairChanges.isEmpty() ? 0 : PAIR_FLAG));
     newProfiles.forEach(profile -> profile.write(writer));
     if (hasSlowStart) {
       SlotLists.write(startingSlots, writer);
@@ -180,6 +188,9 @@ public record ViewDelta(
     if (!resumedSlots.isEmpty()) {
       SlotLists.write(resumedSlots, writer);
     }
+    if (!pairChanges.isEmpty()) {
+      writer.writeList(pairChanges, PairChange::write);
+    }
     return writer;
   }
 
@@ -195,7 +206,8 @@ public record ViewDelta(
         + resumedSlots.size()
         + admissions.size()
         + promotedSlots.size()
-        + zoneChanges.size();
+        + zoneChanges.size()
+        + pairChanges.size();
   }
 
   /** Returns this delta with another number. */
@@ -214,7 +226,8 @@ public record ViewDelta(
         discardViewNumber == number ? newNumber : discardViewNumber,
         zoneChanges,
         storeEpoch,
-        resumedSlots);
+        resumedSlots,
+        pairChanges);
   }
 
   /**
@@ -258,6 +271,10 @@ public record ViewDelta(
     }
     for (int slot : resumedSlots) {
       slots.clearDraining(requireOccupied(parent, slot));
+    }
+    for (PairChange change : pairChanges) {
+      require(change.isNeededIn(parent), "pair change", change);
+      slots.setPair(change.host().slot(), change.pair());
     }
     for (int slot : leftSlots) {
       slots.vacate(requireOccupied(parent, slot), number, /* hasLeft= */ true);

@@ -48,7 +48,14 @@ public enum DataMessageType {
   RESERVE_STATE(33, false, HostingMessages.ReserveState.class),
   STATE_RESERVED(34, false, HostingMessages.StateReserved.class),
   STATE_PART(35, false, HostingMessages.StatePart.class),
-  STREAM_EPOCHS(60, false, HostingMessages.StreamEpochs.class);
+  STREAM_EPOCHS(60, false, HostingMessages.StreamEpochs.class),
+  OPEN_COPIES(70, true, CopyMessages.OpenCopies.class),
+  COPIES_OPENED(71, false, CopyMessages.CopiesOpened.class),
+  CLOSE_COPIES(72, true, CopyMessages.CloseCopies.class),
+  COPY(73, false, CopyMessages.Copy.class),
+  COPY_PART(74, false, CopyMessages.CopyPart.class),
+  COPY_ACK(75, false, CopyMessages.CopyAck.class),
+  DROP_COPY(59, false, CopyMessages.DropCopy.class);
 
   private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[TypeCode.V6_FLAG];
   private static final Map<Class<?>, DataMessageType> BY_CLASS = new LinkedHashMap<>();
@@ -118,6 +125,8 @@ public enum DataMessageType {
       case REPLY -> RoutingMessages.Reply.read(reader);
       case BOUNCE -> RoutingMessages.Bounce.read(reader);
       case UPDATE -> WatchMessages.Update.read(reader);
+      case COPY -> CopyMessages.Copy.read(reader);
+      case COPY_ACK -> CopyMessages.CopyAck.read(reader);
       default -> Layouts.read(messageClass, reader);
     };
   }

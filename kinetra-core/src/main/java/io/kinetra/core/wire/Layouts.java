@@ -7,6 +7,7 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.PairChange;
 import io.kinetra.core.model.SlotLists;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.ViewCompletion;
@@ -79,6 +80,7 @@ public final class Layouts {
     addLayout(StreamStamp.class, StreamStamp::read, StreamStamp::write);
     addLayout(ViewDelta.class, ViewDelta::read, ViewDelta::write);
     addLayout(ZoneChange.class, ZoneChange::read, ZoneChange::write);
+    addLayout(PairChange.class, PairChange::read, PairChange::write);
     addLayout(ViewRef.class, ViewRef::read, ViewRef::write);
     addLayout(
         LeaseMessages.Relayable.class, LeaseMessages::readRelayable, ControlMessage::writeWithType);

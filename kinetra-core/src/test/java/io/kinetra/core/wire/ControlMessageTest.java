@@ -168,7 +168,7 @@ class ControlMessageTest {
             new ContractMessages.ContractPage(
                 1, 3, 2, List.of(new Contract("c", true, new byte[] {0x55}))),
             "65 0100000000000000 030201 0163 01 0155"),
-        new Golden(new ViewRequest(9, 2, 3, 0, null, NONE), "56 090203"));
+        new Golden(new ViewRequest(9, 2, 3, 0, null, NONE, null), "56 090203"));
   }
 
   private static byte[] encode(ControlMessage message) {

@@ -35,7 +35,30 @@ class DataMessageTest {
   }
 
   static List<Golden> listGoldenMessages() {
-    return Stream.concat(listRoutingMessages().stream(), listOtherMessages().stream()).toList();
+    return Stream.of(listRoutingMessages(), listOtherMessages(), listCopyMessages())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static List<Golden> listCopyMessages() {
+    return List.of(
+        new Golden(new CopyMessages.OpenCopies(1, 2, 3), true, "46 01 02 03"),
+        new Golden(
+            new CopyMessages.CopiesOpened(1, CopyMessages.OpenResult.DRAINING, 2),
+            false,
+            "47 01 03 02"),
+        new Golden(new CopyMessages.CloseCopies(), true, "48"),
+        new Golden(
+            new CopyMessages.Copy(KEY, 1, 2, new byte[] {7}, false, 3, PAYLOAD),
+            false,
+            "49 01 KEY 01 02 0107 03 5566"),
+        new Golden(
+            new CopyMessages.Copy(KEY, 1, 2, null, true, 0, PAYLOAD),
+            false,
+            "49 02 KEY 01 02 00 5566"),
+        new Golden(new CopyMessages.CopyPart(PAYLOAD), false, "4a 5566"),
+        new Golden(new CopyMessages.CopyAck(1, 2, true), false, "4b 01 02 01"),
+        new Golden(new CopyMessages.DropCopy(KEY), false, "3b KEY"));
   }
 
   private static List<Golden> listRoutingMessages() {

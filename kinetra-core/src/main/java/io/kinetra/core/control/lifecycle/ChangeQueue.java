@@ -60,6 +60,7 @@ final class ChangeQueue {
   private final IntSortedSet leavingSlots = new IntRBTreeSet();
   private final IntSortedSet promotedSlots = new IntRBTreeSet();
   private final Int2ObjectSortedMap<ZoneChange> zoneChanges = new Int2ObjectRBTreeMap<>();
+  private final PairChangeQueue pairChanges = new PairChangeQueue();
   private long promotionDueNanos = Durations.NEVER;
   private View view;
   private long firstChangeNanos = Durations.NEVER;
@@ -111,6 +112,7 @@ final class ChangeQueue {
     leavingSlots.clear();
     promotedSlots.clear();
     zoneChanges.clear();
+    pairChanges.enterView(view);
     promotionDueNanos = Durations.NEVER;
     joins
         .values()
@@ -194,6 +196,7 @@ final class ChangeQueue {
         && zoneChanges.size() * zoneChange.zone().length() < MAX_ADMISSION_BYTE_COUNT) {
       noteChange(nowNanos, zoneChanges.put(zoneChange.slot(), zoneChange) == null);
     }
+    pairChanges.add(nowNanos, view, request.pairChange());
     if (storeEpoch.number() == 0 && isNextEpoch(request.storeEpoch())) {
       noteChange(nowNanos, true);
       storeEpoch = request.storeEpoch();
@@ -240,6 +243,10 @@ final class ChangeQueue {
 
   /** Returns when the batch is complete, or {@code NEVER} if it is empty. */
   long getDueNanos() {
+    return Math.min(getMembershipDueNanos(), pairChanges.getDueNanos());
+  }
+
+  private long getMembershipDueNanos() {
     boolean isFull =
         joins.size() >= view.getMemberCount() || pendingByteCount >= MAX_ADMISSION_BYTE_COUNT;
     if (firstChangeNanos == Durations.NEVER || isFull) {
@@ -282,7 +289,8 @@ final class ChangeQueue {
         isDiscardRequested ? floorNumber + 1 : view.getDiscardViewNumber(),
         List.copyOf(zoneChanges.values()),
         storeEpoch,
-        new IntArrayList(resumedSlots));
+        new IntArrayList(resumedSlots),
+        pairChanges.selectChanges(evictedSlots, leftSlots));
   }
 
   private int getNextWireVersion() {

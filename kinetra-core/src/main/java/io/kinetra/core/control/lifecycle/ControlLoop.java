@@ -139,6 +139,8 @@ public final class ControlLoop implements Loop {
     } else if (command instanceof ControlCommand.RequestShards request
         && request.generation() == session.getGeneration()) {
       session.requestShards(request.shardStep());
+    } else if (command instanceof ControlCommand.RequestPair request) {
+      requester.requestPair(nowNanos, request.change());
     } else if (command instanceof ControlCommand.SetStoreId request
         && request.generation() == session.getGeneration()) {
       requester.setStoreId(nowNanos, request);

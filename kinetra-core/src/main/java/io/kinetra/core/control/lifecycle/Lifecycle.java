@@ -153,7 +153,8 @@ final class Lifecycle implements RecoveryHost {
                     ? StoreEpoch.NONE
                     : findLatestEpoch(reports)
                         .withFounding(founders.get(0).viewNumber(), nonce, isCommanded),
-                none)
+                none,
+                List.of())
             .applyTo(new View(0, nonce, 0, List.of()));
     long fenceNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
     becomeMember(

@@ -3,6 +3,7 @@ package io.kinetra.core.control.lifecycle;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.PairChange;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
@@ -11,8 +12,8 @@ import io.kinetra.core.wire.ViewRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the leader for a higher view number, wire version or store epoch, or for this member's zone,
- * until a view has it.
+ * Asks the leader for a higher view number, wire version or store epoch, or for this member's zone
+ * or pair, until a view has it.
  */
 final class ViewRequester {
   private static final long INTERVAL_NANOS = 200 * Durations.MILLISECOND;
@@ -30,6 +31,7 @@ final class ViewRequester {
   private int storeIdGeneration;
   private long storeId;
   private StoreEpoch storeEpoch = StoreEpoch.NONE;
+  private @Nullable PairChange pairChange;
   private long deadlineNanos = Durations.NEVER;
 
   ViewRequester(NodeIdentity identity) {
@@ -71,6 +73,11 @@ final class ViewRequester {
     deadlineNanos = nowNanos;
   }
 
+  void requestPair(long nowNanos, PairChange change) {
+    pairChange = change;
+    deadlineNanos = nowNanos;
+  }
+
   void poll(long nowNanos, @Nullable MemberSession session) {
     if (session != null && session.getView().getNumber() != checkedViewNumber) {
       checkedViewNumber = session.getView().getNumber();
@@ -91,7 +98,9 @@ final class ViewRequester {
       boolean proposesEpoch =
           session.getGeneration() == storeIdGeneration
               && view.getStoreEpoch().canBeReplacedBy(storeEpoch);
+      dropGrantedPairChange(view);
       if (!proposesId
+          && pairChange == null
           && !proposesEpoch
           && zoneChange == null
           && view.getNumber() > floorViewNumber
@@ -107,9 +116,14 @@ final class ViewRequester {
                 proposesId ? storeId : 0,
                 minDiscardViewNumber,
                 zoneChange,
-                proposesEpoch ? storeEpoch : StoreEpoch.NONE));
+                proposesEpoch ? storeEpoch : StoreEpoch.NONE,
+                pairChange));
       }
     }
+  }
+
+  private void dropGrantedPairChange(View view) {
+    pairChange = pairChange != null && pairChange.isNeededIn(view) ? pairChange : null;
   }
 
   private @Nullable ZoneChange findZoneChange(View view) {

@@ -1,0 +1,197 @@
+package io.kinetra.core.codec;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a byte array as edits of an earlier one. Clients decode this format too.
+ *
+ * <pre>
+ * edits  = edit*                      afterwards the rest of the base is copied
+ * edit   = copy:uint token:u8 [more_insert:uint] [more_shift:uint] inserted bytes
+ * insert = token / 16, plus more_insert if that is 15
+ * shift  = zigzag(token % 16, plus more_shift if that is 15)
+ * </pre>
+ *
+ * <p>An edit copies {@code copy} bytes from the base's position, appends the inserted bytes, and
+ * advances the position by {@code copy + insert + shift}. Both directions take linear time.
+ */
+public final class DeltaCodec {
+  private static final int MAX_NIBBLE = 15;
+  private static final int MAX_NEAR_INSERT_LENGTH = 24;
+
+  /** The zigzag code of a shift by three bytes. */
+  private static final int MAX_NEAR_SHIFT_CODE = 6;
+
+  private static final int MAX_ANCHOR_COUNT = 1 << 16;
+
+  /** The far search widens its step by one byte after this many bytes without a match. */
+  private static final int STEP_GROWTH_LENGTH = 32;
+
+  private final byte[] base;
+  private final byte[] next;
+  private int baseIndex;
+  private int nextIndex;
+
+  /** The result of a search: the bytes of {@code next} and of {@code base} before a match. */
+  private int insertLength;
+
+  private int skipLength;
+
+  /** From the hash of eight bytes to their index in {@code base}; only a far search fills it. */
+  private int @Nullable [] anchors;
+
+  private DeltaCodec(byte[] base, byte[] next) {
+    this.base = base;
+    this.next = next;
+  }
+
+  /** Returns the edits that turn {@code base} into {@code next}, or null if they are no shorter. */
+  public static byte @Nullable [] encode(byte[] base, byte[] next) {
+    return new DeltaCodec(base, next).encodeEdits();
+  }
+
+  /**
+   * Returns the result of applying {@code delta} to {@code base}.
+   *
+   * @throws MalformedMessageException if an edit leaves {@code base} or {@code delta}, or the
+   *     result exceeds {@code maxLength}
+   */
+  public static byte[] apply(byte[] base, byte[] delta, int maxLength) {
+    long length = applyEdits(base, delta, null);
+    if (length > maxLength) {
+      throw new MalformedMessageException("length=" + length + " must be <= " + maxLength);
+    }
+    byte[] result = new byte[(int) length];
+    applyEdits(base, delta, result);
+    return result;
+  }
+
+  /** Validates the edits, fills {@code result} unless it is null, and returns its length. */
+  private static long applyEdits(byte[] base, byte[] delta, byte @Nullable [] result) {
+    WireReader reader = new WireReader().wrap(delta);
+    long position = 0;
+    long length = 0;
+    while (reader.getRemaining() > 0) {
+      int copyLength = reader.readVarInt("copy", (int) (base.length - position));
+      int token = reader.readUnsignedByte();
+      int insertLength = (int) readNibble(token >>> 4, reader);
+      long shiftCode = readNibble(token & MAX_NIBBLE, reader);
+      int insertOffset = reader.skip(insertLength);
+      if (result != null) {
+        System.arraycopy(base, (int) position, result, (int) length, copyLength);
+        System.arraycopy(delta, insertOffset, result, (int) length + copyLength, insertLength);
+      }
+      length += (long) copyLength + insertLength;
+      position += (long) copyLength + insertLength + (shiftCode >>> 1 ^ -(shiftCode & 1));
+      if (position < 0 || position > base.length) {
+        throw new MalformedMessageException(
+            "position=" + position + " is outside of a base of length=" + base.length);
+      }
+    }
+    if (result != null) {
+      System.arraycopy(base, (int) position, result, (int) length, (int) (base.length - position));
+    }
+    return length + base.length - position;
+  }
+
+  private static long readNibble(int nibble, WireReader reader) {
+    return nibble < MAX_NIBBLE ? nibble : (long) MAX_NIBBLE + reader.readVarInt();
+  }
+
+  private byte @Nullable [] encodeEdits() {
+    WireWriter delta = new WireWriter(Math.min(next.length, 512));
+    while (delta.getLength() < next.length) {
+      int copyLength = Arrays.mismatch(base, baseIndex, base.length, next, nextIndex, next.length);
+      if (copyLength < 0) {
+        return delta.toByteArray();
+      }
+      baseIndex += copyLength;
+      nextIndex += copyLength;
+      if (!findNearMatch() && !findFarMatch()) {
+        insertLength = next.length - nextIndex;
+        skipLength = base.length - baseIndex;
+      }
+      if (delta.getLength() + insertLength >= next.length) {
+        return null;
+      }
+      writeEdit(copyLength, delta);
+      nextIndex += insertLength;
+      baseIndex += skipLength;
+    }
+    return null;
+  }
+
+  private void writeEdit(int copyLength, WireWriter delta) {
+    int shift = skipLength - insertLength;
+    int shiftCode = shift << 1 ^ shift >> 31;
+    delta.writeVarLong(copyLength);
+    delta.writeByte(Math.min(insertLength, MAX_NIBBLE) << 4 | Math.min(shiftCode, MAX_NIBBLE));
+    if (insertLength >= MAX_NIBBLE) {
+      delta.writeVarLong(insertLength - MAX_NIBBLE);
+    }
+    if (shiftCode >= MAX_NIBBLE) {
+      delta.writeVarLong(shiftCode - MAX_NIBBLE);
+    }
+    delta.writeRawBytes(next, nextIndex, insertLength);
+  }
+
+  /** Looks for four equal bytes after a short insertion, at most three bytes to either side. */
+  private boolean findNearMatch() {
+    int maxInsert = Math.min(MAX_NEAR_INSERT_LENGTH, next.length - nextIndex - Integer.BYTES);
+    for (int insert = 0; insert <= maxInsert; insert++) {
+      int word = (int) WireWriter.INT.get(next, nextIndex + insert);
+      for (int code = 0; code <= MAX_NEAR_SHIFT_CODE; code++) {
+        int skip = insert + (code >>> 1 ^ -(code & 1));
+        if (skip >= 0
+            && baseIndex + skip <= base.length - Integer.BYTES
+            && word == (int) WireWriter.INT.get(base, baseIndex + skip)) {
+          insertLength = insert;
+          skipLength = skip;
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Looks for eight equal bytes at the same offset or anywhere, and extends them backwards. */
+  private boolean findFarMatch() {
+    for (int insert = 0;
+        nextIndex + insert <= next.length - Long.BYTES;
+        insert += 1 + insert / STEP_GROWTH_LENGTH) {
+      long word = (long) WireWriter.LONG.get(next, nextIndex + insert);
+      int start = hasWord(baseIndex + insert, word) ? baseIndex + insert : findAnchor(word);
+      if (hasWord(start, word)) {
+        insertLength = insert;
+        while (insertLength > 0
+            && start > 0
+            && base[start - 1] == next[nextIndex + insertLength - 1]) {
+          insertLength--;
+          start--;
+        }
+        skipLength = start - baseIndex;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasWord(int index, long word) {
+    return index <= base.length - Long.BYTES && word == (long) WireWriter.LONG.get(base, index);
+  }
+
+  private int findAnchor(long word) {
+    if (anchors == null) {
+      anchors = new int[Math.min(Integer.highestOneBit(base.length | 1), MAX_ANCHOR_COUNT)];
+      for (int index = base.length - Long.BYTES; index >= 0; index--) {
+        anchors[hashWord((long) WireWriter.LONG.get(base, index)) & anchors.length - 1] = index;
+      }
+    }
+    return anchors[hashWord(word) & anchors.length - 1];
+  }
+
+  private static int hashWord(long word) {
+    return (int) (word * 0x9E3779B97F4A7C15L >>> 48);
+  }
+}

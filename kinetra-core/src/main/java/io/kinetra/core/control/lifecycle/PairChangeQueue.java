@@ -1,0 +1,48 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.codec.WireVersions;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.model.PairChange;
+import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Batches the pair changes that the leader has been asked for, longer where a view costs more. */
+final class PairChangeQueue {
+  private static final long MIN_BATCH_NANOS = 50 * Durations.MILLISECOND;
+  private static final long BATCH_NANOS_PER_MEMBER = Durations.MILLISECOND;
+
+  /** About six datagrams. */
+  private static final int MAX_BATCH_SIZE = 600;
+
+  private final Int2ObjectMap<PairChange> changesBySlot = new Int2ObjectLinkedOpenHashMap<>();
+  private long dueNanos = Durations.NEVER;
+
+  void enterView(View view) {
+    changesBySlot.values().removeIf(change -> !change.isNeededIn(view));
+    dueNanos = changesBySlot.isEmpty() ? Durations.NEVER : dueNanos;
+  }
+
+  void add(long nowNanos, View view, @Nullable PairChange change) {
+    if (change != null && view.getWireVersion() >= WireVersions.V6 && change.isNeededIn(view)) {
+      changesBySlot.put(change.host().slot(), change);
+      long batchNanos = MIN_BATCH_NANOS + view.getMemberCount() * BATCH_NANOS_PER_MEMBER;
+      dueNanos = Math.min(dueNanos, nowNanos + batchNanos);
+    }
+  }
+
+  long getDueNanos() {
+    return dueNanos;
+  }
+
+  /** Selects none for an eviction, whose failover a larger delta would delay. */
+  List<PairChange> selectChanges(IntSet evictedSlots, IntSet leftSlots) {
+    return changesBySlot.values().stream()
+        .filter(change -> !leftSlots.contains(change.host().slot()))
+        .limit(evictedSlots.isEmpty() ? MAX_BATCH_SIZE : 0)
+        .toList();
+  }
+}

@@ -1,0 +1,134 @@
+package io.kinetra.core.data.replica;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireVersions;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
+import io.kinetra.core.model.BackupPair;
+import io.kinetra.core.model.View;
+import io.kinetra.core.wire.CopyMessages;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The host's side of the copying: it keeps each name's newest record on its pair of backups, and
+ * that pair whole. It forgets everything at the end of a generation.
+ */
+public final class CopySender extends DataComponent {
+  private final HostedCopies copies;
+  private List<String> kindNames = List.of();
+  private BooleanSupplier isStoreComplete = () -> false;
+
+  /** Null unless this node is a member under wire version 6, and has a replicated kind. */
+  private @Nullable PairChanger changer;
+
+  CopySender(DataContext context) {
+    super(context);
+    copies = new HostedCopies(context, this::handleSweepEnd);
+  }
+
+  /**
+   * Makes this node keep a pair. Call it once.
+   *
+   * @param replicatedKindNames the replicated kinds that it hosts; with none it keeps no pair
+   * @param hasStoredAll whether the store has every confirmed record. It is polled while {@link
+   *     #isStoreRequired}, until the backups can be withdrawn
+   */
+  public void enable(List<String> replicatedKindNames, BooleanSupplier hasStoredAll) {
+    kindNames = List.copyOf(replicatedKindNames);
+    isStoreComplete = hasStoredAll;
+    handleView();
+  }
+
+  /**
+   * Copies {@code record}, unless the name has one that is as new. A newer one may overtake it.
+   *
+   * @param listener replaces the name's earlier listener
+   */
+  public void write(ActorKey key, ReplicaRecord record, CopyListener listener) {
+    if (record.state().length > ReplicaRecord.MAX_STATE_LENGTH
+        || record.metadata().length > ReplicaRecord.MAX_METADATA_LENGTH) {
+      time.defer(() -> listener.onRefused(key, record, CopyRefusal.TOO_LARGE));
+    } else if (cluster.getState().isMember()) {
+      copies.write(key, record, listener);
+    }
+  }
+
+  /**
+   * Forgets a name here and at the holders, once every holder has acknowledged its last record. It
+   * does nothing if that record has a higher token, and a later write cancels it.
+   */
+  public void retire(ActorKey key, long token) {
+    copies.retire(key, token);
+  }
+
+  /** Returns whether the pair or the next pair is empty, so that a record also needs the store. */
+  public boolean isStoreRequired() {
+    return changer == null || isStoreOnly() || changer.getJointPair().isEmpty();
+  }
+
+  /** Returns whether the installed view gives this host no backups (rule 8). */
+  public boolean isStoreOnly() {
+    return getPair().isEmpty();
+  }
+
+  /** Returns whether the pair or the next pair has holders, all of which are in the view. */
+  public boolean canBeInherited() {
+    View view = cluster.getView();
+    return changer != null && (getPair().isWholeIn(view) || changer.getJointPair().isWholeIn(view));
+  }
+
+  CopyStatus getStatus(int heldCount, long heldBytes) {
+    View view = cluster.getView();
+    List<CopyStream> streams = changer == null ? List.of() : changer.listPairStreams();
+    int refusedCount = streams.stream().mapToInt(CopyStream::getRefusedCount).max().orElse(0);
+    return new CopyStatus(
+        streams.stream()
+            .map(stream -> AckLevel.between(view, cluster.getSelfSlot(), stream.holder.slot()))
+            .min(Comparator.naturalOrder())
+            .orElse(AckLevel.STORE),
+        copies.getCount(),
+        getPair().isWholeIn(view) ? refusedCount : copies.getCount(),
+        streams.size(),
+        heldCount,
+        heldBytes);
+  }
+
+  void handleView() {
+    if (!cluster.getState().isMember()) {
+      copies.clear();
+      if (changer != null) {
+        changer.close();
+        changer = null;
+      }
+    } else if (changer != null) {
+      changer.handleView();
+    } else if (!kindNames.isEmpty() && cluster.getView().getWireVersion() >= WireVersions.V6) {
+      changer = new PairChanger(context, copies, kindNames, isStoreComplete);
+    }
+  }
+
+  void handleOpened(int slot, CopyMessages.CopiesOpened answer) {
+    if (changer != null) {
+      changer.handleOpened(slot, answer);
+    }
+  }
+
+  void handleAck(int slot, CopyMessages.CopyAck ack) {
+    if (changer != null) {
+      changer.handleAck(slot, ack);
+    }
+  }
+
+  private void handleSweepEnd() {
+    if (changer != null) {
+      changer.advance();
+    }
+  }
+
+  private BackupPair getPair() {
+    return changer == null ? BackupPair.INITIAL : changer.getPair();
+  }
+}

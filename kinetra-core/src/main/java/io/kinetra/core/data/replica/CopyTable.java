@@ -1,0 +1,121 @@
+package io.kinetra.core.data.replica;
+
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataConfig;
+import io.kinetra.core.data.DataContext;
+import io.kinetra.core.model.MemberRef;
+import io.kinetra.core.model.View;
+import io.kinetra.core.wire.CopyMessages;
+import io.kinetra.core.wire.CopyMessages.OpenResult;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The holder's side of the copying. A host opens its stream before any view names this member, and
+ * closes it only after it has installed a view that no longer does, so every heir has a stream. The
+ * copies end with this member's generation (rule 5).
+ */
+public final class CopyTable extends DataComponent {
+  private final Int2ObjectMap<CopyReceiver> receivers = new Int2ObjectLinkedOpenHashMap<>(0);
+  private CopyBudget budget = createBudget();
+  private @Nullable Consumer<FrozenCopies> listener;
+  private boolean isHeapLow;
+
+  CopyTable(DataContext context) {
+    super(context);
+  }
+
+  /**
+   * Sets who gets the copies of each removed host whose heir this member is, even if there is no
+   * copy. It is called while the view is installed, before the registry sees it.
+   */
+  public void setListener(Consumer<FrozenCopies> newListener) {
+    listener = newListener;
+  }
+
+  /** Returns whether some host's pair or next pair names this member. */
+  public boolean isBackup() {
+    return !receivers.isEmpty();
+  }
+
+  /** Sets whether so little of the heap is free that the copies must not grow. */
+  public void setHeapLow(boolean isLow) {
+    isHeapLow = isLow;
+  }
+
+  CopyBudget getBudget() {
+    return budget;
+  }
+
+  /** Returns null if this member has refused the stream of {@code slot}. */
+  @Nullable CopyReceiver findReceiver(int slot) {
+    return receivers.get(slot);
+  }
+
+  void handleOpen(int slot, CopyMessages.OpenCopies request) {
+    OpenResult result = decideOpen(request);
+    if (result == OpenResult.ACCEPTED) {
+      MemberRef host = MemberRef.of(cluster.getView(), slot);
+      receivers.put(
+          slot,
+          new CopyReceiver(
+              context, host, request.streamId(), new HeldCopies(budget), this::hasCapacity));
+    }
+    sender.send(slot, new CopyMessages.CopiesOpened(request.streamId(), result, receivers.size()));
+  }
+
+  void handleClose(int slot) {
+    CopyReceiver receiver = receivers.remove(slot);
+    if (receiver != null) {
+      receiver.close();
+      receiver.records.discard();
+    }
+  }
+
+  /**
+   * Freezes the copies of the hosts that {@code previous}, the installed view's parent, last had.
+   */
+  void handleView(View previous) {
+    View view = cluster.getView();
+    for (CopyReceiver receiver : List.copyOf(receivers.values())) {
+      int slot = receiver.host.slot();
+      if (receiver.host.isIn(view)) {
+        continue;
+      }
+      MemberRef self = MemberRef.of(view, cluster.getSelfSlot());
+      if (listener != null && previous.getPair(slot).holders().contains(self)) {
+        receivers.remove(slot);
+        receiver.close();
+        listener.accept(new FrozenCopies(slot, previous, view, receiver.records));
+      } else {
+        handleClose(slot);
+      }
+    }
+    if (!cluster.getState().isMember()) {
+      budget = createBudget();
+    }
+  }
+
+  private OpenResult decideOpen(CopyMessages.OpenCopies request) {
+    if (cluster.isDraining()) {
+      return OpenResult.DRAINING;
+    }
+    if (!hasCapacity(request.byteCount())) {
+      return OpenResult.NO_CAPACITY;
+    }
+    return receivers.size() < request.maxHostCount()
+        ? OpenResult.ACCEPTED
+        : OpenResult.TOO_MANY_HOSTS;
+  }
+
+  private boolean hasCapacity(long byteCount) {
+    return !isHeapLow && budget.hasCapacity(byteCount);
+  }
+
+  private CopyBudget createBudget() {
+    return new CopyBudget(config.get(DataConfig.MAX_COPY_SIZE));
+  }
+}

@@ -1,0 +1,241 @@
+package io.kinetra.core.data.replica;
+
+import io.kinetra.api.Cancellable;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
+import io.kinetra.core.model.BackupPair;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.MemberRef;
+import io.kinetra.core.model.PairChange;
+import io.kinetra.core.model.View;
+import io.kinetra.core.wire.CopyMessages;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Changes the pair of one generation of a host.
+ *
+ * <pre>
+ * STABLE      to OPENING      when the planner names other holders
+ * OPENING     to CATCHING_UP  when each has accepted a stream; acks are joint from here (rule 6)
+ * CATCHING_UP to REQUESTED    when each has acknowledged every name's barrier (rule 7), or the
+ *                             store has every name and the next pair is empty (rule 8)
+ * REQUESTED   to STABLE       on the view with the next pair; a request cannot be withdrawn
+ * OPENING or CATCHING_UP to STABLE  when one refuses, is silent or is no longer eligible
+ * </pre>
+ */
+final class PairChanger extends DataComponent {
+  private static final long POLL_INTERVAL_NANOS = 100_000_000;
+
+  /** A holder that answers nothing for longer than a tolerated pause is replaced. */
+  private static final long SILENCE_TIMEOUT_NANOS = 3_000_000_000L;
+
+  private enum State {
+    STABLE,
+    OPENING,
+    CATCHING_UP,
+    REQUESTED
+  }
+
+  private final HostedCopies copies;
+  private final CopyStreams streams;
+  private final PairPlanner planner;
+  private final BooleanSupplier isStoreComplete;
+  private State state = State.STABLE;
+  private BackupPair pair = BackupPair.INITIAL;
+
+  /** It equals {@link #pair} while the state is STABLE. */
+  private BackupPair nextPair = BackupPair.INITIAL;
+
+  private Cancellable timer;
+  private long unleasedNanos;
+  private long retryRefusedNanos;
+
+  PairChanger(
+      DataContext context,
+      HostedCopies copies,
+      List<String> kindNames,
+      BooleanSupplier isStoreComplete) {
+    super(context);
+    this.copies = copies;
+    this.isStoreComplete = isStoreComplete;
+    streams = new CopyStreams(context);
+    planner = new PairPlanner(context, kindNames);
+    timer = time.scheduleAfter(0, this::poll);
+  }
+
+  BackupPair getPair() {
+    return pair;
+  }
+
+  /** Returns the next pair once its acks are needed, and else the installed one. */
+  BackupPair getJointPair() {
+    return state == State.OPENING ? pair : nextPair;
+  }
+
+  /** Returns the streams to the holders of the installed pair that are in the view. */
+  List<CopyStream> listPairStreams() {
+    return streams.listStreams(pair.holders());
+  }
+
+  /** Ends with the generation; the links have been dropped. */
+  void close() {
+    timer.cancel();
+    streams.closeIf(holder -> true);
+  }
+
+  void handleView() {
+    View view = cluster.getView();
+    planner.handleView();
+    boolean hasLostHolder = streams.closeIf(holder -> !holder.isIn(view));
+    BackupPair installed = view.getPair(cluster.getSelfSlot());
+    if (!installed.equals(pair)) {
+      if (state != State.REQUESTED || !installed.equals(nextPair)) {
+        throw new IllegalStateException(
+            "view has pair=" + installed + ", but state=" + state + " and nextPair=" + nextPair);
+      }
+      pair = installed;
+      becomeStable();
+    } else if (canAbort() && !nextPair.holders().stream().allMatch(planner::isEligible)) {
+      becomeStable();
+    } else if (hasLostHolder) {
+      updateQuorum();
+    }
+    advance();
+  }
+
+  void handleOpened(int slot, CopyMessages.CopiesOpened answer) {
+    CopyStream stream = streams.find(slot);
+    if (stream == null || stream.id != answer.streamId() || state != State.OPENING) {
+      return;
+    }
+    switch (answer.result()) {
+      case ACCEPTED -> stream.setState(CopyStream.State.OPEN);
+      case TOO_MANY_HOSTS -> {
+        planner.raiseHostCount(slot, answer.hostCount());
+        becomeStable();
+      }
+      case NO_CAPACITY, DRAINING -> exclude(stream);
+    }
+    advance();
+  }
+
+  void handleAck(int slot, CopyMessages.CopyAck ack) {
+    CopyStream stream = streams.find(slot);
+    if (stream == null || stream.id != ack.streamId()) {
+      return;
+    }
+    for (int remaining = ack.pieceCount(); remaining > 0; remaining--) {
+      boolean isRefused = remaining == 1 && ack.isLastRefused();
+      HostedCopy copy = stream.handleAck(isRefused);
+      if (isRefused) {
+        exclude(stream);
+      }
+      if (copy != null) {
+        copies.update(copy);
+      }
+    }
+    stream.sendQueued();
+    if (state == State.CATCHING_UP && stream.hasReachedBarriers()) {
+      requestIfCaughtUp();
+    }
+  }
+
+  /** Makes every transition that is possible now. */
+  void advance() {
+    if (!cluster.isLeased()) {
+      return;
+    }
+    boolean awaitsStore = state == State.CATCHING_UP && nextPair.isEmpty();
+    if ((state == State.STABLE || awaitsStore) && planner.isReviewDue()) {
+      List<MemberRef> holders = planner.planHolders(pair, copies.getCount() > 0);
+      if (awaitsStore && !holders.isEmpty()) {
+        becomeStable();
+      }
+      if (state == State.STABLE && !holders.equals(pair.holders())) {
+        openStreams(holders);
+      }
+    }
+    if (state == State.OPENING
+        && listNextStreams().stream().allMatch(next -> next.getState() == CopyStream.State.OPEN)) {
+      state = State.CATCHING_UP;
+      updateQuorum();
+    } else if (state == State.CATCHING_UP) {
+      requestIfCaughtUp();
+    }
+  }
+
+  private void poll() {
+    long nowNanos = time.getNowNanos();
+    timer = time.scheduleAfter(POLL_INTERVAL_NANOS, this::poll);
+    // The links deliver nothing without a lease, which is no holder's fault.
+    unleasedNanos = cluster.isLeased() ? unleasedNanos : nowNanos;
+    for (CopyStream stream : listNextStreams()) {
+      if (Math.min(stream.getSilenceNanos(), nowNanos - unleasedNanos) > SILENCE_TIMEOUT_NANOS) {
+        exclude(stream);
+      } else if (state == State.STABLE
+          && stream.getRefusedCount() > 0
+          && nowNanos >= retryRefusedNanos) {
+        retryRefusedNanos = nowNanos + PairPlanner.EXCLUSION_NANOS;
+        updateQuorum();
+      }
+    }
+    advance();
+  }
+
+  private void openStreams(List<MemberRef> holders) {
+    state = State.OPENING;
+    nextPair = new BackupPair(pair.revision() + 1, holders);
+    for (MemberRef holder : holders) {
+      streams.open(holder, planner.getMaxHostCount(holder.slot()), copies.getByteCount());
+    }
+  }
+
+  private void requestIfCaughtUp() {
+    boolean isCaughtUp =
+        nextPair.isEmpty()
+            ? isStoreComplete.getAsBoolean()
+            : !copies.isSweeping()
+                && listNextStreams().stream().allMatch(CopyStream::hasReachedBarriers);
+    if (isCaughtUp) {
+      state = State.REQUESTED;
+      MemberRef self = MemberRef.of(cluster.getView(), cluster.getSelfSlot());
+      output.sendCommand(new ControlCommand.RequestPair(new PairChange(self, nextPair)));
+    }
+  }
+
+  private void exclude(CopyStream stream) {
+    planner.exclude(stream.holder);
+    if (canAbort() && nextPair.holders().contains(stream.holder)) {
+      becomeStable();
+    }
+  }
+
+  private boolean canAbort() {
+    return state == State.OPENING || state == State.CATCHING_UP;
+  }
+
+  private void becomeStable() {
+    state = State.STABLE;
+    nextPair = pair;
+    streams.closeIf(holder -> !pair.holders().contains(holder));
+    updateQuorum();
+  }
+
+  private void updateQuorum() {
+    List<List<CopyStream>> streamsByPair = new ArrayList<>();
+    if (!pair.isEmpty()) {
+      streamsByPair.add(listPairStreams());
+    }
+    if (!getJointPair().equals(pair) && !nextPair.isEmpty()) {
+      streamsByPair.add(listNextStreams());
+    }
+    copies.setQuorum(
+        new Quorum(streamsByPair), state == State.CATCHING_UP ? listNextStreams() : List.of());
+  }
+
+  private List<CopyStream> listNextStreams() {
+    return streams.listStreams(nextPair.holders());
+  }
+}

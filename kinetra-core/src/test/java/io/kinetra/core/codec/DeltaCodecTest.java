@@ -1,0 +1,125 @@
+package io.kinetra.core.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kinetra.core.random.SeededRandom;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeltaCodecTest {
+  private static final byte[] BASE = "abcdefghijklmnopqrstuvwxyz".getBytes(UTF_8);
+
+  private final SeededRandom random = new SeededRandom(1);
+
+  @ParameterizedTest
+  @CsvSource({
+    "abcdefghijklmnopqrstuvwxyz, ''",
+    "abcDefghijklmnopqrstuvwxyz, 031044",
+    "abc12defghijklmnopqrstuvwxyz, 03233132",
+    "abcfghijklmnopqrstuvwxyz, 0304",
+    "abcdefgh, 080f15",
+    "abcdefghijklmnopqrstuvwxyz!, 1a1121"
+  })
+  void writesAndReadsTheGoldenBytes(String next, String hex) {
+    byte[] delta = HexFormat.of().parseHex(hex);
+
+    assertThat(DeltaCodec.encode(BASE, next.getBytes(UTF_8))).isEqualTo(delta);
+    assertThat(DeltaCodec.apply(BASE, delta, 100)).asString(UTF_8).isEqualTo(next);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1b00", "03", "032044", "0001", "000f40", "00f0ffffffff07"})
+  void rejectsEditsThatLeaveTheBaseOrTheDelta(String hex) {
+    assertThatThrownBy(() -> DeltaCodec.apply(BASE, HexFormat.of().parseHex(hex), 100))
+        .isInstanceOf(MalformedMessageException.class);
+  }
+
+  @Test
+  void rejectsAResultAboveTheLimit() {
+    assertThatThrownBy(() -> DeltaCodec.apply(BASE, new byte[0], 25))
+        .isInstanceOf(MalformedMessageException.class)
+        .hasMessage("length=26 must be <= 25");
+  }
+
+  @Test
+  void returnsNullForUnrelatedBytes() {
+    assertThat(DeltaCodec.encode(createBytes(4_096, 256), createBytes(4_096, 256))).isNull();
+  }
+
+  @Test
+  void findsAMovedBlockInAMebibyte() {
+    byte[] base = createBytes(1 << 20, 256);
+    byte[] next = replaceRange(base, 1_000, 0, createBytes(5_000, 256));
+
+    assertThat(DeltaCodec.encode(base, next)).hasSizeLessThan(5_100);
+  }
+
+  @Test
+  void restoresRandomEdits() {
+    int deltaCount = 0;
+    for (int round = 0; round < 20_000; round++) {
+      int alphabetSize = round % 2 == 0 ? 256 : 1 + random.nextInt(4);
+      byte[] base = createBytes(random.nextInt(round % 3 == 0 ? 20 : 600), alphabetSize);
+      byte[] next = base;
+      for (int count = random.nextInt(6); count > 0; count--) {
+        next = applyRandomEdit(next, alphabetSize);
+      }
+      byte[] delta = DeltaCodec.encode(base, next);
+      if (delta != null) {
+        deltaCount++;
+        assertThat(delta.length).as("round=%d", round).isLessThan(next.length);
+        assertThat(DeltaCodec.apply(base, delta, next.length))
+            .as("round=%d", round)
+            .isEqualTo(next);
+      }
+    }
+    assertThat(deltaCount).isGreaterThan(14_000);
+  }
+
+  @Test
+  void decodesOrRejectsRandomBytes() {
+    int rejectedCount = 0;
+    for (int round = 0; round < 20_000; round++) {
+      byte[] delta = createBytes(random.nextInt(12), round % 2 == 0 ? 256 : 20);
+      try {
+        assertThat(DeltaCodec.apply(BASE, delta, 40)).hasSizeLessThanOrEqualTo(40);
+      } catch (MalformedMessageException e) {
+        rejectedCount++;
+      }
+    }
+    assertThat(rejectedCount).isBetween(10_000, 19_000);
+  }
+
+  private byte[] applyRandomEdit(byte[] bytes, int alphabetSize) {
+    int start = random.nextInt(bytes.length + 1);
+    int removedLength = random.nextInt(Math.min(bytes.length - start, 60) + 1);
+    int source = random.nextInt(bytes.length + 1);
+    byte[] inserted =
+        random.nextInt(3) == 0
+            ? Arrays.copyOfRange(bytes, source, Math.min(bytes.length, source + 80))
+            : createBytes(random.nextInt(40), alphabetSize);
+    return replaceRange(bytes, start, removedLength, inserted);
+  }
+
+  private static byte[] replaceRange(byte[] bytes, int start, int length, byte[] inserted) {
+    return new WireWriter()
+        .writeRawBytes(bytes, 0, start)
+        .writeRawBytes(inserted, 0, inserted.length)
+        .writeRawBytes(bytes, start + length, bytes.length - start - length)
+        .toByteArray();
+  }
+
+  private byte[] createBytes(int length, int alphabetSize) {
+    byte[] bytes = new byte[length];
+    for (int index = 0; index < length; index++) {
+      bytes[index] = (byte) random.nextInt(alphabetSize);
+    }
+    return bytes;
+  }
+}
