@@ -92,7 +92,14 @@ public final class EventFields {
       case VIOLATION -> putViolation(LocalViolation.read(event));
       case GENERATION -> put("generation", Records.readGeneration(event));
       case REGISTRATION -> putRegistration(RegistrationStep.read(event));
+      case DRAIN -> putDrain(DrainStep.read(event));
     };
+  }
+
+  private EventFields putDrain(DrainStep step) {
+    return put("event", step.kind())
+        .put("movable_count", step.movableCount())
+        .put("description", step.description());
   }
 
   private EventFields putRegistration(RegistrationStep step) {

@@ -49,5 +49,7 @@ public enum EventType {
   /** The data loop begins to run under another generation. */
   GENERATION,
   /** A release or a grant of a name; see {@link RegistrationStep}. */
-  REGISTRATION
+  REGISTRATION,
+  /** The start or the failure of a drain; see {@link DrainStep}. */
+  DRAIN
 }

@@ -278,6 +278,23 @@ public final class NodeTrace implements EventSink {
   }
 
   @Override
+  public void onDrainStart(long nowNanos, boolean isForced) {
+    recordDrain(
+        nowNanos,
+        new DrainStep(isForced ? DrainStep.Kind.FORCED : DrainStep.Kind.COMMANDED, 0, ""));
+  }
+
+  @Override
+  public void onDrainFailure(long nowNanos, int movableCount, String description) {
+    recordDrain(nowNanos, new DrainStep(DrainStep.Kind.FAILED, movableCount, description));
+  }
+
+  private void recordDrain(long nowNanos, DrainStep step) {
+    step.write(begin(EventType.DRAIN, nowNanos));
+    writer.commit();
+  }
+
+  @Override
   public void onRegistration(
       long nowNanos, ActorKey key, long fencingToken, RegistrationEvent event) {
     writeName(begin(EventType.REGISTRATION, nowNanos), key)

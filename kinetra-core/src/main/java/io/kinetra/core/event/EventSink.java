@@ -93,6 +93,16 @@ public interface EventSink {
    */
   default void onLoad(long nowNanos, long handlerNanos, long handledCount) {}
 
+  /** Reports that a drain has begun, or that a commanded one has become forced. */
+  default void onDrainStart(long nowNanos, boolean isForced) {}
+
+  /**
+   * Reports that a commanded drain has failed, and that its node serves again.
+   *
+   * @param movableCount the remaining actors that a longer drain could have moved
+   */
+  default void onDrainFailure(long nowNanos, int movableCount, String description) {}
+
   /**
    * Reports that a drain leaves {@code actorCount} actors running until {@code endNanos} at most.
    */

@@ -16,9 +16,18 @@ final class Draws {
   private static final long STREAM_LABEL = 0x736561726368L;
 
   private final SeededRandom random;
+  private final SeededRandom forceRandom;
 
   Draws(long seed) {
     random = new SeededRandom(SeededRandom.deriveSeed(seed, STREAM_LABEL));
+    forceRandom = new SeededRandom(SeededRandom.deriveSeed(seed, STREAM_LABEL + 1));
+  }
+
+  /**
+   * Returns true for half of the drains, from a stream that changes no other choice of the seed.
+   */
+  boolean drawForcedDrain() {
+    return forceRandom.nextInt(2) == 0;
   }
 
   boolean drawChance(int percent) {

@@ -144,7 +144,7 @@ final class FaultFactory {
     return List.of(
         new Fault(0, lengthNanos, 0, loss),
         new Fault(0, lengthNanos, 0, delay),
-        createRestart(0, leavers, /* isForced= */ false));
+        createRestart(0, leavers, draws.drawForcedDrain()));
   }
 
   /** Returns a split that outlasts the detection bound, with a crash on its small side. */
@@ -217,7 +217,7 @@ final class FaultFactory {
     return switch (kind) {
       case CRASH ->
           new FaultEffect.Crash(nodes, lengthNanos, draws.drawElement(List.of(DiskState.values())));
-      case LEAVE -> new FaultEffect.Leave(nodes, lengthNanos);
+      case LEAVE -> new FaultEffect.Leave(nodes, lengthNanos, draws.drawForcedDrain());
       default ->
           new FaultEffect.Pause(
               nodes,

@@ -292,7 +292,7 @@ class DrainCallTest {
                         Duration.ofSeconds(20),
                         outcome -> askWithRetries(context, callCount)))));
 
-    drainWithin(16, isForced);
+    drainWithin(12, isForced);
 
     assertThat(outcomes).hasSize(callCount).allMatch(Outcome.Ok.class::isInstance);
     assertThat(moves.lostNames).isEmpty();

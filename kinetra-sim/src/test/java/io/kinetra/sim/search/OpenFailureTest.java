@@ -12,6 +12,7 @@ import io.kinetra.verify.report.Report;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +35,7 @@ class OpenFailureTest {
   private static final List<String> SLOW_SCHEDULE_NAMES =
       List.of("seed-51318800013", "seed-51318900007", "seed-51318900009", "seed-51319300011");
 
-  private static final Map<String, Report> REPORTS_BY_SCHEDULE = new TreeMap<>();
+  private static final Map<String, List<Report>> REPORTS_BY_SCHEDULE = new TreeMap<>();
 
   /** A row of {@code expected.txt}. */
   record ExpectedFailure(
@@ -70,9 +71,11 @@ class OpenFailureTest {
   static void runSchedulesWithTheirOwnSeeds() throws IOException, InterruptedException {
     List<String> names =
         listExpectedFailures().stream().flatMap(row -> row.scheduleNames().stream()).toList();
-    List<Report> reports = runScenarios(names.stream().map(OpenFailureTest::readSchedule));
-    for (int index = 0; index < names.size(); index++) {
-      REPORTS_BY_SCHEDULE.put(names.get(index), reports.get(index));
+    Iterator<Report> reports =
+        runScenarios(names.stream().map(OpenFailureTest::readSchedule)).iterator();
+    for (String name : names) {
+      int variantCount = DrainVariants.listVariants(readSchedule(name)).size();
+      REPORTS_BY_SCHEDULE.put(name, Stream.generate(reports::next).limit(variantCount).toList());
     }
   }
 
@@ -89,7 +92,10 @@ class OpenFailureTest {
   void keepsItsPromise(ExpectedFailure expected) throws InterruptedException {
     Optional<String> violation =
         expected.findViolation(
-            expected.scheduleNames().stream().map(REPORTS_BY_SCHEDULE::get).toList());
+            expected.scheduleNames().stream()
+                .map(REPORTS_BY_SCHEDULE::get)
+                .flatMap(List::stream)
+                .toList());
     Scenario scenario = readSchedule(expected.scheduleNames().get(0));
     long endSeed = scenario.seed() + 1 + expected.seedCount();
     for (long seed = scenario.seed() + 1;
@@ -125,9 +131,11 @@ class OpenFailureTest {
   /** The schedule's row is for another bug. */
   @Test
   void completesEveryMoveOnStarvedMachines() {
-    assertThat(REPORTS_BY_SCHEDULE.get("starved-machines").violations())
-        .noneMatch(violation -> violation.message().contains("no activation began with it"));
-    assertThat(REPORTS_BY_SCHEDULE.get("starved-machines").oneWayMessages().pending()).isZero();
+    for (Report report : REPORTS_BY_SCHEDULE.get("starved-machines")) {
+      assertThat(report.violations())
+          .noneMatch(violation -> violation.message().contains("no activation began with it"));
+      assertThat(report.oneWayMessages().pending()).isZero();
+    }
   }
 
   @Test
@@ -159,7 +167,10 @@ class OpenFailureTest {
   private static List<Report> runScenarios(Stream<Scenario> scenarios) throws InterruptedException {
     try (WorkerPool pool = new WorkerPool(THREAD_COUNT)) {
       return pool.runAll(
-          scenarios.<Supplier<Report>>map(scenario -> () -> runScenario(scenario)).toList());
+          scenarios
+              .flatMap(scenario -> DrainVariants.listVariants(scenario).stream())
+              .<Supplier<Report>>map(scenario -> () -> runScenario(scenario))
+              .toList());
     }
   }
 }

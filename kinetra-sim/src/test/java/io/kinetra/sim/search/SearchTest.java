@@ -6,6 +6,7 @@ import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
 import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.scenario.ScenarioWriter;
@@ -45,7 +46,11 @@ class SearchTest {
   @ParameterizedTest
   @MethodSource("listRegressions")
   void passesEachScenarioThatOnceFailed(Path file) {
-    assertThat(Trial.run(readScenario(file), List.of()).violation()).as("%s", file).isNull();
+    for (Scenario variant : DrainVariants.listVariants(readScenario(file))) {
+      assertThat(Trial.run(variant, List.of()).violation())
+          .as("%s with faults=%s", file, variant.faults())
+          .isNull();
+    }
   }
 
   @Test
@@ -87,6 +92,9 @@ class SearchTest {
             "slow_handler",
             "leave",
             "clock");
+    assertThat(faults.stream().map(Fault::effect).filter(FaultEffect.Leave.class::isInstance))
+        .extracting(effect -> ((FaultEffect.Leave) effect).isForced())
+        .contains(true, false);
     assertThat(faults)
         .anyMatch(fault -> fault.effect().isCondition() && fault.forNanos() == Fault.UNBOUNDED);
     assertThat(schedules.stream().map(schedule -> schedule.cluster().nodeCount()))
@@ -111,9 +119,11 @@ class SearchTest {
               - {at: 13s, type: crash, nodes: ["0-10"], restart_after: 25s}
             """);
 
-    Trial repair = Trial.run(ScheduleGenerator.addRepair(scenario, 0), List.of());
+    for (Scenario variant : DrainVariants.listVariants(scenario)) {
+      Trial repair = Trial.run(ScheduleGenerator.addRepair(variant, 0), List.of());
 
-    assertThat(repair.getVerdict()).isEqualTo(Verdict.PASS);
+      assertThat(repair.getVerdict()).isEqualTo(Verdict.PASS);
+    }
   }
 
   @Test

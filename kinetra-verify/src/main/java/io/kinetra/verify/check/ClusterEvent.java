@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.trace.DrainStep;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
 import java.util.Comparator;
@@ -20,6 +21,8 @@ sealed interface ClusterEvent {
 
   /** A real process has opened its sockets. */
   record SocketsOpen(long timeNanos, int node) implements ClusterEvent {}
+
+  record Drain(long timeNanos, int node, DrainStep step) implements ClusterEvent {}
 
   record Gap(long timeNanos, int node) implements ClusterEvent {}
 

@@ -43,6 +43,7 @@ final class ClusterStage {
   private final DetectionChecker detection;
   private final FalseDeathChecker falseDeaths;
   private final ConvergenceChecker convergence;
+  private final DrainChecker drains;
   private long nextSampleNanos = Limits.NEVER;
   private boolean isShuttingDown;
   private final BitSet unseenReplayedNodes = new BitSet();
@@ -67,6 +68,7 @@ final class ClusterStage {
     changes = new HostChanges(measurement, truth, context.getLimits().pauseNanos(), nodeCount);
     roles = new NodeRoles(measurement, truth, changes, processes, nodeCount);
     overload = new OverloadChecker(context, truth, roles, failures, violations);
+    drains = new DrainChecker(context, truth, processes, failures, violations);
     tables = new MemberTables(nodeCount);
     detection = new DetectionChecker(nodeCount, truth, tables, violations);
     falseDeaths =
@@ -182,6 +184,8 @@ final class ClusterStage {
       // Under the available policy, only its own disk tells another side of a node's generations.
       FinalityChecker.checkRestart(
           reuse, isExclusive || !views.hasForked() || disks.hasGenerationFallen(node), violations);
+    } else if (event instanceof ClusterEvent.Drain drain) {
+      drains.onStep(nowNanos, node, drain.step());
     } else if (event instanceof ClusterEvent.LateRequest late) {
       DeliveryChecker.checkDeadline(late, truth, violations);
     } else {
@@ -237,7 +241,7 @@ final class ClusterStage {
     for (Impairment step : condition.impairments()) {
       int node = step.sources().nextSetBit(0);
       if (step.kind() == Impairment.Kind.LEAVE) {
-        processes.beginLeave(node);
+        processes.setLeaving(node, true);
         truth.invalidate();
       } else {
         disks.onStart(

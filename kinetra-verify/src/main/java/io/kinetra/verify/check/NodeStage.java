@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.trace.DrainStep;
 import io.kinetra.trace.DropReason;
 import io.kinetra.trace.EventType;
 import io.kinetra.trace.LoadSample;
@@ -132,6 +133,7 @@ final class NodeStage {
       case GENERATION ->
           state.process.getGenerations().onDataGeneration(nowNanos, Records.readGeneration(event));
       case REGISTRATION -> onRegistration(nowNanos, node);
+      case DRAIN -> outbox.add(new ClusterEvent.Drain(nowNanos, node, DrainStep.read(event)));
       case FAULT, PHASE, CONDITION, FAILURE, TELL, CALLER, MOVE, STEP, EXCEPTION -> {}
     }
   }

@@ -197,6 +197,7 @@ public final class IndexBuilder implements AutoCloseable {
           ONE_WAY,
           LEDGER,
           GENERATION,
+          DRAIN,
           REGISTRATION -> {}
     }
   }

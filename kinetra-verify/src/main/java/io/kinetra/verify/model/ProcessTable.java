@@ -142,11 +142,12 @@ public final class ProcessTable {
     return departed.get(node);
   }
 
-  public void beginLeave(int node) {
-    leaving.set(node);
+  /** Sets whether the process has been asked to leave, and its drain has not failed since. */
+  public void setLeaving(int node, boolean isLeaving) {
+    leaving.set(node, isLeaving);
   }
 
-  /** Returns whether the process has joined, and has not been asked to leave. */
+  /** Returns whether the process has joined, and is not leaving. */
   public boolean isStaying(int node) {
     return generations[node] != 0 && !leaving.get(node);
   }

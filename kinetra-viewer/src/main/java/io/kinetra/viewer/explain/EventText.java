@@ -69,6 +69,7 @@ public final class EventText {
           LEDGER,
           VIOLATION,
           GENERATION,
+          DRAIN,
           REGISTRATION ->
           node + listFields(EventFields.describe(event));
     };

@@ -6,6 +6,7 @@ import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.Input;
@@ -249,6 +250,8 @@ final class Activations extends DataComponent {
         mailboxes.release(actor, input);
         if (input instanceof Delivery message) {
           messages.add(message.toBuffered(cluster.getState(), message.queuedNanos));
+        } else if (input instanceof Call<?> call) {
+          actor.hostedKind.runtime.effects.handleDiscardedOutcome(actor, call);
         }
       }
     }

@@ -272,24 +272,29 @@ public final class Effects extends DataComponent {
         && actor.activation.isEnded();
   }
 
-  /**
-   * Fails a drain if the actor that made the refused {@code call} ends without learning of that.
-   */
+  /** Fails a drain if the actor that made the refused {@code call} can no longer learn of that. */
   private void reportIfFinal(Call<?> call) {
     boolean isLoad = call.getEffect().name().equals(STORE_LOAD_PREFIX);
-    if (cluster.isDraining() && !isLoad && call.caller instanceof HostedActor actor) {
-      String reason = "its last call of effect '" + call.getEffect().name() + "' was refused";
-      time.defer(
-          () -> {
-            if (actor.isEnded()) {
-              events.onMoveFailure(
-                  time.getNowNanos(),
-                  actor.getKindName(),
-                  actor.getKey(),
-                  actor.getFencingToken(),
-                  reason);
-            }
-          });
+    if (cluster.isDraining()
+        && !isLoad
+        && call.caller instanceof HostedActor actor
+        && actor.isEnded()) {
+      events.onMoveFailure(
+          time.getNowNanos(),
+          actor.getKindName(),
+          actor.getKey(),
+          actor.getFencingToken(),
+          "its last call of effect '" + call.getEffect().name() + "' was refused");
+    }
+  }
+
+  /** Runs for each outcome that is left in the mailbox of an actor that has ended. */
+  void handleDiscardedOutcome(HostedActor actor, Call<?> call) {
+    if (call.type == Call.Type.EFFECT
+        && call.outcome instanceof Outcome.Refused
+        && !actor.hasLostName()
+        && !call.getEffect().name().startsWith(Call.STORE_EFFECT_PREFIX)) {
+      reportIfFinal(call);
     }
   }
 

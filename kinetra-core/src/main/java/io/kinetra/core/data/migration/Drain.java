@@ -137,6 +137,7 @@ public final class Drain extends DataComponent {
     listener = newListener;
     timeoutStartNanos = Math.max(timeoutStartNanos, nowNanos);
     isForced = isForcedRequest;
+    events.onDrainStart(nowNanos, isForced);
     outbound.setMaxEffectWaitNanos(isForced ? timeouts.getEffectWaitNanos() : Long.MAX_VALUE);
     host.setRetainingFinalWrites(!isForced);
     scheduleTimeout();
@@ -403,6 +404,7 @@ public final class Drain extends DataComponent {
                 actor.getKindName() + "/" + actor.getKey().getName(),
                 attempts.describeObstacle(actor.getKey())));
       }
+      pass.immovableCount += attempts.isImmovable(actor.getKey()) ? 1 : 0;
       outbound.withdrawMove(actor);
       if (attempts.hasFailedAttempt(actor.getKey())) {
         actor.releaseHandOver();
@@ -411,6 +413,10 @@ public final class Drain extends DataComponent {
     if (!pass.actors.hasNext()) {
       DrainFailure failure =
           new DrainFailure(failureCause, registrar.getCount(), pass.remainingActors);
+      events.onDrainFailure(
+          time.getNowNanos(),
+          Math.max(0, failure.actorCount() - pass.immovableCount),
+          failure.summarize());
       enterState(DrainState.IDLE);
       attempts.clear();
       outbound.handleDrainEnd();

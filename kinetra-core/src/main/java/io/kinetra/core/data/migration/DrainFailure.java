@@ -17,4 +17,17 @@ public record DrainFailure(String cause, int actorCount, List<RemainingActor> ac
   public DrainFailure {
     actors = List.copyOf(actors);
   }
+
+  /** Returns the cause, with the first remaining actor. */
+  String summarize() {
+    return actors.isEmpty()
+        ? cause
+        : cause
+            + "; actor_count="
+            + actorCount
+            + ", among them "
+            + actors.get(0).name()
+            + ": "
+            + actors.get(0).reason();
+  }
 }
