@@ -95,6 +95,7 @@ public final class DataLoop implements Loop {
     router = new Router(context);
     copies = new Copies(context);
     actors = new ActorRuntime(context, identity, catalog, driver, router, directory, transfers);
+    actors.drain.addLeaveCondition(() -> !copies.table.isBackup());
     inbound = new InboundBatch(router, actors, dispatcher::rejectMalformed);
     progress = new ProgressReporter(nowNanos);
   }

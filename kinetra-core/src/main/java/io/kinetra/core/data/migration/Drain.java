@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,7 @@ public final class Drain extends DataComponent {
   private final DrainAttempts attempts;
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>(0);
 
+  private final List<BooleanSupplier> leaveConditions = new ArrayList<>();
   private DrainState state = DrainState.IDLE;
   private long stateNanos;
   private boolean isForced;
@@ -165,6 +167,11 @@ public final class Drain extends DataComponent {
         case IDLE, LEFT -> {}
       }
     }
+  }
+
+  /** Keeps the node a member after its last actor, until {@code condition} holds. */
+  public void addLeaveCondition(BooleanSupplier condition) {
+    leaveConditions.add(condition);
   }
 
   public void setHeapLow(boolean isHeapLow) {
@@ -256,7 +263,9 @@ public final class Drain extends DataComponent {
     if (!cluster.isLeased() || !cluster.isDraining()) {
       return cause + " without a quorum of members";
     }
-    return state == DrainState.FLUSHING ? cause + " with unfinished effects or writes" : cause;
+    return state == DrainState.FLUSHING
+        ? cause + " with unfinished effects, writes or copies"
+        : cause;
   }
 
   private void planActors() {
@@ -361,7 +370,9 @@ public final class Drain extends DataComponent {
         hosts.isEveryMemberDraining()
             && view.getMemberCount() > 1
             && Ranking.rankSlots(view)[0] == cluster.getSelfSlot();
-    if (host.areEffectsComplete() && !isAwaitingOthers) {
+    if (host.areEffectsComplete()
+        && !isAwaitingOthers
+        && leaveConditions.stream().allMatch(BooleanSupplier::getAsBoolean)) {
       enterState(DrainState.LEAVING);
       isForced = true;
       timer.cancel();

@@ -92,6 +92,7 @@ public final class CopySender extends DataComponent {
         copies.getCount(),
         getPair().isWholeIn(view) ? refusedCount : copies.getCount(),
         streams.size(),
+        changer == null ? 0 : changer.getSentByteCount(),
         heldCount,
         heldBytes);
   }

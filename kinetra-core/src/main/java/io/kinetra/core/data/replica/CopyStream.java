@@ -56,6 +56,7 @@ final class CopyStream extends DataComponent {
   private @Nullable Remainder remainder;
   private long inFlightBytes;
   private long waitStartNanos;
+  private long sentByteCount;
   private int barrierCount;
   private int refusedCount;
   private int writeStreakLength;
@@ -81,6 +82,10 @@ final class CopyStream extends DataComponent {
   /** Returns for how long the holder has owed an answer without giving any. */
   long getSilenceNanos() {
     return state == State.OPEN && inFlight.isEmpty() ? 0 : time.getNowNanos() - waitStartNanos;
+  }
+
+  long getSentByteCount() {
+    return sentByteCount;
   }
 
   boolean hasReachedBarriers() {
@@ -228,5 +233,6 @@ final class CopyStream extends DataComponent {
     waitStartNanos = inFlight.isEmpty() ? time.getNowNanos() : waitStartNanos;
     inFlight.add(new Piece(rest.progress(), rest.record(), length, isLast));
     inFlightBytes += length;
+    sentByteCount += length;
   }
 }

@@ -18,6 +18,7 @@ final class CopyStreams extends DataComponent {
   private final DeltaCache deltas = new DeltaCache();
   private final @Nullable CopyStream[] streams = new CopyStream[MAX_STREAM_COUNT];
   private int nextId;
+  private long closedByteCount;
 
   CopyStreams(DataContext context) {
     super(context);
@@ -43,6 +44,14 @@ final class CopyStreams extends DataComponent {
     return result;
   }
 
+  long getSentByteCount() {
+    long byteCount = closedByteCount;
+    for (CopyStream stream : streams) {
+      byteCount += stream == null ? 0 : stream.getSentByteCount();
+    }
+    return byteCount;
+  }
+
   /** Asks {@code holder} to hold copies, unless it has a stream. */
   void open(MemberRef holder, int maxHostCount, long byteCount) {
     if (find(holder.slot()) == null) {
@@ -58,6 +67,7 @@ final class CopyStreams extends DataComponent {
     for (CopyStream stream : streams) {
       if (stream != null && filter.test(stream.holder)) {
         hasClosed = true;
+        closedByteCount += stream.getSentByteCount();
         streams[stream.index] = null;
         stream.setState(CopyStream.State.CLOSED);
         if (stream.holder.isIn(cluster.getView())) {

@@ -79,6 +79,10 @@ final class PairChanger extends DataComponent {
     return streams.listStreams(pair.holders());
   }
 
+  long getSentByteCount() {
+    return streams.getSentByteCount();
+  }
+
   /** Ends with the generation; the links have been dropped. */
   void close() {
     timer.cancel();
