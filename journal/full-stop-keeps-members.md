@@ -28,3 +28,13 @@ is a choice there, which keeps the rule to one sentence. The refusal names S, an
 
 **The format.** Under wire version 6 the hint has format 3, in which the lost addresses and the recovery epoch precede the hash, and the
 directory's `version` becomes 3 so that 0.3.0 refuses it instead of replacing it. Until then it is format 2, byte for byte.
+
+## The five-minute window returns
+
+Deleting the window was a regression. After a scale-in that removed a seed, 0.3.0 restarted by itself from nodes that had been stopped one
+after another, and this rule did not. A view of one now again stores the members of its last five minutes, in both formats. If all of them
+answer, they stand in for a silent seed after 10 s. The majority rule and `stopViewNumber` of 0.3.0 stay deleted, because nodes that stop
+together are members on the disks. `continuesAfterAGracefulStopThatFollowsAScaleIn` is restored unchanged.
+
+A cluster that ran as one node for five minutes, or whose seed stopped with the others and stays away, still waits, as in 0.3.0. That is the pair of
+equal runs above with a single backup, or a forced recovery from the seed's disk. It is a refusal that names the seed, not a fault.

@@ -54,3 +54,19 @@ any rollback, so it is an update by definition, and `deleteState` is the reset. 
 `TypeChangePropertyTest` compiles random histories of a type, and predicts each deploy, rollback, read and write from the manual's rules.
 On 300 new histories it predicted all 7,200 deploys: of the 4,800 with a moved state, 538 were refused for a component and 277 discarded one.
 `DiscardNewComponentsTest` runs the command on processes. `MovedStatesTest`, `ReleasedRewriteTest` and `ReleasedRollbackReplayTest` read what 0.3.0 wrote.
+
+## Bytes that were encoded before `saveState`
+
+0.3.0 checked these by its probe of `restoreState`, so leaving them unchecked was a regression, and "no node has the fact" was wrong: the
+sender's `restoreState` has it.
+
+| Option | Result |
+|---|---|
+| Remember the codec of every array that `Codecs.toBytes` returns | Rejected on paper: a weak identity entry for each call, also for each `persist` |
+| Test the bytes against every derived schema of the process | Rejected on paper: reordered records have equal layouts, which is the case to detect |
+| Refuse untyped bytes in a deploy | Breaks every hand-written state |
+| **The sender restores a copy on a spare instance** (`StateProbe`) | Chosen. It runs only if `saveState` has used no codec and the kind declares none |
+
+Each move of a hand-written state now costs one more instance and `restoreState`, on at most the first MiB. A cached state is typed, so an
+appended component is kept as in 0.3.0, where it was refused. If only handlers use the codec, neither release checks the bytes:
+`HandWrittenStateTest.doesNotMisreadBytesThatNoMovePassesToACodec` is the expected failure.

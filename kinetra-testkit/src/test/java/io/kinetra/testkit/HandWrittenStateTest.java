@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A state visits another release, which runs or refuses it, and must return unchanged. */
 class HandWrittenStateTest {
@@ -44,8 +45,18 @@ class HandWrittenStateTest {
     DEFERRED_COMPRESSED,
     /** A message encodes the state, and a save returns those bytes. */
     CACHED,
-    /** Like {@link #CACHED} and {@link #DEFERRED}, for a kind that declares its type. */
+    /** Like {@link #CACHED}, with a version byte before the record. */
+    CACHED_PREFIXED,
+
+    /** Like {@link #CACHED} and {@link #DEFERRED}, so that no move calls a codec. */
+    OPAQUE,
+
+    /** Like {@link #OPAQUE}, for a kind that declares its type. */
     DECLARED;
+
+    boolean isCached() {
+      return this == CACHED || this == CACHED_PREFIXED || this == OPAQUE || this == DECLARED;
+    }
 
     boolean isCompressed() {
       return this == COMPRESSED || this == DEFERRED_COMPRESSED;
@@ -72,7 +83,10 @@ class HandWrittenStateTest {
     WalletActor(Class<S> type, Encoding encoding) {
       this.type = type;
       this.encoding = encoding;
-      prefixLength = encoding == Encoding.LONG_HEADER ? 16 : encoding == Encoding.PREFIXED ? 1 : 0;
+      prefixLength =
+          encoding == Encoding.LONG_HEADER
+              ? 16
+              : encoding == Encoding.PREFIXED || encoding == Encoding.CACHED_PREFIXED ? 1 : 0;
       if (encoding == Encoding.INITIALIZED) {
         state = Codecs.fromBytes(Codecs.forType(type), new byte[Integer.BYTES]);
       }
@@ -94,7 +108,7 @@ class HandWrittenStateTest {
       if (command.equals("fill")) {
         state = type.cast(WALLET);
       }
-      if (encoding == Encoding.CACHED || encoding == Encoding.DECLARED) {
+      if (encoding.isCached()) {
         encodedState = Codecs.toBytes(Codecs.forType(type), getState());
       }
       reply.send(
@@ -103,10 +117,8 @@ class HandWrittenStateTest {
 
     @Override
     public byte[] saveState() {
-      if (encoding == Encoding.CACHED || encoding == Encoding.DECLARED) {
-        return encodedState;
-      }
-      byte[] body = Codecs.toBytes(Codecs.forType(type), getState());
+      byte[] body =
+          encoding.isCached() ? encodedState : Codecs.toBytes(Codecs.forType(type), getState());
       byte[] bytes = new byte[prefixLength + body.length];
       System.arraycopy(body, 0, bytes, prefixLength, body.length);
       return encoding.isCompressed() ? compressBytes(bytes) : bytes;
@@ -120,6 +132,7 @@ class HandWrittenStateTest {
       if (encoding != Encoding.DEFERRED
           && encoding != Encoding.INITIALIZED
           && encoding != Encoding.DECLARED
+          && encoding != Encoding.OPAQUE
           && encoding != Encoding.DEFERRED_COMPRESSED) {
         getState();
       }
@@ -160,31 +173,50 @@ class HandWrittenStateTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"CACHED", "DECLARED"})
+      names = {"OPAQUE", "DECLARED"})
   void doesNotMisreadAState(Encoding encoding) {
     assertStateSurvives(ReorderedWallet.class, encoding, "would misread");
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DIRECT", "DEFERRED", "INITIALIZED", "DECLARED"})
+  @EnumSource(names = {"DIRECT", "DEFERRED", "INITIALIZED", "CACHED", "DECLARED"})
   void keepsAnAppendedComponentOfATypedState(Encoding encoding) {
     assertStateSurvives(OldWallet.class, encoding, null);
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"PREFIXED", "LONG_HEADER", "COMPRESSED", "DEFERRED_COMPRESSED"})
+  @EnumSource(
+      names = {"PREFIXED", "CACHED_PREFIXED", "LONG_HEADER", "COMPRESSED", "DEFERRED_COMPRESSED"})
   void doesNotRunAWrappedStateWithAnAppendedComponent(Encoding encoding) {
     assertStateSurvives(OldWallet.class, encoding, "would lose state.gems");
   }
 
   @Test
-  void doesNotRunCachedBytesWithAnAppendedComponent() {
-    assertStateSurvives(OldWallet.class, Encoding.CACHED, "saved without a schema");
+  void doesNotRunBytesOfAnUnknownTypeWithAnAppendedComponent() {
+    assertStateSurvives(
+        Encoding.OPAQUE, OldWallet.class, Encoding.CACHED, "saved without a schema");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Without withState, no move sees the type of bytes that only handlers encode and decode",
+      withExceptions = AssertionError.class)
+  void doesNotMisreadBytesThatNoMovePassesToACodec() {
+    assertStateSurvives(ReorderedWallet.class, Encoding.OPAQUE, "would misread");
   }
 
   /** {@code refusal} is null if {@code otherType} accepts the state. */
   private void assertStateSurvives(
       Class<? extends Balance> otherType, Encoding encoding, String refusal) {
+    assertStateSurvives(encoding, otherType, encoding, refusal);
+  }
+
+  private void assertStateSurvives(
+      Encoding encoding,
+      Class<? extends Balance> otherType,
+      Encoding otherEncoding,
+      String refusal) {
     ActorKind<String, String> kind = createKind(Wallet.class, encoding);
     Arrays.fill(kindsByNode, kind);
     cluster =
@@ -194,7 +226,7 @@ class HandWrittenStateTest {
     cluster.runUntilConverged(Duration.ofSeconds(10)).create(0, kind.getRef("a"), Placement.LOCAL);
     askWallet(0, "fill");
 
-    kindsByNode[1] = createKind(otherType, encoding);
+    kindsByNode[1] = createKind(otherType, otherEncoding);
     cluster.leave(1).runFor(STEP_DURATION).restart(1).runFor(STEP_DURATION);
     cluster.leave(0).runFor(Duration.ofSeconds(20));
     assertThat(askWallet(1, "coins")).isEqualTo(Long.toString(WALLET.coins()));

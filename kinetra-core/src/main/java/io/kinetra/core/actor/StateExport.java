@@ -116,6 +116,9 @@ public final class StateExport extends CodecInterceptor {
       StateTypes.Type type = new StateTypes.Type("", declared.getEncodedSchema(), NO_BYTES);
       return new StateTypes(List.of(type), true, NO_BYTES);
     }
+    if (valueCount == 0 && activation.getKind().stateCodec() == null) {
+      return StateProbe.findTypes(activation.getKind(), state);
+    }
     boolean isTyped =
         valueCount == 1
             && Arrays.equals(

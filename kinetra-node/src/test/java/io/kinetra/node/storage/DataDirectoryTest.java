@@ -96,7 +96,8 @@ class DataDirectoryTest {
                   new byte[0],
                   List.of(),
                   0,
-                  StoreEpoch.NONE)
+                  StoreEpoch.NONE,
+                  List.of())
               .encode(),
           () -> {});
     }

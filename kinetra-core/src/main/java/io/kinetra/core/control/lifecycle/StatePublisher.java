@@ -37,7 +37,7 @@ final class StatePublisher {
         new ViewOrigin(memory.getClusterId(), history.findParentId().stream().toList());
     context.events().onView(nowNanos, state.view(), view, origin);
     context.messenger().setWireVersion(view.getWireVersion());
-    memory.getStore().recordView(memory.getClusterId(), history);
+    memory.getStore().recordView(nowNanos, memory.getClusterId(), history);
   }
 
   /** Publishes a member's state if it has changed. */

@@ -24,6 +24,8 @@ final class CoordinatorElection {
 
   private record Peer(long memberId, long heardNanos) {}
 
+  private static final long SEED_TIMEOUT_NANOS = 4 * StateQuery.TIMEOUT_NANOS;
+
   private final ControlContext context;
   private final ClusterMemory memory;
 
@@ -37,6 +39,7 @@ final class CoordinatorElection {
   private int coordinatorViewNumber;
   private long leaseHeardNanos = Durations.DISTANT_PAST;
   private long nextAnnouncementNanos = Durations.NEVER;
+  private long seedDeadlineNanos = Long.MAX_VALUE;
   private boolean mayFollowReferral;
   private int activeWireVersion;
   private int missingCursor;
@@ -177,7 +180,9 @@ final class CoordinatorElection {
     announceToMissingNodes(condition);
     boolean mayRecover = blocker.reason() == Blocker.Reason.NONE;
     blocker = mayRecover ? sealBlocker : blocker;
-    return mayRecover;
+    seedDeadlineNanos = Math.min(seedDeadlineNanos, nowNanos + SEED_TIMEOUT_NANOS);
+    return mayRecover
+        && (nowNanos >= seedDeadlineNanos || !condition.lacksSeedOfSingleMember(listMemberIds()));
   }
 
   long getNextDeadlineNanos() {

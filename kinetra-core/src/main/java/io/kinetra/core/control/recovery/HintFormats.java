@@ -39,10 +39,12 @@ final class HintFormats {
     writer.writeBytes(state.lastSteps());
     if (format == 3) {
       writeAddresses(state.lostAddresses(), writer);
-      writeHash(state.storeEpoch().write(writer.writeVarLong(state.recoveryEpoch())));
+      state.storeEpoch().write(writer.writeVarLong(state.recoveryEpoch()));
+      writeMembers(state.formerMembers(), writer);
+      writeHash(writer);
     } else {
       writeHash(writer);
-      writeMembers(List.of(), writer);
+      writeMembers(state.formerMembers(), writer);
       writeAddresses(state.lostAddresses(), writer);
       writer.writeVarLong(0);
     }
@@ -82,7 +84,8 @@ final class HintFormats {
         new byte[0],
         List.of(),
         0,
-        StoreEpoch.NONE);
+        StoreEpoch.NONE,
+        List.of());
   }
 
   private static StoredState readLaterFormat(int format, WireReader reader) {
@@ -99,9 +102,11 @@ final class HintFormats {
     List<NodeAddress> lostAddresses = format == 3 ? reader.readList(NodeAddress::read) : List.of();
     int recoveryEpoch = format == 3 ? reader.readVarInt() : 0;
     StoreEpoch storeEpoch = format == 3 ? StoreEpoch.read(reader) : StoreEpoch.NONE;
+    List<MemberRecord> formerMembers =
+        new ArrayList<>(format == 3 ? reader.readList(MemberRecord::read) : List.of());
     checkHash(reader);
     if (format == 2) {
-      lostAddresses = readExtension(reader, viewNumber, members);
+      lostAddresses = readExtension(reader, viewNumber, members, formerMembers);
     }
     return new StoredState(
         clusterId,
@@ -116,20 +121,26 @@ final class HintFormats {
         lastSteps,
         lostAddresses,
         recoveryEpoch,
-        storeEpoch);
+        storeEpoch,
+        members.size() == 1 ? formerMembers : List.of());
   }
 
   /**
-   * Returns the lost addresses that follow the hash of format 2, and adds to {@code members} those
-   * that left after the process had begun to stop. Release 0.2.0 wrote nothing there.
+   * Returns the lost addresses that follow the hash of format 2, and fills {@code formerMembers}.
+   * It adds to {@code members} those that left after the process had begun to stop. Release 0.2.0
+   * wrote nothing there.
    */
   private static List<NodeAddress> readExtension(
-      WireReader reader, int viewNumber, List<MemberRecord> members) {
+      WireReader reader,
+      int viewNumber,
+      List<MemberRecord> members,
+      List<MemberRecord> formerMembers) {
     try {
-      List<MemberRecord> formerMembers = reader.readList(MemberRecord::read);
+      List<MemberRecord> records = reader.readList(MemberRecord::read);
       List<NodeAddress> lostAddresses = reader.readList(NodeAddress::read);
       int stopViewNumber = reader.readVarInt();
-      for (MemberRecord former : formerMembers) {
+      formerMembers.addAll(records);
+      for (MemberRecord former : records) {
         // A former member has the number of the view that removed it.
         if (stopViewNumber != 0
             && former.viewNumber() > stopViewNumber

@@ -27,7 +27,7 @@ record RecoveryCondition(ClusterMemory memory, boolean isSeedListComplete) {
           ? Blocker.of(Blocker.Reason.MISSING_MEMBERS, silentSeeds)
           : Blocker.of(Blocker.Reason.UNKNOWN_MEMBERS, List.of());
     }
-    if (!memory.hasResolvedSeeds() && store.listMembers().size() == 1) {
+    if (!memory.hasResolvedSeeds() && needsSeeds(memberIds)) {
       return Blocker.of(Blocker.Reason.SILENT_SEEDS, List.of());
     }
     List<NodeAddress> missing = listMissing(memberIds);
@@ -51,11 +51,29 @@ record RecoveryCondition(ClusterMemory memory, boolean isSeedListComplete) {
           .filter(address -> !memberIds.containsKey(address))
           .forEach(missing::add);
     }
-    // One stale disk can show a view of one while the cluster runs elsewhere.
-    if (!hasView || members.size() == 1) {
+    if (!hasView || needsSeeds(memberIds)) {
       missing.addAll(silentSeeds);
     }
     return missing.stream().distinct().toList();
+  }
+
+  /** Returns whether a recovery should first wait for a late seed, which may know a later view. */
+  boolean lacksSeedOfSingleMember(Object2LongMap<NodeAddress> memberIds) {
+    return memory.getStore().listMembers().size() == 1
+        && memory.getStore().getViewNumber() != 0
+        && (!memory.hasResolvedSeeds() || !listSilentSeeds(memberIds).isEmpty());
+  }
+
+  /**
+   * One stale disk can show a view of one while the cluster runs elsewhere. The nodes from which
+   * the view has lately shrunk rule that out, but only together: an operator may have recovered the
+   * cluster from any of them.
+   */
+  private boolean needsSeeds(Object2LongMap<NodeAddress> memberIds) {
+    List<MemberRecord> members = new ArrayList<>(memory.getStore().listMembers());
+    return members.size() == 1
+        && !(members.addAll(memory.getStore().listFormerMembers())
+            && findMissing(members, List.of(), memberIds).isEmpty());
   }
 
   private List<NodeAddress> listSilentSeeds(Object2LongMap<NodeAddress> memberIds) {

@@ -3,6 +3,7 @@ package io.kinetra.core.control.recovery;
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.consensus.ProposalLog;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
@@ -31,6 +32,9 @@ public final class StateStore implements ProposalLog {
   /** Bounds the addresses of nodes that are gone for good, which each recovery would add to. */
   private static final int MAX_EARLIER_ADDRESS_COUNT = 32;
 
+  /** Tells a scale-in from nodes that stop one after another. */
+  private static final long STABLE_VIEW_NANOS = 300 * Durations.SECOND;
+
   private final ControlContext context;
   private final HintWriter writer;
   private final ObjectLinkedOpenHashSet<MemberRecord> candidates;
@@ -42,6 +46,10 @@ public final class StateStore implements ProposalLog {
   private List<NodeAddress> unlistedAddresses;
 
   private View view = View.EMPTY;
+  private long viewStartNanos;
+
+  /** The last view of several members that has lasted {@link #STABLE_VIEW_NANOS}, or 0. */
+  private int stableViewNumber;
 
   /** The first of the latest views in which every member drains, or 0 if a member stays. */
   private int fullStopViewNumber;
@@ -182,6 +190,23 @@ public final class StateStore implements ProposalLog {
     return members;
   }
 
+  /** Returns the members removed since the last stable view, if the last view has one member. */
+  List<MemberRecord> listFormerMembers() {
+    if (!hasJoined()) {
+      return initial.formerMembers();
+    }
+    return IntStream.range(0, view.getMemberCount() == 1 ? view.getSlotCount() : 0)
+        .filter(slot -> !view.isOccupied(slot) && !view.getLastAddress(slot).isNone())
+        .filter(slot -> view.getRemovalViewNumber(slot) > stableViewNumber)
+        .mapToObj(
+            slot ->
+                new MemberRecord(
+                    view.getMemberId(slot),
+                    view.getLastAddress(slot),
+                    view.getRemovalViewNumber(slot)))
+        .toList();
+  }
+
   /** Returns the addresses of earlier members that a recovery has left out of the views. */
   public List<NodeAddress> getUnlistedAddresses() {
     return unlistedAddresses;
@@ -235,7 +260,7 @@ public final class StateStore implements ProposalLog {
     flush();
   }
 
-  public void recordView(long viewClusterId, ViewHistory installedHistory) {
+  public void recordView(long nowNanos, long viewClusterId, ViewHistory installedHistory) {
     View installed = installedHistory.getView();
     if (installed.getNumber() <= getViewNumber()) {
       throw new IllegalStateException(
@@ -256,7 +281,11 @@ public final class StateStore implements ProposalLog {
     } else if (fullStopViewNumber == 0) {
       fullStopViewNumber = installed.getNumber();
     }
+    if (view.getMemberCount() > 1 && nowNanos - viewStartNanos >= STABLE_VIEW_NANOS) {
+      stableViewNumber = view.getNumber();
+    }
     view = installed;
+    viewStartNanos = nowNanos;
     isViewSuperseded = false;
     history = installedHistory;
     clusterId = viewClusterId;
@@ -334,7 +363,8 @@ public final class StateStore implements ProposalLog {
                 history.encodeStepsBefore(View.MAX_NUMBER),
                 listLostAddresses(),
                 recoveryEpoch,
-                getStoreEpoch())
+                getStoreEpoch(),
+                listFormerMembers())
             .encode());
   }
 

@@ -23,6 +23,8 @@ import java.util.List;
  *     members, and those that a recovery has declared dead
  * @param recoveryEpoch the highest {@link RecoveryEpochs epoch} that this disk knows
  * @param storeEpoch that of the last installed view
+ * @param formerMembers if {@code members} has one, those from which the view has lately shrunk to
+ *     it
  */
 public record StoredState(
     long clusterId,
@@ -37,10 +39,24 @@ public record StoredState(
     byte[] lastSteps,
     List<NodeAddress> lostAddresses,
     int recoveryEpoch,
-    StoreEpoch storeEpoch) {
+    StoreEpoch storeEpoch,
+    List<MemberRecord> formerMembers) {
   public static final StoredState EMPTY =
       new StoredState(
-          0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), new byte[0], List.of(), 0, StoreEpoch.NONE);
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          List.of(),
+          List.of(),
+          new byte[0],
+          List.of(),
+          0,
+          StoreEpoch.NONE,
+          List.of());
 
   /** Reads a hint of any release; any other content counts as {@link #EMPTY}. */
   public static StoredState decode(byte[] bytes) {
@@ -72,7 +88,8 @@ public record StoredState(
         lastSteps,
         lostAddresses,
         recoveryEpoch,
-        storeEpoch);
+        storeEpoch,
+        formerMembers);
   }
 
   public byte[] encode() {

@@ -78,9 +78,25 @@ class FullStopTest {
     cluster.waitUntilConverged(8 * SECOND);
   }
 
+  @Test
+  void continuesAfterAGracefulStopThatFollowsAScaleIn() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 7);
+    for (int index = 6; index >= 0; index--) {
+      cluster.get(index).submit(new ControlCommand.Drain());
+      cluster.runFor(index == 2 ? 310 * SECOND : 2 * SECOND);
+    }
+    restartWithOwnDisk(cluster, IntStream.of(0));
+    cluster.runFor(20 * SECOND);
+    assertThat(cluster.get(0).getState().isMember()).isFalse();
+
+    restartWithOwnDisk(cluster, IntStream.of(1));
+
+    cluster.waitUntilConverged(8 * SECOND);
+  }
+
   /** Such disks may be backups, and the silent seed a member of a running cluster. */
   @ParameterizedTest(name = "nodeCount={0} restartCount={1} scaleInSeconds={2}")
-  @CsvSource({"4,2,0", "7,2,310", "3,1,310"})
+  @CsvSource({"4,2,0", "3,1,310"})
   void refusesAClusterThatShrankToOneNodeUntilItsSilentSeedsAreDeclaredDead(
       int nodeCount, int restartCount, int scaleInSeconds) {
     ControlCluster cluster = ControlCluster.startFormed(1, nodeCount);
