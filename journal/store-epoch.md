@@ -51,7 +51,7 @@ standbys. `EpochRules` has the decisions, and `models/epoch.pml` checks them in 
 **Runs.** 1,000 new search seeds, from 37100001000, had no violation and one inconclusive run. Three real nodes under load went from 0.3.0 to this
 build, one of them back and forward again, through `cluster upgrade`, and through a synchronous failover: all 4,213 calls were `ok` and stored.
 
-**Not covered.** Two foundings that reach two servers share nothing, so a hidden majority on a former primary keeps confirming saves.
+**Not covered.** [Witnesses](store-witnesses.md) close what this design missed. Two foundings that reach two servers share nothing, so a hidden majority on a former primary keeps confirming saves.
 Under `available`, two sides can begin different epochs on two servers; after the merge one server is refused.
 
 **Tests.** `StoreRollbackTest`, `StoreOwnershipTest`, `StoreEpochTest`, `EpochRulesTest`, `StoreCommandTest`, and `StoreBackupTest` for

@@ -140,6 +140,9 @@ final class NodeRuntime {
     storeMonitor = catalog.fencedStores.needsMonitor() ? new OwnStoreMonitor(storeIds) : null;
     catalog.setStoreGuard(Objects.requireNonNullElse(storeMonitor, storeIds));
     storeEpochs = new StoreEpochMonitor(catalog.fencedStores, storeIds);
+    if (dataDirectory != null) {
+      storeEpochs.setRecordFile(dataDirectory.getStoreIdFile().resolveSibling("store_writes"));
+    }
     storeFloors =
         new StoreFloorReader(
             catalog.findStore(), () -> serviceClusterId == 0 && !stopRequest.isDone());

@@ -6,6 +6,7 @@ import io.kinetra.core.actor.StoreEpochLink.Refusal;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,12 @@ final class StoreEpochMonitor {
     }
   }
 
+  void setRecordFile(Path file) {
+    if (link != null) {
+      link.setRecordFileName(file.toString());
+    }
+  }
+
   /** Throws if the store cannot work. A node starts while its store is down or hangs. */
   void checkBeforeJoin() {
     if (link == null) {
@@ -73,7 +80,7 @@ final class StoreEpochMonitor {
     return refusal == null ? null : refusal.message();
   }
 
-  /** Notices the end of a refusal, also if no actor uses the store. It may block. */
+  /** Notices a refusal and its end, also if no actor uses the store. It may block. */
   void recheckRefusal() {
     String message = findRefusal();
     if (message == null) {
@@ -81,6 +88,7 @@ final class StoreEpochMonitor {
         LOGGER.info("The checkpoint store is in use again");
       }
       isRefusalLogged = false;
+      renewRecord();
       return;
     }
     if (System.nanoTime() - nextLogNanos >= 0) {
@@ -89,6 +97,16 @@ final class StoreEpochMonitor {
       LOGGER.error("No state can be restored or saved, because {}", message);
     }
     var unused = checkStore();
+  }
+
+  private void renewRecord() {
+    try {
+      if (link != null && link.guard.wasVerified()) {
+        link.guard.renewRecord();
+      }
+    } catch (Exception alreadyReported) {
+      // The store logs its failures, and the next check logs a refusal.
+    }
   }
 
   /** Reads the store now, and returns the response to {@link AdminCommands#CHECK_STORE}. */

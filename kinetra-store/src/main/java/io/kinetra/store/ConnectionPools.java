@@ -78,6 +78,21 @@ final class ConnectionPools {
     return location.contains(",") ? 0 : Hashing.komihash5_0().hashCharsToLong(location);
   }
 
+  /** Returns the servers of a valid {@code url}, if it has several. None is connected yet. */
+  static ListedServers listServers(String url) {
+    Matcher location = POSTGRESQL_LOCATION.matcher(url.split("\\?", 2)[0]);
+    String hostList = location.matches() ? location.group(2) : null;
+    if (hostList == null || !hostList.contains(",")) {
+      return ListedServers.NONE;
+    }
+    HikariConfig config = new HikariConfig();
+    configurePostgres(config, url);
+    // The driver remembers for a second that a host was no primary.
+    config.addDataSourceProperty("targetServerType", "any");
+    config.addDataSourceProperty("socketTimeout", "1");
+    return new ListedServers(HostListDataSource.listHosts(config, hostList));
+  }
+
   /** A connection tries this only once per process, even if the temporary directory was full. */
   private static void loadSqliteLibrary() throws IOException {
     try {

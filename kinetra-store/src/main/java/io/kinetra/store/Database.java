@@ -37,6 +37,8 @@ final class Database implements Service, AutoCloseable {
   /** See {@link StoreServer#locationHash}. */
   final long locationHash;
 
+  final ListedServers listedServers;
+  private final StandaloneGuard standalone = new StandaloneGuard(this);
   private final ConnectionPools.Opener opener;
   private final boolean ownsPool;
   private final boolean opensBeforeJoin;
@@ -56,8 +58,12 @@ final class Database implements Service, AutoCloseable {
   private volatile boolean isStopped;
 
   Database(
-      ConnectionPools.Opener opener, long locationHash, boolean ownsPool, boolean opensBeforeJoin) {
-    this.locationHash = locationHash;
+      ConnectionPools.Opener opener,
+      @Nullable String url,
+      boolean ownsPool,
+      boolean opensBeforeJoin) {
+    locationHash = url == null ? 0 : ConnectionPools.hashLocation(url);
+    listedServers = url == null ? ListedServers.NONE : ConnectionPools.listServers(url);
     this.opensBeforeJoin = opensBeforeJoin;
     this.opener = opener;
     this.ownsPool = ownsPool;
@@ -89,7 +95,7 @@ final class Database implements Service, AutoCloseable {
     JdbcEpochTable table = EpochGuard.findTable(this);
     return executeWithoutEpoch(
         table == null
-            ? operation
+            ? (dialect, connection) -> standalone.runOperation(dialect, connection, operation)
             : (dialect, connection) -> table.runOperation(connection, operation));
   }
 
@@ -138,6 +144,9 @@ final class Database implements Service, AutoCloseable {
 
   @Override
   public synchronized void start(NodeEnvironment environment) {
+    if (nodes.isEmpty()) {
+      verifier.setFormerClusterStoreId(environment.storeId().getAsLong());
+    }
     nodes.add(environment);
     isStopped = false;
   }
@@ -147,6 +156,7 @@ final class Database implements Service, AutoCloseable {
     nodes.remove(environment);
     if (nodes.isEmpty()) {
       isStopped = true;
+      verifier.setFormerClusterStoreId(environment.storeId().getAsLong());
       verifier.setClusterStoreId(0);
       closePool();
     }
@@ -176,9 +186,18 @@ final class Database implements Service, AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    isClosed = true;
-    closePool();
+  public void close() {
+    try {
+      if (standalone.hasRows() && !isClosed) {
+        executeOnPool((dialect, connection) -> standalone.deleteRows(connection));
+      }
+    } catch (IOException | SQLException unavailable) {
+      // The rows stay, as after a crash.
+    }
+    synchronized (this) {
+      isClosed = true;
+      closePool();
+    }
   }
 
   private void closePool() {
@@ -201,10 +220,10 @@ final class Database implements Service, AutoCloseable {
         return result;
       }
     } catch (NoSuchFileException missing) {
-      if (verifier.getExpectedId() == 0) {
+      if (verifier.getExistingId() == 0) {
         throw missing;
       }
-      throw new StoreMismatchException(0, verifier.getExpectedId(), missing);
+      throw new StoreMismatchException(0, verifier.getExistingId(), missing);
     }
   }
 
@@ -241,7 +260,7 @@ final class Database implements Service, AutoCloseable {
     if (isClosed) {
       throw new IllegalStateException("the store is closed");
     }
-    dataSource = dataSource == null ? opener.openPool(verifier.getExpectedId() == 0) : dataSource;
+    dataSource = dataSource == null ? opener.openPool(verifier.getExistingId() == 0) : dataSource;
     return dataSource;
   }
 
@@ -288,7 +307,12 @@ final class Database implements Service, AutoCloseable {
   private void runProbe() {
     try {
       if (!isClosed && !isStopped && hasFailed.getAndSet(false)) {
-        execute((prepared, connection) -> prepared.saveAll(connection, List.of()));
+        Operation<?> probe = (prepared, connection) -> prepared.saveAll(connection, List.of());
+        execute(
+            (dialect, connection) ->
+                standalone.isRefusing()
+                    ? standalone.runOperation(dialect, connection, probe)
+                    : probe.run(dialect, connection));
       }
     } catch (SQLException alreadyRecorded) {
       hasFailed.set(true);

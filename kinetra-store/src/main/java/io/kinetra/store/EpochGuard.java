@@ -5,6 +5,8 @@ import io.kinetra.core.actor.StoreMembership;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.store.EpochRules.Verdict;
 import io.kinetra.store.EpochTable.Reading;
+import io.kinetra.store.EpochTable.Witnesses;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -105,6 +107,14 @@ final class EpochGuard implements StoreEpochLink.Guard {
   }
 
   @Override
+  public void renewRecord() throws Exception {
+    table.syncRecord();
+    if (table.isRenewalDue()) {
+      var unused = runOperation(table::renewRecord);
+    }
+  }
+
+  @Override
   public void checkBeforeJoin() {
     if (table.equals(defaultTable)) {
       defaultTable.checkTransfer();
@@ -180,6 +190,11 @@ final class EpochGuard implements StoreEpochLink.Guard {
   private @Nullable StoreEpoch takeStep(StoreMembership membership, Purpose purpose)
       throws Exception {
     Reading reading = table.readEpoch(membership);
+    String recordFileName = link.findRecordFileName();
+    if (recordFileName != null) {
+      StoreEpoch recorded = table.restoreRecord(Path.of(recordFileName), reading, membership);
+      localEpoch = localEpoch.equals(StoreEpoch.NONE) ? recorded : localEpoch;
+    }
     boolean isLocal = membership.epoch().equals(StoreEpoch.NONE);
     StoreEpoch known = isLocal ? localEpoch : membership.epoch();
     boolean mayTakeOver = purpose == Purpose.TAKEOVER || purpose == Purpose.ACCEPTANCE;
@@ -187,8 +202,8 @@ final class EpochGuard implements StoreEpochLink.Guard {
     Verdict verdict =
         rules.decide(
             link.isUnattended() || (rules.isNewToStore() && !table.mayBeInUse(reading.row())));
-    if (verdict instanceof EpochRules.Refuse refuse && purpose != Purpose.ACCEPTANCE) {
-      throw refuseStore(refuse.refusal(), reading, known);
+    if (!checkVerdict(rules, verdict, purpose)) {
+      return null;
     }
     if (verdict instanceof EpochRules.Wait) {
       activation = null;
@@ -196,17 +211,6 @@ final class EpochGuard implements StoreEpochLink.Guard {
         return known;
       }
       throw new StoreFailure("has not been taken over since the cluster's recovery");
-    }
-    if (reading.lacksStandby()) {
-      activation = null;
-      throw table.reportMissingStandby();
-    }
-    if (verdict instanceof EpochRules.Refuse) {
-      table.replaceRow(reading, rules.createAcceptedRow(), membership);
-      return null;
-    }
-    if (table.markLostSaves(reading)) {
-      return null;
     }
     if (verdict instanceof EpochRules.Raise raise) {
       table.replaceRow(reading, raise.next(), membership);
@@ -226,6 +230,42 @@ final class EpochGuard implements StoreEpochLink.Guard {
     return confirmEpoch(membership, epoch);
   }
 
+  /** Throws if the store must not be used. Returns false after marking or accepting it. */
+  private boolean checkVerdict(EpochRules rules, Verdict verdict, Purpose purpose)
+      throws Exception {
+    Reading reading = rules.reading();
+    EpochRefusal reason = verdict instanceof EpochRules.Refuse refuse ? refuse.refusal() : null;
+    if (reason == EpochRefusal.REPLACED || (reason != null && purpose != Purpose.ACCEPTANCE)) {
+      StoreFailure failure = refuseStore(reason, "", rules);
+      // Without a view's epoch, only the mark tells the nodes that have made no saves.
+      if (!rules.membership().hasViewEpochs() && reading.loss() == EpochTable.Loss.NONE) {
+        var unused = table.markLostSaves(reading);
+      }
+      throw failure;
+    }
+    if (reading.lacksStandby()) {
+      activation = null;
+      throw table.reportMissingStandby();
+    }
+    if (reason == null) {
+      if (table.markLostSaves(reading)) {
+        return false;
+      }
+      Witnesses required = rules.getRequiredWitnesses();
+      String missing =
+          required == Witnesses.NONE ? null : table.findMissingWitnesses(reading, required);
+      if (missing == null) {
+        return true;
+      }
+      if (purpose != Purpose.ACCEPTANCE) {
+        throw refuseStore(
+            EpochRefusal.UNCONFIRMED, "wait for " + missing + " to check it, ", rules);
+      }
+    }
+    table.replaceRow(reading, rules.createAcceptedRow(), rules.membership());
+    return false;
+  }
+
   private StoreEpoch confirmEpoch(StoreMembership membership, StoreEpoch epoch) {
     refusal = null;
     wasVerified = true;
@@ -239,7 +279,8 @@ final class EpochGuard implements StoreEpochLink.Guard {
     return epoch;
   }
 
-  private StoreFailure refuseStore(EpochRefusal reason, Reading reading, StoreEpoch known) {
+  private StoreFailure refuseStore(EpochRefusal reason, String firstAdvice, EpochRules rules) {
+    Reading reading = rules.reading();
     EpochRow row = reading.row();
     StoreServer server = reading.server();
     activation = null;
@@ -249,8 +290,9 @@ final class EpochGuard implements StoreEpochLink.Guard {
                 + " (its epoch="
                 + (row == null ? 0 : row.number())
                 + ", the cluster's epoch="
-                + known.number()
+                + rules.known().number()
                 + "); "
+                + firstAdvice
                 + reason.getAdvice(),
             server.dataId() + "/" + server.instance());
     table.setRefused(true);

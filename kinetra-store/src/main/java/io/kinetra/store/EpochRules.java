@@ -45,6 +45,9 @@ record EpochRules(
   /** {@code isVacant} says whether a founding needs no confirmation to use this store. */
   Verdict decide(boolean isVacant) {
     EpochRow row = reading.row();
+    if (reading.loss() == EpochTable.Loss.REPLACED) {
+      return new Refuse(EpochRefusal.REPLACED);
+    }
     if (reading.loss() == EpochTable.Loss.MARKED) {
       return new Refuse(EpochRefusal.LOST_SAVES);
     }
@@ -87,6 +90,22 @@ record EpochRules(
             && reading.server().standbys().areSameAs(row.server().standbys())
         ? new Serve()
         : new Raise(createRow(row.acceptedNumber()));
+  }
+
+  /**
+   * Returns who must vouch for a server that {@link #decide} has not refused. A restored server
+   * looks like one that has restarted, and a standby's own standby looks like it but for its name.
+   */
+  EpochTable.Witnesses getRequiredWitnesses() {
+    EpochRow row = reading.row();
+    if (row == null
+        || row.clusterId() != membership.clusterId()
+        || reading.server().isInstanceOf(row.server())) {
+      return EpochTable.Witnesses.NONE;
+    }
+    return reading.server().isRestartOf(row.server()) || reading.standbyName().isCertain()
+        ? EpochTable.Witnesses.ONE
+        : EpochTable.Witnesses.ALL;
   }
 
   /** Returns an epoch that needs none of the saves of earlier ones. */
@@ -135,7 +154,7 @@ record EpochRules(
 
   /**
    * The row was written while {@code standbys} were connected, and any change of them ends its
-   * epoch. So a server that has the row is one of them, unless its name says otherwise.
+   * epoch. So a server that has the row is one of them or follows one.
    */
   private boolean wasRequired(StoreServer.Standbys standbys) {
     EpochTable.StandbyName own = reading.standbyName();

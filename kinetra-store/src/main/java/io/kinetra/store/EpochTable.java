@@ -1,6 +1,8 @@
 package io.kinetra.store;
 
 import io.kinetra.core.actor.StoreMembership;
+import io.kinetra.core.model.StoreEpoch;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** One node's access to the {@link EpochRow} of a store. */
@@ -11,7 +13,17 @@ interface EpochTable {
     /** A node has missed one of its confirmed saves, and has marked the store. */
     MARKED,
     /** Release 0.3.0 used an earlier timeline, and has not found its saves on this one. */
-    UNVERIFIED
+    UNVERIFIED,
+
+    /** Another server of the URL was promoted from this one, and is writable. */
+    REPLACED
+  }
+
+  /** Which of a server's recent writers must find their saves on the process that follows it. */
+  enum Witnesses {
+    NONE,
+    ONE,
+    ALL
   }
 
   /**
@@ -50,7 +62,31 @@ interface EpochTable {
    */
   boolean mayBeInUse(@Nullable EpochRow row) throws Exception;
 
-  /** Marks the store and returns true if it lacks a save that this process had confirmed. */
+  /** Continues the record of this node's writes in {@code file}, and returns its epoch. */
+  default StoreEpoch restoreRecord(Path file, Reading reading, StoreMembership membership) {
+    return StoreEpoch.NONE;
+  }
+
+  /** Makes that record outlast a power loss. */
+  default void syncRecord() {}
+
+  /** Returns whether the node has written nothing for so long that it must renew its record. */
+  default boolean isRenewalDue() {
+    return false;
+  }
+
+  /** Writes to the store, so that this node misses a write if the store goes back to before now. */
+  default boolean renewRecord() throws Exception {
+    return true;
+  }
+
+  /** Describes who has yet to find its saves, given that this node has, or returns null. */
+  default @Nullable String findMissingWitnesses(Reading reading, Witnesses required)
+      throws Exception {
+    return null;
+  }
+
+  /** Marks the store and returns true if it lacks a write that this node had confirmed. */
   default boolean markLostSaves(Reading reading) throws Exception {
     return false;
   }

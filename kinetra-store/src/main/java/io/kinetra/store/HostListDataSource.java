@@ -29,9 +29,14 @@ final class HostListDataSource implements DataSource {
 
   /** {@code hostList} is the part of the URL of {@code config} that lists the hosts. */
   HostListDataSource(HikariConfig config, String hostList) {
-    hosts = new ArrayList<>();
+    hosts = listHosts(config, hostList);
+  }
+
+  /** Returns a source for each host in {@code hostList}. */
+  static List<DataSource> listHosts(HikariConfig config, String hostList) {
+    List<DataSource> sources = new ArrayList<>();
     for (String host : hostList.split(",", -1)) {
-      hosts.add(
+      sources.add(
           new DriverDataSource(
               config.getJdbcUrl().replace("//" + hostList, "//" + host),
               config.getDriverClassName(),
@@ -39,6 +44,7 @@ final class HostListDataSource implements DataSource {
               null,
               null));
     }
+    return sources;
   }
 
   @Override

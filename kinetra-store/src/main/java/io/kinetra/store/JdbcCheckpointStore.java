@@ -38,7 +38,7 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
     this(
         new Database(
             mayCreate -> dataSource,
-            /* locationHash= */ 0,
+            /* url= */ null,
             /* ownsPool= */ false,
             /* opensBeforeJoin= */ true),
         null);
@@ -65,7 +65,7 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
     return new JdbcCheckpointStore(
         new Database(
             defaultStore::open,
-            /* locationHash= */ 0,
+            /* url= */ null,
             /* ownsPool= */ true,
             /* opensBeforeJoin= */ false),
         defaultStore);
@@ -85,7 +85,7 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
     Database database =
         new Database(
             ConnectionPools.createOpener(url),
-            ConnectionPools.hashLocation(url),
+            url,
             /* ownsPool= */ true,
             /* opensBeforeJoin= */ true);
     return new JdbcCheckpointStore(database, null);
@@ -182,7 +182,7 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
   @Override
   public Page scanStates(String kind, String afterName, byte[] schema, DiscardDecision decision)
       throws SQLException {
-    return database.executeForCluster(
+    return database.executeWithoutEpoch(
         (dialect, connection) ->
             JdbcStateScan.scanPage(connection, kind, afterName, schema, decision));
   }

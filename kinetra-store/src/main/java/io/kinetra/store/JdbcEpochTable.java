@@ -1,12 +1,17 @@
 package io.kinetra.store;
 
+import static io.kinetra.store.EpochReader.createIdRowUpdate;
+import static io.kinetra.store.EpochReader.pinServer;
+
 import io.kinetra.core.actor.StoreMembership;
-import io.kinetra.store.PostgresServerReader.Replication;
+import io.kinetra.core.model.StoreEpoch;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * Each transaction of an operation begins with a guard that compares that row and the server.
  */
 final class JdbcEpochTable implements EpochTable {
-  private static final String FROM_ROW_SQL =
-      " FROM kinetra_checkpoint_v1 WHERE kind = '" + EpochRow.KIND + "' AND name = ";
   private static final String REPLACE_SQL =
       SqlDialect.INSERT_SQL
           + "VALUES ('"
@@ -31,9 +34,8 @@ final class JdbcEpochTable implements EpochTable {
           + EpochRow.KIND
           + "', ?, 0, 0, NULL) ON CONFLICT DO NOTHING";
 
-  /** Release 0.3.0 sets this mark too, and refuses a store whose id row has any state. */
-  private static final String IS_MARKED_SQL =
-      "EXISTS (SELECT 1" + SqlDialect.FROM_ID_ROW_SQL + "AND name = '' AND state = 'rolled back')";
+  /** Half of the interval in which a node calls {@link #renewRecord}. */
+  private static final long RENEWAL_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
    * {@code dialect} fails outside the epoch.
@@ -46,11 +48,19 @@ final class JdbcEpochTable implements EpochTable {
       SqlDialect dialect, boolean isRechecked, LegacyWriterRows writerRows, String nodeAddress) {}
 
   private final Database database;
+  private final EpochReader reader;
   private volatile @Nullable Active active;
-  private @Nullable SaveCounters counters;
+  private volatile @Nullable SaveCounters counters;
+  private volatile @Nullable WriterRecord record;
+
+  /** The cluster and the epoch in which this node or its data directory has last served. */
+  private volatile long servedClusterId;
+
+  private volatile StoreEpoch servedEpoch = StoreEpoch.NONE;
 
   JdbcEpochTable(Database database) {
     this.database = database;
+    reader = new EpochReader(database);
   }
 
   @SuppressWarnings("ReferenceEquality") // A database has no other identity.
@@ -85,55 +95,73 @@ final class JdbcEpochTable implements EpochTable {
   public Reading readEpoch(StoreMembership membership) throws SQLException {
     return database.executeWithoutEpoch(
         (dialect, connection) -> {
-          if (dialect instanceof PostgresDialect) {
-            return readPostgres(PostgresServerReader.open(dialect, connection), membership);
-          }
           SqlitePool pool = database.findSqlitePool();
           if (pool != null) {
             pool.registerCluster(membership.clusterId());
           }
-          return new Reading(
-              database.verifier.getVerifiedId(),
-              readRow(dialect, connection),
-              pool == null ? StoreServer.UNKNOWN : StoreServer.of(pool.getFileId()));
+          return reader.readEpoch(dialect, connection, membership.hasViewEpochs());
         });
   }
 
-  private Reading readPostgres(PostgresServerReader reader, StoreMembership membership)
-      throws SQLException {
-    SqlDialect dialect = reader.dialect();
-    Connection connection = reader.connection();
-    // Only a view can record that commits no longer wait for a standby.
-    Replication replication =
-        membership.hasViewEpochs() ? reader.readReplication() : Replication.UNKNOWN;
-    StoreServer server = reader.readServer(database.locationHash, replication.standbys());
-    EpochRow row = readRow(dialect, connection);
-    Loss loss = Loss.NONE;
-    if (dialect.queryNumber(connection, "SELECT " + IS_MARKED_SQL + "::int") == 1) {
-      loss = Loss.MARKED;
-    } else if (row == null
-        && LegacyWriterRows.open(reader, server).hasEarlierRows(dialect, connection)) {
-      loss = Loss.UNVERIFIED;
+  @Override
+  public StoreEpoch restoreRecord(Path file, Reading reading, StoreMembership membership) {
+    if (record == null) {
+      WriterRecord opened = new WriterRecord(file);
+      record = opened;
+      WriterRecord.Entry entry = opened.readEntry();
+      if (entry != null
+          && entry.clusterId() == membership.clusterId()
+          && entry.epoch().storeId() == reading.storeId()) {
+        servedClusterId = entry.clusterId();
+        servedEpoch = entry.epoch();
+        counters = createCounters(entry.writerName(), entry.acceptedNumber(), entry.values());
+      }
     }
-    return new Reading(
-        database.verifier.getVerifiedId(),
-        row,
-        server,
-        row != null && server.isPromotedFrom(row.server())
-            ? reader.readStandbyName()
-            : StandbyName.UNKNOWN,
-        replication.lacksStandby(),
-        loss);
+    return servedEpoch;
   }
 
-  private static @Nullable EpochRow readRow(SqlDialect dialect, Connection connection)
-      throws SQLException {
-    List<byte[]> states =
-        dialect.query(
-            connection,
-            "SELECT state" + FROM_ROW_SQL + dialect.getEmptyNameSql() + " AND state IS NOT NULL",
-            row -> row.getBytes(1));
-    return states.isEmpty() ? null : EpochRow.fromBytes(states.get(0));
+  private SaveCounters createCounters(String writerName, long acceptedNumber, long[] values) {
+    return new SaveCounters(
+        writerName,
+        acceptedNumber,
+        values,
+        newValues -> writeRecord(writerName, acceptedNumber, newValues));
+  }
+
+  /** A batch of an earlier epoch can end after an acceptance, which has given up its saves. */
+  private void writeRecord(String writerName, long acceptedNumber, long[] values) {
+    WriterRecord file = record;
+    SaveCounters current = counters;
+    if (file != null && current != null && current.acceptedNumber == acceptedNumber) {
+      file.writeEntry(
+          new WriterRecord.Entry(servedClusterId, servedEpoch, writerName, acceptedNumber, values));
+    }
+  }
+
+  @Override
+  public void syncRecord() {
+    WriterRecord file = record;
+    if (file != null) {
+      file.syncFile();
+    }
+  }
+
+  /** A renewal would hold SQLite's lock for the whole file, which a frozen process keeps. */
+  @Override
+  public boolean isRenewalDue() {
+    SaveCounters current = counters;
+    return current != null
+        && current.getIdleNanos() >= RENEWAL_IDLE_NANOS
+        && database.verifier.isPostgres();
+  }
+
+  @Override
+  public boolean renewRecord() throws SQLException {
+    return database.executeForCluster(
+        (dialect, connection) -> {
+          ((PostgresDialect) dialect).renewCounter(connection);
+          return true;
+        });
   }
 
   @Override
@@ -146,7 +174,8 @@ final class JdbcEpochTable implements EpochTable {
         || database.executeWithoutEpoch(
             (dialect, connection) ->
                 dialect.queryNumber(
-                            connection, "SELECT 1" + FROM_ROW_SQL + dialect.getEmptyNameSql())
+                            connection,
+                            "SELECT 1" + EpochReader.FROM_ROW_SQL + dialect.getEmptyNameSql())
                         == 0
                     && CheckpointEpochTable.hasActorClaims(dialect.readHighestToken(connection)));
   }
@@ -155,7 +184,10 @@ final class JdbcEpochTable implements EpochTable {
   public boolean markLostSaves(Reading reading) throws SQLException {
     SaveCounters current = counters;
     EpochRow row = reading.row();
-    if (current == null || row == null || row.acceptedNumber() != current.acceptedNumber) {
+    if (current == null
+        || (row != null
+            && (row.clusterId() != servedClusterId
+                || row.acceptedNumber() > current.acceptedNumber))) {
       return false;
     }
     return database.executeWithoutEpoch(
@@ -164,11 +196,32 @@ final class JdbcEpochTable implements EpochTable {
           if (current.areAllStored(dialect, connection)) {
             return false;
           }
-          // An operator may have accepted the loss since the reading.
-          dialect.executeDurably(
-              connection, createIdRowUpdate("'rolled back'", createRowCondition(dialect, row)));
+          EpochReader.markStore(dialect, connection, reading);
           return true;
         });
+  }
+
+  @Override
+  public @Nullable String findMissingWitnesses(Reading reading, Witnesses required)
+      throws SQLException {
+    SaveCounters current = counters;
+    SaveCounters own =
+        current != null
+                && current.acceptedNumber == Objects.requireNonNull(reading.row()).acceptedNumber()
+            ? current
+            : new SaveCounters("", 0, new long[0], values -> {});
+    String missing =
+        database.executeWithoutEpoch(
+            (unpinned, connection) -> {
+              SqlDialect dialect = pinServer(unpinned, reading);
+              // Another node's user may lack the privilege that proves the standby's name.
+              List<String> names = own.confirmTimeline(dialect, connection, reading.server());
+              if (required == Witnesses.ALL && !names.isEmpty()) {
+                return "the nodes " + names;
+              }
+              return own.isRecent(dialect, connection) ? "" : "a node that has used it last";
+            });
+    return missing.isEmpty() ? null : missing;
   }
 
   @Override
@@ -182,6 +235,8 @@ final class JdbcEpochTable implements EpochTable {
               connection, REPLACE_SQL, new byte[0], next.id(), next.toBytes(), expectedId);
           if (dialect instanceof PostgresDialect) {
             updateLegacyRows(dialect, connection, reading, membership);
+          } else if (reading.loss() == Loss.MARKED) {
+            dialect.executeDurably(connection, createIdRowUpdate("NULL", "true"));
           }
           return true;
         });
@@ -207,41 +262,44 @@ final class JdbcEpochTable implements EpochTable {
   @Override
   public void activate(Reading reading, StoreMembership membership) throws SQLException {
     EpochRow row = Objects.requireNonNull(reading.row());
+    servedClusterId = membership.clusterId();
+    servedEpoch = row.toViewEpoch(reading.storeId(), 0);
+    SaveCounters own = selectCounters(membership.address(), row.acceptedNumber());
     active =
         database.executeWithoutEpoch(
             (unpinned, connection) -> {
+              SqlDialect pinned = pinServer(unpinned, reading).withCounters(own, reading.server());
               SqlDialect dialect =
-                  pinServer(unpinned, reading).withCondition(createRowCondition(unpinned, row));
-              return dialect instanceof PostgresDialect postgres
-                  ? activatePostgres(postgres, unpinned, connection, reading, membership)
-                  : new Active(dialect, false, LegacyWriterRows.NONE, membership.address());
+                  pinned
+                      .withCondition(EpochReader.createRowCondition(unpinned, row))
+                      .withCondition("NOT " + EpochReader.createMarkCondition(unpinned));
+              if (!(pinned instanceof PostgresDialect postgres)) {
+                writeRecord(own.writerName, own.acceptedNumber, own.getValues());
+                return new Active(dialect, false, LegacyWriterRows.NONE, membership.address());
+              }
+              own.insertRows(postgres, connection);
+              postgres.renewCounter(connection);
+              StoreServer.Standbys standbys = row.server().standbys();
+              return new Active(
+                  dialect.withCondition(PostgresServerReader.createStandbyCondition(standbys)),
+                  !standbys.requiredNames().isEmpty(),
+                  membership.hasViewEpochs()
+                      ? LegacyWriterRows.NONE
+                      : openWriterRows(pinned, connection, reading),
+                  membership.address());
             });
   }
 
-  private Active activatePostgres(
-      PostgresDialect dialect,
-      SqlDialect unpinned,
-      Connection connection,
-      Reading reading,
-      StoreMembership membership)
-      throws SQLException {
-    EpochRow row = Objects.requireNonNull(reading.row());
-    if (counters == null || counters.acceptedNumber != row.acceptedNumber()) {
-      counters = new SaveCounters(membership.address(), row.acceptedNumber());
+  /** The rows are named after {@code nodeAddress}, so that restarts add none. */
+  private SaveCounters selectCounters(String nodeAddress, long acceptedNumber) {
+    SaveCounters current = counters;
+    if (current == null
+        || current.acceptedNumber != acceptedNumber
+        || !current.writerName.equals(nodeAddress)) {
+      current = createCounters(nodeAddress, acceptedNumber, new long[0]);
+      counters = current;
     }
-    SqlDialect pinned = pinServer(unpinned, reading);
-    counters.insertRows(pinned, connection);
-    StoreServer.Standbys standbys = row.server().standbys();
-    return new Active(
-        dialect
-            .withCondition("NOT " + IS_MARKED_SQL)
-            .withCondition(PostgresServerReader.createStandbyCondition(standbys))
-            .withCounters(counters),
-        !standbys.requiredNames().isEmpty(),
-        membership.hasViewEpochs()
-            ? LegacyWriterRows.NONE
-            : openWriterRows(pinned, connection, reading),
-        membership.address());
+    return current;
   }
 
   @Override
@@ -270,28 +328,5 @@ final class JdbcEpochTable implements EpochTable {
     StoreServer server = reading.server();
     return LegacyWriterRows.open(
         new PostgresServerReader(dialect, connection, server.instance()), server);
-  }
-
-  private static SqlDialect pinServer(SqlDialect dialect, Reading reading) {
-    return dialect instanceof PostgresDialect
-        ? dialect.withCondition(
-            PostgresServerReader.createInstanceCondition(reading.server().instance()))
-        : dialect;
-  }
-
-  private static String createIdRowUpdate(String stateSql, String conditionSql) {
-    return "UPDATE kinetra_checkpoint_v1 SET state = "
-        + stateSql
-        + " WHERE kind = 'kinetra.store_id' AND "
-        + conditionSql;
-  }
-
-  private static String createRowCondition(SqlDialect dialect, EpochRow row) {
-    return "EXISTS (SELECT 1"
-        + FROM_ROW_SQL
-        + dialect.getEmptyNameSql()
-        + " AND sequence = "
-        + row.id()
-        + ")";
   }
 }

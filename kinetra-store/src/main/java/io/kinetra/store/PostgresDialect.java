@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -47,6 +48,11 @@ final class PostgresDialect implements SqlDialect {
 
   private static final String ASYNCHRONOUS_SETTINGS_SQL =
       SETTINGS_SQL + ", set_config('synchronous_commit', 'off', true)";
+
+  private static final String DURABLE_SETTINGS_SQL =
+      SETTINGS_SQL
+          + ", set_config('synchronous_commit', 'on', true),"
+          + " set_config('client_min_messages', 'warning', true)";
 
   private static final String INPUT_SQL =
       """
@@ -107,7 +113,7 @@ final class PostgresDialect implements SqlDialect {
   /** The counter's value is the one negative number in the result. */
   private static final String COUNT_AND_LIST_REJECTED_SQL =
       ", counted AS ("
-          + SaveCounters.UPDATE_SQL
+          + SaveCounters.POSTGRES_UPDATE_SQL
           + ")"
           + LIST_REJECTED_SQL
           + " UNION ALL SELECT -sequence FROM counted";
@@ -162,6 +168,7 @@ final class PostgresDialect implements SqlDialect {
   private final String conditionSql;
 
   private final @Nullable SaveCounters counters;
+  private final byte[] timelineTag;
 
   /** What the dialects of one verification share. */
   private static final class Session {
@@ -175,17 +182,22 @@ final class PostgresDialect implements SqlDialect {
     driver = new PostgresDriver(connection);
     conditionSql = "";
     counters = null;
+    timelineTag = new byte[0];
     session = new Session();
     session.usesNames =
         isTrue(connection, "pg_backend_pid() = " + driver.getAnnouncedPid(connection));
   }
 
   private PostgresDialect(
-      PostgresDialect origin, String conditionSql, @Nullable SaveCounters counters) {
+      PostgresDialect origin,
+      String conditionSql,
+      @Nullable SaveCounters counters,
+      byte[] timelineTag) {
     driver = origin.driver;
     session = origin.session;
     this.conditionSql = conditionSql;
     this.counters = counters;
+    this.timelineTag = timelineTag;
   }
 
   /** A promotion would change a standby's timeline, but not its instance. */
@@ -207,12 +219,35 @@ final class PostgresDialect implements SqlDialect {
   @Override
   public PostgresDialect withCondition(String furtherSql) {
     return new PostgresDialect(
-        this, conditionSql.isEmpty() ? furtherSql : conditionSql + " AND " + furtherSql, counters);
+        this,
+        conditionSql.isEmpty() ? furtherSql : conditionSql + " AND " + furtherSql,
+        counters,
+        timelineTag);
   }
 
-  /** Returns a dialect whose saves write to {@code newCounters}. */
-  PostgresDialect withCounters(SaveCounters newCounters) {
-    return new PostgresDialect(this, conditionSql, newCounters);
+  @Override
+  public PostgresDialect withCounters(SaveCounters newCounters, StoreServer server) {
+    return new PostgresDialect(
+        this, conditionSql, newCounters, SaveCounters.getTimelineTag(server));
+  }
+
+  /** Raises a counter as a batch of saves does. */
+  void renewCounter(Connection connection) throws SQLException {
+    Objects.requireNonNull(counters)
+        .raiseIdleRow(
+            (name, confirmedValue) -> {
+              String sql = SaveCounters.POSTGRES_UPDATE_SQL;
+              List<Long> values =
+                  execute(
+                      connection,
+                      DURABLE_SETTINGS_SQL,
+                      sql,
+                      row -> row.getLong(1),
+                      timelineTag,
+                      confirmedValue,
+                      name);
+              return values.isEmpty() ? 0 : values.get(0);
+            });
   }
 
   @Override
@@ -255,30 +290,27 @@ final class PostgresDialect implements SqlDialect {
 
   @Override
   public List<Boolean> saveAll(Connection connection, List<Write> writes) throws SQLException {
+    List<Long> numbers = new ArrayList<>();
+    SaveCounters.Update update =
+        (counterName, confirmedValue) -> {
+          Stream<Object> counter = Stream.of(timelineTag, confirmedValue, counterName);
+          numbers.addAll(
+              hasWakeUps(writes)
+                  ? writeRows(
+                      connection,
+                      SAVE_WITH_WAKE_UPS_SQL,
+                      writes,
+                      Stream.concat(listWakeUpColumns(writes), counter))
+                  : writeRows(connection, SAVE_SQL, writes, counter));
+          return -numbers.stream().filter(number -> number < 0).findAny().orElse(0L);
+        };
     // The commit of an empty batch need not be durable.
-    SaveCounters.Counter counter =
-        counters == null || writes.isEmpty() ? null : counters.idleCounters.poll();
-    Stream<Object> counterName = Stream.of((Object) (counter == null ? new byte[0] : counter.name));
-    try {
-      List<Long> numbers =
-          hasWakeUps(writes)
-              ? writeRows(
-                  connection,
-                  SAVE_WITH_WAKE_UPS_SQL,
-                  writes,
-                  Stream.concat(listWakeUpColumns(writes), counterName))
-              : writeRows(connection, SAVE_SQL, writes, counterName);
-      for (long number : numbers) {
-        if (number < 0 && counter != null) {
-          counter.confirmedValue = -number;
-        }
-      }
-      return listResults(writes, numbers);
-    } finally {
-      if (counters != null && counter != null) {
-        counters.idleCounters.add(counter);
-      }
+    if (counters == null || writes.isEmpty()) {
+      var unused = update.raiseRow(new byte[0], 0);
+    } else {
+      counters.raiseIdleRow(update);
     }
+    return listResults(writes, numbers);
   }
 
   @Override
@@ -335,8 +367,7 @@ final class PostgresDialect implements SqlDialect {
   @Override
   public void executeDurably(Connection connection, String sql, Object... parameters)
       throws SQLException {
-    String settingsSql = SETTINGS_SQL + ", set_config('synchronous_commit', 'on', true)";
-    var unused = execute(connection, settingsSql, sql, row -> true, parameters);
+    var unused = execute(connection, DURABLE_SETTINGS_SQL, sql, row -> true, parameters);
   }
 
   @Override

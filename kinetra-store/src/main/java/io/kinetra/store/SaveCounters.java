@@ -3,78 +3,190 @@ package io.kinetra.store;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Finds a PostgreSQL server that has gone back in time without a new timeline, as after the restore
- * of a disk snapshot. Each batch of saves writes its transaction id to one of its node's rows,
- * which no other running batch has. So a server has all of the node's saves exactly if no row is
- * behind.
+ * Finds a database that has gone back in time, as after the restore of a disk snapshot. Each batch
+ * of saves raises one of its writer's rows, which no other running batch has, to at least the
+ * server's time in milliseconds. So a database has all of the writer's saves exactly if no row is
+ * behind. A row's state names the timeline on which its writer has last found that.
  */
 final class SaveCounters {
+  /** The sum of the concurrency limits of the three effects that save, and one for renewals. */
+  static final int ROW_COUNT = 3 * CheckpointStore.SAVE.maxConcurrency() + 1;
+
+  private static final String FROM_COUNTERS_SQL =
+      " FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.counter'";
   private static final String IS_COUNTER_SQL = "kind = 'kinetra.counter' AND name = ";
 
   /** A lost connection may still lock the row, and must not stop the saves. */
-  static final String UPDATE_SQL =
-      "UPDATE kinetra_checkpoint_v1 SET sequence = txid_current() WHERE "
+  static final String POSTGRES_UPDATE_SQL =
+      "UPDATE kinetra_checkpoint_v1 SET state = ?::bytea, sequence = CASE WHEN sequence < ?::bigint"
+          + " THEN 1 ELSE greatest(sequence + 1, "
+          + PostgresDialect.NOW_SQL
+          + ") END WHERE "
           + IS_COUNTER_SQL
           + "(SELECT name FROM kinetra_checkpoint_v1 WHERE "
           + IS_COUNTER_SQL
           + "?::bytea FOR UPDATE SKIP LOCKED) RETURNING sequence";
 
-  private static final String INSERT_SQL =
+  static final String SQLITE_UPDATE_SQL =
+      SqlDialect.INSERT_SQL
+          + "VALUES ('kinetra.counter', ?, 0, ?, NULL) ON CONFLICT (kind, name) DO UPDATE"
+          + " SET sequence = CASE WHEN stored.sequence < ? THEN 1"
+          + " ELSE max(stored.sequence + 1, excluded.sequence) END RETURNING sequence";
+
+  private static final String POSTGRES_INSERT_SQL =
       SqlDialect.INSERT_SQL
           + "SELECT 'kinetra.counter', input, 0, 0, NULL FROM unnest(?::bytea[]) AS input"
           + " WHERE NOT EXISTS (SELECT FROM kinetra_checkpoint_v1 WHERE "
           + IS_COUNTER_SQL
           + "input) ON CONFLICT DO NOTHING RETURNING 1";
 
-  /** The sum of the concurrency limits of the three effects that save. */
-  private static final int ROW_COUNT = 3 * CheckpointStore.SAVE.maxConcurrency();
+  /** A writer is recent if it has written this shortly before the database's last write. */
+  private static final long RECENCY_MILLIS = 10_000;
 
-  /** One row. */
-  static final class Counter {
-    final byte[] name;
-    volatile long confirmedValue;
+  /** A row from before the server's clock was set back must not make all others seem old. */
+  private static final String RECENT_VALUE_SQL =
+      "(SELECT coalesce(max(sequence), 0) - "
+          + RECENCY_MILLIS
+          + FROM_COUNTERS_SQL
+          + " AND sequence <= "
+          + PostgresDialect.NOW_SQL
+          + ")";
 
-    Counter(String name) {
-      this.name = name.getBytes(StandardCharsets.UTF_8);
-    }
+  /** A statement that raises a row, or sets it to 1 if it is below {@code confirmedValue}. */
+  interface Update {
+    /** Returns the row's new value once that is durable, or 0 if the row is locked. */
+    long raiseRow(byte[] name, long confirmedValue) throws SQLException;
   }
+
+  final String writerName;
 
   /** The {@link EpochRow#acceptedNumber} under which the saves were made. */
   final long acceptedNumber;
 
-  final Queue<Counter> idleCounters;
-  private final List<Counter> counters;
+  private final Queue<Integer> idleIndexes;
+  private final long[] confirmedValues;
+  private final Consumer<long[]> listener;
+  private volatile long confirmedNanos = System.nanoTime();
 
-  /** The rows are named after {@code nodeAddress}, so that restarts add none. */
-  SaveCounters(String nodeAddress, long acceptedNumber) {
+  /** {@code listener} gets all values before a save is confirmed. */
+  SaveCounters(String writerName, long acceptedNumber, long[] values, Consumer<long[]> listener) {
+    this.writerName = writerName;
     this.acceptedNumber = acceptedNumber;
-    counters =
-        IntStream.range(0, ROW_COUNT)
-            .mapToObj(index -> new Counter(nodeAddress + "/" + index))
-            .toList();
-    idleCounters = new ConcurrentLinkedQueue<>(counters);
+    this.listener = listener;
+    confirmedValues = Arrays.copyOf(values, ROW_COUNT);
+    idleIndexes = new ConcurrentLinkedQueue<>(IntStream.range(0, ROW_COUNT).boxed().toList());
   }
 
-  void insertRows(SqlDialect dialect, Connection connection) throws SQLException {
-    Object names = counters.stream().map(counter -> counter.name).toArray(byte[][]::new);
-    dialect.queryNumber(connection, INSERT_SQL, names);
+  /** Returns the state of a row whose writer has found its saves on {@code server}. */
+  static byte[] getTimelineTag(StoreServer server) {
+    return (server.dataId() + "/" + server.timeline()).getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Runs {@code update} on an idle row, or with an empty name if there is none. */
+  void raiseIdleRow(Update update) throws SQLException {
+    Integer index = idleIndexes.poll();
+    if (index == null) {
+      var unused = update.raiseRow(new byte[0], 0);
+      return;
+    }
+    try {
+      long value = update.raiseRow(getRowName(index), getValues()[index]);
+      if (value == 1) {
+        throw new SQLException("a counter has gone back", StoreFailure.GUARD_STATE);
+      }
+      if (value != 0) {
+        confirmValue(index, value);
+      }
+    } finally {
+      idleIndexes.add(index);
+    }
+  }
+
+  long getIdleNanos() {
+    return System.nanoTime() - confirmedNanos;
+  }
+
+  synchronized long[] getValues() {
+    return confirmedValues.clone();
   }
 
   boolean areAllStored(SqlDialect dialect, Connection connection) throws SQLException {
-    String sql = "SELECT sequence FROM kinetra_checkpoint_v1 WHERE " + IS_COUNTER_SQL + "?";
-    for (Counter counter : counters) {
-      long confirmedValue = counter.confirmedValue;
-      if (confirmedValue != 0
-          && dialect.queryNumber(connection, sql, (Object) counter.name) < confirmedValue) {
+    String sql = "SELECT sequence" + FROM_COUNTERS_SQL + " AND name = ?";
+    long[] values = getValues();
+    for (int index = 0; index < ROW_COUNT; index++) {
+      if (values[index] != 0
+          && dialect.queryNumber(connection, sql, (Object) getRowName(index)) < values[index]) {
         return false;
       }
     }
     return true;
+  }
+
+  void insertRows(PostgresDialect dialect, Connection connection) throws SQLException {
+    dialect.queryNumber(connection, POSTGRES_INSERT_SQL, listRowNames());
+  }
+
+  void deleteRows(PostgresDialect dialect, Connection connection) throws SQLException {
+    String rowsSql =
+        dialect.selectUnlockedRows("kinetra_checkpoint_v1", IS_COUNTER_SQL + "ANY (?::bytea[])");
+    dialect.executeDurably(
+        connection, "DELETE FROM kinetra_checkpoint_v1 WHERE " + rowsSql, listRowNames());
+  }
+
+  /** Returns whether this writer is recent, or nobody has written. */
+  boolean isRecent(SqlDialect dialect, Connection connection) throws SQLException {
+    return Arrays.stream(getValues()).max().orElseThrow()
+        >= dialect.queryNumber(connection, "SELECT " + RECENT_VALUE_SQL);
+  }
+
+  /**
+   * Records that this writer has found its saves on {@code server}, and returns the recent writers
+   * of an earlier timeline that have not.
+   */
+  List<String> confirmTimeline(SqlDialect dialect, Connection connection, StoreServer server)
+      throws SQLException {
+    byte[] tag = getTimelineTag(server);
+    if (Arrays.stream(getValues()).anyMatch(value -> value != 0)) {
+      dialect.queryNumber(
+          connection,
+          "UPDATE kinetra_checkpoint_v1 SET state = ? WHERE state <> ? AND "
+              + IS_COUNTER_SQL
+              + "ANY (?::bytea[]) RETURNING 1",
+          tag,
+          tag,
+          listRowNames());
+    }
+    return dialect.query(
+        connection,
+        "SELECT DISTINCT split_part(encode(name, 'escape'), '/', 1)"
+            + FROM_COUNTERS_SQL
+            + " AND state <> ? AND split_part(encode(state, 'escape'), '/', 1) = ? AND sequence >= "
+            + RECENT_VALUE_SQL
+            + " ORDER BY 1 LIMIT 3",
+        row -> row.getString(1),
+        tag,
+        server.dataId());
+  }
+
+  private synchronized void confirmValue(int index, long value) {
+    confirmedValues[index] = value;
+    confirmedNanos = System.nanoTime();
+    listener.accept(getValues());
+  }
+
+  private Object listRowNames() {
+    return IntStream.range(0, ROW_COUNT).mapToObj(this::getRowName).toArray(byte[][]::new);
+  }
+
+  private byte[] getRowName(int index) {
+    return (writerName + "/" + index).getBytes(StandardCharsets.UTF_8);
   }
 }

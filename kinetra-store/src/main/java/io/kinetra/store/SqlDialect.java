@@ -72,6 +72,9 @@ interface SqlDialect {
    */
   SqlDialect withCondition(String conditionSql);
 
+  /** Returns a dialect whose saves raise {@code counters}, on {@code server}. */
+  SqlDialect withCounters(SaveCounters counters, StoreServer server);
+
   /** Precedes each operation. */
   default void checkCondition(Connection connection) throws SQLException {}
 

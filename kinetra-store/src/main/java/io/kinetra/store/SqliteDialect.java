@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A batch is one transaction, which holds the file's write lock from its start. */
 final class SqliteDialect implements SqlDialect {
@@ -23,12 +24,14 @@ final class SqliteDialect implements SqlDialect {
   }
 
   private final String conditionSql;
+  private final @Nullable SaveCounters counters;
 
   SqliteDialect() {
-    this("true");
+    this("true", null);
   }
 
-  private SqliteDialect(String conditionSql) {
+  private SqliteDialect(String conditionSql, @Nullable SaveCounters counters) {
+    this.counters = counters;
     this.conditionSql = conditionSql;
   }
 
@@ -44,7 +47,12 @@ final class SqliteDialect implements SqlDialect {
 
   @Override
   public SqlDialect withCondition(String furtherSql) {
-    return new SqliteDialect(conditionSql + " AND " + furtherSql);
+    return new SqliteDialect(conditionSql + " AND " + furtherSql, counters);
+  }
+
+  @Override
+  public SqlDialect withCounters(SaveCounters newCounters, StoreServer server) {
+    return new SqliteDialect(conditionSql, newCounters);
   }
 
   /**
@@ -95,28 +103,43 @@ final class SqliteDialect implements SqlDialect {
 
   @Override
   public List<Boolean> saveAll(Connection connection, List<Write> writes) throws SQLException {
-    return runTransaction(
-        connection,
-        () -> {
-          List<Boolean> results = upsertRows(connection, ON_SAVE_CONFLICT_SQL, writes);
-          try (PreparedStatement statement =
-              connection.prepareStatement(
-                  WakeUpTable.INSERT_SQL
-                      + "VALUES (?, ?, ?, ?, ?)"
-                      + WakeUpTable.ON_CONFLICT_SQL)) {
-            for (int index = 0; index < writes.size(); index++) {
-              CheckpointStore.WakeUp wakeUp = writes.get(index).wakeUp();
-              if (wakeUp != null && results.get(index)) {
-                bindKey(statement, writes.get(index)).setLong(3, wakeUp.dueMillis());
-                statement.setLong(4, wakeUp.wakeMillis());
-                statement.setString(5, wakeUp.host());
-                statement.executeUpdate();
-                addHost(connection, writes.get(index).writer().kind(), wakeUp.host());
-              }
-            }
-          }
-          return results;
-        });
+    if (counters == null || writes.isEmpty()) {
+      return runTransaction(connection, () -> writeRows(connection, writes));
+    }
+    List<Boolean> results = new ArrayList<>();
+    counters.raiseIdleRow(
+        (name, confirmedValue) ->
+            runTransaction(
+                connection,
+                () -> {
+                  results.addAll(writeRows(connection, writes));
+                  return queryNumber(
+                      connection,
+                      SaveCounters.SQLITE_UPDATE_SQL,
+                      name,
+                      getWallMillis(connection),
+                      confirmedValue);
+                }));
+    return results;
+  }
+
+  private List<Boolean> writeRows(Connection connection, List<Write> writes) throws SQLException {
+    List<Boolean> results = upsertRows(connection, ON_SAVE_CONFLICT_SQL, writes);
+    try (PreparedStatement statement =
+        connection.prepareStatement(
+            WakeUpTable.INSERT_SQL + "VALUES (?, ?, ?, ?, ?)" + WakeUpTable.ON_CONFLICT_SQL)) {
+      for (int index = 0; index < writes.size(); index++) {
+        CheckpointStore.WakeUp wakeUp = writes.get(index).wakeUp();
+        if (wakeUp != null && results.get(index)) {
+          bindKey(statement, writes.get(index)).setLong(3, wakeUp.dueMillis());
+          statement.setLong(4, wakeUp.wakeMillis());
+          statement.setString(5, wakeUp.host());
+          statement.executeUpdate();
+          addHost(connection, writes.get(index).writer().kind(), wakeUp.host());
+        }
+      }
+    }
+    return results;
   }
 
   @Override

@@ -37,7 +37,15 @@ final class StoreFailure extends SQLException {
     isMisconfiguration = false;
   }
 
+  /** Returns the failure of a database that is not used until an operator acts. */
+  static StoreFailure createRefusal(EpochRefusal refusal) {
+    return new StoreFailure(refusal.getPredicate(), true, new SQLException(refusal.getAdvice()));
+  }
+
   static StoreFailure classify(Exception cause) {
+    if (cause instanceof StoreFailure failure) {
+      return failure;
+    }
     if (cause instanceof StoreMismatchException) {
       return new StoreFailure(String.valueOf(cause.getMessage()), true, cause);
     }

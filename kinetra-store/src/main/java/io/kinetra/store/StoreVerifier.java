@@ -20,16 +20,34 @@ final class StoreVerifier {
 
   private volatile @Nullable Verified verified;
   private volatile long clusterStoreId;
+  private volatile long formerClusterStoreId;
 
   /** Sets the id that the cluster expects, or 0 if there is none. */
   void setClusterStoreId(long storeId) {
     clusterStoreId = storeId;
   }
 
+  /** An operation can outlast its node, and must then create no store in place of this one. */
+  void setFormerClusterStoreId(long storeId) {
+    formerClusterStoreId = storeId;
+  }
+
+  /** Returns the id of a store that exists somewhere, or 0 if one may be created. */
+  long getExistingId() {
+    long storeId = getExpectedId();
+    return storeId == 0 ? formerClusterStoreId : storeId;
+  }
+
   /** Returns the id of the store that has been verified last, or 0. */
   long getVerifiedId() {
     Verified current = verified;
     return current == null ? 0 : current.storeId();
+  }
+
+  /** Returns whether the store that has been verified last is a PostgreSQL database. */
+  boolean isPostgres() {
+    Verified current = verified;
+    return current != null && current.dialect() instanceof PostgresDialect;
   }
 
   /** Returns the id that the store must have, or 0 if any store will do. */
@@ -56,8 +74,8 @@ final class StoreVerifier {
   private synchronized SqlDialect verifyStore(Connection connection) throws SQLException {
     boolean isSqlite = connection.getMetaData().getDatabaseProductName().equals("SQLite");
     SqlDialect dialect = isSqlite ? new SqliteDialect() : new PostgresDialect(connection);
-    long expectedId = getExpectedId();
     long storeId = dialect.readStoreId(connection);
+    long expectedId = storeId == 0 ? getExistingId() : getExpectedId();
     if (expectedId != 0 && storeId != expectedId) {
       throw new StoreMismatchException(storeId, expectedId, null);
     }

@@ -80,6 +80,14 @@ final class PostgresServer implements AutoCloseable {
     return standby;
   }
 
+  /** Returns a stopped copy of this server's files, which will start as a primary. */
+  PostgresServer createSnapshot() throws Exception {
+    PostgresServer snapshot = new PostgresServer(this);
+    snapshot.crash();
+    Files.delete(snapshot.directory.resolve("data/standby.signal"));
+    return snapshot;
+  }
+
   /** Sets {@code synchronous_standby_names}, and waits until it applies. */
   void setStandbyNames(String setting) throws Exception {
     execute(

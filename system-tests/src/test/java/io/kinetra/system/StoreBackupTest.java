@@ -2,6 +2,7 @@ package io.kinetra.system;
 
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.node.KinetraNode;
 import io.kinetra.store.JdbcCheckpointStore;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The backup and restore procedures of docs/durable-state.md, and stores of earlier releases. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -62,6 +65,28 @@ class StoreBackupTest {
           Files.deleteIfExists(Path.of(file + "-shm"));
           Files.copy(backup, file, StandardCopyOption.REPLACE_EXISTING);
         });
+  }
+
+  /** The file keeps its inode, and its epoch is the cluster's. */
+  @Test
+  void refusesAnSqliteFileThatWasOverwrittenWithABackupWhileNoNodeRan() throws Exception {
+    String url = "jdbc:sqlite:" + directory.resolve("store.db");
+    Path backup = directory.resolve("backup.db");
+    try (WalletNode node = new WalletNode(directory.resolve("data"))) {
+      node.start(url).initialize();
+      node.spendCoins("a", 1);
+      try (Connection connection = DriverManager.getConnection(url)) {
+        connection.createStatement().execute("VACUUM INTO '" + backup + "'");
+      }
+      node.spendCoins("a", 20);
+      node.stop();
+      Files.write(directory.resolve("store.db"), Files.readAllBytes(backup));
+      node.start(url);
+
+      node.waitForRefusal("has lost confirmed saves");
+      node.acceptStore();
+      assertThat(node.spendCoins("a", 0)).isEqualTo(1);
+    }
   }
 
   private void checkProcedure(String url, Step backup, Step restore) throws Exception {
@@ -192,6 +217,44 @@ class StoreBackupTest {
       node.acceptStore();
       assertThat(standby.queryNumber(countSql)).isZero();
       assertThat(node.spendCoins("w0", 1)).isEqualTo(102);
+    }
+  }
+
+  /**
+   * No view has an epoch before {@code cluster upgrade}, so only the node's record or URL tells.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAFormerPrimaryAfterARestartBeforeTheUpgrade(boolean isSuccessorListed)
+      throws Exception {
+    copyDataDirectory("postgres");
+    try (PostgresServer primary = new PostgresServer();
+        PostgresServer standby = primary.createStandby("a");
+        WalletNode node = new WalletNode(directory.resolve("data"))) {
+      primary.execute(Files.readString(RELEASE_030.resolve("postgres/store.sql")));
+      primary.execute("DELETE FROM kinetra_host_v1");
+      node.start(primary.getUrl());
+      node.spendCoins("w0", 1);
+      node.stop();
+      standby.waitForCommitsOf(primary);
+      standby.promote();
+      node.start(standby.getUrl());
+      node.waitForRefusal("is a promoted standby");
+      node.acceptStore();
+      assertThat(node.spendCoins("w0", 20)).isEqualTo(121);
+      node.stop();
+
+      if (isSuccessorListed) {
+        node.deleteRecordOfSaves();
+        node.start(standby.getUrl().replace("//", "//" + primary.getAddress() + ","));
+        node.waitForRefusal("two writable servers");
+        assertThatThrownBy(node::acceptStore).hasMessageContaining("two writable servers");
+        primary.crash();
+        assertThat(node.spendCoins("w0", 0)).isEqualTo(121);
+      } else {
+        node.start(primary.getUrl());
+        node.waitForRefusal("has lost confirmed saves");
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import static io.kinetra.system.StoreFaultTest.save;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kinetra.api.NodeEnvironment;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.store.CheckpointStore.Poll;
 import io.kinetra.store.CheckpointStore.Transfer;
@@ -78,6 +79,19 @@ class StoreIdentityTest {
       assertThat(countTables(empty)).isZero();
       node.start(getUrl("live.db"));
       assertThat(node.spendCoins("a", 1)).isEqualTo(101);
+    }
+  }
+
+  /** A probe or an effect of a node that has just refused the database can outlast that node. */
+  @Test
+  void createsNoTableInAnOperationThatOutlastsItsNode() throws Exception {
+    Files.createFile(directory.resolve("empty.db"));
+    try (JdbcCheckpointStore store = JdbcCheckpointStore.open(getUrl("empty.db"))) {
+      NodeEnvironment node = new NodeEnvironment(null, true, () -> 1, () -> 1L << 40, false);
+      getService(store).start(node);
+      getService(store).stop(node);
+
+      assertThatThrownBy(store::getHighestToken).hasMessageContaining("is empty");
     }
   }
 

@@ -3,7 +3,6 @@ package io.kinetra.system;
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,6 +19,7 @@ class StoreRollbackTest {
   private static final String PROMOTED = "is a promoted standby";
   private static final String COPY = "is a copy or a restored backup";
   private static final String OUTDATED = "is a former primary or an older copy";
+  private static final String UNCONFIRMED = "has restarted or failed over";
   private static final String LOST_SAVES = "has lost confirmed saves";
 
   @AutoClose private final PostgresServer primary = new PostgresServer();
@@ -213,7 +213,7 @@ class StoreRollbackTest {
 
   @Test
   void refusesAPhysicalCopyOnTheSameTimeline() throws Exception {
-    try (PostgresServer copy = createSnapshot()) {
+    try (PostgresServer copy = primary.createSnapshot()) {
       node.spendCoins("a", 20);
       copy.start();
 
@@ -226,7 +226,7 @@ class StoreRollbackTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 100})
   void findsItsSavesMissingFromARestoredDiskSnapshot(int laterNameCount) throws Exception {
-    try (PostgresServer snapshot = createSnapshot()) {
+    try (PostgresServer snapshot = primary.createSnapshot()) {
       node.spendCoins("b", 20);
       for (int index = 0; index < laterNameCount; index++) {
         node.spendCoins("new" + index, 1);
@@ -241,6 +241,113 @@ class StoreRollbackTest {
       node.acceptStore();
       assertThat(node.spendCoins("b", 0)).isZero();
     }
+  }
+
+  @Test
+  void findsTheSavesOfItsCrashedProcessMissingFromARestoredDiskSnapshot() throws Exception {
+    try (PostgresServer snapshot = primary.createSnapshot()) {
+      node.spendCoins("a", 20);
+      node.crash();
+      primary.crash();
+      snapshot.startInPlaceOf(primary);
+      node.start(primary.getUrl());
+
+      node.waitForRefusal(LOST_SAVES);
+      node.acceptStore();
+      assertThat(node.spendCoins("a", 0)).isEqualTo(1);
+    }
+  }
+
+  /** The nodes that have saved since the snapshot may be down. */
+  @Test
+  void refusesARestoredDiskSnapshotOnANodeThatHasSavedNothingSince() throws Exception {
+    try (PostgresServer snapshot = primary.createSnapshot()) {
+      String sql = "SELECT max(sequence) FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.counter'";
+      for (int renewal = 0; renewal < 2; renewal++) {
+        long value = primary.queryNumber(sql);
+        waitUntil(() -> primary.queryNumber(sql) > value);
+      }
+      primary.crash();
+      snapshot.startInPlaceOf(primary);
+
+      node.waitForRefusal(LOST_SAVES);
+    }
+  }
+
+  @Test
+  void refusesARestartedServerOfWhichNoNodeHasARecord() throws Exception {
+    node.crash();
+    node.deleteRecordOfSaves();
+    primary.crash();
+    primary.start();
+    node.start(primary.getUrl());
+
+    node.waitForRefusal(UNCONFIRMED);
+    node.acceptStore();
+    assertThat(node.spendCoins("a", 0)).isEqualTo(1);
+  }
+
+  @Test
+  void continuesAfterACrashOfTheServerAndOfTheNode() throws Exception {
+    node.crash();
+    primary.crash();
+    primary.start();
+    node.start(primary.getUrl());
+
+    assertThat(node.spendCoins("a", 1)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesTheStandbyOfTheSynchronousStandby(boolean hasRecord) throws Exception {
+    try (PostgresServer synchronous = new PostgresServer(primary);
+        PostgresServer cascading = new PostgresServer(synchronous)) {
+      primary.setStandbyNames("*");
+      node.spendCoins("a", 1);
+      cascading.waitForCommitsOf(primary);
+      cascading.crash();
+      node.spendCoins("a", 20);
+      node.crash();
+      primary.crash();
+      synchronous.crash();
+      cascading.start();
+      cascading.promote();
+      if (!hasRecord) {
+        node.deleteRecordOfSaves();
+      }
+      node.start(cascading.getUrl());
+
+      node.waitForRefusal(hasRecord ? LOST_SAVES : UNCONFIRMED);
+    }
+  }
+
+  /** Another node has written until the failover, and may have saves that the standby lacks. */
+  @Test
+  void waitsForEachRecentWriterOnAStandbyWithoutAName() throws Exception {
+    try (PostgresServer standby = new PostgresServer(primary)) {
+      restartNode(primary.getUrl().replace("//", "//" + standby.getAddress() + ","));
+      primary.setStandbyNames("*");
+      node.spendCoins("a", 1);
+      primary.execute(
+          "INSERT INTO kinetra_checkpoint_v1 SELECT kind, 'other:1/0', 0, sequence, state FROM"
+              + " kinetra_checkpoint_v1 WHERE kind = 'kinetra.counter' ORDER BY 4 DESC LIMIT 1");
+      primary.crash();
+      standby.promote();
+
+      node.waitForRefusal("wait for the nodes [other:1]");
+      node.acceptStore();
+      assertThat(node.spendCoins("a", 1)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void findsItsSavesMissingFromRowsThatWereRestoredIntoTheRunningServer() throws Exception {
+    primary.execute("CREATE TABLE backup AS SELECT * FROM kinetra_checkpoint_v1");
+    node.spendCoins("a", 20);
+    primary.execute(
+        "TRUNCATE kinetra_checkpoint_v1; INSERT INTO kinetra_checkpoint_v1 SELECT * FROM backup");
+
+    node.waitForRefusal(LOST_SAVES);
   }
 
   @Test
@@ -270,13 +377,5 @@ class StoreRollbackTest {
 
       node.waitForRefusal(PROMOTED);
     }
-  }
-
-  /** Returns a stopped copy of the primary's files, which will start as a primary. */
-  private PostgresServer createSnapshot() throws Exception {
-    PostgresServer snapshot = new PostgresServer(primary);
-    snapshot.crash();
-    Files.delete(snapshot.getDirectory().resolve("data/standby.signal"));
-    return snapshot;
   }
 }

@@ -10,6 +10,7 @@ import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.store.JdbcCheckpointStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,11 @@ final class WalletNode implements AutoCloseable {
 
   void crash() {
     node.abort();
+  }
+
+  /** Removes what the data directory knows of the node's saves, as a new directory would lack. */
+  void deleteRecordOfSaves() throws IOException {
+    Files.delete(dataDirectory.resolve("store_writes"));
   }
 
   void acceptStore() throws IOException {

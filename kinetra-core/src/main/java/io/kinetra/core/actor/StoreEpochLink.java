@@ -24,6 +24,9 @@ public final class StoreEpochLink {
     /** Begins an epoch on the database as it is, unless this node may use it already. */
     void acceptStore() throws Exception;
 
+    /** Keeps the node able to tell whether the store has gone back. Call it once a second. */
+    void renewRecord() throws Exception;
+
     /** Throws {@code IllegalArgumentException} if the store answers, and cannot work. */
     void checkBeforeJoin();
 
@@ -45,6 +48,8 @@ public final class StoreEpochLink {
 
   private volatile StoreMembership membership = StoreMembership.NONE;
   private volatile @Nullable Consumer<ControlCommand> proposer;
+
+  private volatile @Nullable String recordFileName;
 
   public StoreEpochLink(Guard guard) {
     this.guard = guard;
@@ -70,6 +75,15 @@ public final class StoreEpochLink {
    */
   public void setProposer(Consumer<ControlCommand> newProposer) {
     proposer = newProposer;
+  }
+
+  /** Names the file in which the guard keeps what this member's next process must know. */
+  public void setRecordFileName(String fileName) {
+    recordFileName = fileName;
+  }
+
+  public @Nullable String findRecordFileName() {
+    return recordFileName;
   }
 
   /** Returns whether nobody can accept a store, so that a command to found a cluster implies it. */

@@ -1,0 +1,52 @@
+# Witnesses of a database's writes
+
+**Problem.** [The store epoch](store-epoch.md) left five ways to an older state. The first three were regressions, whose tests had been deleted.
+
+| Trigger | 0.3.0 | The epoch alone |
+|---|---|---|
+| Before `cluster upgrade`, a restarted node reaches a former primary whose successor is in its URL | Refused | Served |
+| A `JdbcCheckpointStore` outside a node reaches a server that lacks its saves | Refused | Served |
+| Before `cluster upgrade`, one node misses its saves, and another has made none | Both refused, by the mark | The second served |
+| A disk snapshot or an SQLite file is restored in place while no node that saved runs | Served | Served |
+| The synchronous standby's own standby is promoted, and the node that saved has crashed | Served | Served |
+
+## What no system can do
+
+**Tell a restore from a restart without a witness.** In one run the server loses power at time t, and node A loses its disk. In the other a snapshot
+is taken at t, A confirms a save and loses its disk, and the snapshot is restored. The database's bytes are equal. If no other node has written since t,
+so are their inputs. Only a record outside the database, made after t, separates the runs, so the guarantees assume one. Without any recent record the default refuses.
+
+**Fence a founding on another server.** A hidden majority that reaches only a former primary has the inputs of a healthy cluster, which must serve.
+Under `available` each side must serve by the policy's definition, and the claims order their saves. Before `cluster upgrade`, a hidden member may run
+0.3.0, and its view has no founding to compare. So `cluster recover` refuses until the operator [declares those members dead](confirmed-recovery.md).
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| Where a node's counters survive | Synced before each confirmation | Rejected on paper: a second disk wait in each save |
+| | A file at a graceful stop, as in 0.3.0 | Misses every crash |
+| | **One unsynced write for each batch, and a sync each second** | Chosen. Exact after a crash of the process; a power loss forgets a second |
+| The node that saved is down | Compare the log's position | A restored server passes it again by other work |
+| | **Each idle node raises a counter once a second** | Chosen for PostgreSQL: one small commit per node and second. On SQLite it would hold the lock that a frozen process keeps |
+| Who vouches for a restarted server | Every recent writer | Exact, but a machine that fails with a node and the database would stop all saves until an operator acts |
+| | **One writer of the last 10 s** | Chosen. A snapshot from after that node's last write is missed until a later writer returns |
+| Who vouches for a promoted standby | Nobody, if every connected standby was required | The rule before. A cascading standby meets it too, and Debian gives both the same `cluster_name` |
+| | Require a readable `application_name` | Every default set-up would need an operator |
+| | **One writer with that name, and otherwise every recent writer** | Chosen. The counters hold the server's time, so the rows themselves list the recent writers |
+| A former primary before `cluster upgrade` | **The file also holds the epoch, and the URL's other hosts are asked** | Both are needed: a new data directory has no file, and a URL may name one host |
+
+A batch also compares its counter's old value, so rows that are restored into a running server are noticed within a second or two.
+
+**Cost.** A restarted server whose nodes all have new data directories needs `kinetra store accept`. So does a failover that also loses a node, unless the
+standby's name is readable. A silent host in a URL's list delays a node's first operation by up to 2 s, as in 0.3.0.
+
+**Not detected, unlike in 0.3.0:** an `UPDATE` that sets one actor's row back and leaves the counters. 0.3.0 saw it if it was among a process's last 64 saves and
+the server then restarted. It is a write by the operator, like a purge.
+
+## A table in a refused database
+
+`StoreIdentityTest` once found tables in an empty database that a node had refused. A stopping node cleared the expected id, and a probe or effect that
+was still under way then created a store. The id now keeps forbidding that after the stop (`createsNoTableInAnOperationThatOutlastsItsNode`).
+
+**Tests.** `StoreRollbackTest`, `StoreBackupTest`, and `StandaloneStoreTest`, which has the deleted tests of 0.3.0.
