@@ -139,10 +139,7 @@ final class NodeRuntime {
     storeIds = new StoreIdCheck(catalog.findStore(), dataDirectory, this::drainAndFail);
     storeMonitor = catalog.fencedStores.needsMonitor() ? new OwnStoreMonitor(storeIds) : null;
     catalog.setStoreGuard(Objects.requireNonNullElse(storeMonitor, storeIds));
-    storeEpochs = new StoreEpochMonitor(catalog.fencedStores, storeIds);
-    if (dataDirectory != null) {
-      storeEpochs.setRecordFile(dataDirectory.getStoreIdFile().resolveSibling("store_writes"));
-    }
+    storeEpochs = new StoreEpochMonitor(catalog.fencedStores, storeIds, dataDirectory);
     storeFloors =
         new StoreFloorReader(
             catalog.findStore(), () -> serviceClusterId == 0 && !stopRequest.isDone());

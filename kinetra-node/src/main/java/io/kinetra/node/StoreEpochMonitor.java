@@ -4,9 +4,9 @@ import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.actor.StoreEpochLink.Refusal;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,21 +30,20 @@ final class StoreEpochMonitor {
   private long nextLogNanos = System.nanoTime();
   private boolean isRefusalLogged;
 
-  StoreEpochMonitor(FencedStores stores, StoreIdCheck storeIds) {
+  StoreEpochMonitor(
+      FencedStores stores, StoreIdCheck storeIds, @Nullable DataDirectory dataDirectory) {
     this.stores = stores;
     this.storeIds = storeIds;
     link = stores.findEpochLink();
+    if (link != null && dataDirectory != null) {
+      link.setRecordFileName(
+          dataDirectory.getStoreIdFile().resolveSibling("store_writes").toString());
+    }
   }
 
   void setProposer(Consumer<ControlCommand> proposer) {
     if (link != null) {
       link.setProposer(proposer);
-    }
-  }
-
-  void setRecordFile(Path file) {
-    if (link != null) {
-      link.setRecordFileName(file.toString());
     }
   }
 

@@ -43,6 +43,9 @@ class HandWrittenStateTest {
     LONG_HEADER,
     COMPRESSED,
     DEFERRED_COMPRESSED,
+
+    /** Like {@link #DEFERRED_COMPRESSED}, and a save returns the restored bytes until a message. */
+    HELD_COMPRESSED,
     /** A message encodes the state, and a save returns those bytes. */
     CACHED,
     /** Like {@link #CACHED}, with a version byte before the record. */
@@ -59,7 +62,7 @@ class HandWrittenStateTest {
     }
 
     boolean isCompressed() {
-      return this == COMPRESSED || this == DEFERRED_COMPRESSED;
+      return this == COMPRESSED || this == DEFERRED_COMPRESSED || this == HELD_COMPRESSED;
     }
   }
 
@@ -118,7 +121,9 @@ class HandWrittenStateTest {
     @Override
     public byte[] saveState() {
       byte[] body =
-          encoding.isCached() ? encodedState : Codecs.toBytes(Codecs.forType(type), getState());
+          encoding.isCached() || (encoding == Encoding.HELD_COMPRESSED && state == null)
+              ? encodedState
+              : Codecs.toBytes(Codecs.forType(type), getState());
       byte[] bytes = new byte[prefixLength + body.length];
       System.arraycopy(body, 0, bytes, prefixLength, body.length);
       return encoding.isCompressed() ? compressBytes(bytes) : bytes;
@@ -133,6 +138,7 @@ class HandWrittenStateTest {
           && encoding != Encoding.INITIALIZED
           && encoding != Encoding.DECLARED
           && encoding != Encoding.OPAQUE
+          && encoding != Encoding.HELD_COMPRESSED
           && encoding != Encoding.DEFERRED_COMPRESSED) {
         getState();
       }
@@ -173,7 +179,7 @@ class HandWrittenStateTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"OPAQUE", "DECLARED"})
+      names = {"OPAQUE", "DECLARED", "HELD_COMPRESSED"})
   void doesNotMisreadAState(Encoding encoding) {
     assertStateSurvives(ReorderedWallet.class, encoding, "would misread");
   }
@@ -206,6 +212,33 @@ class HandWrittenStateTest {
     assertStateSurvives(ReorderedWallet.class, Encoding.OPAQUE, "would misread");
   }
 
+  /** The second move is between two processes that have joined after the command. */
+  @Test
+  void discardsAComponentOfBytesThatAnActorHasOnlyPassedOn() {
+    ActorKind<String, String> kind = createKind(Wallet.class, Encoding.DEFERRED_COMPRESSED);
+    Arrays.fill(kindsByNode, kind);
+    startCluster(kind);
+    cluster.discardNewComponents();
+    Arrays.fill(kindsByNode, createKind(OldWallet.class, Encoding.HELD_COMPRESSED));
+
+    for (int node : new int[] {1, 0, 1}) {
+      cluster.leave(node).runFor(STEP_DURATION);
+      assertThat(cluster.findDrainFailure(node)).isEmpty();
+      cluster.restart(node).runFor(STEP_DURATION);
+    }
+
+    assertThat(askWallet(0, "coins")).isEqualTo(Long.toString(WALLET.coins()));
+  }
+
+  private void startCluster(ActorKind<String, String> kind) {
+    cluster =
+        SimulatedCluster.builder(1, 2)
+            .addNodeApplication(node -> builder -> builder.addKind(kindsByNode[node]))
+            .start();
+    cluster.runUntilConverged(Duration.ofSeconds(10)).create(0, kind.getRef("a"), Placement.LOCAL);
+    askWallet(0, "fill");
+  }
+
   /** {@code refusal} is null if {@code otherType} accepts the state. */
   private void assertStateSurvives(
       Class<? extends Balance> otherType, Encoding encoding, String refusal) {
@@ -219,12 +252,7 @@ class HandWrittenStateTest {
       String refusal) {
     ActorKind<String, String> kind = createKind(Wallet.class, encoding);
     Arrays.fill(kindsByNode, kind);
-    cluster =
-        SimulatedCluster.builder(1, 2)
-            .addNodeApplication(node -> builder -> builder.addKind(kindsByNode[node]))
-            .start();
-    cluster.runUntilConverged(Duration.ofSeconds(10)).create(0, kind.getRef("a"), Placement.LOCAL);
-    askWallet(0, "fill");
+    startCluster(kind);
 
     kindsByNode[1] = createKind(otherType, otherEncoding);
     cluster.leave(1).runFor(STEP_DURATION).restart(1).runFor(STEP_DURATION);
@@ -258,6 +286,8 @@ class HandWrittenStateTest {
     ActorKind<String, String> kind =
         ActorKind.of(
             "wallet", Codecs.STRING, Codecs.STRING, () -> new WalletActor<>(type, encoding));
-    return encoding == Encoding.DECLARED ? kind.withState(Codecs.forType(type)) : kind;
+    return encoding == Encoding.DECLARED || encoding == Encoding.HELD_COMPRESSED
+        ? kind.withState(Codecs.forType(type))
+        : kind;
   }
 }

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
+import io.kinetra.node.NodeBuilder;
 import io.kinetra.store.JdbcCheckpointStore;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,10 +46,7 @@ class StoreCommandTest {
       runCommand(ExitStatus.SUCCESS, "cluster", "init", target);
       assertThat(runCommand(ExitStatus.SUCCESS, "store", "accept", target))
           .contains("nothing to accept");
-      try (Connection connection =
-          DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("live.db"))) {
-        connection.createStatement().execute("VACUUM INTO '" + directory.resolve("copy.db") + "'");
-      }
+      copyStore();
 
       for (int index = 0; index < 2; index++) {
         nodes.get(index).drain().join();
@@ -61,6 +61,41 @@ class StoreCommandTest {
       assertThat(runCommand(ExitStatus.SUCCESS, "store", "accept", target))
           .contains("Accepted, although the checkpoint store is a copy");
       waitUntil(() -> nodes.stream().allMatch(node -> node.getStatus().isReady()));
+    }
+  }
+
+  @Test
+  void recoversOnACopyWithTheOption() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(2, builder -> {})) {
+      Function<String, UnaryOperator<NodeBuilder>> survivor =
+          fileName ->
+              builder ->
+                  builder
+                      .addApplication(JdbcCheckpointStore.openEmbedded(directory.resolve(fileName)))
+                      .dataDirectory(directory.resolve("data"));
+      String target = "--seeds=" + cluster.getAddress(0);
+      List<KinetraNode> nodes =
+          List.of(
+              cluster.startNode(0, survivor.apply("live.db")), startNode(cluster, 1, "live.db"));
+      runCommand(ExitStatus.SUCCESS, "cluster", "init", target);
+      waitUntil(() -> nodes.stream().allMatch(node -> node.getStatus().isReady()));
+      copyStore();
+      nodes.forEach(KinetraNode::abort);
+      KinetraNode node = cluster.startNode(0, survivor.apply("copy.db"));
+
+      String dead = "--dead=" + cluster.getAddress(1);
+      assertThat(
+              runCommand(ExitStatus.SUCCESS, "cluster", "recover", dead, "--accept-store", target))
+          .contains("Accepted, although the checkpoint store is a copy");
+
+      waitUntil(() -> node.getStatus().isReady());
+    }
+  }
+
+  private void copyStore() throws Exception {
+    try (Connection connection =
+        DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("live.db"))) {
+      connection.createStatement().execute("VACUUM INTO '" + directory.resolve("copy.db") + "'");
     }
   }
 

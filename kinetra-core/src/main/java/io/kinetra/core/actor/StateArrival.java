@@ -10,6 +10,11 @@ import io.kinetra.core.codec.WireWriter;
  * @param mayDiscard whether an operator has allowed the loss of the sender's new components
  */
 public record StateArrival(StateTypes types, boolean isRefusable, boolean mayDiscard) {
+  /** Returns the types with which the state leaves again if it stays unchanged. */
+  StateTypes getForwardedTypes() {
+    return new StateTypes(types.types(), types.isTyped(), types.senderSchema(), mayDiscard);
+  }
+
   public static StateArrival read(WireReader reader) {
     return new StateArrival(StateTypes.read(reader), reader.readBoolean(), reader.readBoolean());
   }

@@ -117,7 +117,7 @@ final class StateImport extends CodecInterceptor {
     if (refusal != null || attempt.keptComponents != null || attempt.isDecodedLater()) {
       activation.getExtras().importRemainder =
           new Remainder(
-              attempt.arrival.types(),
+              attempt.arrival.getForwardedTypes(),
               StateExport.computeHash(state, 0, state.length),
               attempt.keptSchema,
               refusal == null ? attempt.keptComponents : null);

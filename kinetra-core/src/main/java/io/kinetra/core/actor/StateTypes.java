@@ -10,8 +10,11 @@ import java.util.List;
  * @param types one for each derived codec that {@code saveState} has used
  * @param isTyped whether the state is exactly one value of the only type
  * @param senderSchema the sender's own schema if it has kept components of a typed state, or empty
+ * @param isDiscardable whether the sender passes on the unchanged bytes of an earlier host, whose
+ *     new components an operator has given up
  */
-public record StateTypes(List<Type> types, boolean isTyped, byte[] senderSchema) {
+public record StateTypes(
+    List<Type> types, boolean isTyped, byte[] senderSchema, boolean isDiscardable) {
   static final byte[] NO_BYTES = {};
 
   /** The types of a state that no derived codec has encoded. */
@@ -25,11 +28,16 @@ public record StateTypes(List<Type> types, boolean isTyped, byte[] senderSchema)
    */
   public record Type(String className, byte[] schema, byte[] fingerprint) {}
 
+  public StateTypes(List<Type> types, boolean isTyped, byte[] senderSchema) {
+    this(types, isTyped, senderSchema, /* isDiscardable= */ false);
+  }
+
   public static StateTypes read(WireReader reader) {
     return new StateTypes(
         reader.readList(source -> new Type(source.readString(), source.readBytes(), NO_BYTES)),
         reader.readBoolean(),
-        reader.readBytes());
+        reader.readBytes(),
+        reader.readBoolean());
   }
 
   public WireWriter write(WireWriter writer) {
@@ -37,6 +45,7 @@ public record StateTypes(List<Type> types, boolean isTyped, byte[] senderSchema)
         .writeList(
             types, (type, target) -> target.writeString(type.className).writeBytes(type.schema))
         .writeBoolean(isTyped)
-        .writeBytes(senderSchema);
+        .writeBytes(senderSchema)
+        .writeBoolean(isDiscardable);
   }
 }

@@ -73,7 +73,8 @@ final class Activations extends DataComponent {
         reason,
         content.state(),
         content.claim(),
-        new StateArrival(content.types(), cause.isRefusable(), mayDiscard));
+        new StateArrival(
+            content.types(), cause.isRefusable(), mayDiscard || content.types().isDiscardable()));
   }
 
   /** Suspends an actor that has missed a lapse of the lease, and then runs it if possible. */

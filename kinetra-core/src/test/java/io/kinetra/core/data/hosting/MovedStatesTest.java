@@ -79,7 +79,7 @@ class MovedStatesTest {
     MovedStates.Content content =
         new MovedStates.Content(
             null, new StateTypes(List.of(type), true, new byte[0]), HEX.parseHex(VALUE));
-    String digits = "00" + "0100" + "01015716" + WALLET + "0100" + VALUE;
+    String digits = "00" + "0100" + "01015716" + WALLET + "010000" + VALUE;
 
     assertThat(HEX.formatHex(MovedStates.encodeContent(content, WireVersions.V6)))
         .isEqualTo(digits);
