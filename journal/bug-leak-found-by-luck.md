@@ -34,6 +34,10 @@ That delays a drain by 250 ms, or by up to `actor.handler_timeout`.
 
 **Test.** `FullHeapProcessTest.quarantinesALeakIntoAStaticFieldAndKeepsAnActorThatMakesGarbage`; `AllocationTrackerTest` has the growth patterns that prove nothing.
 
+Its first version failed one of three runs under contention: the node exited at 97%. The trial itself may pass that share, so no node leaves during an experiment.
+The live objects are now read from the collector's own figure, because the garbage of a few milliseconds is as large as the tolerance, and on a low heap an
+actor waits for the next check after a 32nd of the heap.
+
 **Cost.** Up to three innocent actors wait for up to four phases of 0.1 to 2 s, and there are up to five more full collections. It happens only on a heap that
 still grows while the node refuses new actors.
 

@@ -49,6 +49,10 @@ final class HeapMonitor {
   private static final int TRIAL_GROWTH_DIVISOR = 64;
   private static final int HELD_DIVISOR = 8;
 
+  // The part of the heap that an actor may allocate between two checks, and the same on a low heap.
+  private static final int UNCHECKED_DIVISOR = 12;
+  private static final int LOW_UNCHECKED_DIVISOR = 32;
+
   // The length of an experiment's phase. A pause of up to 2 s drops no message.
   private static final long MIN_PHASE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_PHASE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -74,7 +78,7 @@ final class HeapMonitor {
   /**
    * An actor that has allocated this much since a check waits for the next, so none outruns them.
    */
-  private final long maxUncheckedBytes = Runtime.getRuntime().maxMemory() / 12;
+  private volatile long maxUncheckedBytes = Runtime.getRuntime().maxMemory() / UNCHECKED_DIVISOR;
 
   private final Queue<Activation<?, ?>> throttled = new ConcurrentLinkedQueue<>();
   private @Nullable LeakExperiment experiment;
@@ -230,7 +234,7 @@ final class HeapMonitor {
                 TimeUnit.SECONDS.toNanos(1), COLLECTION_PAUSE_FACTOR * (endNanos - startNanos));
     // A full collection leaves live objects that did not fit in the young space.
     long previousLiveBytes = liveBytes;
-    liveBytes = readHeapBytes();
+    liveBytes = LongLivedSpace.readCollectedHeapBytes();
     long oldBytes = LongLivedSpace.readUsedBytes();
     estimator.recordCollection(
         oldBytes, Math.max(0, liveBytes - oldBytes), liveBytes - previousLiveBytes);
@@ -246,6 +250,9 @@ final class HeapMonitor {
     }
     double share = (double) liveBytes / capacityBytes;
     listener.onHeapLow(lowCollectionCount > 0);
+    maxUncheckedBytes =
+        Runtime.getRuntime().maxMemory()
+            / (lowCollectionCount > 0 ? LOW_UNCHECKED_DIVISOR : UNCHECKED_DIVISOR);
     String summary =
         "live objects take "
             + (liveBytes >> 20)
@@ -263,10 +270,9 @@ final class HeapMonitor {
       listener.onLeak(
           suspect, new IllegalStateException("actor " + suspect + cause + ", and " + summary));
     }
+    // An experiment ends by itself if the heap grows without its candidates.
     boolean isExhausted =
-        suspect == null
-            && lowCollectionCount > 1
-            && share >= (experiment == null ? DRAIN_SHARE : EXIT_SHARE);
+        suspect == null && experiment == null && lowCollectionCount > 1 && share >= DRAIN_SHARE;
     if (isExhausted && isExhaustionLasting) {
       listener.onHeapExhausted(new IllegalStateException(summary), share < EXIT_SHARE);
     }
