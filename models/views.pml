@@ -5,8 +5,8 @@
  * crashed or paused node is one that takes no step. Rival ballots evict different members at any
  * time, whether or not those are alive, or admit joiners. Time advances in ticks; a lease lasts LEASE_TICKS.
  *
- * HOSTS and UPGRADE_VIEW model a design that the code does not have yet: from that view on, only the
- * hosts of a view vote, or all its members if it has no host (journal/only-hosts-vote.md).
+ * From UPGRADE_VIEW on, only the HOSTS of a view vote, or all its members if it has none. Of a
+ * process with several members, only the first is in HOSTS. LARGE_PROCESS is the set of such members.
  *
  * Checked: one successor per view; and when a node's fence has passed, no lease remains of any view
  * before the eviction that set it.
@@ -241,6 +241,9 @@ init {
   byte node, other;
   atomic {
     members[0] = FIRST_MEMBERS;
+#ifdef LARGE_PROCESS
+    assert(IS_QUORUM(FIRST_MEMBERS & ~LARGE_PROCESS, 0));
+#endif
     for (node : 0 .. NODE_COUNT - 1) {
       if
       :: HAS(FIRST_MEMBERS, node) -> install(node, 0); run Learner(node, node)

@@ -10,6 +10,7 @@ import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.event.ViewOrigin;
+import io.kinetra.core.event.ViewRoles;
 import io.kinetra.core.model.NodeAddress;
 import java.util.List;
 
@@ -56,7 +57,7 @@ public final class EventDecoder {
         if (isFirst) {
           views.reset();
         }
-        events.onRecordedView(nowNanos, views.readView(reader, isFirst), ViewOrigin.read(reader));
+        reportView(nowNanos, views.readView(reader, isFirst), reader);
       }
       case LEASE ->
           events.onLease(nowNanos, reader.readVarInt(), nowNanos + reader.readSignedVarLong());
@@ -90,12 +91,18 @@ public final class EventDecoder {
     }
   }
 
+  /** Reports {@code view} with the fields that end its entry. */
+  private void reportView(long nowNanos, RecordedView view, WireReader reader) {
+    ViewOrigin origin = ViewOrigin.read(reader);
+    events.onRecordedView(nowNanos, view.withRoles(ViewRoles.read(reader)), origin);
+  }
+
   private void decodeBaseline(long nowNanos, WireReader reader) {
     RecordedView view = views.readView(reader, true);
     long remainingNanos = reader.readSignedVarLong();
     List<MemberEntry> members = reader.readList(MemberEntry::read);
     if (view.memberCount() > 0 && view.id() != view.previousId()) {
-      events.onRecordedView(nowNanos, view, ViewOrigin.read(reader));
+      reportView(nowNanos, view, reader);
     }
     if (remainingNanos > 0) {
       events.onLease(nowNanos, view.number(), nowNanos + remainingNanos);

@@ -11,6 +11,7 @@ import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.event.ViewOrigin;
+import io.kinetra.core.event.ViewRoles;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.recording.actor.StackTraces;
@@ -59,7 +60,9 @@ public class EventEncoder implements EventSink {
   public void onView(long nowNanos, View previous, View view, ViewOrigin origin) {
     latestOrigin = origin.extend(previous.getId(), latestOrigin);
     payload.clear().writeBoolean(previous.getNumber() == 0);
-    sink.append(EntryType.VIEW, origin.write(RecordedView.write(payload, previous, view)));
+    sink.append(
+        EntryType.VIEW,
+        ViewRoles.of(view).write(origin.write(RecordedView.write(payload, previous, view))));
   }
 
   @Override
@@ -148,6 +151,7 @@ public class EventEncoder implements EventSink {
           .writeVarLong(entry.refutation())
           .writeString(entry.status().name());
     }
-    sink.append(EntryType.BASELINE, latestOrigin.write(payload));
+    sink.append(
+        EntryType.BASELINE, ViewRoles.of(status.state().view()).write(latestOrigin.write(payload)));
   }
 }

@@ -2,6 +2,7 @@ package io.kinetra.recording;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.event.ViewRoles;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
@@ -25,7 +26,12 @@ public record RecordedView(
     boolean isFirst,
     long previousId,
     List<Occupant> added,
-    List<Occupant> removed) {
+    List<Occupant> removed,
+    ViewRoles roles) {
+  RecordedView withRoles(ViewRoles newRoles) {
+    return new RecordedView(id, number, memberCount, isFirst, previousId, added, removed, newRoles);
+  }
+
   /** The member in one slot. */
   public record Occupant(int slot, NodeAddress address, int generation) {}
 
@@ -99,7 +105,8 @@ public record RecordedView(
           isFirst,
           previousId,
           added,
-          List.copyOf(replaced.values()));
+          List.copyOf(replaced.values()),
+          ViewRoles.ALL_VOTING);
     }
   }
 }

@@ -55,7 +55,8 @@ final class ControlEventWriter implements PeriodFilter {
               true,
               0,
               List.copyOf(heldOccupants),
-              List.of()),
+              List.of(),
+              view.roles()),
           heldOrigin,
           /* wasInstalled= */ true);
       if (heldExpiryNanos > nowNanos) {
@@ -174,7 +175,8 @@ final class ControlEventWriter implements PeriodFilter {
             listMembers(view.removed()),
             IntArrayList.toList(view.added().stream().mapToInt(RecordedView.Occupant::slot)),
             origin,
-            wasInstalled));
+            wasInstalled,
+            view.roles()));
   }
 
   private IntArrayList listMembers(List<RecordedView.Occupant> occupants) {

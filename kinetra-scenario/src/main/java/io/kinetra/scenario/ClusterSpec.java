@@ -1,5 +1,6 @@
 package io.kinetra.scenario;
 
+import io.kinetra.core.model.MemberProfile;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,21 +11,38 @@ import java.util.stream.IntStream;
  * @param coreCount the cores of each simulated machine, or 0 for one for each thread
  * @param zoneCount the zones among which the machines are divided in order, or 0 for none
  * @param seeds the nodes in each node's seed list
+ * @param nonHosts the nodes without the role {@code host}, which only call
  */
 public record ClusterSpec(
-    int nodeCount, int machineCount, int coreCount, int zoneCount, Selection seeds) {
+    int nodeCount,
+    int machineCount,
+    int coreCount,
+    int zoneCount,
+    Selection seeds,
+    Selection nonHosts) {
+  public static final Selection NO_NODES = new Selection.Nodes(List.of());
+
   public ClusterSpec(int nodeCount, int machineCount) {
-    this(nodeCount, machineCount, 0, 0, Selection.ALL);
+    this(nodeCount, machineCount, 0, 0, Selection.ALL, NO_NODES);
   }
 
   public ClusterSpec withSeeds(Selection newSeeds) {
-    return new ClusterSpec(nodeCount, machineCount, coreCount, zoneCount, newSeeds);
+    return new ClusterSpec(nodeCount, machineCount, coreCount, zoneCount, newSeeds, nonHosts);
+  }
+
+  public ClusterSpec withNonHosts(Selection nodes) {
+    return new ClusterSpec(nodeCount, machineCount, coreCount, zoneCount, seeds, nodes);
+  }
+
+  /** Returns the {@code roles} setting of {@code node}. */
+  public List<String> getRoles(int node) {
+    return getFixedNodes(nonHosts).get(node) ? List.of("caller") : MemberProfile.DEFAULT_ROLES;
   }
 
   /** Returns this cluster with {@code count} zones, or one for each machine if there are fewer. */
   public ClusterSpec withZones(int count) {
     return new ClusterSpec(
-        nodeCount, machineCount, coreCount, Math.min(count, machineCount), seeds);
+        nodeCount, machineCount, coreCount, Math.min(count, machineCount), seeds, nonHosts);
   }
 
   public int getZone(int machine) {

@@ -139,7 +139,7 @@ public final class ScenarioReader {
   }
 
   private static ClusterSpec readCluster(YamlValue cluster) {
-    cluster.checkKeys(List.of("nodes", "machines", "zones", "cores", "seeds"));
+    cluster.checkKeys(List.of("nodes", "machines", "zones", "cores", "seeds", "non_hosts"));
     int nodeCount = cluster.getRequired("nodes").parse(createIntegerParser(1, MAX_NODE_COUNT));
     int machineCount =
         cluster.parseOrDefault("machines", createIntegerParser(1, nodeCount), nodeCount);
@@ -149,12 +149,23 @@ public final class ScenarioReader {
             machineCount,
             cluster.parseOrDefault("cores", createIntegerParser(0, 1_024), 0),
             cluster.parseOrDefault("zones", createIntegerParser(0, machineCount), 0),
-            Selection.ALL);
+            Selection.ALL,
+            ClusterSpec.NO_NODES);
     Selection seeds = new SelectionReader(spec).readOptional(cluster, "seeds");
     if (seeds instanceof Selection.Random) {
       throw cluster.getRequired("seeds").createError("must not be random");
     }
-    return spec.withSeeds(seeds);
+    if (cluster.find("non_hosts") == null) {
+      return spec.withSeeds(seeds);
+    }
+    Selection nonHosts = new SelectionReader(spec).readOptional(cluster, "non_hosts");
+    if (nonHosts instanceof Selection.Random
+        || spec.getFixedNodes(nonHosts).cardinality() == nodeCount) {
+      throw cluster
+          .getRequired("non_hosts")
+          .createError("must not be random, and must leave a host");
+    }
+    return spec.withSeeds(seeds).withNonHosts(nonHosts);
   }
 
   private static NetworkSpec readNetwork(YamlValue network) {

@@ -81,7 +81,11 @@ public final class ScenarioWriter {
                         .addIf(
                             !scenario.cluster().seeds().equals(Selection.ALL),
                             "seeds",
-                            formatSelection(scenario.cluster().seeds())),
+                            formatSelection(scenario.cluster().seeds()))
+                        .addIf(
+                            !scenario.cluster().nonHosts().equals(ClusterSpec.NO_NODES),
+                            "non_hosts",
+                            formatSelection(scenario.cluster().nonHosts())),
                 "network: " + formatNetwork(scenario.network()),
                 "config: " + config,
                 "workload: " + formatWorkload(scenario.workload())));

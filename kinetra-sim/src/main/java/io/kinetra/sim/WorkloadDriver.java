@@ -143,6 +143,11 @@ final class WorkloadDriver implements NodeSoftware {
   }
 
   @Override
+  public List<String> getRoles(int node) {
+    return scenario.cluster().getRoles(node);
+  }
+
+  @Override
   public ProcessObserver createObserver(SimulatedProcess process) {
     return processObservers.apply(process);
   }

@@ -16,6 +16,7 @@ import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.event.ViewOrigin;
+import io.kinetra.core.event.ViewRoles;
 import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
@@ -250,7 +251,8 @@ public final class NodeTrace implements EventSink {
             listMembers(previous, listDifferentSlots(view, previous)),
             addedSlots,
             origin,
-            /* wasInstalled= */ false));
+            /* wasInstalled= */ false,
+            ViewRoles.of(view)));
   }
 
   /** Records an installed view. */
@@ -267,7 +269,7 @@ public final class NodeTrace implements EventSink {
     for (int i = 0; i < view.addedSlots().size(); i++) {
       body.writeVarLong(view.addedSlots().getInt(i));
     }
-    view.origin().write(body).writeBoolean(view.wasInstalled());
+    view.roles().write(view.origin().write(body).writeBoolean(view.wasInstalled()));
     writer.commit();
   }
 

@@ -9,6 +9,7 @@ import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.event.ViewOrigin;
+import io.kinetra.core.event.ViewRoles;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.scenario.DiskState;
 import io.kinetra.trace.datagram.DatagramDescriber;
@@ -173,7 +174,8 @@ public final class Records {
       IntArrayList removed,
       IntArrayList addedSlots,
       ViewOrigin origin,
-      boolean wasInstalled) {
+      boolean wasInstalled,
+      ViewRoles roles) {
     public static ViewChange read(TraceEvent event) {
       WireReader body = event.openBody();
       long id = body.readLong();
@@ -192,7 +194,8 @@ public final class Records {
           readMembers(body),
           readSlots(body, added.size() / 2),
           ViewOrigin.read(body),
-          body.getRemaining() > 0 && body.readBoolean());
+          body.getRemaining() > 0 && body.readBoolean(),
+          ViewRoles.read(body));
     }
 
     private static IntArrayList readSlots(WireReader body, int count) {

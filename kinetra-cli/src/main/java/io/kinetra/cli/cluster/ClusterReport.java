@@ -198,14 +198,15 @@ record ClusterReport(
   }
 
   private void addWarning(String domain, int memberCount, List<String> warnings) {
-    if (memberCount > 0 && 2 * memberCount >= nodes.size()) {
+    int voterCount = contact.at("/largest_domains/voter_count").asInt();
+    if (memberCount > 0 && 2 * memberCount >= voterCount) {
       warnings.add(
           domain
               + " has "
               + memberCount
               + " of "
-              + nodes.size()
-              + " members, so its loss can stop the cluster");
+              + voterCount
+              + " members that vote, so its loss can stop the cluster");
     }
   }
 

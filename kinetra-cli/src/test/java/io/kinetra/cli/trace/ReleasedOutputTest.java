@@ -56,6 +56,7 @@ class ReleasedOutputTest {
           ",\"wall_time\":\"[^\"]*\"|,\"(min_)?discard_view_number\":0"
               + "|,\"zone\":\"\"|,\"zone_change\":null|,\"(zone_changes|resumed_slots)\":\\[]"
               + "|,\"pair_change\":null|,\"pair_changes\":\\[]"
+              + "|,\"(cannot_vote|is_non_voter)\":false"
               + "|,\"core\":\\{\"index\":0,\"count\":1}"
               + "|,\"store_epoch\":\\{[^}]*\"number\":0,[^}]*}");
 

@@ -41,17 +41,12 @@ public final class DataPathProber extends DataComponent {
     ClusterState state = cluster.getState();
     View view = state.view();
     // A quorum of one needs no path, so a failed one counts against the other member.
-    if (!state.isMember()
-        || Quorums.isQuorum(1, state.selfSlot() == view.getOldestSlot(), view.getMemberCount())) {
+    if (!state.isMember() || Quorums.isQuorum(view, slot -> slot == state.selfSlot())) {
       finishRound(!state.isMember() && hasFailed);
       deadlineNanos = Long.MAX_VALUE;
       return;
     }
-    isMachineQuorum =
-        Quorums.isQuorum(
-            view.listSlots(state::isOnOwnMachine).size(),
-            state.isOnOwnMachine(view.getOldestSlot()),
-            view.getMemberCount());
+    isMachineQuorum = Quorums.isQuorum(view, state::isOnOwnMachine);
     if (deadlineNanos == Long.MAX_VALUE) {
       // A starting member needs the result before it asks for shards.
       deadlineNanos =
@@ -84,7 +79,8 @@ public final class DataPathProber extends DataComponent {
         && isTestedPeer(answeredSlot)) {
       links.sendProbe(answeredSlot);
     } else {
-      IntList slots = state.view().listSlots(this::isTestedPeer);
+      IntList slots =
+          state.view().listSlots(slot -> state.view().isVoter(slot) && isTestedPeer(slot));
       for (int i = 0; i < Math.min(slots.size(), PROBES_PER_ROUND); i++) {
         long index = state.selfSlot() + probeCount++ * SLOT_STRIDE;
         links.sendProbe(slots.getInt((int) (index % slots.size())));

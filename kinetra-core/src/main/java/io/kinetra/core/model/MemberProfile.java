@@ -43,6 +43,10 @@ public record MemberProfile(
   /** The profile of a process without an application. */
   public static final MemberProfile EMPTY = of(List.of(), "", List.of(), /* hasStore= */ false);
 
+  /** The same with the role {@code host}. */
+  public static final MemberProfile EMPTY_HOST =
+      of(List.of(), "", DEFAULT_ROLES, /* hasStore= */ false);
+
   public MemberProfile {
     kinds = List.copyOf(new TreeSet<>(kinds));
     roles = List.copyOf(new TreeSet<>(roles));
@@ -175,6 +179,14 @@ public record MemberProfile(
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether the member is one of the {@link Voters} of every view of wire version 6: the
+   * first member of a host's process.
+   */
+  public boolean canVote() {
+    return core.index() == 0 && roles.contains(HOST_ROLE);
   }
 
   public boolean supportsWireVersion(int version) {

@@ -11,11 +11,11 @@ import java.util.List;
  * @param memberId the random id in the node's data directory
  */
 public record MemberRecord(long memberId, NodeAddress address, int viewNumber) {
-  /** Returns the members of {@code view} in slot order. */
-  public static List<MemberRecord> listMembers(View view) {
-    List<MemberRecord> members = new ArrayList<>(view.getMemberCount());
+  /** Returns the voters of {@code view} in slot order. */
+  public static List<MemberRecord> listVoters(View view) {
+    List<MemberRecord> members = new ArrayList<>(view.getVoters().getCount());
     for (int slot = 0; slot < view.getSlotCount(); slot++) {
-      if (view.isOccupied(slot)) {
+      if (view.isVoter(slot)) {
         members.add(
             new MemberRecord(view.getMemberId(slot), view.getAddress(slot), view.getNumber()));
       }

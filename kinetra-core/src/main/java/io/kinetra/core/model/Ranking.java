@@ -11,10 +11,10 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * The order in which members serve as lease issuer and proposer. The oldest member is first,
- * because it is on the surviving side of an even split. The others follow by a hash of their
- * address, distinct zones and then distinct machines first, so that a few ranks reach either side
- * of any split. Draining members are last.
+ * The order in which voters serve as lease issuer and proposer. The oldest is first, because it is
+ * on the surviving side of an even split. The others follow by a hash of their address, distinct
+ * zones and then distinct machines first, so that a few ranks reach either side of any split.
+ * Draining members are last.
  */
 public final class Ranking {
   /** The number of ranks that are computed. */
@@ -43,7 +43,7 @@ public final class Ranking {
     Map<String, long[]> bestKeysByZone = new TreeMap<>();
     long oldestKey = Long.MAX_VALUE;
     for (int slot = 0; slot < view.getSlotCount(); slot++) {
-      if (view.isOccupied(slot)) {
+      if (view.isVoter(slot)) {
         long base = (view.isDraining(slot) ? DRAINING_PENALTY : 0) | slot;
         oldestKey = Math.min(oldestKey, base | (long) view.getGeneration(slot) << Integer.SIZE);
         insertKey(

@@ -45,6 +45,7 @@ public final class View {
 
   private final int memberCount;
   private final int oldestSlot;
+  private final transient Voters voters;
 
   /** A cache that threads may fill concurrently, since its entries are immutable and equal. */
   private transient @Nullable String @Nullable [] hostNames;
@@ -103,6 +104,7 @@ public final class View {
     }
     memberCount = count;
     oldestSlot = oldest;
+    voters = new Voters(slots, profiles, wireVersion);
   }
 
   /** Returns the {@code host:port} of the member in {@code slot}. */
@@ -181,6 +183,14 @@ public final class View {
   /** Returns the slot with the lowest generation, the lowest such slot on a tie, or -1. */
   public int getOldestSlot() {
     return oldestSlot;
+  }
+
+  public Voters getVoters() {
+    return voters;
+  }
+
+  public boolean isVoter(int slot) {
+    return voters.contains(slot);
   }
 
   /** Returns the slot of the member at {@code address}, or -1. */

@@ -231,17 +231,33 @@ public record ViewDelta(
   }
 
   /**
-   * Returns the admitted nodes, except those whose disk is already in their slot of {@code parent}.
+   * Returns the nodes that may vote in the successor, except those whose disk is already a voter in
+   * their slot of {@code parent}.
    */
-  public List<MemberRecord> listNewMembers(View parent) {
+  public List<MemberRecord> listNewVoters(View parent) {
+    Voters voters = parent.getVoters();
+    boolean removesAllVoters =
+        voters.countAmong(leftSlots) + voters.countAmong(evictedSlots) >= voters.getCount();
     List<MemberRecord> records = new ArrayList<>();
+    List<MemberProfile> profiles = new ArrayList<>(parent.getProfiles());
+    profiles.addAll(newProfiles);
     for (Admission admission : admissions) {
       int slot = admission.slot();
+      require(admission.profileIndex() < profiles.size(), "profileIndex", admission.profileIndex());
+      if (!removesAllVoters && !voters.accepts(profiles.get(admission.profileIndex()))) {
+        continue;
+      }
       if (!admission.address().isNone()) {
         records.add(new MemberRecord(admission.memberId(), admission.address(), number));
-      } else if (slot < parent.getSlotCount() && !parent.isOccupied(slot)) {
+      } else if (slot < parent.getSlotCount() && !voters.contains(slot)) {
         records.add(
             new MemberRecord(parent.getMemberId(slot), parent.getLastAddress(slot), number));
+      }
+    }
+    if (removesAllVoters) {
+      for (int slot :
+          parent.listSlots(slot -> !leftSlots.contains(slot) && !evictedSlots.contains(slot))) {
+        records.add(new MemberRecord(parent.getMemberId(slot), parent.getAddress(slot), number));
       }
     }
     return records;

@@ -93,10 +93,14 @@ public final class RecoveryMessages {
    *
    * @param candidates the nodes of the proposals and seals that it has synced since its last view
    * @param memberViewNumber the number of its view, or 0 if it is not a member
+   * @param memberCount the number of voters in that view
+   * @param isOldest whether it is the oldest of them
    * @param isContending whether it is bound to another founder, or is being admitted
    * @param isCompatible whether it can be a member of the view that the requester will found
    * @param joinId the id of its join attempt, or 0 if it is a member
    * @param storeEpoch that of its last view
+   * @param cannotVote the negation of its {@link MemberProfile#canVote}
+   * @param isNonVoter whether it is a member, and no voter of its view
    * @param profile empty unless it may be a founder
    */
   public record StateReport(
@@ -113,6 +117,8 @@ public final class RecoveryMessages {
       @Encoded(FIXED) int machineId,
       @Encoded(FIXED) int joinId,
       @Since(V6) StoreEpoch storeEpoch,
+      @Since(V6) boolean cannotVote,
+      @Since(V6) boolean isNonVoter,
       MemberProfile profile)
       implements EpochMessage {}
 

@@ -71,9 +71,10 @@ final class NodeMetrics {
 
   private static void collectDomains(FailureDomains largest, MetricSamples samples) {
     String name = "kinetra_largest_domain_members";
-    String help = "The members of the machine, or of the zone, that has the most.";
+    String help = "The voters of the machine, or of the zone, that has the most.";
     samples.addGauge(name, help, largest.machineMemberCount(), "level", "machine");
     samples.addGauge(name, help, largest.zoneMemberCount(), "level", "zone");
+    samples.addGauge("kinetra_voters", "The members that count in a quorum.", largest.voterCount());
   }
 
   private static void collectLabels(NodeStatus status, MetricSamples samples) {

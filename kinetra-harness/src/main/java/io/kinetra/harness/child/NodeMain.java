@@ -131,6 +131,7 @@ public final class NodeMain {
         .seeds(scenario.cluster().listSeedNodes().mapToObj(seeds::get).toList())
         .machine("machine-" + scenario.cluster().getMachine(plan.node()))
         .zone(scenario.cluster().getZoneLabel(plan.node()))
+        .roles(scenario.cluster().getRoles(plan.node()))
         .keyFile(plan.files().keyFile())
         .config(scenario.config())
         .dataDirectory(plan.files().getDataDirectory(plan.node()))

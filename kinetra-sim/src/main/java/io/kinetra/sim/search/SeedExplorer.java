@@ -62,6 +62,10 @@ public final class SeedExplorer {
     long faultPeriodNanos = space.base().durationNanos();
     Draws localDraws = new Draws(seed ^ Long.MIN_VALUE);
     scenario = LocalFaultGenerator.addFaults(scenario, faultPeriodNanos, localDraws);
+    if (space.nodeCounts() != null) {
+      scenario =
+          NonHostGenerator.addNonHosts(scenario, faultPeriodNanos, new Draws(Long.reverse(seed)));
+    }
     return SetupGenerator.isWorkloadOpen(space.base())
         ? RelayGenerator.addRelaysAndStalls(
             LocalFaultGenerator.addAlarms(scenario, localDraws), faultPeriodNanos, new Draws(~seed))

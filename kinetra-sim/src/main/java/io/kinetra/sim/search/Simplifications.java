@@ -9,8 +9,10 @@ import io.kinetra.scenario.ClusterSpec;
 import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.NetworkSpec;
 import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.Selection;
 import io.kinetra.scenario.WorkloadSpec;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Function;
@@ -74,12 +76,24 @@ final class Simplifications {
                 scenario
                     .withCluster(
                         new ClusterSpec(kept.size(), Math.min(kept.size(), cluster.machineCount()))
-                            .withZones(cluster.zoneCount()))
+                            .withZones(cluster.zoneCount())
+                            .withNonHosts(renumberNonHosts(cluster, kept)))
                     .withFaults(
                         scenario.faults().stream()
                             .map(fault -> FaultSimplifications.renumberNodes(fault, cluster, kept))
                             .toList()))
         .toList();
+  }
+
+  /** Makes every node a host if {@code kept} has none. */
+  private static Selection renumberNonHosts(ClusterSpec cluster, List<Integer> kept) {
+    BitSet nonHosts = cluster.getFixedNodes(cluster.nonHosts());
+    List<Integer> indexes =
+        IntStream.range(0, kept.size())
+            .filter(index -> nonHosts.get(kept.get(index)))
+            .boxed()
+            .toList();
+    return indexes.size() == kept.size() ? ClusterSpec.NO_NODES : new Selection.Nodes(indexes);
   }
 
   /** Settings that the core does not know have no effect in the simulator, and are dropped. */

@@ -245,10 +245,7 @@ final class ClusterStage {
         truth.invalidate();
       } else {
         disks.onStart(
-            nowNanos,
-            node,
-            step.kind() == Impairment.Kind.EMPTY_DISK,
-            views.getLatestGenerations());
+            nowNanos, node, step.kind() == Impairment.Kind.EMPTY_DISK, views.listLatestVoters());
         truth.invalidate();
       }
     }

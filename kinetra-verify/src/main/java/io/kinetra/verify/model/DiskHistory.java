@@ -22,16 +22,15 @@ public final class DiskHistory {
   private boolean hasOperatorActed;
   private long rollbackNanos = Limits.NEVER;
 
-  /** Notes a start with an empty or a stale disk; {@code viewGenerations} is the latest view. */
-  public void onStart(long nowNanos, int node, boolean isEmpty, int[] viewGenerations) {
+  /** Notes a start with an empty or a stale disk; {@code voters} are those of the latest view. */
+  public void onStart(long nowNanos, int node, boolean isEmpty, int[] voters) {
     lastGenerations.remove(node);
     intact.clear(node);
     everEmptied.set(node, isEmpty || everEmptied.get(node));
     stale.set(node, !isEmpty);
 
-    long memberCount = Arrays.stream(viewGenerations).filter(generation -> generation != 0).count();
-    long staleCount = stale.stream().filter(member -> viewGenerations[member] != 0).count();
-    boolean isQuorumStale = staleCount > 0 && 2 * staleCount >= memberCount;
+    long staleCount = Arrays.stream(voters).filter(stale::get).count();
+    boolean isQuorumStale = staleCount > 0 && 2 * staleCount >= voters.length;
     if (isQuorumStale) {
       rollbackNanos = Math.min(rollbackNanos, nowNanos);
     }

@@ -172,7 +172,7 @@ public final class GroundTruth {
    * least half of the smallest view's voters stayed in it.
    */
   public boolean isInLastingQuorum(int node, long startNanos, long endNanos) {
-    BitSet members = (BitSet) getSituation(endNanos).quorum().clone();
+    BitSet members = (BitSet) getSituation(endNanos).quorumVoters().clone();
     IntSummaryStatistics voterCounts = new IntSummaryStatistics();
     return holdsThroughout(
             startNanos,

@@ -10,9 +10,13 @@ import java.util.BitSet;
  * @param halfHealthy the responsive nodes that reach at least half of the voters
  * @param responsive the running nodes that are neither frozen nor starved
  * @param core the nodes that P5 obliges to agree and to serve; empty if P5 does not apply
- * @param quorum voters with good links among each other that form a quorum; empty if none is found
- * @param hosts the nodes of the quorum that have joined and are not leaving
- * @param voterCount the members of the latest view; under the available policy, the running nodes
+ * @param quorum members with good links among each other whose voters form a quorum; empty if none
+ *     is found
+ * @param quorumVoters the voters among them
+ * @param hosts the nodes of the quorum that have joined and are not leaving, unless none of these
+ *     has the role {@code host}
+ * @param voterCount the voters of the latest view; under the available policy, the running nodes
+ *     with a vote
  * @param timeoutProbability the bound on the probability that the network times out a call in the
  *     core
  * @param isCoreComplete whether the core holds every running node
@@ -26,6 +30,7 @@ public record Situation(
     BitSet responsive,
     BitSet core,
     BitSet quorum,
+    BitSet quorumVoters,
     BitSet hosts,
     int voterCount,
     double timeoutProbability,

@@ -14,12 +14,16 @@ final class SituationBuilder {
   private final int nodeCount;
   private final boolean isExclusive;
   private final boolean needsOperator;
+  private final Electorate electorate;
   private final int[] viewGenerations;
   private final BitSet frozen;
   private final BitSet responsive = new BitSet();
 
   /** The responsive nodes that can vote. Without quorums, every responsive node counts. */
   private final BitSet voters = new BitSet();
+
+  /** The other responsive members, which a quorum must serve too. */
+  private final BitSet nonVoters = new BitSet();
 
   private final int[] responsiveCounts;
   private final int[] voterCounts;
@@ -39,7 +43,8 @@ final class SituationBuilder {
     this.network = network;
     this.processes = processes;
     this.views = views;
-    viewGenerations = views.getLatestGenerations();
+    electorate = views.getLatestElectorate();
+    viewGenerations = electorate.generations();
     this.isExclusive = isExclusive;
     nodeCount = viewGenerations.length;
     frozen = processes.copyFrozen();
@@ -65,7 +70,9 @@ final class SituationBuilder {
             reachableVoterCounts[network.getGroup(node)]
                 + (voters.get(node) && !isGroupConnected(node) ? 1 : 0);
     BitSet core = removeBlockedJoiners(findCore());
-    BitSet quorum = findQuorum();
+    BitSet quorumVoters = findQuorum();
+    BitSet quorum = addNonVoters(quorumVoters);
+    BitSet staying = select(node -> quorum.get(node) && processes.isStaying(node));
     return new Situation(
         network,
         frozen,
@@ -74,7 +81,8 @@ final class SituationBuilder {
         responsive,
         core,
         quorum,
-        select(node -> quorum.get(node) && processes.isStaying(node)),
+        quorumVoters,
+        hasHost(staying) ? staying : new BitSet(),
         electorateSize,
         network.computeTimeoutProbability(core),
         core.cardinality() == processes.countRunning(),
@@ -87,7 +95,8 @@ final class SituationBuilder {
             && processes.isObserved(node)
             && !frozen.get(node)
             && !network.isStarved(node);
-    boolean isElector = isExclusive ? viewGenerations[node] != 0 : processes.isRunning(node);
+    boolean isListed = isExclusive ? viewGenerations[node] != 0 : processes.isRunning(node);
+    boolean isElector = isListed && electorate.hasVote(node);
     electorateSize += isElector ? 1 : 0;
     readOnlyElectorCount += isElector && network.hasReadOnlyDisk(node) ? 1 : 0;
     boolean isMember =
@@ -98,9 +107,9 @@ final class SituationBuilder {
     if (isResponsive) {
       responsive.set(node);
       responsiveCounts[network.getGroup(node)]++;
-      if (isElector && (!isExclusive || viewGenerations[node] == processes.getGeneration(node))) {
-        voters.set(node);
-        voterCounts[network.getGroup(node)]++;
+      if (isListed && (!isExclusive || viewGenerations[node] == processes.getGeneration(node))) {
+        (isElector ? voters : nonVoters).set(node);
+        voterCounts[network.getGroup(node)] += isElector ? 1 : 0;
       }
     }
   }
@@ -127,7 +136,7 @@ final class SituationBuilder {
       if (!isIsolatedClique(side)) {
         return new BitSet();
       }
-      if (canServe(side) && side.cardinality() > core.cardinality()) {
+      if (hasHost(side) && canServe(side) && side.cardinality() > core.cardinality()) {
         core = side;
       }
       remaining.andNot(side);
@@ -144,13 +153,39 @@ final class SituationBuilder {
     return holdsView(core) ? core : new BitSet();
   }
 
-  /** Removes the group with the most bad links until the voters that remain have none. */
+  private boolean hasHost(BitSet nodes) {
+    return nodes.stream().anyMatch(node -> !electorate.nonHostNodes().get(node));
+  }
+
   private BitSet findQuorum() {
+    BitSet clique = findClique(voters);
+    boolean isLargeEnough = isExclusive || 2 * clique.cardinality() > electorateSize;
+    return isLargeEnough && holdsView(clique) ? clique : new BitSet();
+  }
+
+  /** Adds the non-voters that have good links to all of {@code quorum} and to each other. */
+  private BitSet addNonVoters(BitSet quorum) {
+    if (quorum.isEmpty() || nonVoters.isEmpty()) {
+      return quorum;
+    }
+    int[] groups = quorum.stream().map(network::getGroup).distinct().toArray();
+    BitSet nodes =
+        findClique(
+            select(
+                node ->
+                    nonVoters.get(node)
+                        && Arrays.stream(groups)
+                            .allMatch(group -> isGood(network.getGroup(node), group))));
+    nodes.or(quorum);
+    return nodes;
+  }
+
+  /** Removes the group with the most bad links until the candidates that remain have none. */
+  private BitSet findClique(BitSet candidates) {
     int groupCount = network.getGroupCount();
     int[] sizes = new int[groupCount];
-    Arrays.setAll(
-        sizes,
-        group -> isGood(group, group) ? voterCounts[group] : Math.min(1, voterCounts[group]));
+    candidates.stream().forEach(node -> sizes[network.getGroup(node)]++);
+    Arrays.setAll(sizes, group -> isGood(group, group) ? sizes[group] : Math.min(1, sizes[group]));
     int[] badLinkCounts = new int[groupCount];
     for (int group = 0; group < groupCount; group++) {
       addBadLinks(badLinkCounts, group, sizes[group]);
@@ -167,9 +202,7 @@ final class SituationBuilder {
       addBadLinks(badLinkCounts, worst, -sizes[worst]);
       sizes[worst] = 0;
     }
-    BitSet clique = select(node -> voters.get(node) && sizes[network.getGroup(node)]-- > 0);
-    boolean isLargeEnough = isExclusive || 2 * clique.cardinality() > electorateSize;
-    return isLargeEnough && holdsView(clique) ? clique : new BitSet();
+    return select(node -> candidates.get(node) && sizes[network.getGroup(node)]-- > 0);
   }
 
   private void addBadLinks(int[] badLinkCounts, int group, int nodeCountChange) {
@@ -200,24 +233,30 @@ final class SituationBuilder {
   }
 
   private boolean canServe(BitSet side) {
-    if (side.cardinality() == nodeCount && !needsOperator) {
-      return true; // Every node answers with its disk, so a lost quorum must be recovered.
+    // The only voter also waits for its seeds.
+    boolean hasEveryDisk =
+        IntStream.range(0, nodeCount)
+            .allMatch(node -> side.get(node) || (electorateSize > 1 && !electorate.hasVote(node)));
+    if (hasEveryDisk && !needsOperator) {
+      return true; // Every voter answers with its disk, so a lost quorum must be recovered.
     }
     return holdsView(side);
   }
 
   private boolean holdsView(BitSet side) {
     if (!isExclusive) {
-      return side.stream().anyMatch(node -> processes.getGeneration(node) != 0);
+      return side.stream()
+          .anyMatch(node -> processes.getGeneration(node) != 0 && electorate.hasVote(node));
     }
     // A side that missed the latest view can learn it only through a quorum of the view that it
     // knows.
-    return isQuorum(side, viewGenerations) && isQuorum(side, views.findNewestGenerations(side));
+    return isQuorum(side, electorate) && isQuorum(side, views.findNewestElectorate(side));
   }
 
-  /** A tie counts only with every member of the lowest generation, and hence with the oldest. */
-  private boolean isQuorum(BitSet side, int[] generations) {
-    int[] members = IntStream.range(0, nodeCount).filter(node -> generations[node] != 0).toArray();
+  /** A tie counts only with every voter of the lowest generation, and hence with the oldest. */
+  private boolean isQuorum(BitSet side, Electorate view) {
+    int[] generations = view.generations();
+    int[] members = view.listVoters();
     IntPredicate canVote =
         node -> side.get(node) && processes.getGeneration(node) == generations[node];
     long doubledCount = 2 * Arrays.stream(members).filter(canVote).count();

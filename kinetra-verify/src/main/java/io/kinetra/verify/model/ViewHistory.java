@@ -36,7 +36,11 @@ public final class ViewHistory {
       boolean wasParentKnown) {}
 
   /** {@code clusterId} is 0 in the output of earlier releases. */
-  private record Entry(long id, long clusterId, int number, int[] generations) {}
+  private record Entry(long id, long clusterId, int number, Electorate electorate) {
+    int[] generations() {
+      return electorate.generations();
+    }
+  }
 
   private final Violations violations;
   private final boolean isExclusive;
@@ -66,7 +70,7 @@ public final class ViewHistory {
     this.violations = violations;
     isExclusive = manifest.isExclusive();
     isReplay = manifest.transport().equals(RunManifest.REPLAY);
-    empty = new Entry(0, 0, 0, new int[manifest.nodeCount()]);
+    empty = new Entry(0, 0, 0, Electorate.createEmpty(manifest.nodeCount()));
     latest = empty;
     installed = new Entry[manifest.nodeCount()];
     Arrays.fill(installed, empty);
@@ -94,7 +98,9 @@ public final class ViewHistory {
             change.id(),
             change.origin().clusterId(),
             change.number(),
-            applyChange(previous, change));
+            (previous == null ? latest : previous)
+                .electorate()
+                .createSuccessor(change, applyChange(previous, change)));
     relateToLatest(nowNanos, node, change, view);
     viewsById.put(change.id(), view);
     installed[node] = view;
@@ -162,13 +168,22 @@ public final class ViewHistory {
     installed[node] = empty;
   }
 
-  /** Returns the generations in the highest view that any of {@code nodes} has installed. */
-  int[] findNewestGenerations(BitSet nodes) {
+  /** Returns the electorate of the highest view that any of {@code nodes} has installed. */
+  Electorate findNewestElectorate(BitSet nodes) {
     return nodes.stream()
         .mapToObj(node -> installed[node])
         .max(Comparator.comparingInt(Entry::number))
         .orElse(empty)
-        .generations();
+        .electorate();
+  }
+
+  Electorate getLatestElectorate() {
+    return latest.electorate();
+  }
+
+  /** Returns the nodes that vote in the view with the highest number. */
+  public int[] listLatestVoters() {
+    return latest.electorate().listVoters();
   }
 
   /** Returns whether the views have ever branched, as the available policy allows. */

@@ -12,6 +12,7 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.model.Member;
+import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.View;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.trace.EventType;
@@ -122,7 +123,14 @@ class OneWayCheckerTest {
     (isAvailable ? history.useAvailablePolicy() : history)
         .changeView(6, List.of(0, 1, 2, 3), List.of(0, 1, 2));
     history.member(6, 0, 4, 1, 0, MemberStatus.LEFT, MemberCause.VIEW);
-    Member installer = new Member(3, ScriptedHistory.getAddress(3), installerGeneration, 3, false);
+    Member installer =
+        new Member(
+            3,
+            ScriptedHistory.getAddress(3),
+            installerGeneration,
+            3,
+            false,
+            MemberProfile.EMPTY_HOST);
     List<Member> members =
         List.of(firstView.getMember(0), firstView.getMember(1), firstView.getMember(2), installer);
     View lateView = new View(2, viewId, 5, members);

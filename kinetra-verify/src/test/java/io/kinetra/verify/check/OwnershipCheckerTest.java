@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.model.Member;
+import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.View;
 import io.kinetra.trace.Records;
 import io.kinetra.verify.report.Report;
@@ -88,7 +89,13 @@ class OwnershipCheckerTest {
   @Test
   void rejectsTwoViewsWithOneNumber() {
     View other =
-        new View(1, 99, 1, List.of(new Member(0, ScriptedHistory.getAddress(0), 1, 0, false)));
+        new View(
+            1,
+            99,
+            1,
+            List.of(
+                new Member(
+                    0, ScriptedHistory.getAddress(0), 1, 0, false, MemberProfile.EMPTY_HOST)));
     history.atNode(2, 0, trace -> trace.onView(ScriptedHistory.toNanos(2), View.EMPTY, other));
     history.assertRejected(3, "S1", "installed view number=1");
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.model.Member;
+import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.View;
 import io.kinetra.scenario.DiskState;
 import io.kinetra.trace.ProcessEvent;
@@ -77,7 +78,8 @@ class ReplayStrictnessTest {
       history.removeEvents(0).process(0, 0, ProcessEvent.START).renewLease(5, 0);
     }
     View parent = hasForkParent ? history.getView() : View.EMPTY;
-    Member joiner = new Member(4, ScriptedHistory.getAddress(4), 2, 4, false);
+    Member joiner =
+        new Member(4, ScriptedHistory.getAddress(4), 2, 4, false, MemberProfile.EMPTY_HOST);
     View fork = new View(2, 2_002, 5, List.of(joiner));
     history.recover(5, 0).atNode(6, 4, trace -> trace.onView(toNanos(6), parent, fork));
     ActorKey key =
@@ -94,9 +96,11 @@ class ReplayStrictnessTest {
   void leavesAnAdmissionByAViewBelowTheRecordedOnesUndecided() {
     List.of(1, 4).forEach(node -> history.removeEvents(node).process(0, node, ProcessEvent.START));
     Member founder = history.recover(5, 0).getView().getMember(0);
-    Member peer = new Member(1, ScriptedHistory.getAddress(1), 4_098, 1, false);
+    Member peer =
+        new Member(1, ScriptedHistory.getAddress(1), 4_098, 1, false, MemberProfile.EMPTY_HOST);
     View later = new View(4_099, 3_000, 5, List.of(founder, peer));
-    Member joiner = new Member(4, ScriptedHistory.getAddress(4), 2, 4, false);
+    Member joiner =
+        new Member(4, ScriptedHistory.getAddress(4), 2, 4, false, MemberProfile.EMPTY_HOST);
     View earlier = new View(2, 2_002, 5, List.of(joiner));
     history.atNode(5.5, 1, trace -> trace.onView(toNanos(5.5), View.EMPTY, later));
     history.atNode(6, 4, trace -> trace.onView(toNanos(6), View.EMPTY, earlier));
@@ -129,8 +133,10 @@ class ReplayStrictnessTest {
       double laterSeconds,
       String expectedReason) {
     ALL_NODES.forEach(node -> history.removeEvents(node).process(0, node, ProcessEvent.START));
-    Member peer = new Member(1, ScriptedHistory.getAddress(1), 1, 1, false);
-    Member frozen = new Member(4, ScriptedHistory.getAddress(4), 1, 4, false);
+    Member peer =
+        new Member(1, ScriptedHistory.getAddress(1), 1, 1, false, MemberProfile.EMPTY_HOST);
+    Member frozen =
+        new Member(4, ScriptedHistory.getAddress(4), 1, 4, false, MemberProfile.EMPTY_HOST);
     View earlier = new View(2, 2_002, 5, List.of(peer, frozen));
     View ancestor = new View(2, ancestorId, 5, List.of(peer));
     View parent = new View(3, 3_000, 5, List.of(peer));

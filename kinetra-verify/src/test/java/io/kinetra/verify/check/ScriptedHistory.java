@@ -13,6 +13,7 @@ import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.ViewOrigin;
 import io.kinetra.core.model.Member;
+import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Channel;
@@ -260,7 +261,9 @@ public final class ScriptedHistory {
     List<Member> entries = new ArrayList<>();
     for (int node : members) {
       generations[node] = previous.isOccupied(node) ? generations[node] : number;
-      entries.add(new Member(node, getAddress(node), generations[node], node, false));
+      entries.add(
+          new Member(
+              node, getAddress(node), generations[node], node, false, MemberProfile.EMPTY_HOST));
     }
     View next = new View(number, 1_000 + number, NODE_COUNT, entries);
     view = next;
@@ -280,7 +283,8 @@ public final class ScriptedHistory {
   /** Founds a view of {@code node} alone, as a recovery does. */
   public ScriptedHistory recover(double seconds, int node) {
     int number = view.getNumber() + 4_096;
-    Member founder = new Member(node, getAddress(node), number, node, false);
+    Member founder =
+        new Member(node, getAddress(node), number, node, false, MemberProfile.EMPTY_HOST);
     View next = new View(number, 1_000 + number, NODE_COUNT, List.of(founder));
     view = next;
     return installView(seconds, node, View.EMPTY, next, CLUSTER_ID);
@@ -416,7 +420,10 @@ public final class ScriptedHistory {
             2_000,
             NODE_COUNT,
             replicas.stream()
-                .map(node -> new Member(node, getAddress(node), 1, node, false))
+                .map(
+                    node ->
+                        new Member(
+                            node, getAddress(node), 1, node, false, MemberProfile.EMPTY_HOST))
                 .toList());
     long startNanos = toNanos(startSeconds);
     return atNode(

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * promises; to ACCEPTING on {@link #propose}; to DECIDED on a quorum of accepts; and any state but
  * DECIDED to PREEMPTED on a higher ballot.
  *
- * <p>A value that admits another disk is SYNCING before it is ACCEPTING, until a quorum has stored
- * it. An accepted value must be completed, so a failed disk would block every later view if it were
- * found only then.
+ * <p>A value that makes another disk a voter is SYNCING before it is ACCEPTING, until a quorum has
+ * stored it. An accepted value must be completed, so a failed disk would block every later view if
+ * it were found only then.
  */
 public final class Proposer {
   /** The progress of a ballot. */
@@ -67,7 +67,8 @@ public final class Proposer {
     long round = acceptor.getPromisedBallot() / View.MAX_SLOT_COUNT + 1;
     ballot = round * View.MAX_SLOT_COUNT + selfSlot;
     Prepare prepare = new Prepare(view.getRef(), ballot, 0);
-    broadcast.start(prepare, view, slot -> slot != selfSlot, Broadcast.UNLIMITED);
+    broadcast.start(
+        prepare, view, slot -> slot != selfSlot && view.isVoter(slot), Broadcast.UNLIMITED);
     handlePromise(nowNanos, selfSlot, acceptor.handlePrepare(nowNanos, prepare));
   }
 
@@ -115,7 +116,7 @@ public final class Proposer {
   /** Begins phase 2 with the value that phase 1 found, or else with {@code preferredValue}. */
   public void propose(long nowNanos, ViewDelta preferredValue) {
     SyncMode syncMode = value != null && isValueSynced ? SyncMode.NO_WAIT : SyncMode.BEFORE_ACCEPT;
-    if (value == null && !preferredValue.listNewMembers(view).isEmpty()) {
+    if (value == null && !preferredValue.listNewVoters(view).isEmpty()) {
       syncMode = SyncMode.SYNC_ONLY;
     }
     sendValue(nowNanos, value == null ? preferredValue : value, syncMode);
@@ -123,7 +124,7 @@ public final class Proposer {
 
   /** Lets the acceptors skip a sync that would store only the value's number. */
   public void skipNumberSync() {
-    if (state == State.ACCEPTING && value != null && value.listNewMembers(view).isEmpty()) {
+    if (state == State.ACCEPTING && value != null && value.listNewVoters(view).isEmpty()) {
       Accept accept = new Accept(view.getRef(), ballot, value, SyncMode.NO_WAIT);
       broadcast.replaceMessage(accept);
       ownAccept = ownAccept == null ? null : accept;
@@ -187,7 +188,7 @@ public final class Proposer {
 
   private void countAnswer(int slot, State stateAtQuorum) {
     broadcast.acknowledge(view.getAddress(slot));
-    answeredSlots.set(slot);
+    answeredSlots.set(slot, view.isVoter(slot));
     if (isQuorumWithout(IntList.of()) || isQuorumWithout(absentSlots)) {
       state = stateAtQuorum;
       // A decided value is still sent, because further accepts can bring its fence forward.
@@ -202,8 +203,8 @@ public final class Proposer {
     slots.forEach(voters::clear);
     return Quorums.isQuorum(
         voters.cardinality(),
-        voters.get(view.getOldestSlot()),
-        view.getMemberCount() - slots.size());
+        voters.get(view.getVoters().getOldestSlot()),
+        view.getVoters().getCount() - view.getVoters().countAmong(slots));
   }
 
   /** Returns whether {@code promisedBallot} is this ballot, and yields to a higher one. */

@@ -115,10 +115,10 @@ final class ContactTable {
     maskRounds[slot] = round;
   }
 
-  /** Returns the number of members whose time in {@code nanosBySlot} is recent. */
-  int countRecent(long nowNanos, long[] nanosBySlot) {
+  /** Returns the number of voters whose time in {@code nanosBySlot} is recent. */
+  int countRecentVoters(long nowNanos, long[] nanosBySlot) {
     long limitNanos = Math.max(0, nowNanos - config.getLeaderTimeoutNanos());
-    return view.listSlots(slot -> nanosBySlot[slot] > limitNanos).size();
+    return view.listSlots(slot -> view.isVoter(slot) && nanosBySlot[slot] > limitNanos).size();
   }
 
   /** Returns a mask whose bit i is set if {@code slot} has echoed the round {@code round - i}. */

@@ -3,6 +3,7 @@ package io.kinetra.core.control.lease;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.Ranking;
 import io.kinetra.core.model.View;
+import io.kinetra.core.model.Voters;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -15,8 +16,8 @@ import java.util.List;
  * that answers, in each case yielding ones last. The order depends on the view alone, and a quorum
  * is never hearsay, so no two members can defer to each other. A member campaigns while every
  * issuer is <em>stale</em>, which means that its quorum is old or its ack overdue: the sooner and
- * the more often the better its own rank. Every member gets a turn, so any that reaches a quorum
- * can lead. Two leaders only delay each other.
+ * the more often the better its own rank. Every voter gets a turn, so any that reaches a quorum can
+ * lead. Two leaders only delay each other.
  */
 final class Election {
   /** No member campaigns less often than this, unless it is unranked in a large view. */
@@ -76,6 +77,7 @@ final class Election {
     for (RemoteIssuer issuer : issuers) {
       int order = getOrder(issuer.slot, issuer.quorumAgeNanos, issuer.isYielding);
       if (order < bestOrder
+          && sender.getView().isVoter(issuer.slot)
           && issuer.contactCount > 0
           && nowNanos - issuer.ackDueNanos < renewNanos * 3 / 5) {
         bestSlot = issuer.slot;
@@ -110,12 +112,12 @@ final class Election {
 
   /** Returns whether a candidate polls the members now. Without hope of a quorum it never does. */
   boolean isCampaignDue(long nowNanos, int leaderSlot) {
-    View view = sender.getView();
+    Voters voters = sender.getView().getVoters();
     boolean isRanked = selfRank >= 0;
     int intervalCount =
         isRanked
             ? Math.min(1 + countBetterCandidates(leaderSlot), MAX_RANKED_INTERVAL_COUNT)
-            : Math.max(view.getMemberCount() / UNRANKED_CAMPAIGN_COUNT, MAX_RANKED_INTERVAL_COUNT);
+            : Math.max(voters.getCount() / UNRANKED_CAMPAIGN_COUNT, MAX_RANKED_INTERVAL_COUNT);
     long intervalNanos = intervalCount * renewNanos;
     if (nextCampaignNanos == Durations.NEVER) {
       nextCampaignNanos =
@@ -125,7 +127,7 @@ final class Election {
       return false;
     }
     nextCampaignNanos = nowNanos + intervalNanos;
-    return 2 * sender.getDeadSlots().size() <= view.getMemberCount();
+    return 2 * voters.countAmong(sender.getDeadSlots()) <= voters.getCount();
   }
 
   void endCandidacy() {

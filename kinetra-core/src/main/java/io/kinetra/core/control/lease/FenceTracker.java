@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * Works out, for a proposer, when the leases of the members that it evicts end. That is usually a
  * lease duration after their last renewal, so the wait overlaps the eviction timeout.
  *
- * <p>Each member that accepts the proposal makes a {@link LeaseStatement}. An issuer among them,
- * and the proposer, knows the leases that it issued. Any other issuer needed vouches from a quorum
- * or, to pass on its own lease, from a <em>transfer set</em>. The statements meet every quorum. If
- * they are too few to meet every transfer set, the leases of all members without one count too.
- * {@code models/fence.pml} checks these rules.
+ * <p>Each voter that accepts the proposal makes a {@link LeaseStatement}. An issuer among them, and
+ * the proposer, knows the leases that it issued. Any other issuer needed vouches from a quorum or,
+ * to pass on its own lease, from a <em>transfer set</em>. The statements meet every quorum. If they
+ * are too few to meet every transfer set, the leases of all voters without one count too. {@code
+ * models/fence.pml} checks these rules.
  */
 final class FenceTracker {
   private final ControlConfig config;
@@ -37,9 +37,9 @@ final class FenceTracker {
     earlierStartNanos = nowNanos;
   }
 
-  /** Returns the size of a transfer set: more than two fifths of {@code view}. */
+  /** Returns the size of a transfer set: more than two fifths of the voters. */
   static int getTransferSetSize(View view) {
-    return view.getMemberCount() * 2 / 5 + 1;
+    return view.getVoters().getCount() * 2 / 5 + 1;
   }
 
   /** Forgets the statements, which were about another ballot's proposal. */
@@ -66,7 +66,7 @@ final class FenceTracker {
         return true;
       }
     }
-    return mayTransfer(view) && countMissing(view) > evictedSlots.size();
+    return mayTransfer(view) && countMissing(view) > view.getVoters().countAmong(evictedSlots);
   }
 
   /**
@@ -83,7 +83,7 @@ final class FenceTracker {
       }
     }
     for (int slot = 0; mayTransfer && issued != null && slot < view.getSlotCount(); slot++) {
-      if (view.isOccupied(slot) && !reporterSlots.get(slot)) {
+      if (view.isVoter(slot) && !reporterSlots.get(slot)) {
         earlierStartNanos = Math.max(earlierStartNanos, issued.leaseStartNanos[slot]);
       }
     }
@@ -102,6 +102,6 @@ final class FenceTracker {
   }
 
   private int countMissing(View view) {
-    return view.getMemberCount() - reporterSlots.cardinality();
+    return view.getVoters().getCount() - reporterSlots.cardinality();
   }
 }

@@ -146,7 +146,10 @@ final class Issuer {
       detector.recordRelay(relaySlot);
     }
     long contactNanos = contacts.getContactNanos(nowNanos, renewal);
-    if (isCurrent && !renewal.report().hasAccepted() && contactNanos > vouchedNanos[slot]) {
+    if (isCurrent
+        && sender.getView().isVoter(slot)
+        && !renewal.report().hasAccepted()
+        && contactNanos > vouchedNanos[slot]) {
       voucherCount += vouchedNanos[slot] == 0 ? 1 : 0;
       vouchedNanos[slot] = contactNanos;
     }
@@ -269,7 +272,8 @@ final class Issuer {
   /** A tally sorts all members, so it is frequent only while a view's first quorum is near. */
   private long getTallyDeadlineNanos() {
     boolean isFirstQuorumNear =
-        vouchedByQuorumNanos == 0 && (voucherCount + 1) * 2 >= sender.getView().getMemberCount();
+        vouchedByQuorumNanos == 0
+            && (voucherCount + 1) * 2 >= sender.getView().getVoters().getCount();
     return hasUntalliedRenewals
         ? lastTallyNanos + (isFirstQuorumNear ? Durations.MILLISECOND : renewNanos / 5)
         : Durations.NEVER;
@@ -282,11 +286,11 @@ final class Issuer {
     long previousQuorumNanos = quorumNanos;
     contacts.directNanos[selfSlot] = nowNanos;
     quorumNanos = Math.max(quorumNanos, Quorums.findQuorumValue(view, contacts.directNanos));
-    contactCount = 1 + contacts.countRecent(nowNanos, contacts.arrivalNanos);
+    contactCount = 1 + contacts.countRecentVoters(nowNanos, contacts.arrivalNanos);
 
     // An impaired member has a bad path to every leader.
     contacts.impairments.keySet().forEach((int slot) -> contacts.badPathNanos[slot] = 0);
-    if (2 * contacts.countRecent(nowNanos, contacts.badPathNanos) >= contactCount) {
+    if (2 * contacts.countRecentVoters(nowNanos, contacts.badPathNanos) >= contactCount) {
       // Witnesses and ballots need good direct paths, which another member may have.
       sender.context.membership().markDegraded(nowNanos);
     }
@@ -345,13 +349,14 @@ final class Issuer {
         absentSlots.add(slot);
       }
     }
-    // A side needs a majority of the members that answer.
-    int servingCount = view.getMemberCount() - absentSlots.size();
+    // A side needs a majority of the voters that answer.
+    int servingCount = view.getVoters().getCount() - view.getVoters().countAmong(absentSlots);
     long impairedCount =
         contacts
             .impairments
             .keySet()
             .intStream()
+            .filter(view::isVoter)
             .filter(
                 slot ->
                     slot == selfSlot

@@ -43,7 +43,7 @@ public final class Lease {
     return nowNanos - quorumNanos > config.getLeaderTimeoutNanos();
   }
 
-  /** Returns how many members answered the issuer that last had a quorum. */
+  /** Returns how many voters answered the issuer that last had a quorum. */
   public int getContactCount() {
     return contactCount;
   }

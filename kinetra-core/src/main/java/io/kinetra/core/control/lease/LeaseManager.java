@@ -24,8 +24,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One generation's part in leasing. It always renews and relays. It is an issuer while it campaigns
- * or others renew at it, and polls overdue members while it leads.
+ * One generation's part in leasing. It always renews and relays. A voter is an issuer while it
+ * campaigns or others renew at it, and polls overdue members while it leads.
  */
 public final class LeaseManager {
   /** Receives the reports that members make in the current view. */
@@ -205,7 +205,9 @@ public final class LeaseManager {
   }
 
   public void recordStatement(long nowNanos, int slot, LeaseStatement statement) {
-    fence.recordStatement(nowNanos, slot, statement);
+    if (sender.getView().isVoter(slot)) {
+      fence.recordStatement(nowNanos, slot, statement);
+    }
   }
 
   /** Returns whether further accepts of a decided proposal can bring its fence forward. */
@@ -239,11 +241,15 @@ public final class LeaseManager {
     sender.enterView(view);
     renewer.enterView(previous, view);
     election.enterView();
-    if (issuer != null) {
+    if (!sender.isVoter()) {
+      issuer = null;
+      detector = null;
+    } else if (issuer != null) {
       issuer.enterView(nowNanos);
     }
 
-    if (previous.getGeneration(leaderSlot) != view.getGeneration(leaderSlot)) {
+    if (previous.getGeneration(leaderSlot) != view.getGeneration(leaderSlot)
+        || !view.isVoter(leaderSlot)) {
       followFirstRank(nowNanos);
     }
   }
@@ -326,7 +332,9 @@ public final class LeaseManager {
     } else if (message instanceof RenewalAck ack) {
       renewer.handleAck(nowNanos, slot, relaySlot, ack, report);
       shareEvidence(nowNanos, slot, ack.issuerNanos());
-    } else if (message instanceof Renewal renewal && history.contains(renewal.view())) {
+    } else if (message instanceof Renewal renewal
+        && sender.isVoter()
+        && history.contains(renewal.view())) {
       getIssuer(nowNanos).handleRenewal(nowNanos, slot, relaySlot, renewal);
 
       shareEvidence(nowNanos, slot, renewal.sentNanos());
@@ -393,6 +401,7 @@ public final class LeaseManager {
     boolean defersToLeader = isYielding || history.getFenceNanos() > nowNanos - config.leaseNanos();
     // Every leader looks stale to a starved loop, and the vouches for it would delay its own fence.
     if (report.impairment() == Impairment.CONTROL_LOOP
+        || !sender.isVoter()
         || !(election.isCandidate(leaderSlot, stalenessNanos, defersToLeader)
             || (!isYielding && mustRelieveLeader()))) {
       election.endCandidacy();
@@ -413,7 +422,7 @@ public final class LeaseManager {
     View view = sender.getView();
     return renewer.isLeaderYielding()
         && (view.isDraining(getLeaderSlot())
-            || (!config.policy().hasOneHistory() && view.getMemberCount() == 2));
+            || (!config.policy().hasOneHistory() && view.getVoters().getCount() == 2));
   }
 
   /** Returns whether this member leaves the role to others, which its acks then report too. */

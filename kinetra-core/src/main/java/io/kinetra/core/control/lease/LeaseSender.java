@@ -33,6 +33,10 @@ final class LeaseSender {
     return context.membership().getTable().getDeadSlots();
   }
 
+  boolean isVoter() {
+    return view.isVoter(selfSlot);
+  }
+
   boolean isPeer(int slot) {
     return slot != selfSlot && view.isOccupied(slot);
   }

@@ -4,6 +4,7 @@ import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
+import io.kinetra.core.model.Voters;
 import io.kinetra.core.wire.LeaseMessages.Evidence;
 import io.kinetra.core.wire.Timestamps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -89,14 +90,13 @@ public final class SilenceDetector {
     return longMissingSlots;
   }
 
-  /** Returns the number of members whose renewals have stopped arriving. */
-  public int countOverdueMembers(long nowNanos) {
-    int count = 0;
-    for (int slot = 0; slot < sender.getView().getSlotCount(); slot++) {
-      count +=
-          sender.isPeer(slot) && nowNanos - contacts.arrivalNanos[slot] >= overdueNanos ? 1 : 0;
-    }
-    return count;
+  /** Returns the members whose renewals have stopped arriving. */
+  public IntList listOverdueSlots(long nowNanos) {
+    return sender
+        .getView()
+        .listSlots(
+            slot ->
+                slot != sender.selfSlot && nowNanos - contacts.arrivalNanos[slot] >= overdueNanos);
   }
 
   /** Returns whether the member in {@code slot} has been in contact after {@code nanos}. */
@@ -140,13 +140,14 @@ public final class SilenceDetector {
     View view = sender.getView();
     int[] echoCounts = new int[2 * ROUNDS_PER_TIMEOUT];
     long witnessedRounds = 0;
-    long oldestMask = getEchoedRounds(view.getOldestSlot());
+    long oldestMask = getEchoedRounds(view.getVoters().getOldestSlot());
     for (int slot = 0; slot < view.getSlotCount(); slot++) {
-      long mask = view.isOccupied(slot) ? getEchoedRounds(slot) : 0;
+      long mask = view.isVoter(slot) ? getEchoedRounds(slot) : 0;
       for (int age = 0; age < echoCounts.length; age++) {
         echoCounts[age] += (int) (mask >>> age & 1);
         witnessedRounds |=
-            Quorums.isQuorum(echoCounts[age], (oldestMask >>> age & 1) != 0, view.getMemberCount())
+            Quorums.isQuorum(
+                    echoCounts[age], (oldestMask >>> age & 1) != 0, view.getVoters().getCount())
                 ? 1L << age
                 : 0;
       }
@@ -290,7 +291,8 @@ public final class SilenceDetector {
     }
 
     // A bare quorum waits for its last witness, so none is left to renew in its own time.
-    if (!hasSilentMembers && 3 * longMissingSlots.size() > sender.getView().getMemberCount()) {
+    Voters voters = sender.getView().getVoters();
+    if (!hasSilentMembers && 3 * voters.countAmong(longMissingSlots) > voters.getCount()) {
       overdueSlots = sender.getView().listSlots(sender::isPeer);
     }
     IntList lastChanceSlots = new IntArrayList(longMissingSlots);

@@ -10,6 +10,7 @@ import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewDelta.Admission;
+import io.kinetra.core.model.Voters;
 import io.kinetra.core.model.ZoneChange;
 import io.kinetra.core.wire.JoinMessages.JoinRequest;
 import io.kinetra.core.wire.Report.Intent;
@@ -24,11 +25,13 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Batches the joins, drains and leaves that the leader has been asked for. It is soft state: the
@@ -159,9 +162,12 @@ final class ChangeQueue {
     }
   }
 
-  /** The leader never removes itself: it drains, which passes the role to a member that stays. */
+  /**
+   * The leader drains, which passes the role to a voter that stays. It removes itself only as the
+   * last voter, and after the other draining members, so that a full stop ends with a host.
+   */
   void addIntent(long nowNanos, int slot, Intent intent) {
-    if (intent == Intent.LEAVE && slot != selfSlot) {
+    if (intent == Intent.LEAVE && (slot != selfSlot || isLastVoterToLeave())) {
       noteChange(nowNanos, leavingSlots.add(slot));
     } else if (intent != Intent.STAY && !view.isDraining(slot)) {
       noteChange(nowNanos, drainingSlots.add(slot));
@@ -170,6 +176,12 @@ final class ChangeQueue {
         && view.getWireVersion() >= WireVersions.V6) {
       noteChange(nowNanos, resumedSlots.add(slot));
     }
+  }
+
+  private boolean isLastVoterToLeave() {
+    return view.getVoters().getCount() == 1
+        && view.getMemberCount() > 1
+        && view.listSlots(view::isDraining).equals(IntList.of(selfSlot));
   }
 
   /** Shard steps always wait for a whole batch, which is longer where a view costs more. */
@@ -262,12 +274,19 @@ final class ChangeQueue {
   /**
    * Combines the batch with the eviction of {@code silentSlots}.
    *
-   * @param overdueCount the number of members that do not answer, {@code silentSlots} included
+   * @param overdueSlots the members that do not answer, {@code silentSlots} included
    */
-  ViewDelta createDelta(long nowNanos, IntList silentSlots, int overdueCount) {
+  ViewDelta createDelta(long nowNanos, IntList silentSlots, IntList overdueSlots) {
     IntSortedSet evictedSlots = new IntRBTreeSet(silentSlots);
-    IntSortedSet leftSlots = selectLeavers(evictedSlots, overdueCount);
+    IntSortedSet leftSlots = selectLeavers(evictedSlots, overdueSlots);
     List<JoinRequest> requests = selectJoins(nowNanos, evictedSlots, leftSlots);
+    // All other members become voters, so each must answer and stay.
+    if (leavingSlots.equals(IntSet.of(selfSlot))
+        && !defersNewDisks
+        && Stream.of(overdueSlots, evictedSlots, drainingSlots, requests)
+            .allMatch(Collection::isEmpty)) {
+      leftSlots.add(selfSlot);
+    }
     int floorNumber = Math.max(view.getNumber(), floorViewNumber);
     for (JoinRequest request : requests) {
       floorNumber = Math.max(floorNumber, request.floorViewNumber());
@@ -304,14 +323,19 @@ final class ChangeQueue {
     }
   }
 
-  /** A leave waits if it would leave the answering members without a majority. */
-  private IntSortedSet selectLeavers(IntSet evictedSlots, int overdueCount) {
-    int remainingOverdueCount = Math.max(0, overdueCount - evictedSlots.size());
-    int maxCount = view.getMemberCount() - evictedSlots.size() - 2 * remainingOverdueCount - 1;
+  /** A voter's leave waits if it would leave the answering voters without a majority. */
+  private IntSortedSet selectLeavers(IntSet evictedSlots, IntList overdueSlots) {
+    Voters voters = Voters.of(view, getNextWireVersion());
+    int evictedCount = voters.countAmong(evictedSlots);
+    int remainingOverdueCount = Math.max(0, voters.countAmong(overdueSlots) - evictedCount);
+    int spareCount = voters.getCount() - evictedCount - 2 * remainingOverdueCount - 1;
     IntSortedSet leftSlots = new IntRBTreeSet();
     for (int slot : leavingSlots) {
-      if (leftSlots.size() < maxCount && !evictedSlots.contains(slot)) {
+      if (slot != selfSlot
+          && !evictedSlots.contains(slot)
+          && (spareCount > 0 || !voters.contains(slot))) {
         leftSlots.add(slot);
+        spareCount -= voters.contains(slot) ? 1 : 0;
       }
     }
     return leftSlots;
@@ -319,14 +343,14 @@ final class ChangeQueue {
 
   /**
    * Selects joins, and adds the predecessors of restarted processes to {@code evictedSlots}, or to
-   * {@code leftSlots} if they have provably ended. The continuing members stay a quorum, so joiners
-   * that never arrive cannot block the cluster.
+   * {@code leftSlots} if they have provably ended.
    */
   private List<JoinRequest> selectJoins(long nowNanos, IntSet evictedSlots, IntSet leftSlots) {
     List<JoinRequest> requests = new ArrayList<>();
     List<MemberProfile> profiles = new ArrayList<>(view.getProfiles());
     Set<MemberProfile> joinerProfiles = new LinkedHashSet<>();
     int byteCount = 0;
+    JoinLimit limit = new JoinLimit(view, getNextWireVersion(), evictedSlots, leftSlots);
     for (PendingJoin join : joins.values()) {
       int slot = view.findSlot(join.request().address());
       boolean replacesMember =
@@ -336,18 +360,13 @@ final class ChangeQueue {
           previousSlot >= 0
               && !evictedSlots.contains(previousSlot)
               && !leftSlots.contains(previousSlot);
-      int continuingCount =
-          view.getMemberCount()
-              - evictedSlots.size()
-              - leftSlots.size()
-              - (replacesMember ? 1 : 0)
-              - (hasMoved ? 1 : 0);
       if (nowNanos - join.receivedNanos() <= JOIN_EXPIRY_NANOS
           && join.request().profile().supportsWireVersion(getNextWireVersion())
           && joinerProfiles.stream().allMatch(join.request()::isCompatibleWith)
           && (!defersNewDisks || (slot >= 0 && isReturning(join.request())))
-          && requests.size() < continuingCount
-          && byteCount < MAX_ADMISSION_BYTE_COUNT) {
+          && byteCount < MAX_ADMISSION_BYTE_COUNT
+          && limit.tryAdmit(
+              join.request().profile(), replacesMember ? slot : -1, hasMoved ? previousSlot : -1)) {
         requests.add(join.request());
         joinerProfiles.add(join.request().profile());
         byteCount += estimateLength(join.request());

@@ -239,7 +239,7 @@ final class Leader implements LeaseManager.ReportListener {
 
   private ViewDelta createDelta(long nowNanos) {
     return changes.createDelta(
-        nowNanos, detector.listSilentSlots(), detector.countOverdueMembers(nowNanos));
+        nowNanos, detector.listSilentSlots(), detector.listOverdueSlots(nowNanos));
   }
 
   /** Holds a decision back for a moment while more accepts can bring its fence forward. */

@@ -10,7 +10,6 @@ import io.kinetra.core.control.consensus.Proposer;
 import io.kinetra.core.control.lease.Lease;
 import io.kinetra.core.control.lease.LeaseManager;
 import io.kinetra.core.control.lease.SilenceDetector;
-import io.kinetra.core.control.readiness.EntryTest;
 import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.event.Impairment;
@@ -48,6 +47,19 @@ import org.jspecify.annotations.Nullable;
  * learner, leader.
  */
 final class MemberSession {
+  /**
+   * Transitions: ACTIVE to ENDED when it learns of its removal, merges or needs no further view;
+   * ACTIVE to ANNOUNCING when it decides its own removal; ANNOUNCING to ENDED after the last round.
+   */
+  private enum State {
+    ACTIVE,
+
+    /** Only this member knows the decision, so it repeats that and takes part in nothing else. */
+    ANNOUNCING,
+
+    ENDED
+  }
+
   /** A cluster has formed once it has not grown for this long. */
   private static final long FORMATION_NANOS = 5 * Durations.SECOND;
 
@@ -67,15 +79,11 @@ final class MemberSession {
   private final NoticeSender notices;
   private final Readiness readiness;
   private final AdmissionService admissions;
+  private final SideSelector sides;
   private Acceptor acceptor;
 
   private @Nullable Leader leader;
-  private long lastRolePollNanos;
   private long leaderNanos;
-  private long earliestForkNanos;
-
-  /** A side that does not work has until then to recover, before this member leaves it. */
-  private long mergeNanos;
 
   private ViewCompletion completion = Report.INITIAL.completion();
   private int requestedShardStep;
@@ -84,8 +92,7 @@ final class MemberSession {
   private long formationEndNanos;
 
   private Intent intent = Intent.STAY;
-  private boolean hasForked;
-  private boolean hasEnded;
+  private State state = State.ACTIVE;
   private int removalViewNumber;
   private NodeAddress informer = NodeAddress.NONE;
 
@@ -102,7 +109,6 @@ final class MemberSession {
     this.publisher = publisher;
     this.history = history;
     startNanos = nowNanos;
-    lastRolePollNanos = nowNanos;
     formationEndNanos = nowNanos + FORMATION_NANOS;
     selfSlot = getView().findSlot(context.selfAddress());
     acceptor = new Acceptor(getView(), memory.getStore());
@@ -111,6 +117,7 @@ final class MemberSession {
     lease = leases.getLease();
     learner = new Learner(context, history);
     notices = new NoticeSender(context, history, leases, readiness, memory);
+    sides = new SideSelector(nowNanos, context, history, leases, notices, readiness);
     admissions = new AdmissionService(context, history, notices, selfSlot);
     context.messenger().setGeneration(getView().getNumber());
     announceView(nowNanos, new ObjectOpenHashSet<>());
@@ -168,7 +175,7 @@ final class MemberSession {
 
   /** Returns whether this generation is over; it must not be used any further. */
   boolean hasEnded() {
-    return hasEnded;
+    return state == State.ENDED;
   }
 
   /** Returns the number of the view that removed this generation, or 0 if it is not known. */
@@ -192,6 +199,9 @@ final class MemberSession {
   }
 
   void handleViewMessage(long nowNanos, int slot, ViewMessage message) {
+    if (state != State.ACTIVE) {
+      return;
+    }
     NodeAddress source = getView().getAddress(slot);
     if (learner.compareViews(nowNanos, source, message)) {
       handleConsensusMessage(nowNanos, slot, source, message);
@@ -207,6 +217,9 @@ final class MemberSession {
 
   /** Handles a message that is valid from any process of the cluster. */
   void handleAnonymousMessage(long nowNanos, NodeAddress source, ControlMessage message) {
+    if (state != State.ACTIVE) {
+      return;
+    }
     if (message instanceof Decision decision) {
       handleDecision(nowNanos, source, decision);
     } else if (message instanceof ViewNotice notice) {
@@ -230,18 +243,19 @@ final class MemberSession {
    * this one has.
    */
   boolean yieldToOtherSettings(long nowNanos, NodeAddress source, ViewNotice notice) {
-    if (notice.hasQuorum() && notices.isOutrankedBy(nowNanos, notice, getView().getMemberCount())) {
+    if (notice.hasQuorum()
+        && notices.isOutrankedBy(nowNanos, notice, getView().getVoters().getCount())) {
       informer = source;
       end(nowNanos, 0);
     } else {
       notices.answerIfHigher(nowNanos, source, notice);
     }
-    return hasEnded;
+    return hasEnded();
   }
 
   private void handleDecision(long nowNanos, NodeAddress source, Decision decision) {
     ViewDelta delta = learner.learn(nowNanos, source, decision, acceptor.getAcceptedValue());
-    if (delta != null && mayInstall(nowNanos, source, delta)) {
+    if (delta != null && sides.mayInstall(nowNanos, source, delta)) {
       long remainingNanos =
           Math.min(decision.fenceRemainingNanos(), 2 * context.config().leaseNanos());
       install(
@@ -249,39 +263,10 @@ final class MemberSession {
           delta,
           nowNanos + context.config().getUpperBound(remainingNanos),
           /* isOwnDecision= */ false);
-      if (!hasEnded && getView().getRef().equals(decision.next())) {
+      if (!hasEnded() && getView().getRef().equals(decision.next())) {
         learner.continueCatchUp(source, decision.latestViewNumber());
       }
     }
-  }
-
-  /** A member that connects two sides stays with the larger one, which would otherwise evict it. */
-  private boolean mayInstall(long nowNanos, NodeAddress source, ViewDelta delta) {
-    if (!policy.isFork(getView(), delta.evictedSlots())) {
-      return !isEvictedOverOnePath(nowNanos, delta);
-    }
-    int otherSideSize = leases.findLargestSideSize(nowNanos, delta.evictedSlots());
-    return otherSideSize == 0
-        ? mayFollow(nowNanos, source)
-        : otherSideSize <= getView().getMemberCount() - delta.evictedSlots().size();
-  }
-
-  /**
-   * Under {@code available}, the older of two members cannot tell whose fault their path is. So the
-   * younger continues as a side, as it would if the decision were lost, and merges if it can.
-   */
-  private boolean isEvictedOverOnePath(long nowNanos, ViewDelta delta) {
-    boolean wasPaused =
-        nowNanos - lastRolePollNanos > context.config().evictionTimeoutNanos()
-            || nowNanos < earliestForkNanos;
-    Impairment impairment = readiness.getImpairment();
-    return !policy.hasOneHistory()
-        && getView().getMemberCount() == 2
-        && delta.evictedSlots().contains(selfSlot)
-        && !wasPaused
-        && (impairment == Impairment.NONE
-            || impairment == Impairment.PATHS
-            || impairment == Impairment.REACH);
   }
 
   private void handleNotice(long nowNanos, NodeAddress source, ViewNotice notice) {
@@ -298,57 +283,11 @@ final class MemberSession {
             nowNanos,
             notice.subjectGeneration() == getGeneration() ? notice.removalViewNumber() : 0);
       }
-    } else if (mustYield(nowNanos, source, notice)) {
+    } else if (sides.mustYield(nowNanos, source, notice)) {
       boolean unused = readiness.getEntryTest().handleNotice(nowNanos, source, notice);
     } else {
       notices.answerIfHigher(nowNanos, source, notice);
     }
-  }
-
-  /**
-   * Returns whether {@code notice} describes another side that works, and into which this member
-   * must merge: one that outranks its own, or any if its own does not work.
-   */
-  private boolean mustYield(long nowNanos, NodeAddress source, ViewNotice notice) {
-    boolean containsSender = getView().findSlot(source) >= 0;
-    // This side never counts fewer members than its own notices do, so at most one side yields.
-    int size = containsSender ? lease.getContactCount() : getView().getMemberCount();
-    boolean isOutranked = notices.isOutrankedBy(nowNanos, notice, size);
-    if (notice.containsReceiver(getGeneration())) {
-      // That view lags, unless this side has forked from it.
-      return notice.hasQuorum() && hasForked && !containsSender && isOutranked;
-    }
-    // A member of this view may merely lag behind this node's admission.
-    boolean isOtherSide =
-        !history.contains(notice.view())
-            && (!containsSender || notice.view().number() > getGeneration());
-    return notice.hasQuorum() && isOtherSide && (isOutranked || !isWorking(nowNanos));
-  }
-
-  private boolean isWorking(long nowNanos) {
-    return !lease.hasLostQuorum(nowNanos) && readiness.getImpairment() == Impairment.NONE;
-  }
-
-  /** A member keeps serving its own side until the other one would admit it. */
-  private void mergeIfAdmissible(long nowNanos) {
-    EntryTest test = readiness.getEntryTest();
-    ViewNotice notice = test.getAnswer();
-    if (notice == null
-        || !readiness.mayJoin(nowNanos)
-        || !mustYield(nowNanos, test.getContact(), notice)) {
-      mergeNanos = nowNanos + 3 * context.config().getRenewNanos();
-    } else if (isWorking(nowNanos) || nowNanos >= mergeNanos) {
-      informer = test.getContact();
-      end(nowNanos, 0);
-    }
-  }
-
-  /**
-   * Returns whether this member takes part in a side's ballot or decision that comes from {@code
-   * source}. A node with few links would otherwise take its neighbours away from a working quorum.
-   */
-  private boolean mayFollow(long nowNanos, NodeAddress source) {
-    return policy.hasOneHistory() || source.equals(getLeaderAddress()) || !hasQuorum(nowNanos);
   }
 
   private void handleJoinRequest(long nowNanos, NodeAddress source, JoinRequest request) {
@@ -385,26 +324,35 @@ final class MemberSession {
 
   void poll(long nowNanos) {
     learner.poll(nowNanos);
+    if (state == State.ANNOUNCING) {
+      state = learner.isAnnouncing() ? State.ANNOUNCING : State.ENDED;
+      return;
+    }
     if (readiness.getImpairment() != Impairment.NONE) {
       // It could not rejoin either, and the quorum may need it once it has recovered.
       learner.resetLag();
     }
     pollRoles(nowNanos);
+    NodeAddress mergeContact = sides.findMergeContact(nowNanos);
     boolean needsNoView =
         intent == Intent.LEAVE
             && ((getView().getMemberCount() == 1 && !learner.isAnnouncing())
                 || nowNanos >= lease.getExpiryNanos());
     if (needsNoView || (learner.hasFailed() && policy.hasOneHistory())) {
       end(nowNanos, 0);
-    } else {
-      mergeIfAdmissible(nowNanos);
+    } else if (!mergeContact.isNone()) {
+      informer = mergeContact;
+      end(nowNanos, 0);
     }
-    if (!hasEnded) {
+    if (!hasEnded()) {
       publisher.publishChanges(nowNanos, history, selfSlot, lease);
     }
   }
 
   long getNextDeadlineNanos() {
+    if (state == State.ANNOUNCING) {
+      return learner.getNextDeadlineNanos();
+    }
     return Math.min(
         Math.min(learner.getNextDeadlineNanos(), leases.getNextDeadlineNanos()),
         leader == null ? Durations.NEVER : leader.getNextDeadlineNanos());
@@ -414,7 +362,7 @@ final class MemberSession {
       long nowNanos, int slot, NodeAddress source, ViewMessage message) {
     Proposer proposer = leader == null ? null : leader.getProposer();
     if (message instanceof Prepare prepare) {
-      if (mayFollow(nowNanos, source)) {
+      if (sides.mayFollow(nowNanos, source)) {
         context.send(source, acceptor.handlePrepare(nowNanos, prepare));
       }
     } else if (message instanceof Accept accept) {
@@ -453,23 +401,11 @@ final class MemberSession {
     }
   }
 
-  /**
-   * After a pause that was long enough for an eviction, the leader's ballot and evidence are out of
-   * date, and the view may count members that have moved on. The lease timers run at least every
-   * renewal interval.
-   */
-  private void discardStateAfterPause(long nowNanos) {
-    long evictionTimeoutNanos = context.config().evictionTimeoutNanos();
-    if (nowNanos - lastRolePollNanos
-        > evictionTimeoutNanos + 2 * context.config().getRenewNanos()) {
-      leader = null;
-      earliestForkNanos = nowNanos + 2 * evictionTimeoutNanos;
-    }
-    lastRolePollNanos = nowNanos;
-  }
-
   private void pollRoles(long nowNanos) {
-    discardStateAfterPause(nowNanos);
+    if (sides.detectLongPause(nowNanos)) {
+      // The ballot and the evidence are out of date, and the view may count members that have gone.
+      leader = null;
+    }
     Accept synced = acceptor.takeSyncedAccept();
     if (synced != null) {
       handleAccept(nowNanos, synced);
@@ -480,8 +416,7 @@ final class MemberSession {
     }
     leases.poll(nowNanos);
     SilenceDetector detector = leases.getDetector();
-    // A member that has slept through a split first looks for the side that kept running.
-    if (detector != null && (leases.hasQuorum(nowNanos) || nowNanos >= earliestForkNanos)) {
+    if (detector != null && (leases.hasQuorum(nowNanos) || sides.mayFork(nowNanos))) {
       leaderNanos = nowNanos;
       if (!detector.getLongMissingSlots().isEmpty()) {
         // An earlier pause is no reason to pass the role on, and so to restart this eviction.
@@ -544,6 +479,7 @@ final class MemberSession {
       if (delta.leftSlots().contains(selfSlot) || !policy.isFork(previous, delta.evictedSlots())) {
         memory.getStore().recordRemoval(previous.getRef(), delta);
         end(nowNanos, view.getNumber());
+        state = isOwnDecision ? State.ANNOUNCING : state;
       }
       return;
     }
@@ -555,7 +491,7 @@ final class MemberSession {
       formationEndNanos = nowNanos + FORMATION_NANOS;
     }
 
-    hasForked |= policy.isFork(previous, delta.evictedSlots());
+    sides.recordDecision(previous, delta);
     history.append(delta, new FencedView(view, fenceNanos));
     acceptor = new Acceptor(view, memory.getStore());
 
@@ -569,6 +505,7 @@ final class MemberSession {
     announceView(nowNanos, leftAddresses);
     learner.enterView();
     leases.enterView(nowNanos, isOwnDecision);
+    leader = view.isVoter(selfSlot) ? leader : null;
     if (leader != null) {
       leader.enterView(nowNanos, view, acceptor);
     }
@@ -592,7 +529,7 @@ final class MemberSession {
       readiness.recordEviction(
           Math.min(nowNanos, Math.max(lease.getExpiryNanos(), leases.getViewStartNanos())));
     }
-    hasEnded = true;
+    state = State.ENDED;
     removalViewNumber = viewNumber;
   }
 }

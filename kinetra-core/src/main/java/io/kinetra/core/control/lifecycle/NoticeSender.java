@@ -64,7 +64,7 @@ final class NoticeSender {
   }
 
   /**
-   * Returns whether {@code notice} outranks this member's side, if that has {@code size} members.
+   * Returns whether {@code notice} outranks this member's side, if that has {@code size} voters.
    */
   boolean isOutrankedBy(long nowNanos, ViewNotice notice, int size) {
     return notice.outranks(createNotice(nowNanos, context.selfAddress(), size, 0));
@@ -134,7 +134,7 @@ final class NoticeSender {
   private ViewNotice createNotice(long nowNanos, NodeAddress address, int size, long echoNanos) {
     View view = history.getView();
     int slot = view.findLastSlot(address);
-    int oldestSlot = view.getOldestSlot();
+    int oldestSlot = view.getVoters().getOldestSlot();
     return new ViewNotice(
         view.getRef(),
         size,

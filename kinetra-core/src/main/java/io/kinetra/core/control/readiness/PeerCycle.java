@@ -10,10 +10,11 @@ import it.unimi.dsi.fastutil.objects.ObjectSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * The nodes whose paths this node tests: the other members of its view, dead ones included, or for
- * a joiner a sample of the view that it asks to join.
+ * The nodes whose paths this node tests: the other voters of its view, dead ones included, or for a
+ * joiner a sample of the view that it asks to join.
  */
 final class PeerCycle {
   private static final int MAX_SAMPLE_SIZE = 32;
@@ -33,6 +34,10 @@ final class PeerCycle {
   private final BitSet answeredSlots = new BitSet();
 
   private View view = View.EMPTY;
+
+  /** Whether this node counts beside the peers that it reaches, as every joiner does. */
+  private boolean isVoter = true;
+
   private List<NodeAddress> sample = List.of();
 
   PeerCycle(ControlContext context) {
@@ -46,6 +51,7 @@ final class PeerCycle {
   /** Sets the view that contains this node, or {@link View#EMPTY}, and discards the sample. */
   void setView(View newView) {
     view = newView;
+    isVoter = !isMember() || view.isVoter(view.findSlot(context.selfAddress()));
     sample = List.of();
   }
 
@@ -63,12 +69,21 @@ final class PeerCycle {
     return view.getMemberCount() > 0;
   }
 
+  /**
+   * Returns whether this node is a member, and {@code next} selects its voters as this view does.
+   */
+  boolean hasSameRule(View next) {
+    return isMember() && view.getVoters().isRestricted() == next.getVoters().isRestricted();
+  }
+
   int countPeers() {
-    return isMember() ? view.getMemberCount() - 1 : sample.size();
+    return isMember() ? view.getVoters().getCount() - (isVoter ? 1 : 0) : sample.size();
   }
 
   int countCensusPeers() {
-    return isMember() && countsFormerMembers ? view.getSlotCount() - 1 : countPeers();
+    return isMember() && countsFormerMembers
+        ? (int) IntStream.range(0, view.getSlotCount()).filter(this::isTested).count()
+        : countPeers();
   }
 
   boolean formsQuorumWith(ObjectSet<NodeAddress> reachedPeers) {
@@ -77,10 +92,12 @@ final class PeerCycle {
     }
     int formerCount =
         (int) reachedPeers.stream().filter(peer -> isMember() && view.findSlot(peer) < 0).count();
-    NodeAddress oldest = isMember() ? view.getAddress(view.getOldestSlot()) : NodeAddress.NONE;
+    NodeAddress oldest =
+        isMember() ? view.getAddress(view.getVoters().getOldestSlot()) : NodeAddress.NONE;
     boolean includesOldest = oldest.equals(context.selfAddress()) || reachedPeers.contains(oldest);
+    int ownCount = isVoter ? 1 : 0;
     return Quorums.isQuorum(
-        reachedPeers.size() + 1, includesOldest, countPeers() + 1 + formerCount);
+        reachedPeers.size() + ownCount, includesOldest, countPeers() + ownCount + formerCount);
   }
 
   /** Returns the next peer; {@link #countPeers} must be positive. */
@@ -106,19 +123,25 @@ final class PeerCycle {
               && !includesFormerMembers
               && drawCount < view.getSlotCount()
               && context.membership().getTable().getDeadSlots().contains(slot);
-      if (!isSkipped && !address.isNone() && !address.equals(context.selfAddress())) {
+      if (!isSkipped && !address.isNone() && isTested(slot)) {
         return address;
       }
     }
     return sample.get(order.takeSlot(sample.size()));
   }
 
-  /** Returns this member and some of its peers, or nothing if this node is not a member. */
+  /** Returns whether the last member in {@code slot} is another one, and has or had a vote. */
+  private boolean isTested(int slot) {
+    return view.getVoters().accepts(view.getProfile(slot))
+        && !view.getLastAddress(slot).equals(context.selfAddress());
+  }
+
+  /** Returns some voters, this member first if it is one; nothing if this node is not a member. */
   List<NodeAddress> drawSample() {
     List<NodeAddress> members = new ArrayList<>();
-    while (members.size() < Math.min(MAX_SAMPLE_SIZE, view.getMemberCount())) {
+    while (members.size() < Math.min(MAX_SAMPLE_SIZE, view.getVoters().getCount())) {
       members.add(
-          members.isEmpty()
+          members.isEmpty() && isVoter
               ? context.selfAddress()
               : takePeer(sampleOrder, /* includesFormerMembers= */ false));
     }

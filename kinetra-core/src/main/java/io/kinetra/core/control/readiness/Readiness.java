@@ -10,6 +10,7 @@ import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.core.model.Voters;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.PathMessages.PathProbe;
 import io.kinetra.core.wire.PathMessages.PathProbeAck;
@@ -144,12 +145,15 @@ public final class Readiness {
       relapseEndNanos = hasFailedBefore ? nowNanos + RELAPSE_NANOS : Durations.DISTANT_PAST;
     }
     // A verdict on the paths says little once half of the peers are new.
-    int joinerCount = view.listSlots(slot -> view.getGeneration(slot) == view.getNumber()).size();
-    if (!peers.isMember() || 2 * joinerCount >= view.getMemberCount() - 1) {
+    Voters voters = view.getVoters();
+    int joinerCount =
+        voters.countAmong(view.listSlots(slot -> view.getGeneration(slot) == view.getNumber()));
+    boolean hasOtherPeers = !peers.hasSameRule(view);
+    peers.setView(view);
+    if (hasOtherPeers || 2 * joinerCount >= peers.countPeers()) {
       paths.start(nowNanos, context.random());
       census.finish(/* hasFailed= */ false);
     }
-    peers.setView(view);
   }
 
   /**

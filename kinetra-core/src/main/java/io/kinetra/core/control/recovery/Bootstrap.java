@@ -185,7 +185,8 @@ public final class Bootstrap {
    * Under {@code available}, a process that finds no view to join founds a side of one. The
    * coordinator goes first, so that the others usually join its side and need no merge. A lone
    * process that members answer keeps waiting, because its own paths are the likely fault. A side
-   * could never merge with members that refuse this process, or with another cluster.
+   * could never merge with members that refuse this process, or with another cluster. One without a
+   * voting host would only draw members from the others.
    */
   private boolean mayFoundSide(long nowNanos, Joiner joiner) {
     long timeoutNanos =
@@ -194,6 +195,8 @@ public final class Bootstrap {
                 : SIDE_TIMEOUT_NANOS)
             + (election.isCoordinator() ? 0 : StateQuery.TIMEOUT_NANOS);
     return !context.config().policy().hasOneHistory()
+        && (context.identity().profile().canVote()
+            || memory.getStore().getWireVersion() < WireVersions.V6)
         && !wasRefused
         && evidence.findOtherServingCluster(nowNanos) == null
         && (election.hasPeers() || !joiner.hasContact())

@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Lists whom a set of processes lacks of everyone who can be a member. If nobody is missing,
- * sealing them ends every earlier view. It holds for the process with the newest stored view among
- * them, once it has added their candidates. {@code models/recovery.pml} checks the rule.
+ * Lists whom a set of processes lacks of everyone who can be a voter. If nobody is missing, sealing
+ * them ends every earlier view. It holds for the process with the newest stored view among them,
+ * once it has added their candidates. {@code models/recovery.pml} checks the rule.
  *
  * @param isSeedListComplete whether the seeds are all addresses that may ever be members
  */

@@ -338,7 +338,7 @@ final class RecoveryCoordinator {
     if (!isForced
         && !unsyncedAddresses.isEmpty()
         && (isHalfUnsynced(memory.getStore().listMembers(), seal)
-            || isHalfUnsynced(request.founders(), seal))) {
+            || isHalfUnsynced(listVotingFounders(seal), seal))) {
       election.reportUnwritableDisks(unsyncedAddresses);
       nextAutomaticNanos = nowNanos + DISK_RETRY_NANOS;
     } else if (hasSameFounders
@@ -351,6 +351,21 @@ final class RecoveryCoordinator {
       host.foundView(
           nowNanos, request.founders(), seal.getReports(), /* needsFence= */ true, isCommanded);
     }
+  }
+
+  private static List<MemberRecord> listVotingFounders(StateQuery seal) {
+    StateRequest request = seal.getRequest();
+    List<MemberRecord> voters =
+        request.founders().stream()
+            .filter(
+                founder -> {
+                  StateReport report = seal.getReports().get(founder.address());
+                  return report != null && report.profile().canVote();
+                })
+            .toList();
+    return voters.isEmpty() || request.wireVersion() < WireVersions.V6
+        ? request.founders()
+        : voters;
   }
 
   /** Returns whether the disks of at least half of {@code members} have not synced {@code seal}. */
@@ -406,7 +421,7 @@ final class RecoveryCoordinator {
   }
 
   /**
-   * Returns whether the responders that are members can still decide views by themselves. One in an
+   * Returns whether the responders that are voters can still decide views by themselves. One in an
    * earlier view may have been evicted since, which the stored view shows if it is the newest.
    */
   private boolean isQuorumPossible(Collection<StateReport> reports) {
@@ -416,7 +431,7 @@ final class RecoveryCoordinator {
         LongOpenHashSet.toSet(store.listMembers().stream().mapToLong(MemberRecord::memberId));
     List<StateReport> members =
         reports.stream()
-            .filter(report -> report.memberViewNumber() > 0)
+            .filter(report -> report.memberViewNumber() > 0 && !report.isNonVoter())
             .filter(
                 report ->
                     newestNumber != store.getViewNumber()

@@ -1,5 +1,6 @@
 package io.kinetra.core.control.recovery;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.Broadcast;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
@@ -86,15 +87,29 @@ final class StateQuery {
     return reports.values().stream().mapToInt(StateReport::highestViewNumber).max().orElse(0);
   }
 
-  /** Returns this node and the first compatible responders, as members of {@code viewNumber}. */
+  /**
+   * Returns this node and the first compatible responders, as members of {@code viewNumber}. If
+   * some of them can vote, the others join later.
+   */
   List<MemberRecord> selectFounders(int viewNumber) {
+    boolean hasVoter =
+        reports.values().stream().anyMatch(report -> report.isCompatible() && canVote(report));
     return getReports().entrySet().stream()
         .filter(entry -> entry.getValue().isCompatible())
+        .filter(
+            entry -> !hasVoter || canVote(entry.getValue()) || entry.getKey().equals(selfAddress))
         .limit(MAX_FOUNDER_COUNT)
         .map(
             entry ->
                 new MemberRecord(entry.getValue().sender().memberId(), entry.getKey(), viewNumber))
         .toList();
+  }
+
+  /** A process without a cluster sends wire version 4, where only a founding gets its profile. */
+  private boolean canVote(StateReport report) {
+    return hasPurpose(Purpose.INITIALIZE)
+        ? report.profile().canVote()
+        : request.wireVersion() < WireVersions.V6 || !report.cannotVote();
   }
 
   void handleReport(NodeAddress source, StateReport report) {

@@ -165,8 +165,8 @@ final class StateResponder {
         store.getHighestViewNumber(),
         store.listReportedCandidates(),
         state.isMember() ? state.view().getNumber() : 0,
-        state.view().getMemberCount(),
-        state.isMember() && state.selfSlot() == state.view().getOldestSlot(),
+        state.view().getVoters().getCount(),
+        state.isMember() && state.selfSlot() == state.view().getVoters().getOldestSlot(),
         state.isLeased(nowNanos),
         isContending,
         request.clusterName().equals(context.identity().clusterName())
@@ -175,6 +175,8 @@ final class StateResponder {
         context.identity().machineId(),
         getJoinId(),
         store.getStoreEpoch(),
+        !profile.canVote(),
+        state.isMember() && !state.view().isVoter(state.selfSlot()),
         mayBeFounder ? profile : MemberProfile.EMPTY);
   }
 }

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Maintains the {@link StoredState}. An installed view is written in the background. A proposal
- * that brings in another disk, and a seal, count only once they are synced. So whoever may be a
- * member is listed on the disks of a quorum of an earlier view, and no eviction waits for a disk.
+ * that makes another disk a voter, and a seal, count only once they are synced. So whoever may be a
+ * voter is listed on the disks of a quorum of an earlier view, and no eviction waits for a disk.
  */
 public final class StateStore implements ProposalLog {
   /** Bounds the addresses of nodes that are gone for good, which each recovery would add to. */
@@ -172,16 +172,17 @@ public final class StateStore implements ProposalLog {
   }
 
   /**
-   * Returns the members of the last view. Those that have left during a full stop still count, so
+   * Returns the voters of the last view. Those that have left during a full stop still count, so
    * that the disk of the last one to stop is no quorum.
    */
   List<MemberRecord> listMembers() {
     if (!hasJoined()) {
       return initial.members();
     }
-    List<MemberRecord> members = MemberRecord.listMembers(view);
+    List<MemberRecord> members = MemberRecord.listVoters(view);
     for (int slot = 0; fullStopViewNumber != 0 && slot < view.getSlotCount(); slot++) {
       if (view.getRemovalViewNumber(slot) >= fullStopViewNumber
+          && view.getVoters().accepts(view.getProfile(slot))
           && view.getEvictedAddress(slot).isNone()) {
         members.add(
             new MemberRecord(view.getMemberId(slot), view.getLastAddress(slot), view.getNumber()));
@@ -320,7 +321,7 @@ public final class StateStore implements ProposalLog {
 
   @Override
   public boolean trySync(View parent, ViewDelta proposal) {
-    List<MemberRecord> admitted = proposal.listNewMembers(parent);
+    List<MemberRecord> admitted = proposal.listNewVoters(parent);
     return (admitted.isEmpty() && ViewNumbers.isInSameBlock(parent.getNumber(), proposal.number()))
         || trySync(clusterId, proposal.number(), admitted);
   }

@@ -15,7 +15,7 @@ import java.util.List;
  * @param lockId the {@link NodeIdentity#lockId} of the process that installed the last view
  * @param joinId the join id of that process in that view
  * @param viewNumber the last installed view, or 0 if there is none in {@code recoveryEpoch}
- * @param members the members of that view, and those that have left during its full stop. Without a
+ * @param members the voters of that view, and those that have left during its full stop. Without a
  *     view they are only contacts
  * @param candidates the nodes that later views may have admitted
  * @param lastSteps the result of {@link ViewHistory#encodeStepsBefore} for the last installed view

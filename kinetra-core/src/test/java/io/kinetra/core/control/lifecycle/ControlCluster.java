@@ -59,7 +59,7 @@ final class ControlCluster {
   String clusterName = "";
   long lockId;
   long syncNanos = MILLISECOND;
-  IntFunction<MemberProfile> profiles = index -> MemberProfile.EMPTY;
+  IntFunction<MemberProfile> profiles = index -> MemberProfile.EMPTY_HOST;
   IntFunction<List<Contract>> contracts = index -> List.of();
 
   private final long seed;
