@@ -19,5 +19,9 @@ public enum Refusal {
   /** The actor's factory or start callback threw an exception. */
   START_FAILED,
   /** The name has harmed its host, so no node starts it for {@code actor.quarantine_duration}. */
-  QUARANTINED
+  QUARANTINED,
+  /**
+   * The newest confirmed state of a replicated actor may be gone, and its kind accepts no other.
+   */
+  STATE_LOST
 }

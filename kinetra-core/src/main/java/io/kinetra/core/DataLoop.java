@@ -94,8 +94,8 @@ public final class DataLoop implements Loop {
     directory = new Directory(context, transfers);
     router = new Router(context);
     copies = new Copies(context);
-    actors = new ActorRuntime(context, identity, catalog, driver, router, directory, transfers);
-    actors.drain.addLeaveCondition(() -> !copies.table.isBackup());
+    actors =
+        new ActorRuntime(context, identity, catalog, driver, router, directory, transfers, copies);
     inbound = new InboundBatch(router, actors, dispatcher::rejectMalformed);
     progress = new ProgressReporter(nowNanos);
   }
@@ -367,7 +367,8 @@ public final class DataLoop implements Loop {
       }
       try {
         switch (message.type()) {
-          case GRANT, DENY, MIGRATE, MIGRATED -> actors.handleMessage(slot, message);
+          case GRANT, DENY, MIGRATE, MIGRATED, INDEX_PAGE, NEWER_COPY, COPIES_SENT, TAKEOVER ->
+              actors.handleMessage(slot, message);
           case OPEN_COPIES, CLOSE_COPIES -> copies.handleMessage(slot, message);
           default -> directory.handleMessage(slot, senderView, message);
         }

@@ -101,12 +101,24 @@ final class CheckpointSession implements ActorLocal {
           if (!(outcome instanceof Outcome.Ok<Loaded> ok)) {
             onFailure.accept(describeFailure(outcome));
           } else if (checkOwner(ok.value())) {
-            StateRewriter loadedRewriter = new StateRewriter(ok.value().state(), schema, decision);
-            setRestoredRewriter(
-                rewriter == null || !rewriter.hasSchema(schema) ? loadedRewriter : rewriter);
-            onLoaded.accept(ok.value().state(), loadedRewriter);
+            onLoaded.accept(ok.value().state(), inspectState(ok.value().state(), schema));
           }
         });
+  }
+
+  /** Returns the rewriter of a restored state, whose unknown components later writes keep. */
+  StateRewriter inspectState(byte @Nullable [] state, byte[] schema) {
+    StateRewriter loaded = new StateRewriter(state, schema, decision);
+    setRestoredRewriter(rewriter == null || !rewriter.hasSchema(schema) ? loaded : rewriter);
+    return loaded;
+  }
+
+  int getClaimId() {
+    return writer.claimId();
+  }
+
+  long getWriteCount() {
+    return sequence;
   }
 
   /** Replaces {@link #checkClaim}. */
@@ -425,7 +437,7 @@ final class CheckpointSession implements ActorLocal {
   }
 
   /** Returns the cause of a failed call, or fails the actor if no repetition could succeed. */
-  private static String describeFailure(Outcome<?> outcome) {
+  static String describeFailure(Outcome<?> outcome) {
     if (outcome instanceof Outcome.Unknown<?> unknown) {
       return unknown.cause();
     }

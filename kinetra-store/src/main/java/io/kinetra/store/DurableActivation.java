@@ -9,6 +9,8 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.ReplicaEffects.Restored;
+import io.kinetra.core.actor.ReplicaEffects.Verdict;
 import io.kinetra.core.actor.SelfDescribingActor;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.ThreadAbandonedError;
@@ -17,7 +19,10 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +33,14 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
   /** Below the default {@code actor.max_mailbox_delay}, whose refusal would not name the store. */
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
+  /** How long a lost name is refused before its row and any returning host are asked again. */
+  private static final long LOSS_REFUSAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final byte[] NO_STATE = {};
 
   private final DurableKind.Definition<S, M, R> definition;
   private @Nullable RestoredActor<S, M, R> restored;
+  private Refusal refusal = Refusal.UNAVAILABLE;
   private String refusalDetail = StateWriter.NO_ANSWER;
 
   /** What the previous host had not written, until it is durable. */
@@ -66,7 +75,7 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
         context.getLocal(StoreClaim.class, StoreClaim::new).deferStart(context);
       }
     } else {
-      restored = new RestoredActor<>(context, definition, createAbsentState());
+      restored = new RestoredActor<>(context, definition, createAbsentState(), createActor());
       restored.startFromSnapshot(snapshot);
     }
   }
@@ -99,6 +108,10 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
     return new StateView(state.getValue(), state.reminders.copyDueTimes(), null);
   }
 
+  private DurableActor<S, M, R> createActor() {
+    return Objects.requireNonNull(definition.factory().get(), "the factory returned null");
+  }
+
   private DurableState<S> createAbsentState() {
     return new DurableState<>(definition.stateCodec(), definition.initialState(), null);
   }
@@ -106,7 +119,7 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
   @Override
   public void onMessage(ActorContext<M, R> context, M message, Reply<R> reply) {
     if (restored == null) {
-      reply.refuse(Refusal.UNAVAILABLE, refusalDetail);
+      reply.refuse(refusal, refusalDetail);
     } else {
       restored.handleMessage(message, reply);
     }
@@ -170,6 +183,7 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
     /** The stop follows the waiting messages, which would otherwise start a successor. */
     private void stopUnlessStateIsUnsaved() {
       if (migratedState.length == 0
+          && !(definition.isReplicated() && reason == StartReason.MIGRATED)
           && (!definition.isRestarted() || reason == StartReason.ON_DEMAND)) {
         context.schedule(
             0,
@@ -185,16 +199,19 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
       if (migratedState.length == 0) {
         StoreClaim claim = context.getLocal(StoreClaim.class, StoreClaim::new);
         claim.startLoadCount = 1;
-        session.load(
-            StoredState.getSchema(definition.stateCodec()),
-            (bytes, rewriter) -> {
-              claim.startLoadCount = 0;
-              complete(bytes, rewriter);
-            },
+        Consumer<String> onFailure =
             failure -> {
               claim.startLoadCount = 0;
               retry(failure);
-            });
+            };
+        if (definition.isReplicated()) {
+          ReplicaSession.restore(context, definition, this::handleReplica, onFailure);
+        } else {
+          session.load(
+              StoredState.getSchema(definition.stateCodec()),
+              (bytes, rewriter) -> complete(bytes, rewriter, /* isLost= */ false),
+              onFailure);
+        }
         return;
       }
       writeMigratedState(
@@ -218,11 +235,37 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
       retryNanos = Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS);
     }
 
-    private void complete(byte @Nullable [] bytes, StateRewriter rewriter) {
+    private void handleReplica(Restored replica, StateRewriter rewriter) {
+      if (replica.verdict() == Verdict.FINISHED) {
+        context.stop();
+      } else {
+        complete(
+            ReplicaRows.toNullable(replica.state()), rewriter, replica.verdict() == Verdict.LOST);
+      }
+    }
+
+    private void refuseAsLost() {
+      refusal = Refusal.STATE_LOST;
+      refusalDetail = "the state may lack confirmed changes, and onStateLoss does not accept it";
+      context.getLocal(StoreClaim.class, StoreClaim::new).confirmStart(context);
+      context.schedule(LOSS_REFUSAL_NANOS, context::stop);
+    }
+
+    private void complete(byte @Nullable [] bytes, StateRewriter rewriter, boolean isLost) {
+      context.getLocal(StoreClaim.class, StoreClaim::new).startLoadCount = 0;
       holdTimer.cancel();
       inputGate.setClosed(false);
       try {
-        restored = new RestoredActor<>(context, definition, decodeState(bytes, rewriter));
+        DurableState<S> state = decodeState(bytes, rewriter);
+        DurableActor<S, M, R> actor = createActor();
+        Optional<S> accepted =
+            isLost ? actor.onStateLoss(context.getSelf(), state.getValue()) : Optional.empty();
+        if (isLost && accepted.isEmpty()) {
+          refuseAsLost();
+          return;
+        }
+        restored = new RestoredActor<>(context, definition, state, actor);
+        accepted.ifPresent(restored::replicate);
         restored.start(reason);
       } catch (UnreadableStateException | OutOfMemoryError | ThreadAbandonedError e) {
         throw e;

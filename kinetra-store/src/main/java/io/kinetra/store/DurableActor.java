@@ -1,9 +1,11 @@
 package io.kinetra.store;
 
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import java.time.Instant;
+import java.util.Optional;
 
 /**
  * An actor whose state is restored before its first callback; see {@link DurableKind}. A callback
@@ -14,6 +16,16 @@ import java.time.Instant;
  * @param <R> the type of replies and published updates
  */
 public interface DurableActor<S, M, R> {
+  /**
+   * Runs before {@link #onStart} if a replicated actor has lost too many of its copies. {@code
+   * newestState} is the newest that is left, and may lack confirmed changes. The result is the
+   * state to continue with. If it is empty, the name is refused as {@code STATE_LOST}, and a later
+   * message asks again.
+   */
+  default Optional<S> onStateLoss(ActorRef<M, R> self, S newestState) {
+    return Optional.empty();
+  }
+
   /** Runs once, after the restore and before the first message. */
   default void onStart(DurableContext<S, M, R> context, StartReason reason) {}
 

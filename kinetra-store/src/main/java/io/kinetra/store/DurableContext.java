@@ -22,8 +22,16 @@ public interface DurableContext<S, M, R> extends ActorContext<M, R> {
   void persist(S state);
 
   /**
+   * Like {@link #persist}, but the outputs wait only until another machine holds the state. Without
+   * a backup, or without {@link DurableKind#withReplication}, they wait for the store.
+   */
+  default void replicate(S state) {
+    persist(state);
+  }
+
+  /**
    * Replaces the state in memory only, and holds nothing. The next write includes it, as do a move,
-   * a passivation and {@link #stop}; a crash loses it.
+   * a passivation and {@link #stop}; a crash loses it. A replicated actor copies it within 0.5 s.
    */
   void setState(S state);
 

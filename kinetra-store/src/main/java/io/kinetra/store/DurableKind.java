@@ -7,6 +7,7 @@ import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.ReplicaEffects;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +32,9 @@ public final class DurableKind<S, M, R> {
       Codec<R> replyCodec,
       Supplier<? extends DurableActor<S, M, R>> factory,
       @Nullable Duration idleTimeout,
-      boolean isRestarted)
-      implements Supplier<Actor<M, R>>, Application {
+      boolean isRestarted,
+      boolean isReplicated)
+      implements Supplier<Actor<M, R>>, Application, ReplicaEffects.Factory {
     @Override
     public Actor<M, R> get() {
       return new DurableActivation<>(this);
@@ -55,6 +57,11 @@ public final class DurableKind<S, M, R> {
     }
 
     DurableKind<S, M, R> withLifetime(@Nullable Duration timeout, boolean restarts) {
+      return withOptions(timeout, restarts, isReplicated);
+    }
+
+    DurableKind<S, M, R> withOptions(
+        @Nullable Duration timeout, boolean restarts, boolean replicates) {
       return new DurableKind<>(
           new Definition<>(
               name,
@@ -64,7 +71,8 @@ public final class DurableKind<S, M, R> {
               replyCodec,
               factory,
               timeout,
-              restarts));
+              restarts,
+              replicates));
     }
   }
 
@@ -95,7 +103,8 @@ public final class DurableKind<S, M, R> {
             replyCodec,
             factory,
             DEFAULT_IDLE_TIMEOUT,
-            false));
+            /* isRestarted= */ false,
+            /* isReplicated= */ false));
   }
 
   /**
@@ -120,6 +129,15 @@ public final class DurableKind<S, M, R> {
    */
   public DurableKind<S, M, R> withRestartAfterHostLoss() {
     return definition.withLifetime(null, true);
+  }
+
+  /**
+   * Keeps copies of each running actor's state in the memory of two other machines, which {@link
+   * DurableContext#replicate} waits for. If its host fails, the actor continues on one of them
+   * without a message. It uses the store to start, stop, move and {@code persist}.
+   */
+  public DurableKind<S, M, R> withReplication() {
+    return definition.withOptions(definition.idleTimeout(), definition.isRestarted(), true);
   }
 
   /** Returns the kind, which is activated on demand. */

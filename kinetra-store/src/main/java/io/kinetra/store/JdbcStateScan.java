@@ -31,7 +31,8 @@ final class JdbcStateScan {
       try (ResultSet rows = statement.executeQuery()) {
         while (rows.next()) {
           name = new String(rows.getBytes(1), StandardCharsets.UTF_8);
-          String loss = new StateRewriter(rows.getBytes(2), schema, decision).findLoss();
+          byte[] state = ReplicaRows.toNullable(ReplicaRows.decodeRow(rows.getBytes(2)).state());
+          String loss = new StateRewriter(state, schema, decision).findLoss();
           if (loss != null) {
             return new StateScan.Page(name, loss);
           }

@@ -73,7 +73,8 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   RestoredActor(
       ActorContext<M, R> context,
       DurableKind.Definition<S, M, R> definition,
-      DurableState<S> state) {
+      DurableState<S> state,
+      DurableActor<S, M, R> actor) {
     super(context);
     this.definition = definition;
     this.state = state;
@@ -82,13 +83,8 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     inputGate = new InputGate(context, () -> {});
     writer =
         new StateWriter(
-            context,
-            state,
-            definition.isRestarted(),
-            this::createWakeUp,
-            this::updateGates,
-            this::runGuarded);
-    actor = Objects.requireNonNull(definition.factory().get(), "the factory returned null");
+            context, state, definition, this::createWakeUp, this::updateGates, this::runGuarded);
+    this.actor = actor;
     session.setClaimChecker(() -> runCallback(this::checkClaim));
     claim.isWrittenAtShutdown = true;
   }
@@ -248,7 +244,12 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     try {
       if (reason == StopReason.MIGRATED) {
         claim.finalState = encodeUnsavedState();
-      } else if ((reason == StopReason.SHUTDOWN || reason == StopReason.FAILED) && !isSaved()) {
+      }
+      boolean isWritten =
+          reason == StopReason.MIGRATED
+              ? definition.isReplicated()
+              : reason == StopReason.SHUTDOWN || reason == StopReason.FAILED;
+      if (isWritten && !isSaved()) {
         writer.startWrite();
       } else if (reason == StopReason.LOST && isStopPostponed && !isSaved()) {
         claim.loss = CheckpointSession.CLAIM_LOST;
@@ -353,6 +354,12 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   @Override
   public void persist(S value) {
+    replicate(value);
+    writer.markPersisted();
+  }
+
+  @Override
+  public void replicate(S value) {
     beginChange();
     state.setValue(value);
     isPersistRequested = true;
@@ -383,6 +390,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   public void deleteState() {
     beginChange();
     state.delete();
+    writer.markPersisted();
     isDeleteRequested = true;
     isPersistRequested = true;
   }

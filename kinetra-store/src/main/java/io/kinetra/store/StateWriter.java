@@ -23,13 +23,18 @@ final class StateWriter {
 
   static final String NO_ANSWER = "the checkpoint store does not answer";
 
+  private static final String NO_COPY = "neither a backup nor the checkpoint store answers";
+
+  /** Leaves half of the promised 0.5 s to the write that is in flight, and to the network. */
+  private static final long COPY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   /** One encoded version; null components mean what they do in {@link CheckpointStore.Write}. */
-  private record EncodedVersion(
-      long version, @Nullable StoredState state, @Nullable WakeUp wakeUp) {}
+  record EncodedVersion(long version, @Nullable StoredState state, @Nullable WakeUp wakeUp) {}
 
   private final ActorContext<?, ?> context;
   private final DurableState<?> state;
   private final boolean isRestarted;
+  private final boolean isReplicated;
   private final Supplier<WakeUp> wakeUpSource;
   private final Runnable listener;
   private final Consumer<Runnable> guard;
@@ -44,11 +49,16 @@ final class StateWriter {
   private String failure = NO_ANSWER;
   private long requiredVersion;
   private long durableVersion;
+
+  /** The latest version for which a replicated actor's copy is not enough. */
+  private long persistedVersion;
+
   private long waitStartNanos;
   private long retryNanos = Checkpoints.MIN_RETRY_NANOS;
   private boolean isBusy;
   private boolean isOverdue;
   private boolean isTimerArmed;
+  private boolean isCopyTimerArmed;
   private boolean isFrozen;
 
   /**
@@ -58,14 +68,15 @@ final class StateWriter {
   StateWriter(
       ActorContext<?, ?> context,
       DurableState<?> state,
-      boolean isRestarted,
+      DurableKind.Definition<?, ?, ?> definition,
       Supplier<WakeUp> wakeUpSource,
       Runnable listener,
       Consumer<Runnable> guard) {
     this.guard = guard;
     this.context = context;
     this.state = state;
-    this.isRestarted = isRestarted;
+    isRestarted = definition.isRestarted();
+    isReplicated = definition.isReplicated();
     this.wakeUpSource = wakeUpSource;
     this.listener = listener;
     session = CheckpointSession.of(context);
@@ -82,7 +93,10 @@ final class StateWriter {
 
   /** Returns the store's fault if a required version has waited too long, or else null. */
   @Nullable String findOverdueCause() {
-    return isOverdue ? failure : null;
+    if (!isOverdue) {
+      return null;
+    }
+    return isReplicated && !needsStore() && failure.equals(NO_ANSWER) ? NO_COPY : failure;
   }
 
   boolean hasPendingVersion() {
@@ -97,6 +111,15 @@ final class StateWriter {
     requiredVersion = state.getVersion();
   }
 
+  /** Makes a replicated actor's next required version wait for the store too. */
+  void markPersisted() {
+    persistedVersion = state.getVersion();
+  }
+
+  private boolean needsStore() {
+    return persistedVersion > durableVersion;
+  }
+
   /** Excludes the changes since the required version from all further writes. */
   void freeze() {
     isFrozen = true;
@@ -107,9 +130,12 @@ final class StateWriter {
     return isFrozen ? pending == null : durableVersion == state.getVersion();
   }
 
-  /** Returns what a successor must write before it restores, or no bytes. */
+  /**
+   * Returns what a successor must write before it restores, or no bytes. A replicated actor's node
+   * writes its last state before the move.
+   */
   byte[] encodeUnsavedState() {
-    if (isSaved()) {
+    if (isSaved() || isReplicated) {
       return new byte[0];
     }
     StoredState unsaved = encodeCurrentVersion().state();
@@ -141,7 +167,39 @@ final class StateWriter {
       waitStartNanos = context.getNanoTime();
       armTimer();
     }
+    if (isReplicated && !backgroundCallbacks.isEmpty()) {
+      startBackgroundSave();
+    }
     if (!isBusy && (isRequired || !backgroundCallbacks.isEmpty())) {
+      startWrite();
+    } else if (isReplicated && !isSaved()) {
+      armCopyTimer();
+    }
+  }
+
+  /** It runs beside a replicated actor's other writes, which must not wait for the store. */
+  private void startBackgroundSave() {
+    EncodedVersion encoded = encodeCurrentVersion();
+    List<CheckpointSession.WriteCallback> callbacks = backgroundCallbacks;
+    backgroundCallbacks = List.of();
+    ReplicaSession.write(
+        context,
+        encoded,
+        /* needsStore= */ true,
+        cause -> callbacks.forEach(callback -> callback.complete(cause)));
+  }
+
+  private void armCopyTimer() {
+    if (!isCopyTimerArmed) {
+      isCopyTimerArmed = true;
+      context.runAsStart(
+          () -> context.schedule(COPY_DELAY_NANOS, () -> guard.accept(this::copyChanges)));
+    }
+  }
+
+  private void copyChanges() {
+    isCopyTimerArmed = false;
+    if (!isBusy && !isSaved()) {
       startWrite();
     }
   }
@@ -153,13 +211,16 @@ final class StateWriter {
     isBusy = true;
     List<CheckpointSession.WriteCallback> callbacks = backgroundCallbacks;
     backgroundCallbacks = List.of();
-    session.write(
-        encoded.state(),
-        encoded.wakeUp(),
+    CheckpointSession.WriteCallback completion =
         cause -> {
           handleResult(version, cause);
           callbacks.forEach(callback -> callback.complete(cause));
-        });
+        };
+    if (isReplicated) {
+      ReplicaSession.write(context, encoded, needsStore() || !callbacks.isEmpty(), completion);
+    } else {
+      session.write(encoded.state(), encoded.wakeUp(), completion);
+    }
   }
 
   private EncodedVersion encodeCurrentVersion() {
@@ -190,6 +251,9 @@ final class StateWriter {
   /** Requires {@link #isIdle}. */
   void writeSnapshot(WireWriter snapshot) {
     snapshot.writeVarLong(requiredVersion).writeVarLong(durableVersion).writeBoolean(isTimerArmed);
+    if (isReplicated) {
+      snapshot.writeBoolean(isCopyTimerArmed);
+    }
   }
 
   /** Reverses {@link #writeSnapshot}. */
@@ -201,6 +265,10 @@ final class StateWriter {
       waitStartNanos = context.getNanoTime();
       armTimer();
     }
+    persistedVersion = 0;
+    if (isReplicated && snapshot.readBoolean()) {
+      armCopyTimer();
+    }
   }
 
   private void handleResult(long version, @Nullable String cause) {
@@ -210,7 +278,7 @@ final class StateWriter {
       retryNanos = Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS);
       return;
     }
-    durableVersion = version;
+    durableVersion = Math.max(durableVersion, version);
     pending = version >= requiredVersion ? null : pending;
     failure = NO_ANSWER;
     isOverdue = false;

@@ -6,6 +6,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.FencedStores;
+import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.Write;
 import java.util.List;
@@ -83,6 +84,11 @@ final class StoreEffects {
                             .toList())))
         .addBatchEffect(
             TRANSFER_AND_SAVE, guardBatches(guard, writes -> FirstSaves.saveAll(store, writes)))
+        .addBatchEffect(
+            ReplicaEffects.LOAD_ROW, guardBatches(guard, ReplicaRows.createLoader(store)))
+        .addBatchEffect(
+            ReplicaEffects.WRITE_ROW,
+            guardBatches(guard, ReplicaRows.createWriter(store, hasWakeUps)))
         .addEffect(
             TAKE_WAKE_UPS,
             poll ->

@@ -31,6 +31,9 @@ record StoredState(
     byte[] reminders,
     int keeperHash,
     @Nullable DiscardDecision decision) {
+  /** The version byte of an open row; see {@link ReplicaRows}. */
+  static final int OPEN_VERSION = 127;
+
   private static final byte[] EMPTY = {};
   private static final int PLAIN_VERSION = 1;
   private static final int DECISION_VERSION = 2;
@@ -61,11 +64,13 @@ record StoredState(
     if (!hasFooter(bytes)) {
       return new StoredState(bytes, EMPTY, EMPTY, 0, DiscardDecision.NONE);
     }
-    int footerOffset = bytes.length - FOOTER_LENGTH;
-    WireReader reader = new WireReader().wrap(bytes, footerOffset, FOOTER_LENGTH);
-    int valueLength = reader.readInt();
-    reader.wrap(bytes, 0, footerOffset).skip(valueLength);
+    WireReader reader = openTrailer(bytes);
+    int valueLength = reader.getPosition();
     int version = reader.readUnsignedByte();
+    if (version == OPEN_VERSION) {
+      throw new IncompatibleSchemaException(
+          "a replicated actor lost its copies, so only a kind withReplication() can accept it");
+    }
     if (version != PLAIN_VERSION && version != DECISION_VERSION) {
       throw new IncompatibleSchemaException(
           "the state has format version=" + version + ", but this release reads 1 and 2");
@@ -80,6 +85,20 @@ record StoredState(
         reader.readRawBytes(reader.getRemaining()),
         keeperHash,
         decision);
+  }
+
+  /** Returns a reader of the bytes between the value and the footer. */
+  static WireReader openTrailer(byte[] bytes) {
+    int footerOffset = bytes.length - FOOTER_LENGTH;
+    WireReader reader = new WireReader().wrap(bytes, footerOffset, FOOTER_LENGTH);
+    int valueLength = reader.readInt();
+    reader.wrap(bytes, 0, footerOffset).skip(valueLength);
+    return reader;
+  }
+
+  /** Appends the footer, and returns all bytes of {@code writer}. */
+  static byte[] finishLayout(WireWriter writer, int valueLength) {
+    return writer.writeInt(valueLength).writeLong(MAGIC).toByteArray();
   }
 
   DiscardDecision getDecision() {
@@ -105,10 +124,9 @@ record StoredState(
             .writeByte(hasDecision ? DECISION_VERSION : PLAIN_VERSION)
             .writeBytes(schema)
             .writeInt(keeperHash);
-    return (hasDecision ? getDecision().write(writer) : writer)
-        .writeRawBytes(reminders, 0, reminders.length)
-        .writeInt(value.length)
-        .writeLong(MAGIC)
-        .toByteArray();
+    return finishLayout(
+        (hasDecision ? getDecision().write(writer) : writer)
+            .writeRawBytes(reminders, 0, reminders.length),
+        value.length);
   }
 }

@@ -34,10 +34,19 @@ final class WakeUps {
     return createWithLead(system, reminders, false, 0);
   }
 
+  static WakeUp createForStoppedActor(Reminders reminders) {
+    long dueMillis = getDueMillis(reminders, LEAD_MILLIS);
+    return new WakeUp(dueMillis, dueMillis, "");
+  }
+
+  private static long getDueMillis(Reminders reminders, long leadMillis) {
+    long earliestMillis = reminders.getEarliestMillis();
+    return earliestMillis == WakeUp.NEVER ? WakeUp.NEVER : earliestMillis - leadMillis;
+  }
+
   private static WakeUp createWithLead(
       ActorSystem system, Reminders reminders, boolean isRestarted, long leadMillis) {
-    long earliestMillis = reminders.getEarliestMillis();
-    long dueMillis = earliestMillis == WakeUp.NEVER ? WakeUp.NEVER : earliestMillis - leadMillis;
+    long dueMillis = getDueMillis(reminders, leadMillis);
     return isRestarted
         ? new WakeUp(
             dueMillis,

@@ -10,6 +10,8 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.ReplicaEffects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,12 @@ record LoggedActor<M, R>(Actor<M, R> actor, ActorKind<M, R> kind, int node, Call
     implements Actor<M, R> {
   /** A record, so that a kind that two applications add still equals itself. */
   record Factory<M, R>(ActorKind<M, R> kind, int node, CallLog log)
-      implements Supplier<Actor<M, R>>, Application {
+      implements Supplier<Actor<M, R>>, Application, ReplicaEffects.Factory {
+    @Override
+    public boolean isReplicated() {
+      return ApplicationCatalog.isReplicated(kind);
+    }
+
     @Override
     public void configure(ApplicationBuilder builder) {
       if (kind.factory() instanceof Application parts) {

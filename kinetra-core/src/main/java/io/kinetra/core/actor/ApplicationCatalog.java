@@ -365,6 +365,17 @@ public final class ApplicationCatalog {
     return kinds.values().stream().sorted(Comparator.comparing(ActorKind::name)).toList();
   }
 
+  public static boolean isReplicated(ActorKind<?, ?> kind) {
+    return kind.factory() instanceof ReplicaEffects.Factory factory && factory.isReplicated();
+  }
+
+  public List<String> listReplicatedKindNames() {
+    return getKinds().stream()
+        .filter(ApplicationCatalog::isReplicated)
+        .map(ActorKind::name)
+        .toList();
+  }
+
   public List<Effect<?, ?>> getEffects() {
     return bindings.values().stream().<Effect<?, ?>>map(Binding::effect).toList();
   }

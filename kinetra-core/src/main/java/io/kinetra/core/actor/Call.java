@@ -2,6 +2,7 @@ package io.kinetra.core.actor;
 
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.codec.StreamStamp;
@@ -79,6 +80,13 @@ public final class Call<T> extends Input implements Output {
   /** Creates a call of the data loop itself, which never becomes an input. */
   public Call(Type type, ActorRef<?, ?> target, long timeoutNanos) {
     this(type, target, timeoutNanos, null, unused -> {});
+  }
+
+  /** Creates an effect's call of the data loop itself, whose result stays encoded. */
+  public static <I> Call<?> createEffectCall(Effect<I, ?> effect, I input) {
+    Call<?> call = new Call<>(Type.EFFECT, effect, effect.timeout().toNanos(), null, unused -> {});
+    call.payload = Codecs.toBytes(effect.inputCodec(), input);
+    return call;
   }
 
   Call(

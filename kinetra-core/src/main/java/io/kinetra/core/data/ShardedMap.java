@@ -90,6 +90,11 @@ public final class ShardedMap<V> {
     };
   }
 
+  /** Returns the entries of {@code shard}, which the caller must not change. */
+  public Map<ActorKey, V> getShardEntries(int shard) {
+    return tables.getOrDefault(shard, Collections.emptyMap());
+  }
+
   /** Removes the entries of {@code shard}, and returns them. */
   public Map<ActorKey, V> detachShard(int shard) {
     Map<ActorKey, V> table = tables.remove(shard);

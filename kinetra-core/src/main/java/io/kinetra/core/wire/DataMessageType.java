@@ -55,7 +55,13 @@ public enum DataMessageType {
   COPY(73, false, CopyMessages.Copy.class),
   COPY_PART(74, false, CopyMessages.CopyPart.class),
   COPY_ACK(75, false, CopyMessages.CopyAck.class),
-  DROP_COPY(59, false, CopyMessages.DropCopy.class);
+  DROP_COPY(59, false, CopyMessages.DropCopy.class),
+  RESERVE(76, true, RegistryMessages.Reserve.class),
+  UNRESERVE(77, true, RegistryMessages.Unreserve.class),
+  INDEX_PAGE(78, true, InheritanceMessages.IndexPage.class),
+  NEWER_COPY(79, true, InheritanceMessages.NewerCopy.class),
+  COPIES_SENT(80, true, InheritanceMessages.CopiesSent.class),
+  TAKEOVER(81, true, InheritanceMessages.Takeover.class);
 
   private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[TypeCode.V6_FLAG];
   private static final Map<Class<?>, DataMessageType> BY_CLASS = new LinkedHashMap<>();

@@ -1,5 +1,6 @@
 package io.kinetra.core.wire;
 
+import static io.kinetra.core.codec.WireVersions.V6;
 import static io.kinetra.core.wire.Encoded.Form.FIXED;
 import static io.kinetra.core.wire.Encoded.Form.OPTIONAL;
 import static io.kinetra.core.wire.Encoded.Form.OPTIONAL_SLOT;
@@ -57,6 +58,18 @@ public final class RegistryMessages {
 
   /** Withdraws a {@link Hint}. */
   public record Unhint(ActorKey key, long token) implements EntryMessage {}
+
+  /**
+   * Keeps a name from starting without the sender's copy of its state.
+   *
+   * @param isTakeover whether that copy may continue without asking the store
+   */
+  @Since(V6)
+  public record Reserve(ActorKey key, long token, boolean isTakeover) implements EntryMessage {}
+
+  /** Withdraws a {@link Reserve}. */
+  @Since(V6)
+  public record Unreserve(ActorKey key, long token) implements EntryMessage {}
 
   /** The last view in which the name with {@code keyHash} had an owner. */
   public record Ownership(@Encoded(FIXED) long keyHash, int viewNumber) {}

@@ -9,6 +9,7 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.MemberRef;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,9 +36,34 @@ class DataMessageTest {
   }
 
   static List<Golden> listGoldenMessages() {
-    return Stream.of(listRoutingMessages(), listOtherMessages(), listCopyMessages())
+    return Stream.of(
+            listRoutingMessages(),
+            listOtherMessages(),
+            listCopyMessages(),
+            listInheritanceMessages())
         .flatMap(List::stream)
         .toList();
+  }
+
+  private static List<Golden> listInheritanceMessages() {
+    MemberRef host = new MemberRef(1, 2);
+    InheritanceMessages.Position position = new InheritanceMessages.Position(KEY, 3, 4);
+    return List.of(
+        new Golden(new RegistryMessages.Reserve(KEY, 1, true), true, "4c KEY 01 01"),
+        new Golden(new RegistryMessages.Unreserve(KEY, 1), true, "4d KEY 01"),
+        new Golden(
+            new InheritanceMessages.IndexPage(host, true, List.of(position)),
+            true,
+            "4e 01 02 01 01 KEY 03 04"),
+        new Golden(
+            new InheritanceMessages.NewerCopy(host, position, new byte[] {7}, PAYLOAD),
+            true,
+            "4f 01 02 KEY 03 04 0107 025566"),
+        new Golden(new InheritanceMessages.CopiesSent(host), true, "50 01 02"),
+        new Golden(
+            new InheritanceMessages.Takeover(host, KEY, InheritanceMessages.Step.RELEASED),
+            true,
+            "51 01 02 KEY 02"));
   }
 
   private static List<Golden> listCopyMessages() {

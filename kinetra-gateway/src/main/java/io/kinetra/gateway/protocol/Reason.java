@@ -16,6 +16,7 @@ public enum Reason {
   MALFORMED(400, "the message cannot be encoded"),
   START_FAILED(500, "the actor threw an exception while it started"),
   QUARANTINED(503, "the actor has harmed its host and may not start now; repeat the request later"),
+  STATE_LOST(410, "the actor's newest state may have been lost with several machines"),
   UNAUTHENTICATED(401, "the token is missing or invalid"),
   FORBIDDEN(403, "the token does not allow this"),
   UNKNOWN_METHOD(404, "the method is unknown"),
@@ -42,6 +43,7 @@ public enum Reason {
       case MALFORMED -> MALFORMED;
       case START_FAILED -> START_FAILED;
       case QUARANTINED -> QUARANTINED;
+      case STATE_LOST -> STATE_LOST;
     };
   }
 

@@ -14,6 +14,9 @@ import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.StateArrival;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.IncrementalTask;
+import io.kinetra.core.data.inheritance.Inheritances;
+import io.kinetra.core.data.ledger.Replicas;
 import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.data.migration.InboundMigrations;
 import io.kinetra.core.data.migration.MoveResult;
@@ -24,6 +27,7 @@ import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.wire.Predecessor;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +40,13 @@ final class Activations extends DataComponent {
   private final OutboundMigrations outbound;
   private final Mailboxes mailboxes;
   private final Subscriptions subscriptions;
+  private final Replicas replicas;
+  private final Inheritances inheritances;
+
+  /** The replicated actors of an ended generation, which stop as lost when the next one begins. */
+  private final ArrayDeque<HostedActor> replacedActors = new ArrayDeque<>(0);
+
+  private final IncrementalTask replacementTask;
 
   /** The current generation, or the previous one while the node is not a member. */
   private int lastGeneration;
@@ -47,10 +58,23 @@ final class Activations extends DataComponent {
     outbound = runtime.outbound;
     mailboxes = runtime.mailboxes;
     subscriptions = runtime.subscriptions;
+    replicas = runtime.replicas;
+    replacementTask = new IncrementalTask(time, this::endReplacedActor);
+    inheritances = runtime.inheritances;
   }
 
   void setGeneration(int generation) {
     lastGeneration = generation;
+    replacementTask.start();
+  }
+
+  private int endReplacedActor() {
+    HostedActor actor = replacedActors.poll();
+    if (actor == null) {
+      return IncrementalTask.COMPLETE;
+    }
+    handleDenial(actor, null);
+    return 1;
   }
 
   /** Lets a new, registered actor receive messages, which wait for its start callback. */
@@ -114,6 +138,7 @@ final class Activations extends DataComponent {
 
   void handleDenial(HostedActor actor, @Nullable Owner winner) {
     if (actor.phase == HostedActor.NEW) {
+      Objects.requireNonNull(mailboxes.getMailbox(actor).pendingStart).onDenied(winner);
       completeStart(actor, Refusal.ALREADY_EXISTS);
     } else if (!actor.isEnded()) {
       end(actor, HostedActor.LOST, StopReason.LOST, null, null);
@@ -125,10 +150,17 @@ final class Activations extends DataComponent {
   void handleGenerationEnd(HostedActor actor) {
     registrar.catchUp(actor);
     catchUp(actor);
+    inheritances.retainState(actor);
     if (actor.phase != HostedActor.SUSPENDED) {
       completeStart(actor, Refusal.UNAVAILABLE);
       registrar.release(actor);
-    } else if (actor.mailbox != null) {
+      return;
+    }
+    if (actor.hostedKind.isReplicated) {
+      registrar.release(actor); // It continues from its retained state, under a new token.
+      replacedActors.add(actor);
+    }
+    if (actor.mailbox != null) {
       // Their callers have given up, and their senders may have had successors since.
       actor.mailbox.removeMessages(
           message -> true,
@@ -233,6 +265,7 @@ final class Activations extends DataComponent {
     completeStart(actor, Refusal.START_FAILED);
     notifyStartListeners(actor);
     messages.addAll(takeMessages(actor));
+    replicas.handleEnd(actor, /* hasFinished= */ reason == StopReason.FINISHED || hasFailed);
     outbound.handleEnd(actor, nextState, hasFailed ? null : cause, messages);
   }
 

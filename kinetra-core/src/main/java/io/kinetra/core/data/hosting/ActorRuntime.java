@@ -18,6 +18,8 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.inheritance.Inheritances;
+import io.kinetra.core.data.ledger.Replicas;
 import io.kinetra.core.data.migration.Drain;
 import io.kinetra.core.data.migration.HostSelector;
 import io.kinetra.core.data.migration.InboundMigrations;
@@ -28,6 +30,7 @@ import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.TransferQueue;
+import io.kinetra.core.data.replica.Copies;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.model.ClusterState;
@@ -35,6 +38,7 @@ import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.HostingMessages;
+import io.kinetra.core.wire.InheritanceMessages;
 import io.kinetra.core.wire.RegistryMessages;
 import io.kinetra.core.wire.WatchMessages;
 import java.util.function.BiConsumer;
@@ -61,6 +65,8 @@ public final class ActorRuntime extends DataComponent {
 
   final Activations activations;
   final HostedKinds kinds;
+  final Replicas replicas;
+  final Inheritances inheritances;
   final Router router;
   final Directory directory;
   public final Deliveries deliveries;
@@ -86,10 +92,12 @@ public final class ActorRuntime extends DataComponent {
       ExecutorDriver driver,
       Router router,
       Directory directory,
-      TransferQueue transfers) {
+      TransferQueue transfers,
+      Copies copies) {
     super(context);
     ExecutorEnvironment environment = createEnvironment(identity, config, driver, catalog);
 
+    Replicas.checkPolicy(catalog, config);
     this.catalog = catalog;
     storeInspector =
         new StoreInspector(output, cluster, config.get(ControlConfig.POLICY).hasOneHistory());
@@ -108,6 +116,10 @@ public final class ActorRuntime extends DataComponent {
     streamWatermarks = new StreamWatermarks(context);
 
     kinds = new HostedKinds(cluster, catalog, this);
+    replicas = new Replicas(context, copies.sender, effects::start, environment.nodeAddress());
+    inheritances = new Inheritances(context, kinds, registrar, replicas, transfers);
+    copies.sender.enable(catalog.listReplicatedKindNames(), replicas::areRowsComplete);
+    copies.table.setListener(inheritances::addFrozenCopies);
     hosts = new HostSelector(cluster);
     stateReceiver = new StateReceiver(context, kinds, driver::estimateFreeHeapBytes);
     inbound =
@@ -131,6 +143,7 @@ public final class ActorRuntime extends DataComponent {
             outbound,
             placement,
             driver.getDrainTimeoutNanos());
+    drain.addLeaveCondition(() -> !copies.table.isBackup() && inheritances.isEmpty());
     activations = new Activations(context, this);
     deliveries = new Deliveries(context, this);
     outputs = new OutputDispatcher(context, this);
@@ -186,6 +199,8 @@ public final class ActorRuntime extends DataComponent {
       case PROPOSAL, INVITATION, LOAD_REPORT, LOAD_REQUEST, LOAD_TRANSFER ->
           placement.handleMessage(slot, message);
 
+      case INDEX_PAGE, NEWER_COPY, COPIES_SENT, TAKEOVER ->
+          inheritances.handleMessage(slot, (InheritanceMessages.HeirMessage) message);
       case STREAM_EPOCHS -> streamWatermarks.handleMessage((HostingMessages.StreamEpochs) message);
       case QUARANTINE -> quarantine.handleMessage((HostingMessages.Quarantine) message);
       default ->
@@ -254,6 +269,7 @@ public final class ActorRuntime extends DataComponent {
               cluster.getView().getDiscardViewNumber(), cluster.getState().generation());
       storeInspector.publishMembership(catalog.fencedStores.findEpochLink());
       registrar.handleView(previous, hasLostShards);
+      inheritances.handleView(previous);
       outbound.handleView();
       drain.handleView(previous);
       placement.handleView(previous, hasLostShards);
@@ -266,6 +282,7 @@ public final class ActorRuntime extends DataComponent {
       }
     } else {
       registrar.handleGenerationEnd(previous);
+      inheritances.handleGenerationEnd();
       outbound.handleGenerationEnd();
       leaseTerms.endGeneration(() -> drain.handleGenerationEnd(previous));
     }
@@ -279,6 +296,7 @@ public final class ActorRuntime extends DataComponent {
 
   /** Advances moves and stops. */
   public void poll() {
+    replicas.poll();
     placement.poll();
     drain.poll();
     outbound.poll();

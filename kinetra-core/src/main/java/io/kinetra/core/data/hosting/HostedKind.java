@@ -1,6 +1,7 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.data.DurationHistogram;
 import java.util.Objects;
@@ -11,6 +12,7 @@ final class HostedKind {
   final ActorKind<?, ?> kind;
   final ActorRuntime runtime;
   final boolean isParallel;
+  final boolean isReplicated;
   final @Nullable RunQueue[] queues = new RunQueue[RunQueues.QUEUES_PER_KIND];
 
   /** The mean time of an input, which an activation without a history is assumed to take. */
@@ -37,6 +39,7 @@ final class HostedKind {
     this.kind = kind;
     this.runtime = runtime;
     isParallel = kind.isParallel();
+    isReplicated = ApplicationCatalog.isReplicated(kind);
   }
 
   /** Returns the queue that has let {@code input} join the batch. */

@@ -25,12 +25,14 @@ final class HostedKinds implements ActorHost {
   private final Mailboxes mailboxes;
   private final Admission admission;
   private final Effects effects;
+  private final ActorRuntime runtime;
 
   private final Int2ObjectLinkedOpenHashMap<HostedKind> kindsById =
       new Int2ObjectLinkedOpenHashMap<>();
 
   HostedKinds(ClusterContext cluster, ApplicationCatalog catalog, ActorRuntime runtime) {
     this.cluster = cluster;
+    this.runtime = runtime;
     registrar = runtime.registrar;
     mailboxes = runtime.mailboxes;
     admission = runtime.admission;
@@ -120,7 +122,8 @@ final class HostedKinds implements ActorHost {
 
   @Override
   public void awaitFinalWrites(MovableActor actor, Runnable listener) {
-    effects.finalWrites.awaitWrites((HostedActor) actor, listener);
+    runtime.replicas.awaitClose(
+        actor, () -> effects.finalWrites.awaitWrites((HostedActor) actor, listener));
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.DurationHistogram;
+import io.kinetra.core.data.ledger.Replicas;
 import io.kinetra.core.data.migration.MigrationBuffers;
 import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.TokenFloor;
@@ -93,6 +94,7 @@ final class OutputDispatcher extends DataComponent {
   private final Admission admission;
   private final MigrationBuffers buffers;
   private final Effects effects;
+  private final Replicas replicas;
   private final Watches watches;
   private final Subscriptions subscriptions;
   private final PlacementPolicy placement;
@@ -113,6 +115,7 @@ final class OutputDispatcher extends DataComponent {
     admission = runtime.admission;
     buffers = runtime.buffers;
     effects = runtime.effects;
+    replicas = runtime.replicas;
     watches = runtime.watches;
     subscriptions = runtime.subscriptions;
   }
@@ -221,6 +224,7 @@ final class OutputDispatcher extends DataComponent {
       activations.handleDeclined(source, declined);
     } else if (output instanceof Output.PlaceNear near) {
       placement.setAnchor(source, near.anchor());
+      replicas.setAnchor(source, near.anchor().key());
     } else if (output instanceof Output.DrainGrace grace) {
       placement.setDrainGrace(source, grace.periodNanos());
     } else if (output instanceof Output.StopRequest) {
@@ -270,6 +274,8 @@ final class OutputDispatcher extends DataComponent {
     call.listener = source == null ? outcomeListener : new PendingCall(source, call);
     if (call.outcome != null) {
       queueOutcome(call);
+    } else if (source != null && !source.isEnded() && Replicas.isReplicaCall(call)) {
+      replicas.handleCall(source, call);
     } else if (source != null && source.activation.isEnded() && effects.isStoreWrite(call)) {
       effects.finalWrites.add(source, call);
     } else if (!canSend) {

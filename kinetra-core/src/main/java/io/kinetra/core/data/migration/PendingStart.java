@@ -1,5 +1,6 @@
 package io.kinetra.core.data.migration;
 
+import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.wire.Predecessor;
@@ -31,6 +32,11 @@ public interface PendingStart {
 
   /** Runs when the actor has its name and takes messages, before its start callback. */
   default void onStarting(MovableActor actor) {}
+
+  /**
+   * Precedes {@link #onRefused} if the primary denies the claim; it may name the {@code winner}.
+   */
+  default void onDenied(@Nullable Owner winner) {}
 
   void onStarted(MovableActor actor);
 

@@ -12,10 +12,13 @@ import java.util.Set;
 /**
  * Decides when the entries of a host that has left the view expire, all at once: at the fence of
  * the view that removed it. A restarted host may have no fence, so its entries also wait until
- * every member rejects its queued output.
+ * every member rejects its queued output. Those of a host with backups wait in the same way, until
+ * its heirs have reserved their names.
  */
 final class DepartedHosts extends DataComponent {
   private record Host(int slot, int generation) {}
+
+  private record InheritedHost(Host host, int removalViewNumber) {}
 
   private final Runnable expiryListener;
 
@@ -26,6 +29,9 @@ final class DepartedHosts extends DataComponent {
 
   /** Those of {@link #unexpiredHosts} whose successors' admissions have not settled. */
   private final List<Host> restartedHosts = new ArrayList<>(0);
+
+  /** Those of {@link #unexpiredHosts} that had backups, and whose removals have not settled. */
+  private final List<InheritedHost> inheritedHosts = new ArrayList<>(0);
 
   DepartedHosts(DataContext context, Runnable expiryListener) {
     super(context);
@@ -49,7 +55,11 @@ final class DepartedHosts extends DataComponent {
         hostSlots.clear(slot);
         Host host = new Host(slot, previous.getView().getGeneration(slot));
         unexpiredHosts.add(host);
-        (cluster.getView().isOccupied(slot) ? restartedHosts : removed).add(host);
+        if (previous.getView().getPair(slot).isEmpty()) {
+          (cluster.getView().isOccupied(slot) ? restartedHosts : removed).add(host);
+        } else {
+          inheritedHosts.add(new InheritedHost(host, cluster.getView().getNumber()));
+        }
       }
     }
     expireAtFence(removed);
@@ -62,6 +72,10 @@ final class DepartedHosts extends DataComponent {
             cluster.getView().getLastGeneration(host.slot())
                     <= cluster.getState().settledViewNumber()
                 && settled.add(host));
+    inheritedHosts.removeIf(
+        inherited ->
+            inherited.removalViewNumber() <= cluster.getState().settledViewNumber()
+                && settled.add(inherited.host()));
     expireAtFence(settled);
   }
 
@@ -69,6 +83,7 @@ final class DepartedHosts extends DataComponent {
     hostSlots.clear();
     unexpiredHosts.clear();
     restartedHosts.clear();
+    inheritedHosts.clear();
   }
 
   private void expireAtFence(List<Host> hosts) {

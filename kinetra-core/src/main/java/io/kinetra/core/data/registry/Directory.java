@@ -12,9 +12,11 @@ import io.kinetra.core.wire.Predecessor;
 import io.kinetra.core.wire.RegistryMessages;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,7 @@ public final class Directory extends DataComponent {
   private final GrantHistory history;
   private final HintStore hints;
   private final TakenNames takenNames;
+  private final ReservedNames reservedNames;
   private final FencingTokens tokens;
   private final DepartedHosts departedHosts;
   private final WaitingClaims<Claim> waitingClaims;
@@ -57,9 +60,19 @@ public final class Directory extends DataComponent {
     history = new GrantHistory(context, shards, transfers);
     hints = new HintStore(context, shards);
     takenNames = new TakenNames(context, shards, transfers);
+    reservedNames = new ReservedNames(cluster);
     waitingClaims = new WaitingClaims<>(time, this::tryDecide);
     ShardSweep expirySweep = new ShardSweep(time, this::removeExpiredEntries);
-    departedHosts = new DepartedHosts(context, () -> expirySweep.addShards(entries.listShards()));
+    departedHosts =
+        new DepartedHosts(
+            context,
+            () -> {
+              expirySweep.addShards(entries.listShards());
+              if (!reservedNames.isEmpty()) {
+                expirySweep.addShards(reservedNames.listShards());
+                waitingClaims.retryAll();
+              }
+            });
   }
 
   public int getEntryCount() {
@@ -77,6 +90,9 @@ public final class Directory extends DataComponent {
       return entry.hasHostIn(cluster.getView())
           ? Resolution.redirectTo(entry.slot())
           : Resolution.UNAVAILABLE;
+    }
+    if (reservedNames.isReserved(key)) {
+      return Resolution.UNAVAILABLE;
     }
     return canGrant(shard, key, /* isReclaim= */ false)
         ? Resolution.FREE
@@ -115,6 +131,7 @@ public final class Directory extends DataComponent {
     hints.clear();
     takenNames.removeObsolete();
     entries.clear();
+    reservedNames.clear();
     departedHosts.clear();
     waitingClaims.clear();
   }
@@ -173,19 +190,25 @@ public final class Directory extends DataComponent {
   }
 
   private int removeExpiredEntries(int shard) {
-    return entries.removeIf(shard, departedHosts::hasExpired);
+    return entries.removeIf(shard, departedHosts::hasExpired) + reservedNames.removeExpired(shard);
   }
 
   private void giveUpEntries(List<Shard> lost) {
     Int2ObjectMap<Map<ActorKey, Entry>> entriesByShard = new Int2ObjectOpenHashMap<>();
+    Int2ObjectMap<Collection<ActorKey>> takenByShard = new Int2ObjectOpenHashMap<>();
     for (Shard shard : lost) {
       Map<ActorKey, Entry> detached = entries.detachShard(shard.index);
       if (!detached.isEmpty()) {
         entriesByShard.put(shard.index, detached);
+        takenByShard.put(shard.index, detached.keySet());
+      }
+      Set<ActorKey> reserved = reservedNames.detachShard(shard.index);
+      if (!reserved.isEmpty()) {
+        takenByShard.put(
+            shard.index, Stream.concat(detached.keySet().stream(), reserved.stream()).toList());
       }
     }
-    takenNames.handOver(
-        lost, shard -> entriesByShard.getOrDefault(shard, Collections.emptyMap()).keySet());
+    takenNames.handOver(lost, shard -> takenByShard.getOrDefault(shard, List.of()));
     if (!entriesByShard.isEmpty()) {
       hints.addLostEntries(entriesByShard);
     }
@@ -205,6 +228,14 @@ public final class Directory extends DataComponent {
       return;
     } else if (message instanceof RegistryMessages.Publish) {
       handlePublish(key, entry);
+    } else if (message instanceof RegistryMessages.Reserve reservation) {
+      reservedNames.add(key, entry);
+      departedHosts.addEntry(entry);
+      if (reservation.isTakeover()) {
+        history.addTakeover(key);
+      }
+    } else if (message instanceof RegistryMessages.Unreserve) {
+      reservedNames.remove(key, entry);
     } else if (entries.remove(key, entry)) {
       events.onRegistration(
           time.getNowNanos(), key, entry.token(), RegistrationEvent.RELEASE_RECEIVED);
@@ -241,28 +272,48 @@ public final class Directory extends DataComponent {
       return true;
     }
     Entry existing = findEntry(key);
-    if (claim.predecessor() != null) {
-      return tryTransfer(claim, claim.predecessor(), shard, existing);
+    Predecessor predecessor = claim.predecessor();
+    if (predecessor != null && !predecessor.isInherited()) {
+      return tryTransfer(claim, predecessor, shard, existing);
     }
-    if (existing != null && existing.hasHostIn(cluster.getView())) {
-      sendDeny(key, claim.entry(), claim.claimView(), existing);
+    int proofView = predecessor == null ? 0 : predecessor.offerViewNumber();
+    if (proofView != 0 && history.hadTakeoverSince(key, proofView)) {
+      sendDeny(key, claim.entry(), claim.claimView(), null);
+      return true;
+    }
+    Entry winner =
+        existing != null && existing.hasHostIn(cluster.getView())
+            ? existing
+            : reservedNames.findHolderAbove(key, predecessor == null ? 0 : predecessor.token());
+    if (winner != null) {
+      sendDeny(key, claim.entry(), claim.claimView(), winner);
       return true;
     }
     boolean isReclaim = claim.entry().token() != 0;
-    if (existing != null || !canGrant(shard, key, isReclaim)) {
+    if (existing != null || !canGrant(shard, key, isReclaim || predecessor != null)) {
       return false;
     }
     if (isReclaim) {
-      boolean hadOwner = history.hadOwnerSince(key, claim.evictionView());
-      if (hadOwner || !history.isCompleteSince(shard, claim.evictionView())) {
-        if (!hadOwner && time.getNowNanos() - shard.acquisition.readyNanos < HISTORY_WAIT_NANOS) {
-          return false;
-        }
-        sendDeny(key, claim.entry(), claim.claimView(), null);
-        return true;
-      }
+      int view = claim.evictionView();
+      return tryGrantOnProof(claim, shard, view, history.hadOwnerSince(key, view));
+    }
+    if (proofView != 0) {
+      return tryGrantOnProof(claim, shard, proofView, /* isRecorded= */ false);
     }
     grantClaim(claim);
+    return true;
+  }
+
+  /** Grants {@code claim} only if the history is complete since {@code viewNumber}, and silent. */
+  private boolean tryGrantOnProof(Claim claim, Shard shard, int viewNumber, boolean isRecorded) {
+    if (!isRecorded && history.isCompleteSince(shard, viewNumber)) {
+      grantClaim(claim);
+    } else if (!isRecorded
+        && time.getNowNanos() - shard.acquisition.readyNanos < HISTORY_WAIT_NANOS) {
+      return false;
+    } else {
+      sendDeny(claim.key(), claim.entry(), claim.claimView(), null);
+    }
     return true;
   }
 

@@ -67,8 +67,22 @@ final class GrantHistory extends DataComponent {
 
   /** Records that {@code key} has an owner in the current view. */
   void addOwnership(ActorKey key) {
+    addHash(key.getHash());
+  }
+
+  /** Records that heirs may continue the replicated actor of {@code key} without the store. */
+  void addTakeover(ActorKey key) {
+    addHash(getTakeoverHash(key));
+  }
+
+  /** Differs from the name's hash in the lowest bit, and so belongs to the same shard. */
+  private static long getTakeoverHash(ActorKey key) {
+    return key.getHash() ^ 1;
+  }
+
+  private void addHash(long hash) {
     if (isRecording()) {
-      putLastView(key.getHash(), cluster.getView().getNumber());
+      putLastView(hash, cluster.getView().getNumber());
       if (nameCount > MAX_NAME_COUNT) {
         discardBefore(cluster.getView().getNumber() + 1);
       }
@@ -76,8 +90,16 @@ final class GrantHistory extends DataComponent {
   }
 
   boolean hadOwnerSince(ActorKey key, int viewNumber) {
-    Long2IntMap names = lastViews.get(ShardTable.getShard(key));
-    return names != null && names.getOrDefault(key.getHash(), -1) >= viewNumber;
+    return hasHashSince(key.getHash(), viewNumber);
+  }
+
+  boolean hadTakeoverSince(ActorKey key, int viewNumber) {
+    return hasHashSince(getTakeoverHash(key), viewNumber);
+  }
+
+  private boolean hasHashSince(long hash, int viewNumber) {
+    Long2IntMap names = lastViews.get(ShardTable.getShard(hash));
+    return names != null && names.getOrDefault(hash, -1) >= viewNumber;
   }
 
   boolean isCompleteSince(Shard shard, int viewNumber) {

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The shards of which this node is the primary, and the time from which each may grant names. */
@@ -19,11 +20,15 @@ final class OwnedShards extends DataComponent {
     final long viewId;
     final long startNanos;
 
+    /** The view that must settle: this one, or a later one that removed a host with backups. */
+    int requiredViewNumber;
+
     /** When every host's entries are known and no evicted host's lease remains. */
     long readyNanos = Long.MAX_VALUE;
 
     private Acquisition(View view, long startNanos) {
       viewNumber = view.getNumber();
+      requiredViewNumber = viewNumber;
       viewId = view.getId();
       this.startNanos = startNanos;
     }
@@ -91,6 +96,10 @@ final class OwnedShards extends DataComponent {
     int selfSlot = cluster.getSelfSlot();
     List<Shard> lost = new ArrayList<>();
     Acquisition acquisition = new Acquisition(table.getView(), time.getNowNanos());
+    if (!unsettled.isEmpty() && hasRemovedHostWithBackups(previous)) {
+      // That host may not have published its names, so only its heirs' reservations protect them.
+      unsettled.forEach(earlier -> earlier.requiredViewNumber = acquisition.viewNumber);
+    }
     unsettled.add(acquisition);
     boolean hasPrevious = previous.getView().getMemberCount() > 0;
     for (int index : table.listMovedShards(previous)) {
@@ -106,11 +115,21 @@ final class OwnedShards extends DataComponent {
     return lost;
   }
 
+  private boolean hasRemovedHostWithBackups(ShardTable previous) {
+    View view = previous.getView();
+    return IntStream.range(0, view.getSlotCount())
+        .anyMatch(
+            slot ->
+                view.isOccupied(slot)
+                    && !view.getPair(slot).isEmpty()
+                    && !cluster.getShards().hasSameMember(slot, previous));
+  }
+
   /** Sets the ready time of acquisitions whose view has settled; returns whether there were any. */
   boolean handleSettledView() {
     boolean hasChanged = false;
     while (!unsettled.isEmpty()
-        && unsettled.element().viewNumber <= cluster.getState().settledViewNumber()) {
+        && unsettled.element().requiredViewNumber <= cluster.getState().settledViewNumber()) {
       // A member evicted before the view settled has not published, so its lease must expire first.
       unsettled.remove().readyNanos = Math.max(time.getNowNanos(), cluster.getState().fenceNanos());
       hasChanged = true;

@@ -113,7 +113,7 @@ public final class Registrar<T extends Registration> extends DataComponent {
     registration.appliedChangeCount = changeCount;
     registrations.put(registration);
     registration.predecessor = predecessor;
-    if (predecessor != null) {
+    if (predecessor != null && !predecessor.isInherited()) {
       events.onRegistration(
           time.getNowNanos(),
           registration.key,
@@ -184,6 +184,7 @@ public final class Registrar<T extends Registration> extends DataComponent {
         : isAnswerToClaim(registration, slot, claimView)) {
       release(registration);
       if (registration.predecessor != null
+          && !registration.predecessor.isInherited()
           && registration.predecessor.slot() == cluster.getSelfSlot()) {
         sendRelease(registration.key, registration.predecessor.token());
       }

@@ -6,19 +6,19 @@ import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
 
 /** Removes obsolete records shard by shard, over as many turns as that takes. */
-final class ShardSweep {
+public final class ShardSweep {
   private final BitSet pendingShards = new BitSet(0);
   private final IntUnaryOperator shardCleaner;
   private final IncrementalTask task;
   private int lastShard;
 
   /** Creates a sweep; {@code shardCleaner} returns how many records of a shard it has tested. */
-  ShardSweep(LoopTime time, IntUnaryOperator shardCleaner) {
+  public ShardSweep(LoopTime time, IntUnaryOperator shardCleaner) {
     this.shardCleaner = shardCleaner;
     task = new IncrementalTask(time, this::cleanNextShard);
   }
 
-  void addShards(int[] shards) {
+  public void addShards(int[] shards) {
     for (int shard : shards) {
       pendingShards.set(shard);
     }

@@ -1,0 +1,118 @@
+package io.kinetra.core.actor;
+
+import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Effect;
+import java.time.Duration;
+
+/**
+ * The calls of a replicated actor to its node, and of that node to the checkpoint store. The node
+ * does not interpret states and wake-ups. No bytes stand for an absent one.
+ */
+public final class ReplicaEffects {
+  /** Implemented by the factory of a kind that may be replicated. */
+  public interface Factory {
+    boolean isReplicated();
+  }
+
+  /**
+   * Asks for the state with which an activation starts.
+   *
+   * @param claimId that of the activation's earlier writes to the store
+   * @param writeCount the number of those writes
+   * @param wakeUp the name's wake-up while its row is open
+   */
+  public record Restore(int claimId, long writeCount, byte[] wakeUp) {}
+
+  /** What an activation may do with its restored state. */
+  public enum Verdict {
+    /** The state has every confirmed change. */
+    PROVEN,
+    /** The state is the newest that is left. The first {@link Change} accepts it. */
+    LOST,
+    /** The previous activation had stopped by itself, and only its last write was outstanding. */
+    FINISHED,
+    /** The activation with {@link Restored#claimToken} has claimed the row. */
+    FENCED
+  }
+
+  /** The answer to a {@link Restore}. */
+  public record Restored(Verdict verdict, long claimToken, byte[] state) {}
+
+  /**
+   * Replaces the state, unless the node has a later {@code version}. The result is false if another
+   * activation has claimed the row.
+   *
+   * @param needsStore whether the result also waits for the store
+   * @param wakeUp the name's wake-up once its row is complete
+   */
+  public record Change(long version, boolean needsStore, byte[] wakeUp, byte[] state) {}
+
+  /** Identifies the activation for which the node uses a row. */
+  public record RowClaim(String kind, String name, long token, int claimId) {}
+
+  /**
+   * A row's state. The row is open if copies may have later confirmed states, and else complete.
+   *
+   * @param token that of the activation that produced the state, or 0 if the row is complete
+   * @param sequence orders the states of that activation
+   */
+  public record Row(long token, long sequence, byte[] state) {
+    public boolean isOpen() {
+      return token != 0;
+    }
+  }
+
+  /** {@code row} is empty unless {@code isOwner}. */
+  public record LoadedRow(boolean isOwner, long claimToken, Row row) {}
+
+  /** Without a {@code wakeUp}, that of a complete row follows from its reminders. */
+  public record RowWrite(RowClaim claim, long writeNumber, Row row, byte[] wakeUp) {}
+
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(15);
+  private static final int STORE_CONCURRENCY = 2;
+
+  private static final Codec<Change> CHANGE_CODEC =
+      Codecs.of(
+          (change, writer) ->
+              writer
+                  .writeVarLong(change.version())
+                  .writeBoolean(change.needsStore())
+                  .writeBytes(change.wakeUp())
+                  .writeBytes(change.state()),
+          reader ->
+              new Change(
+                  reader.readVarLong(),
+                  reader.readBoolean(),
+                  reader.readBytes(),
+                  reader.readBytes()));
+
+  public static final Effect<Restore, Restored> RESTORE =
+      new Effect<>(
+          Call.STORE_EFFECT_PREFIX + "restore_replica",
+          Codecs.forType(Restore.class),
+          Codecs.forType(Restored.class));
+
+  public static final Effect<Change, Boolean> REPLICATE =
+      new Effect<>(Call.STORE_EFFECT_PREFIX + "replicate", CHANGE_CODEC, Codecs.BOOLEAN);
+
+  /** Claims a row, and reads it. */
+  public static final Effect<RowClaim, LoadedRow> LOAD_ROW =
+      new Effect<>(
+          Call.STORE_EFFECT_PREFIX + "load_row",
+          Codecs.forType(RowClaim.class),
+          Codecs.forType(LoadedRow.class),
+          STORE_CONCURRENCY,
+          STORE_TIMEOUT);
+
+  /** Claims a row, and replaces it. The result is false if another activation holds the claim. */
+  public static final Effect<RowWrite, Boolean> WRITE_ROW =
+      new Effect<>(
+          Call.STORE_EFFECT_PREFIX + "write_row",
+          Codecs.forType(RowWrite.class),
+          Codecs.BOOLEAN,
+          STORE_CONCURRENCY,
+          STORE_TIMEOUT);
+
+  private ReplicaEffects() {}
+}

@@ -1,0 +1,39 @@
+package io.kinetra.core.data.inheritance;
+
+import io.kinetra.api.Owner;
+import io.kinetra.api.Refusal;
+import io.kinetra.api.StartReason;
+import io.kinetra.core.data.migration.MovableActor;
+import io.kinetra.core.data.migration.PendingStart;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The claim of a name by the holder of a copy. Once the name is granted, its replica keeps the
+ * state, whatever becomes of the actor's start.
+ *
+ * @param denialListener receives the owner or the holder of a newer copy, if there is one
+ */
+record CopyClaim(Consumer<MovableActor> grantListener, Consumer<@Nullable Owner> denialListener)
+    implements PendingStart {
+  @Override
+  public StartReason getReason() {
+    return StartReason.MIGRATED;
+  }
+
+  @Override
+  public void onStarting(MovableActor actor) {
+    grantListener.accept(actor);
+  }
+
+  @Override
+  public void onDenied(@Nullable Owner winner) {
+    denialListener.accept(winner);
+  }
+
+  @Override
+  public void onStarted(MovableActor actor) {}
+
+  @Override
+  public void onRefused(Refusal refusal) {}
+}

@@ -1,0 +1,144 @@
+package io.kinetra.core.data.inheritance;
+
+import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.ledger.Replicas;
+import io.kinetra.core.data.migration.ActorHost;
+import io.kinetra.core.data.migration.MovableActor;
+import io.kinetra.core.data.migration.PendingStart;
+import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.data.registry.Reserver;
+import io.kinetra.core.data.registry.TransferQueue;
+import io.kinetra.core.data.replica.FrozenCopies;
+import io.kinetra.core.data.replica.ReplicaRecord;
+import io.kinetra.core.model.MemberRef;
+import io.kinetra.core.wire.InheritanceMessages.HeirMessage;
+import io.kinetra.core.wire.InheritanceMessages.Step;
+import io.kinetra.core.wire.InheritanceMessages.Takeover;
+import io.kinetra.core.wire.Predecessor;
+import io.kinetra.core.wire.RegistryMessages.Reserve;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The states on this node whose hosts have been removed, until their actors run again. */
+public final class Inheritances extends DataComponent {
+  final Registrar<? extends MovableActor> registrar;
+  final Replicas replicas;
+  final Reserver reserver;
+  private final ActorHost actorHost;
+  private final ReturnedCopies returned;
+  private final List<FrozenCopies> frozenCopies = new ArrayList<>(0);
+  private final Map<MemberRef, Inheritance> inheritancesByHost =
+      new Object2ObjectLinkedOpenHashMap<>(0);
+
+  public Inheritances(
+      DataContext context,
+      ActorHost actorHost,
+      Registrar<? extends MovableActor> registrar,
+      Replicas replicas,
+      TransferQueue transfers) {
+    super(context);
+    this.actorHost = actorHost;
+    this.registrar = registrar;
+    this.replicas = replicas;
+    reserver = new Reserver(context, transfers);
+    returned = new ReturnedCopies(context, this);
+  }
+
+  /** Returns whether this node could leave without taking a state along. */
+  public boolean isEmpty() {
+    return inheritancesByHost.isEmpty() && returned.isEmpty();
+  }
+
+  public void handleView(ShardTable previous) {
+    reserver.handleView(previous);
+    for (Inheritance inheritance : List.copyOf(inheritancesByHost.values())) {
+      if (inheritance.hasPeer()
+          && !cluster.getShards().hasSameMember(inheritance.peerSlot, previous)) {
+        inheritance.handlePeerRemoval();
+      }
+    }
+    frozenCopies.forEach(this::startInheritance);
+    frozenCopies.clear();
+    if (previous.getView().getMemberCount() == 0) {
+      returned.handleFirstView();
+    }
+  }
+
+  /** Takes the copies of a host that the view of the next {@link #handleView} removes. */
+  public void addFrozenCopies(FrozenCopies frozen) {
+    frozenCopies.add(frozen);
+  }
+
+  private void startInheritance(FrozenCopies frozen) {
+    int peerSlot = Inheritance.NO_PEER;
+    boolean isProven = true;
+    for (MemberRef heir : frozen.getHeirs()) {
+      if (!heir.isIn(cluster.getView())) {
+        isProven = false;
+      } else if (heir.slot() != cluster.getSelfSlot()) {
+        peerSlot = heir.slot();
+      }
+    }
+    Inheritance inheritance = new Inheritance(context, this, frozen, peerSlot, isProven);
+    inheritancesByHost.put(frozen.getHost(), inheritance);
+    inheritance.start();
+  }
+
+  /** Drops the copies of other hosts, whose remaining heirs no longer wait for this node. */
+  public void handleGenerationEnd() {
+    inheritancesByHost.values().forEach(Inheritance::handleGenerationEnd);
+    inheritancesByHost.clear();
+    reserver.handleGenerationEnd();
+  }
+
+  /** Keeps the state of {@code actor}, whose generation has ended, for this node's return. */
+  public void retainState(MovableActor actor) {
+    ReplicaRecord record = replicas.abandon(actor);
+    if (record != null) {
+      returned.add(actor.getKey(), record);
+    }
+  }
+
+  /** Handles a message of the other heir, which is in {@code slot}. */
+  public void handleMessage(int slot, HeirMessage message) {
+    Inheritance inheritance = inheritancesByHost.get(message.host());
+    if (inheritance != null && inheritance.peerSlot == slot) {
+      inheritance.handleMessage(message);
+    }
+    if (message instanceof Takeover takeover && takeover.step() == Step.RELEASE) {
+      sender.send(slot, new Takeover(takeover.host(), takeover.key(), Step.RELEASED));
+    }
+  }
+
+  void remove(Inheritance inheritance) {
+    inheritancesByHost.remove(inheritance.host);
+  }
+
+  /** Returns null if {@code key} may start here now; a drain then moves it on. */
+  @Nullable Refusal checkAdmission(ActorKey key, boolean ignoresDrain) {
+    boolean isOnlyDraining =
+        cluster.isDraining()
+            && cluster.isLeased()
+            && cluster.getView().getProfile(cluster.getSelfSlot()).canHost(key.getKindId());
+    return ignoresDrain && isOnlyDraining ? null : actorHost.checkAdmission(key);
+  }
+
+  /** See {@link Predecessor#isInherited} for {@code proofViewNumber}, which may be 0. */
+  void claim(Reserve reservation, int proofViewNumber, PendingStart start) {
+    Predecessor predecessor =
+        new Predecessor(
+            cluster.getSelfSlot(),
+            cluster.getState().generation(),
+            reservation.token(),
+            proofViewNumber,
+            /* isInherited= */ true);
+    actorHost.claim(reservation.key(), predecessor, start);
+  }
+}

@@ -1,0 +1,464 @@
+package io.kinetra.core.data.ledger;
+
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.actor.ReplicaEffects;
+import io.kinetra.core.actor.ReplicaEffects.Change;
+import io.kinetra.core.actor.ReplicaEffects.LoadedRow;
+import io.kinetra.core.actor.ReplicaEffects.Restored;
+import io.kinetra.core.actor.ReplicaEffects.Row;
+import io.kinetra.core.actor.ReplicaEffects.RowClaim;
+import io.kinetra.core.actor.ReplicaEffects.Verdict;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.ledger.Origin.Evidence;
+import io.kinetra.core.data.replica.CopyListener;
+import io.kinetra.core.data.replica.CopyRefusal;
+import io.kinetra.core.data.replica.CopySender;
+import io.kinetra.core.data.replica.ReplicaRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one replicated activation, from its restore until its row is complete again. The
+ * rules are in docs/internals/replication.md.
+ *
+ * <p>Transitions: LOADING to SERVING or LOST; LOST to SERVING on the first change; any of these to
+ * FENCED; any to CLOSED, once the activation has ended.
+ */
+final class Replica implements RowClient.Listener, CopyListener {
+  private static final byte[] NO_BYTES = {};
+  private static final byte[] TRUE = {1};
+  private static final byte[] FALSE = {0};
+
+  private enum Phase {
+    LOADING,
+    LOST,
+    SERVING,
+    FENCED,
+    CLOSED
+  }
+
+  /** The row is UNKNOWN from the start of a write that changes its mark until its success. */
+  private enum Mark {
+    UNKNOWN,
+    OPEN,
+    COMPLETE
+  }
+
+  private record Waiter(Call<?> call, long sequence, byte[] state, boolean needsStore) {}
+
+  private final Replicas owner;
+  private final CopySender copies;
+  private final RowClient row;
+  private final List<Waiter> waiters = new ArrayList<>(1);
+  final ActorKey key;
+  final long token;
+
+  private Phase phase = Phase.LOADING;
+  private Mark mark = Mark.UNKNOWN;
+  private long claimToken;
+  private @Nullable Origin origin;
+  private @Nullable Call<?> restoreCall;
+
+  /** A doubtful copy that is newer than the row, until the row has it. */
+  private @Nullable Row unsavedRemnant;
+
+  private byte[] state = NO_BYTES;
+
+  /** The latest state that the actor knows as confirmed, and its sequence. */
+  private byte[] answeredState = NO_BYTES;
+
+  private long answeredSequence;
+  private byte[] openWakeUp = NO_BYTES;
+  private byte[] completeWakeUp = NO_BYTES;
+  private long version;
+  private int groupHash;
+  private @Nullable CopyHeader sentHeader;
+  private byte[] sentMetadata = NO_BYTES;
+
+  // Sequences of this activation's records. Each change of the state or the header has a new one.
+  private long lastSequence = 1;
+  private long stateSequence = 1;
+  private long sentSequence;
+  private long sufficientSequence;
+  private long copiedSequence;
+  private long storedSequence;
+  private long requiredStoreSequence;
+  private long confirmedSequence;
+
+  /** Whether another member may start the actor from an older copy without this one's consent. */
+  private boolean hasRival;
+
+  /** Whether the holders have rejected a state, so that only the store confirms. */
+  private boolean isRejected;
+
+  private boolean isEnded;
+  private boolean isFinished;
+  private Runnable closeListener = () -> {};
+
+  Replica(Replicas owner, ActorKey key, RowClaim claim, long writeCount, @Nullable Origin origin) {
+    this.owner = owner;
+    this.key = key;
+    this.origin = origin;
+    token = claim.token();
+    copies = owner.copies;
+    row = owner.createRowClient(claim, writeCount, this);
+    groupHash = key.hashCode();
+    if (origin != null) {
+      CopyHeader header = CopyHeader.decode(origin.record().metadata());
+      groupHash = header.groupHash();
+      isFinished = header.isFinished();
+      hasRival = true;
+      if (origin.evidence() == Evidence.SUFFICIENT) {
+        state = origin.record().state();
+        mark = Mark.OPEN;
+        requiredStoreSequence = 1; // The row learns of this activation in the background.
+        setPhase(Phase.SERVING);
+      }
+    }
+  }
+
+  void handleRestore(Call<?> call, byte[] wakeUp) {
+    restoreCall = call;
+    openWakeUp = wakeUp;
+    advance();
+  }
+
+  void handleChange(Call<?> call, Change change) {
+    if (change.version() > version && (phase == Phase.SERVING || phase == Phase.LOST)) {
+      version = change.version();
+      state = change.state();
+      completeWakeUp = change.wakeUp();
+      stateSequence = ++lastSequence;
+      unsavedRemnant = null;
+      setPhase(Phase.SERVING);
+    }
+    if (change.needsStore()) {
+      requiredStoreSequence = stateSequence;
+    }
+    waiters.add(new Waiter(call, stateSequence, state, change.needsStore()));
+    advance();
+  }
+
+  void setGroupHash(int hash) {
+    groupHash = hash;
+    advance();
+  }
+
+  void handleEnd(boolean hasFinished) {
+    isEnded = true;
+    isFinished |= hasFinished;
+    waiters.clear();
+    restoreCall = null;
+    advance();
+  }
+
+  void setCloseListener(Runnable listener) {
+    closeListener = listener;
+  }
+
+  /** Ends all work, because the name is lost. Returns the newest record, if it has any changes. */
+  @Nullable ReplicaRecord abandon() {
+    boolean hasChanges = phase == Phase.SERVING && !isStoredCompletely();
+    setPhase(Phase.CLOSED);
+    return hasChanges
+        ? new ReplicaRecord(token, lastSequence, createHeader().encode(), state)
+        : null;
+  }
+
+  @Override
+  public void onConfirmed(ActorKey confirmedKey, long confirmedToken, long sequence) {
+    if (confirmedToken == token) {
+      copiedSequence = Math.max(copiedSequence, sequence);
+      advance();
+    }
+  }
+
+  @Override
+  public void onRefused(ActorKey refusedKey, ReplicaRecord record, CopyRefusal refusal) {
+    isRejected |= record.token() == token;
+    advance();
+  }
+
+  /** The actor repeats its calls, and meanwhile names {@code cause} to its callers. */
+  @Override
+  public void onStoreFailure(String cause) {
+    Outcome<?> failure = new Outcome.Unknown<>(cause, true);
+    boolean areCopiesEnough = phase == Phase.SERVING && mark == Mark.OPEN && !needsCompleteRow();
+    waiters.removeIf(
+        waiter -> {
+          boolean hasFailed = waiter.needsStore() || !areCopiesEnough;
+          if (hasFailed) {
+            waiter.call().finish(failure);
+          }
+          return hasFailed;
+        });
+    if (restoreCall != null && !areCopiesEnough) {
+      restoreCall.finish(failure);
+      restoreCall = null;
+    }
+  }
+
+  @Override
+  public void onStoreRetry() {
+    advance();
+  }
+
+  /** Takes every step that is possible now. */
+  void advance() {
+    switch (phase) {
+      case LOADING -> advanceLoad();
+      case LOST -> advanceLoss();
+      case SERVING -> advanceService();
+      case FENCED -> advanceFence();
+      case CLOSED -> {}
+    }
+  }
+
+  private void advanceLoad() {
+    if (isEnded && origin == null) {
+      close();
+    } else if (!row.isBusy()) {
+      row.loadRow(this::handleLoaded);
+    }
+  }
+
+  private void handleLoaded(LoadedRow loaded) {
+    if (phase != Phase.LOADING) {
+      return;
+    }
+    Row stored = loaded.row();
+    state = stored.state();
+    if (!loaded.isOwner()) {
+      claimToken = loaded.claimToken();
+      setPhase(Phase.FENCED);
+    } else if (!stored.isOpen()) {
+      mark = Mark.COMPLETE;
+      storedSequence = 1;
+      isFinished |= origin != null && (origin.isReturned() || state.length == 0);
+      setPhase(Phase.SERVING);
+    } else {
+      compareWithOrigin(stored);
+    }
+    advance();
+  }
+
+  /**
+   * An open row proves nothing, unless a final copy is of the activation that it names or later.
+   */
+  private void compareWithOrigin(Row stored) {
+    ReplicaRecord copy = origin == null ? null : origin.record();
+    if (origin == null || copy == null || copy.token() < stored.token()) {
+      setPhase(Phase.LOST);
+      return;
+    }
+    boolean isNewer = copy.token() > stored.token() || copy.sequence() > stored.sequence();
+    state = isNewer ? copy.state() : state;
+    if (origin.evidence() == Evidence.FINAL) {
+      setPhase(Phase.SERVING);
+    } else {
+      unsavedRemnant = isNewer ? new Row(copy.token(), copy.sequence(), state) : null;
+      setPhase(Phase.LOST);
+    }
+  }
+
+  private void advanceLoss() {
+    releaseOrigin();
+    answerRestore(isFinished ? Verdict.FINISHED : Verdict.LOST);
+    if (unsavedRemnant == null) {
+      if (isEnded) {
+        close();
+      }
+    } else if (!row.isBusy()) {
+      row.writeRow(
+          unsavedRemnant,
+          NO_BYTES,
+          isOwner -> {
+            unsavedRemnant = null;
+            advance();
+          });
+    }
+  }
+
+  /** Heirs must not continue from the copies of an activation that the store has fenced. */
+  private void advanceFence() {
+    releaseOrigin();
+    answerRestore(Verdict.FENCED);
+    waiters.forEach(waiter -> waiter.call().finish(owner.createResult(FALSE)));
+    waiters.clear();
+    if (sentSequence > 0) {
+      sendCopy();
+    }
+    if (isEnded && !canHeirsBypassStore()) {
+      close();
+    }
+  }
+
+  private void advanceService() {
+    // A name that has only been read as absent needs neither copies nor an open row.
+    boolean isUnused = state.length == 0 && stateSequence == 1 && mark == Mark.COMPLETE;
+    if (!isUnused) {
+      sendCopy();
+      startRowWrite();
+    }
+    if (mark == Mark.COMPLETE) {
+      confirmedSequence = Math.max(confirmedSequence, storedSequence);
+    } else if (mark == Mark.OPEN && !hasRival && !needsCompleteRow()) {
+      confirmedSequence = Math.max(confirmedSequence, copiedSequence);
+    }
+    if (copiedSequence > 0 || storedSequence > 0) {
+      releaseOrigin();
+    }
+    if (confirmedSequence > 0 && restoreCall != null) {
+      recordAnswer(1, state);
+      answerRestore(isFinished ? Verdict.FINISHED : Verdict.PROVEN);
+    }
+    waiters.removeIf(this::tryAnswer);
+    if (isEnded && isStoredCompletely()) {
+      close();
+    }
+  }
+
+  private boolean tryAnswer(Waiter waiter) {
+    boolean isConfirmed =
+        waiter.sequence() <= confirmedSequence
+            && (!waiter.needsStore() || waiter.sequence() <= storedSequence);
+    if (isConfirmed) {
+      recordAnswer(waiter.sequence(), waiter.state());
+      waiter.call().finish(owner.createResult(TRUE));
+    }
+    return isConfirmed;
+  }
+
+  private void recordAnswer(long sequence, byte[] confirmedState) {
+    if (sequence > answeredSequence && !isRejected) {
+      answeredSequence = sequence;
+      answeredState = confirmedState;
+    }
+  }
+
+  private void answerRestore(Verdict result) {
+    Call<?> call = restoreCall;
+    if (call != null) {
+      restoreCall = null;
+      Restored restored = new Restored(result, claimToken, state);
+      call.finish(
+          owner.createResult(Codecs.toBytes(ReplicaEffects.RESTORE.outputCodec(), restored)));
+    }
+  }
+
+  private boolean needsCompleteRow() {
+    return isEnded || isRejected || copies.isStoreRequired();
+  }
+
+  private boolean isStoredCompletely() {
+    return mark == Mark.COMPLETE && storedSequence >= stateSequence;
+  }
+
+  private boolean canHeirsBypassStore() {
+    return sufficientSequence > 0
+        && copiedSequence <= sufficientSequence
+        && copies.canBeInherited();
+  }
+
+  private CopyHeader createHeader() {
+    boolean isSufficient =
+        phase == Phase.SERVING && mark == Mark.OPEN && !hasRival && !needsCompleteRow();
+    return new CopyHeader(isSufficient, isFinished, groupHash);
+  }
+
+  private void sendCopy() {
+    CopyHeader header = createHeader();
+    if (!header.equals(sentHeader)) {
+      sentHeader = header;
+      sentMetadata = header.encode();
+      lastSequence = Math.max(lastSequence, sentSequence + 1);
+    }
+    if (sentSequence < lastSequence) {
+      sentSequence = lastSequence;
+      sufficientSequence = header.isSufficient() ? sentSequence : sufficientSequence;
+      // The holders had room for the last confirmed state, which replaces a rejected one.
+      byte[] copied = isRejected && answeredSequence > 0 ? answeredState : state;
+      copies.write(key, new ReplicaRecord(token, sentSequence, sentMetadata, copied), this);
+    }
+  }
+
+  /** A row is opened only when a copy has all that it had, so that one failure loses nothing. */
+  private void startRowWrite() {
+    if (row.isBusy()) {
+      return;
+    }
+    if (needsCompleteRow()) {
+      if (!isStoredCompletely() && !canHeirsBypassStore()) {
+        writeRow(Mark.COMPLETE, new Row(0, 0, state), completeWakeUp);
+      }
+    } else if (mark == Mark.OPEN
+        ? storedSequence < requiredStoreSequence && copiedSequence > 0
+        : copiedSequence >= Math.max(1, storedSequence)) {
+      writeRow(Mark.OPEN, new Row(token, stateSequence, state), openWakeUp);
+    }
+  }
+
+  private void writeRow(Mark newMark, Row content, byte[] wakeUp) {
+    long sequence = stateSequence;
+    if (newMark != mark) {
+      setMark(Mark.UNKNOWN);
+    }
+    row.writeRow(
+        content,
+        wakeUp,
+        isOwner -> {
+          if (phase != Phase.SERVING) {
+            return;
+          } else if (isOwner) {
+            storedSequence = sequence;
+            hasRival = false; // A rival asks the row, which now tells of this activation.
+            setMark(newMark);
+          } else {
+            setPhase(Phase.FENCED);
+          }
+          advance();
+        });
+  }
+
+  private void releaseOrigin() {
+    Origin released = origin;
+    if (released != null) {
+      origin = null;
+      released
+          .releaser()
+          .accept(
+              () -> {
+                hasRival = false;
+                advance();
+              });
+    }
+  }
+
+  private void close() {
+    setPhase(Phase.CLOSED);
+    if (sentSequence > 0) {
+      copies.retire(key, token);
+    }
+    owner.remove(this);
+    closeListener.run();
+  }
+
+  private void setPhase(Phase next) {
+    updateIncompleteCount(-1);
+    phase = next;
+    updateIncompleteCount(1);
+  }
+
+  private void setMark(Mark next) {
+    updateIncompleteCount(-1);
+    mark = next;
+    updateIncompleteCount(1);
+  }
+
+  private void updateIncompleteCount(int delta) {
+    owner.incompleteCount += phase == Phase.SERVING && mark != Mark.COMPLETE ? delta : 0;
+  }
+}

@@ -1,0 +1,172 @@
+package io.kinetra.core.data.ledger;
+
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.actor.ReplicaEffects;
+import io.kinetra.core.actor.ReplicaEffects.Restore;
+import io.kinetra.core.actor.ReplicaEffects.RowClaim;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.ShardedMap;
+import io.kinetra.core.data.migration.MovableActor;
+import io.kinetra.core.data.registry.ShardSweep;
+import io.kinetra.core.data.replica.CopySender;
+import io.kinetra.core.data.replica.ReplicaRecord;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Replica} of each replicated activation of this node. */
+public final class Replicas extends DataComponent {
+  /** A claim id has 30 bits. */
+  private static final int CLAIM_ID_SHIFT = Long.SIZE - 30;
+
+  final CopySender copies;
+  private final Consumer<Call<?>> effectStarter;
+  private final String nodeAddress;
+  private final ShardedMap<Replica> replicasByName = new ShardedMap<>();
+  private final ShardSweep sweep;
+  private boolean isStoreRequired;
+  private boolean canBeInherited;
+
+  /** The replicas that serve, and whose rows may lack a confirmed change. */
+  int incompleteCount;
+
+  public Replicas(
+      DataContext context, CopySender copies, Consumer<Call<?>> effectStarter, String nodeAddress) {
+    super(context);
+    this.copies = copies;
+    this.effectStarter = effectStarter;
+    this.nodeAddress = nodeAddress;
+    sweep = new ShardSweep(time, this::advanceShard);
+  }
+
+  /** Throws unless the kinds of {@code catalog} can keep their promises under {@code config}. */
+  public static void checkPolicy(ApplicationCatalog catalog, Config config) {
+    List<String> names = catalog.listReplicatedKindNames();
+    if (!names.isEmpty() && !config.get(ControlConfig.POLICY).hasOneHistory()) {
+      throw new IllegalArgumentException(
+          "kind '"
+              + names.get(0)
+              + "' has withReplication(), which needs ownership.policy=exclusive: under available,"
+              + " both sides of a split would confirm different states");
+    }
+  }
+
+  /** Returns whether {@code call} is one for {@link #handleCall}. */
+  @SuppressWarnings("ReferenceEquality") // Each effect is a constant.
+  public static boolean isReplicaCall(Call<?> call) {
+    return call.type == Call.Type.EFFECT
+        && (call.getEffect() == ReplicaEffects.REPLICATE
+            || call.getEffect() == ReplicaEffects.RESTORE);
+  }
+
+  /** Returns whether the store has every confirmed change of this node's actors. */
+  public boolean areRowsComplete() {
+    return incompleteCount == 0;
+  }
+
+  /** Begins the replica of {@code actor}, which has just been granted its name. */
+  public void startFromCopy(MovableActor actor, Origin origin) {
+    int claimId = (int) (cluster.getState().clusterId() >>> CLAIM_ID_SHIFT);
+    add(actor, claimId, 0, origin).advance();
+  }
+
+  /** Handles a call of {@code actor}, which has not ended. */
+  public void handleCall(MovableActor actor, Call<?> call) {
+    Replica replica = find(actor);
+    if (call.getEffect().name().equals(ReplicaEffects.RESTORE.name())) {
+      Restore restore = Codecs.fromBytes(ReplicaEffects.RESTORE.inputCodec(), call.takePayload());
+      replica =
+          replica != null ? replica : add(actor, restore.claimId(), restore.writeCount(), null);
+      replica.handleRestore(call, restore.wakeUp());
+    } else if (replica != null) {
+      replica.handleChange(
+          call, Codecs.fromBytes(ReplicaEffects.REPLICATE.inputCodec(), call.takePayload()));
+    }
+  }
+
+  /** Makes {@code actor} continue on the same heir as {@code anchor}, if that has its host. */
+  public void setAnchor(MovableActor actor, ActorKey anchor) {
+    Replica replica = find(actor);
+    if (replica != null) {
+      replica.setGroupHash(anchor.hashCode());
+    }
+  }
+
+  /** Starts to complete the row of {@code actor}, which has ended and still has its name. */
+  public void handleEnd(MovableActor actor, boolean hasFinished) {
+    Replica replica = find(actor);
+    if (replica != null) {
+      replica.handleEnd(hasFinished);
+    }
+  }
+
+  /** Runs {@code listener} once a successor of the ended {@code actor} can start from the store. */
+  public void awaitClose(MovableActor actor, Runnable listener) {
+    Replica replica = find(actor);
+    if (replica == null) {
+      listener.run();
+    } else {
+      replica.setCloseListener(listener);
+    }
+  }
+
+  /** Forgets {@code actor}, whose node was removed. Returns its record if the row may lack it. */
+  public @Nullable ReplicaRecord abandon(MovableActor actor) {
+    Replica replica = find(actor);
+    if (replica == null) {
+      return null;
+    }
+    remove(replica);
+    return replica.abandon();
+  }
+
+  /** Lets every replica react if the pair has changed in a way that matters to its row. */
+  public void poll() {
+    if (isStoreRequired != copies.isStoreRequired() || canBeInherited != copies.canBeInherited()) {
+      isStoreRequired = copies.isStoreRequired();
+      canBeInherited = copies.canBeInherited();
+      if (replicasByName.getCount() > 0 && cluster.getState().isMember()) {
+        sweep.addShards(replicasByName.listShards());
+      }
+    }
+  }
+
+  RowClient createRowClient(RowClaim claim, long writeCount, RowClient.Listener listener) {
+    return new RowClient(time, effectStarter, claim, writeCount, listener);
+  }
+
+  Outcome<?> createResult(byte[] encodedValue) {
+    return new Outcome.Ok<>(encodedValue, nodeAddress, 0);
+  }
+
+  void remove(Replica replica) {
+    replicasByName.remove(replica.key, replica);
+  }
+
+  private @Nullable Replica find(MovableActor actor) {
+    Replica replica = replicasByName.getCount() == 0 ? null : replicasByName.get(actor.getKey());
+    return replica != null && replica.token == actor.getFencingToken() ? replica : null;
+  }
+
+  private Replica add(MovableActor actor, int claimId, long writeCount, @Nullable Origin origin) {
+    ActorKey key = actor.getKey();
+    RowClaim claim =
+        new RowClaim(actor.getKindName(), key.getName(), actor.getFencingToken(), claimId);
+    Replica replica = new Replica(this, key, claim, writeCount, origin);
+    replicasByName.put(key, replica);
+    return replica;
+  }
+
+  private int advanceShard(int shard) {
+    List<Replica> replicas = List.copyOf(replicasByName.getShardEntries(shard).values());
+    replicas.forEach(Replica::advance);
+    return replicas.size();
+  }
+}

@@ -1,0 +1,94 @@
+package io.kinetra.core.data.ledger;
+
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Effect;
+import io.kinetra.api.Outcome;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.actor.ReplicaEffects;
+import io.kinetra.core.actor.ReplicaEffects.LoadedRow;
+import io.kinetra.core.actor.ReplicaEffects.Row;
+import io.kinetra.core.actor.ReplicaEffects.RowClaim;
+import io.kinetra.core.actor.ReplicaEffects.RowWrite;
+import io.kinetra.core.data.LoopTime;
+import java.util.function.Consumer;
+
+/** One activation's operations on its row. One runs at a time, and a pause follows a failure. */
+final class RowClient {
+  private static final long MIN_RETRY_NANOS = 50_000_000;
+  private static final long MAX_RETRY_NANOS = 2_000_000_000;
+
+  /** Learns of the operations that have no result. */
+  interface Listener {
+    void onStoreFailure(String cause);
+
+    /** The pause after a failure is over. */
+    void onStoreRetry();
+  }
+
+  private final LoopTime time;
+  private final Consumer<Call<?>> effectStarter;
+  private final RowClaim claim;
+  private final Listener listener;
+  private long writeCount;
+  private long retryNanos = MIN_RETRY_NANOS;
+  private boolean isBusy;
+
+  RowClient(
+      LoopTime time,
+      Consumer<Call<?>> effectStarter,
+      RowClaim claim,
+      long writeCount,
+      Listener listener) {
+    this.time = time;
+    this.effectStarter = effectStarter;
+    this.claim = claim;
+    this.writeCount = writeCount;
+    this.listener = listener;
+  }
+
+  boolean isBusy() {
+    return isBusy;
+  }
+
+  void loadRow(Consumer<LoadedRow> callback) {
+    startEffect(ReplicaEffects.LOAD_ROW, claim, callback);
+  }
+
+  /** {@code callback} receives false if another activation holds the claim. */
+  void writeRow(Row row, byte[] wakeUp, Consumer<Boolean> callback) {
+    startEffect(ReplicaEffects.WRITE_ROW, new RowWrite(claim, ++writeCount, row, wakeUp), callback);
+  }
+
+  private <I, O> void startEffect(Effect<I, O> effect, I input, Consumer<O> callback) {
+    isBusy = true;
+    Call<?> call = Call.createEffectCall(effect, input);
+    // A refusal is immediate, and must not reenter the caller.
+    call.listener =
+        finished ->
+            time.defer(
+                () -> {
+                  if (finished.outcome instanceof Outcome.Ok<?> ok) {
+                    isBusy = false;
+                    retryNanos = MIN_RETRY_NANOS;
+                    callback.accept(Codecs.fromBytes(effect.outputCodec(), (byte[]) ok.value()));
+                  } else {
+                    handleFailure(
+                        finished.outcome instanceof Outcome.Unknown<?> unknown
+                            ? unknown.cause()
+                            : "the node refused the call to the store: " + finished.outcome);
+                  }
+                });
+    effectStarter.accept(call);
+  }
+
+  private void handleFailure(String cause) {
+    time.scheduleAfter(
+        retryNanos,
+        () -> {
+          isBusy = false;
+          listener.onStoreRetry();
+        });
+    retryNanos = Math.min(2 * retryNanos, MAX_RETRY_NANOS);
+    listener.onStoreFailure(cause);
+  }
+}

@@ -1,0 +1,118 @@
+package io.kinetra.store;
+
+import io.kinetra.api.BatchEffectHandler;
+import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.PartialBatchException;
+import io.kinetra.core.actor.ReplicaEffects.LoadedRow;
+import io.kinetra.core.actor.ReplicaEffects.Row;
+import io.kinetra.core.actor.ReplicaEffects.RowClaim;
+import io.kinetra.core.actor.ReplicaEffects.RowWrite;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.store.CheckpointStore.Loaded;
+import io.kinetra.store.CheckpointStore.WakeUp;
+import io.kinetra.store.CheckpointStore.Write;
+import io.kinetra.store.CheckpointStore.Writer;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoints of replicated actors. A complete row is an ordinary checkpoint. An open one has
+ * the layout of a {@link StoredState} of the version {@link StoredState#OPEN_VERSION}, which no
+ * other reader accepts: the state; that version; the token and the sequence (varints); the footer.
+ */
+final class ReplicaRows {
+  static final byte[] NO_BYTES = {};
+  static final Codec<WakeUp> WAKE_UP_CODEC = Codecs.forType(WakeUp.class);
+
+  private ReplicaRows() {}
+
+  static BatchEffectHandler<RowClaim, LoadedRow> createLoader(CheckpointStore store) {
+    return claims -> {
+      try {
+        return decodeRows(store.loadAll(claims.stream().map(ReplicaRows::toWriter).toList()));
+      } catch (PartialBatchException partial) {
+        throw new PartialBatchException(
+            decodeRows(partial.getResults()),
+            (Exception) Objects.requireNonNull(partial.getCause()));
+      }
+    };
+  }
+
+  static BatchEffectHandler<RowWrite, Boolean> createWriter(
+      CheckpointStore store, boolean hasWakeUps) {
+    return writes ->
+        store.saveAll(
+            writes.stream()
+                .map(
+                    write ->
+                        new Write(
+                            toWriter(write.claim()),
+                            write.writeNumber(),
+                            encodeRow(write.row()),
+                            hasWakeUps ? selectWakeUp(write) : null))
+                .toList());
+  }
+
+  static Row decodeRow(byte @Nullable [] bytes) {
+    if (bytes == null) {
+      return new Row(0, 0, NO_BYTES);
+    } else if (StoredState.hasFooter(bytes)) {
+      WireReader trailer = StoredState.openTrailer(bytes);
+      int stateLength = trailer.getPosition();
+      if (trailer.readUnsignedByte() == StoredState.OPEN_VERSION) {
+        return new Row(
+            trailer.readVarLong(),
+            trailer.readVarLong(),
+            new WireReader().wrap(bytes).readRawBytes(stateLength));
+      }
+    }
+    // A value without a footer can be empty, which would stand for an absent state.
+    return new Row(0, 0, bytes.length == 0 ? StoredState.fromBytes(bytes).toBytes() : bytes);
+  }
+
+  static byte @Nullable [] encodeRow(Row row) {
+    byte[] state = row.state();
+    if (!row.isOpen()) {
+      return toNullable(state);
+    }
+    return StoredState.finishLayout(
+        new WireWriter(state.length + 64)
+            .writeRawBytes(state, 0, state.length)
+            .writeByte(StoredState.OPEN_VERSION)
+            .writeVarLong(row.token())
+            .writeVarLong(row.sequence()),
+        state.length);
+  }
+
+  static byte @Nullable [] toNullable(byte[] state) {
+    return state.length == 0 ? null : state;
+  }
+
+  private static List<LoadedRow> decodeRows(List<?> results) {
+    return results.stream()
+        .map(
+            result ->
+                result instanceof Loaded loaded
+                    ? new LoadedRow(
+                        loaded.isOwner(), loaded.fencingToken(), decodeRow(loaded.state()))
+                    : null)
+        .toList();
+  }
+
+  /** While a row is open, its actor runs and fires its reminders by itself. */
+  private static WakeUp selectWakeUp(RowWrite write) {
+    if (write.wakeUp().length > 0) {
+      return Codecs.fromBytes(WAKE_UP_CODEC, write.wakeUp());
+    }
+    Row row = write.row();
+    return WakeUps.createForStoppedActor(
+        new Reminders(row.isOpen() ? NO_BYTES : StoredState.fromBytes(row.state()).reminders()));
+  }
+
+  private static Writer toWriter(RowClaim claim) {
+    return new Writer(claim.kind(), claim.name(), claim.token(), claim.claimId());
+  }
+}

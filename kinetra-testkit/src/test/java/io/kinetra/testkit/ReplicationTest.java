@@ -1,0 +1,264 @@
+package io.kinetra.testkit;
+
+import static io.kinetra.testkit.ReplicatedCluster.PERSIST;
+import static io.kinetra.testkit.ReplicatedCluster.READ;
+import static io.kinetra.testkit.ReplicatedCluster.REPLICATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kinetra.api.Application;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.data.ledger.Replicas;
+import io.kinetra.sim.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Replicated actors through the failures that they must survive, and those that they cannot. */
+class ReplicationTest {
+  private final ReplicatedCluster counters = new ReplicatedCluster();
+  private SimulatedCluster cluster;
+
+  private List<String> startCounters(SimulationRun run, int nodeCount, int zoneCount) {
+    cluster = counters.start(run.buildCluster(nodeCount).setZoneCount(zoneCount));
+    return counters.startCounters(10 * nodeCount);
+  }
+
+  private void assertStates(List<String> names, long expected) {
+    names.forEach(name -> assertThat(counters.ask(name, READ)).as(name).isEqualTo(expected));
+  }
+
+  private boolean isLost(String name) {
+    return counters.tryAsk(name, READ) instanceof Outcome.Refused<Long> refused
+        && refused.reason() == Refusal.STATE_LOST;
+  }
+
+  @SimulationTest(seedCount = 5)
+  void continuesWithoutAMessageWhileTheStoreIsDown(SimulationRun run) {
+    List<String> names = startCounters(run, 6, 3);
+    counters.store.isDown = true;
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+    assertThat(counters.listHostedNames(5)).isNotEmpty();
+
+    cluster.crash(5);
+    cluster.runUntil(
+        "the takeover", Duration.ofSeconds(6), () -> counters.listHostedNames(5).isEmpty());
+
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(3));
+    counters.store.isDown = false;
+  }
+
+  @SimulationTest(seedCount = 5)
+  void survivesAZoneAndThenAMachine(SimulationRun run) {
+    List<String> names = startCounters(run, 9, 3);
+
+    cluster.crash(0, 1, 2);
+    counters.runSeconds(8);
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+    counters.runSeconds(5);
+    cluster.crash(4);
+    counters.runSeconds(8);
+
+    assertStates(names, 2);
+  }
+
+  @SimulationTest(seedCount = 5)
+  void survivesAHostThatRestartsAtOnce(SimulationRun run) {
+    List<String> names = startCounters(run, 4, 1);
+
+    cluster.crash(2).restart(2);
+    counters.runSeconds(8);
+
+    assertStates(names, 1);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void keepsRemindersBackgroundChangesAndAnchors(SimulationRun run) {
+    counters.startScript = context -> context.placeNear(counters.kind.getRef("c0"));
+    cluster = counters.start(run.buildCluster(5));
+    List<String> names = counters.startCounters(8);
+    counters.runSeconds(20);
+    int host = counters.hostsByName.get("c0");
+    assertThat(counters.listHostedNames(host)).isEqualTo(names);
+    counters.store.isDown = true;
+    counters.ask("c1", context -> context.setReminder("end", context.getWallTime().plusSeconds(8)));
+    counters.ask("c2", context -> context.setState(7L));
+    cluster.runFor(Duration.ofMillis(500));
+
+    cluster.crash(host);
+    cluster.runUntil(
+        "the takeover", Duration.ofSeconds(7), () -> counters.listHostedNames(host).isEmpty());
+
+    assertThat(counters.listHostedNames(counters.hostsByName.get("c0"))).isEqualTo(names);
+    assertThat(counters.ask("c2", READ)).isEqualTo(7);
+    counters.runSeconds(8);
+    assertThat(counters.firedReminders).containsExactly("end");
+    counters.store.isDown = false;
+  }
+
+  @SimulationTest(seedCount = 3)
+  void holdsOnlyPersistedChangesWhileTheStoreIsDown(SimulationRun run) {
+    startCounters(run, 3, 1);
+    counters.store.isDown = true;
+    List<Optional<String>> failures = new ArrayList<>();
+
+    counters.ask("c0", context -> context.saveInBackground(failures::add));
+    assertThat(counters.ask("c0", REPLICATE)).isEqualTo(2);
+    assertThat(counters.tryAsk("c1", PERSIST)).isInstanceOf(Outcome.Unknown.class);
+    counters.store.isDown = false;
+    counters.runSeconds(5);
+
+    assertThat(counters.ask("c1", READ)).isEqualTo(2);
+    assertThat(failures).hasSize(1);
+  }
+
+  @SimulationTest(seedCount = 5)
+  void refusesWhatAGreaterLossLeavesInDoubt(SimulationRun run) {
+    List<String> names = startCounters(run, 9, 1);
+    names.forEach(name -> counters.ask(name, PERSIST));
+    names.forEach(name -> counters.ask(name, REPLICATE));
+
+    cluster.crash(5, 6, 7, 8);
+    counters.runSeconds(12);
+
+    List<String> lostNames = names.stream().filter(this::isLost).toList();
+    assertStates(names.stream().filter(name -> !lostNames.contains(name)).toList(), 3);
+    assertThat(lostNames).isNotEmpty();
+
+    counters.acceptsLoss = true;
+    counters.runSeconds(3);
+    lostNames.forEach(name -> assertThat(counters.ask(name, READ)).isBetween(2L, 3L));
+    assertThat(counters.acceptedStates).containsOnlyKeys(lostNames);
+  }
+
+  @SimulationTest(seedCount = 5)
+  void getsLostStatesBackFromHostsThatWereOnlyCutOff(SimulationRun run) {
+    List<String> names = startCounters(run, 9, 1);
+    names.forEach(name -> counters.ask(name, REPLICATE));
+
+    cluster.isolate(5, 6, 7, 8);
+    counters.runSeconds(12);
+    assertThat(names.stream().filter(this::isLost)).isNotEmpty();
+    cluster.heal();
+    counters.runSeconds(20);
+
+    assertStates(names, 2);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void ignoresTheStateOfAReturningHostWhoseHeirsHaveTakenOver(SimulationRun run) {
+    List<String> names = startCounters(run, 5, 1);
+    counters.store.isDown = true;
+
+    cluster.pause(4);
+    counters.runSeconds(8);
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+    counters.store.isDown = false;
+    cluster.resume(4);
+    counters.runSeconds(20);
+
+    assertStates(names, 2);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void reportsALossAfterEveryNodeHasCrashed(SimulationRun run) {
+    List<String> names = startCounters(run, 3, 1);
+    counters.ask("c0", context -> context.stop());
+    counters.runSeconds(1);
+
+    cluster.crash(0, 1, 2).restart(0, 1, 2);
+    counters.runSeconds(20);
+
+    assertThat(counters.ask("c0", READ)).isEqualTo(1);
+    assertThat(names.subList(1, names.size())).allMatch(this::isLost);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void reportsALossAfterARecovery(SimulationRun run) {
+    List<String> names = startCounters(run, 5, 1);
+
+    cluster.crash(2, 3, 4);
+    counters.runSeconds(10);
+    cluster.recover();
+    counters.runSeconds(20);
+
+    assertThat(names).allMatch(this::isLost);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void keepsStatesThroughAGracefulStopOfTheCluster(SimulationRun run) {
+    List<String> names = startCounters(run, 4, 1);
+    names.forEach(name -> counters.ask(name, context -> context.setState(5L)));
+
+    cluster.forceLeave(0, 1, 2, 3);
+    cluster.runUntil("the stop", Duration.ofSeconds(20), () -> cluster.getProcesses().isEmpty());
+    cluster.restart(0, 1, 2, 3);
+    counters.runSeconds(20);
+
+    assertStates(names, 5);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void fallsBackToTheStoreAsTheClusterShrinksAndReturns(SimulationRun run) {
+    List<String> names = startCounters(run, 3, 1);
+    for (int node : new int[] {2, 1}) {
+      cluster.leave(node);
+      cluster.runUntil("the drain", Duration.ofSeconds(29), () -> !cluster.isRunning(node));
+      names.forEach(name -> counters.ask(name, REPLICATE));
+    }
+    counters.store.isDown = true;
+    assertThat(counters.tryAsk("alone", REPLICATE)).isNotInstanceOf(Outcome.Ok.class);
+    counters.store.isDown = false;
+
+    cluster.restart(1, 2);
+    counters.runSeconds(60);
+    counters.store.isDown = true;
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(4));
+    cluster.crash(0);
+    counters.runSeconds(8);
+
+    assertStates(names, 4);
+    counters.store.isDown = false;
+  }
+
+  @SimulationTest(seedCount = 3)
+  void restoresTheConfirmedStateAfterAnExceptionAndAPassivation(SimulationRun run) {
+    counters.definition = counters.definition.withIdleTimeout(Duration.ofSeconds(5));
+    List<String> names = startCounters(run, 3, 1);
+    run.allowApplicationFailures();
+
+    Outcome<Long> failure =
+        counters.tryAsk(
+            "c0",
+            context -> {
+              context.replicate(99L);
+              throw new IllegalStateException("planted");
+            });
+    assertThat(failure).isInstanceOf(Outcome.Unknown.class);
+    assertStates(names, 1);
+    counters.runSeconds(10);
+    counters.hostsByName.clear();
+    cluster.crash(2);
+    counters.runSeconds(8);
+
+    assertThat(counters.hostsByName).isEmpty();
+    assertStates(names, 1);
+  }
+
+  @Test
+  void refusesTheAvailablePolicy() {
+    ApplicationCatalog catalog =
+        ApplicationCatalog.of(
+            List.<Application>of(builder -> builder.addKind(counters.definition.toKind())));
+    Config config = Config.DEFAULT.with(ControlConfig.POLICY, "available");
+
+    assertThatThrownBy(() -> Replicas.checkPolicy(catalog, config))
+        .hasMessageContaining("kind 'counter' has withReplication()");
+  }
+}
