@@ -199,8 +199,7 @@ public final class AdminCommands {
     return argument.isEmpty() ? 0 : Long.parseLong(argument);
   }
 
-  private static <T> T awaitResult(CompletableFuture<T> future)
-      throws IOException, InterruptedException {
+  static <T> T awaitResult(CompletableFuture<T> future) throws IOException, InterruptedException {
     try {
       return future.get();
     } catch (ExecutionException e) {

@@ -66,6 +66,7 @@ public final class KinetraNode implements AutoCloseable {
 
   KinetraNode(NodeRuntime runtime) {
     this.runtime = runtime;
+    new LossCommands(this, runtime.catalog).register();
     var unused =
         runtime.termination.whenComplete(
             (result, failure) -> pendingCalls.forEach(PendingCall::completeAfterStop));

@@ -68,7 +68,7 @@ final class NodeRuntime {
   final LoopWatchdog watchdog;
   final AdminServer adminServer;
   final List<Service> services;
-  private final ApplicationCatalog catalog;
+  final ApplicationCatalog catalog;
   final FailureMonitor failures = new FailureMonitor();
   private final DataPortMonitor dataPort = new DataPortMonitor();
   final BlockerLog blockerLog;

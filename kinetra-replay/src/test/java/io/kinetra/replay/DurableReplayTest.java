@@ -6,6 +6,7 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.Application;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Reply;
+import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.replay.actor.ActorReplay;
 import io.kinetra.replay.actor.ActorReport;
@@ -38,6 +39,27 @@ class DurableReplayTest {
   private static final ActorKind<Long, Long> KIND =
       DurableKind.of("visit", Codecs.LONG, () -> 0L, Codecs.LONG, Codecs.LONG, Visit::new).toKind();
 
+  /** Confirms one tick in ten. */
+  private static final class Clock implements DurableActor<Long, Long, Long> {
+    @Override
+    public void onStart(DurableContext<Long, Long, Long> context, StartReason reason) {
+      context.scheduleAtFixedRate(
+          Duration.ofMillis(100),
+          (skippedCount, latenessNanos) -> {
+            context.setState(context.getState() + 1);
+            if (context.getState() % 10 == 0) {
+              context.replicate(context.getState());
+              context.publish(context.getState());
+            }
+          });
+    }
+
+    @Override
+    public void onMessage(DurableContext<Long, Long, Long> context, Long value, Reply<Long> reply) {
+      context.persist(context.getState() + value);
+    }
+  }
+
   private static final class Visit implements DurableActor<Long, Long, Long> {
     @Override
     public void onMessage(DurableContext<Long, Long, Long> context, Long value, Reply<Long> reply) {
@@ -49,6 +71,40 @@ class DurableReplayTest {
       context.persist(context.getState() + 1);
       context.publish(context.getState());
     }
+  }
+
+  @Test
+  void replaysAReplicatedActorThroughItsTakeover(@TempDir Path directory) throws IOException {
+    ActorKind<Long, Long> kind =
+        DurableKind.of("clock", Codecs.LONG, () -> 0L, Codecs.LONG, Codecs.LONG, Clock::new)
+            .withReplication()
+            .toKind();
+    Application application =
+        builder ->
+            builder
+                .addKind(kind)
+                .addStartTask(
+                    system ->
+                        system.schedule(
+                            Duration.ofSeconds(1), () -> system.tell(kind.getRef("a"), 7L)));
+    String scenario =
+        """
+        duration: 100s
+        cluster: {nodes: 3, machines: 3}
+        config: {recording.actor_kinds: clock}
+        faults:
+          - {at: 5s, type: crash, nodes: [0], restart_after: 8s}
+          - {at: 25s, type: crash, nodes: [1], restart_after: 8s}
+          - {at: 45s, type: crash, nodes: [2], restart_after: 8s}
+        """;
+    Recordings.record(directory, scenario, application, new InMemoryCheckpointStore());
+
+    ActorReport report =
+        new ActorReplay(List.of(application), new ActorSelector("clock/a"))
+            .run(List.of(directory), Period.WHOLE);
+
+    assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
+    assertThat(report.toText()).contains("start (migrated)", "kinetra.checkpoint.replicate");
   }
 
   @Test

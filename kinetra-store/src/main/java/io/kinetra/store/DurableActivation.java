@@ -73,6 +73,8 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
       if (definition.isRestarted() && reason == StartReason.CREATED) {
         // Until its wake-up is durable, nothing would start this actor again.
         context.getLocal(StoreClaim.class, StoreClaim::new).deferStart(context);
+      } else if (isRefusableStart(reason)) {
+        context.getLocal(StoreClaim.class, StoreClaim::new).deferStart(context);
       }
     } else {
       restored = new RestoredActor<>(context, definition, createAbsentState(), createActor());
@@ -106,6 +108,11 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
       state.readSnapshot(new WireReader().wrap(snapshot));
     }
     return new StateView(state.getValue(), state.reminders.copyDueTimes(), null);
+  }
+
+  /** Returns whether lookups and watches wait for the restore, which may find the state lost. */
+  private boolean isRefusableStart(StartReason reason) {
+    return definition.isReplicated() && reason == StartReason.ON_DEMAND;
   }
 
   private DurableActor<S, M, R> createActor() {
@@ -177,7 +184,19 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
       session = CheckpointSession.of(context);
       inputGate = new InputGate(context, this::stopUnlessStateIsUnsaved);
       inputGate.setClosed(true);
-      holdTimer = context.schedule(MAX_HOLD_NANOS, () -> inputGate.setStoreOverdue(refusalDetail));
+      holdTimer =
+          context.schedule(
+              MAX_HOLD_NANOS,
+              () -> {
+                inputGate.setStoreOverdue(refusalDetail);
+                confirmRefusableStart();
+              });
+    }
+
+    private void confirmRefusableStart() {
+      if (isRefusableStart(reason)) {
+        context.getLocal(StoreClaim.class, StoreClaim::new).confirmStart(context);
+      }
     }
 
     /** The stop follows the waiting messages, which would otherwise start a successor. */
@@ -267,6 +286,7 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
         restored = new RestoredActor<>(context, definition, state, actor);
         accepted.ifPresent(restored::replicate);
         restored.start(reason);
+        confirmRefusableStart();
       } catch (UnreadableStateException | OutOfMemoryError | ThreadAbandonedError e) {
         throw e;
       } catch (Throwable e) {

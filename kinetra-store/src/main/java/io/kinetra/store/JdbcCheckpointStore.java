@@ -187,6 +187,12 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
             JdbcStateScan.scanPage(connection, kind, afterName, schema, decision));
   }
 
+  @Override
+  public OpenNames listOpenNames(String kind, String afterName) throws SQLException {
+    return database.executeForCluster(
+        (dialect, connection) -> JdbcStateScan.listOpenNames(connection, kind, afterName));
+  }
+
   private static long readHighestTokenBeforeJoin(DefaultStore defaultStore) throws SQLException {
     long highestToken = 0;
     try {

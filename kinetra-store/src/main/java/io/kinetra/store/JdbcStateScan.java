@@ -1,5 +1,6 @@
 package io.kinetra.store;
 
+import io.kinetra.core.actor.ReplicaEffects.Row;
 import io.kinetra.core.actor.StateScan;
 import io.kinetra.core.codec.DiscardDecision;
 import java.nio.charset.StandardCharsets;
@@ -7,6 +8,8 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** One page of a {@link StateScan}. */
 final class JdbcStateScan {
@@ -18,27 +21,47 @@ final class JdbcStateScan {
   private static final String FROM_SQL =
       " FROM kinetra_checkpoint_v1 WHERE kind = ? AND name > ? ORDER BY name LIMIT ?";
 
+  private record NamedRow(String name, Row row) {}
+
   private JdbcStateScan() {}
 
   static StateScan.Page scanPage(
       Connection connection, String kind, String afterName, byte[] schema, DiscardDecision decision)
       throws SQLException {
+    String name = "";
+    for (NamedRow next : readPage(connection, kind, afterName)) {
+      name = next.name();
+      byte[] state = ReplicaRows.toNullable(next.row().state());
+      String loss = new StateRewriter(state, schema, decision).findLoss();
+      if (loss != null) {
+        return new StateScan.Page(name, loss);
+      }
+    }
+    return new StateScan.Page(name, "");
+  }
+
+  static StateScan.OpenNames listOpenNames(Connection connection, String kind, String afterName)
+      throws SQLException {
+    List<NamedRow> page = readPage(connection, kind, afterName);
+    return new StateScan.OpenNames(
+        page.isEmpty() ? "" : page.get(page.size() - 1).name(),
+        page.stream().filter(next -> next.row().isOpen()).map(NamedRow::name).toList());
+  }
+
+  private static List<NamedRow> readPage(Connection connection, String kind, String afterName)
+      throws SQLException {
     int rowCount = countPageRows(connection, kind, afterName);
     try (PreparedStatement statement =
         connection.prepareStatement("SELECT name, state" + FROM_SQL)) {
       setParameters(statement, kind, afterName, rowCount);
-      String name = "";
+      List<NamedRow> page = new ArrayList<>();
       try (ResultSet rows = statement.executeQuery()) {
         while (rows.next()) {
-          name = new String(rows.getBytes(1), StandardCharsets.UTF_8);
-          byte[] state = ReplicaRows.toNullable(ReplicaRows.decodeRow(rows.getBytes(2)).state());
-          String loss = new StateRewriter(state, schema, decision).findLoss();
-          if (loss != null) {
-            return new StateScan.Page(name, loss);
-          }
+          String name = new String(rows.getBytes(1), StandardCharsets.UTF_8);
+          page.add(new NamedRow(name, ReplicaRows.decodeRow(rows.getBytes(2))));
         }
       }
-      return new StateScan.Page(name, "");
+      return page;
     }
   }
 

@@ -10,6 +10,9 @@ import io.kinetra.api.Application;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.ReplicaEffects;
+import io.kinetra.core.actor.ReplicaEffects.DecisionResult;
+import io.kinetra.core.actor.ReplicaEffects.LossDecision;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.ledger.Replicas;
@@ -135,6 +138,41 @@ class ReplicationTest {
     counters.runSeconds(3);
     lostNames.forEach(name -> assertThat(counters.ask(name, READ)).isBetween(2L, 3L));
     assertThat(counters.acceptedStates).containsOnlyKeys(lostNames);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void appliesAnOperatorsDecisionOnlyToALostName(SimulationRun run) {
+    startCounters(run, 3, 1);
+    counters.ask("c0", PERSIST);
+    counters.ask("c2", context -> context.stop());
+    counters.runSeconds(1);
+    cluster.crash(0, 1, 2).restart(0, 1, 2);
+    counters.runSeconds(20);
+    assertThat(isLost("c0")).isTrue();
+    assertThat(cluster.lookup(0, counters.kind.getRef("c0")))
+        .isEqualTo(new Outcome.Refused<>(Refusal.STATE_LOST));
+
+    assertThat(decideLoss("c0", true)).isEqualTo(DecisionResult.APPLIED);
+    assertThat(decideLoss("c1", false)).isEqualTo(DecisionResult.APPLIED);
+    assertThat(decideLoss("c2", false)).isEqualTo(DecisionResult.NOT_LOST);
+
+    assertThat(counters.ask("c0", REPLICATE)).isEqualTo(3);
+    assertThat(counters.ask("c1", READ)).isZero();
+    assertThat(counters.ask("c2", READ)).isEqualTo(1);
+    assertThat(decideLoss("c0", false)).isEqualTo(DecisionResult.TAKEN);
+    assertThat(counters.ask("c0", READ)).isEqualTo(3);
+  }
+
+  private DecisionResult decideLoss(String name, boolean isAccepted) {
+    Outcome<DecisionResult> outcome =
+        cluster.call(
+            1,
+            (system, callback) ->
+                system.runEffect(
+                    ReplicaEffects.DECIDE_LOSS,
+                    new LossDecision("counter", name, isAccepted),
+                    callback));
+    return ((Outcome.Ok<DecisionResult>) outcome).value();
   }
 
   @SimulationTest(seedCount = 5)

@@ -104,8 +104,8 @@ public record ClusterClient(AdminClient admin, List<NodeAddress> seeds) {
   }
 
   /** Returns the result of {@code call} for each of {@code addresses}, in their order. */
-  public static <T> List<T> callInParallel(
-      List<NodeAddress> addresses, int threadCount, Function<NodeAddress, T> call) {
+  public static <A, T> List<T> callInParallel(
+      List<A> addresses, int threadCount, Function<A, T> call) {
     ExecutorService executor =
         Executors.newFixedThreadPool(threadCount, DaemonThreads.createFactory("query"));
     List<CompletableFuture<T>> results =

@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
       RestartCommand.class,
       UpgradeCommand.class,
       TopCommand.class,
+      LostCommand.class,
       FaultCommands.Kill.class,
       FaultCommands.Freeze.class,
       FaultCommands.Resume.class

@@ -111,6 +111,12 @@ public final class Call<T> extends Input implements Output {
     return (Effect<?, ?>) target;
   }
 
+  /** Returns whether this is a call of the very instance {@code effect}. */
+  @SuppressWarnings("ReferenceEquality") // It tells the runtime's own effects from all others.
+  public boolean isCallOf(Effect<?, ?> effect) {
+    return target == effect;
+  }
+
   /** Returns by how much the payload may exceed {@code actor.max_message_size}. */
   int getExtraBytes() {
     return type == Type.EFFECT && getEffect().name().equals(TRANSFER_EFFECT_NAME)

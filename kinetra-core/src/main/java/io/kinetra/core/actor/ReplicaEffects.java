@@ -48,6 +48,18 @@ public final class ReplicaEffects {
    */
   public record Change(long version, boolean needsStore, byte[] wakeUp, byte[] state) {}
 
+  /** An operator's decision on a lost name: its newest state is accepted, or else deleted. */
+  public record LossDecision(String kind, String name, boolean isAccepted) {}
+
+  /** The result of a {@link LossDecision}. */
+  public enum DecisionResult {
+    APPLIED,
+    /** The row was complete, and is unchanged. */
+    NOT_LOST,
+    /** The name stayed with another activation or reservation, or could not start on this node. */
+    TAKEN
+  }
+
   /** Identifies the activation for which the node uses a row. */
   public record RowClaim(String kind, String name, long token, int claimId) {}
 
@@ -95,6 +107,13 @@ public final class ReplicaEffects {
 
   public static final Effect<Change, Boolean> REPLICATE =
       new Effect<>(Call.STORE_EFFECT_PREFIX + "replicate", CHANGE_CODEC, Codecs.BOOLEAN);
+
+  /** Any code of a node that hosts the kind may call this. */
+  public static final Effect<LossDecision, DecisionResult> DECIDE_LOSS =
+      new Effect<>(
+          Call.STORE_EFFECT_PREFIX + "decide_loss",
+          Codecs.forType(LossDecision.class),
+          Codecs.forType(DecisionResult.class));
 
   /** Claims a row, and reads it. */
   public static final Effect<RowClaim, LoadedRow> LOAD_ROW =

@@ -1,6 +1,7 @@
 package io.kinetra.core.actor;
 
 import io.kinetra.core.codec.DiscardDecision;
+import java.util.List;
 
 /** A checkpoint store that can search its states for components that a release would lose. */
 public interface StateScan {
@@ -17,4 +18,10 @@ public interface StateScan {
    */
   Page scanStates(String kind, String afterName, byte[] schema, DiscardDecision decision)
       throws Exception;
+
+  /** The open rows among a few consecutive names; {@code lastName} is as in a {@link Page}. */
+  record OpenNames(String lastName, List<String> names) {}
+
+  /** Finds the replicated actors of {@code kind} after {@code afterName} that run or are lost. */
+  OpenNames listOpenNames(String kind, String afterName) throws Exception;
 }

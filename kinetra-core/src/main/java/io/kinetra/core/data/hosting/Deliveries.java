@@ -328,6 +328,9 @@ public final class Deliveries extends DataComponent {
 
   private @Nullable Refusal answerWithOwner(HostedActor actor, Delivery message) {
     Envelope envelope = message.envelope;
+    if (actor.hostedKind.isReplicated && actor.hostedKind.runtime.replicas.isLost(actor)) {
+      return Refusal.STATE_LOST;
+    }
     if (envelope.type() == DataMessageType.CREATE) {
       return Refusal.ALREADY_EXISTS;
     }

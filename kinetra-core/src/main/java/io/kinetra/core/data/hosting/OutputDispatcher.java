@@ -10,6 +10,7 @@ import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Output;
+import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.actor.StateExport;
 import io.kinetra.core.actor.StateTypes;
 import io.kinetra.core.actor.StoreClaim;
@@ -20,6 +21,7 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.DurationHistogram;
+import io.kinetra.core.data.inheritance.Inheritances;
 import io.kinetra.core.data.ledger.Replicas;
 import io.kinetra.core.data.migration.MigrationBuffers;
 import io.kinetra.core.data.placement.PlacementPolicy;
@@ -95,6 +97,7 @@ final class OutputDispatcher extends DataComponent {
   private final MigrationBuffers buffers;
   private final Effects effects;
   private final Replicas replicas;
+  private final Inheritances inheritances;
   private final Watches watches;
   private final Subscriptions subscriptions;
   private final PlacementPolicy placement;
@@ -116,6 +119,7 @@ final class OutputDispatcher extends DataComponent {
     buffers = runtime.buffers;
     effects = runtime.effects;
     replicas = runtime.replicas;
+    inheritances = runtime.inheritances;
     watches = runtime.watches;
     subscriptions = runtime.subscriptions;
   }
@@ -280,6 +284,8 @@ final class OutputDispatcher extends DataComponent {
       effects.finalWrites.add(source, call);
     } else if (!canSend) {
       call.finish(new Outcome.Refused<>(Refusal.UNAVAILABLE));
+    } else if (call.isCallOf(ReplicaEffects.DECIDE_LOSS)) {
+      inheritances.decideLoss(call);
     } else if (call.type == Call.Type.EFFECT) {
       effects.start(call);
     } else if (call.type == Call.Type.CREATE_LOCALLY

@@ -1,6 +1,8 @@
 package io.kinetra.core.data.inheritance;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
@@ -115,6 +117,11 @@ public final class Inheritances extends DataComponent {
     if (message instanceof Takeover takeover && takeover.step() == Step.RELEASE) {
       sender.send(slot, new Takeover(takeover.host(), takeover.key(), Step.RELEASED));
     }
+  }
+
+  /** Handles a call of {@link ReplicaEffects#DECIDE_LOSS}. */
+  public void decideLoss(Call<?> call) {
+    new LossDecisionCall(context, this, call).start();
   }
 
   void remove(Inheritance inheritance) {

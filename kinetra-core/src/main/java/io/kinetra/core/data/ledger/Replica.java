@@ -5,6 +5,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.actor.ReplicaEffects.Change;
+import io.kinetra.core.actor.ReplicaEffects.DecisionResult;
 import io.kinetra.core.actor.ReplicaEffects.LoadedRow;
 import io.kinetra.core.actor.ReplicaEffects.Restored;
 import io.kinetra.core.actor.ReplicaEffects.Row;
@@ -60,6 +61,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   private Mark mark = Mark.UNKNOWN;
   private long claimToken;
   private @Nullable Origin origin;
+  private @Nullable PendingDecision decision;
   private @Nullable Call<?> restoreCall;
 
   /** A doubtful copy that is newer than the row, until the row has it. */
@@ -118,6 +120,16 @@ final class Replica implements RowClient.Listener, CopyListener {
         setPhase(Phase.SERVING);
       }
     }
+  }
+
+  /** Must precede the first {@link #advance}. */
+  void setDecision(PendingDecision pending) {
+    decision = pending;
+    isFinished = true;
+  }
+
+  boolean isLost() {
+    return phase == Phase.LOST;
   }
 
   void handleRestore(Call<?> call, byte[] wakeUp) {
@@ -218,7 +230,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private void advanceLoad() {
-    if (isEnded && origin == null) {
+    if (isEnded && origin == null && decision == null) {
       close();
     } else if (!row.isBusy()) {
       row.loadRow(this::handleLoaded);
@@ -238,6 +250,10 @@ final class Replica implements RowClient.Listener, CopyListener {
       mark = Mark.COMPLETE;
       storedSequence = 1;
       isFinished |= origin != null && (origin.isReturned() || state.length == 0);
+      setPhase(Phase.SERVING);
+      reportDecision(DecisionResult.NOT_LOST);
+    } else if (decision != null) {
+      state = decision.isAccepted() ? state : NO_BYTES;
       setPhase(Phase.SERVING);
     } else {
       compareWithOrigin(stored);
@@ -316,8 +332,18 @@ final class Replica implements RowClient.Listener, CopyListener {
       answerRestore(isFinished ? Verdict.FINISHED : Verdict.PROVEN);
     }
     waiters.removeIf(this::tryAnswer);
+    if (isStoredCompletely()) {
+      reportDecision(DecisionResult.APPLIED);
+    }
     if (isEnded && isStoredCompletely()) {
       close();
+    }
+  }
+
+  private void reportDecision(DecisionResult result) {
+    if (decision != null) {
+      decision.listener().accept(result);
+      decision = null;
     }
   }
 
@@ -350,7 +376,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private boolean needsCompleteRow() {
-    return isEnded || isRejected || copies.isStoreRequired();
+    return isEnded || isFinished || isRejected || copies.isStoreRequired();
   }
 
   private boolean isStoredCompletely() {

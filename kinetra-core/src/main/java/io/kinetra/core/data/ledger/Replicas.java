@@ -59,11 +59,8 @@ public final class Replicas extends DataComponent {
   }
 
   /** Returns whether {@code call} is one for {@link #handleCall}. */
-  @SuppressWarnings("ReferenceEquality") // Each effect is a constant.
   public static boolean isReplicaCall(Call<?> call) {
-    return call.type == Call.Type.EFFECT
-        && (call.getEffect() == ReplicaEffects.REPLICATE
-            || call.getEffect() == ReplicaEffects.RESTORE);
+    return call.isCallOf(ReplicaEffects.REPLICATE) || call.isCallOf(ReplicaEffects.RESTORE);
   }
 
   /** Returns whether the store has every confirmed change of this node's actors. */
@@ -73,14 +70,26 @@ public final class Replicas extends DataComponent {
 
   /** Begins the replica of {@code actor}, which has just been granted its name. */
   public void startFromCopy(MovableActor actor, Origin origin) {
-    int claimId = (int) (cluster.getState().clusterId() >>> CLAIM_ID_SHIFT);
-    add(actor, claimId, 0, origin).advance();
+    add(actor, getOwnClaimId(), 0, origin).advance();
+  }
+
+  /** Begins the replica of {@code actor}, which stops once its row is complete. */
+  public void startFromDecision(MovableActor actor, PendingDecision decision) {
+    Replica replica = add(actor, getOwnClaimId(), 0, null);
+    replica.setDecision(decision);
+    replica.advance();
+  }
+
+  /** Returns whether {@code actor} only refuses its name. */
+  public boolean isLost(MovableActor actor) {
+    Replica replica = find(actor);
+    return replica != null && replica.isLost();
   }
 
   /** Handles a call of {@code actor}, which has not ended. */
   public void handleCall(MovableActor actor, Call<?> call) {
     Replica replica = find(actor);
-    if (call.getEffect().name().equals(ReplicaEffects.RESTORE.name())) {
+    if (call.isCallOf(ReplicaEffects.RESTORE)) {
       Restore restore = Codecs.fromBytes(ReplicaEffects.RESTORE.inputCodec(), call.takePayload());
       replica =
           replica != null ? replica : add(actor, restore.claimId(), restore.writeCount(), null);
@@ -142,12 +151,16 @@ public final class Replicas extends DataComponent {
     return new RowClient(time, effectStarter, claim, writeCount, listener);
   }
 
-  Outcome<?> createResult(byte[] encodedValue) {
+  public Outcome<?> createResult(byte[] encodedValue) {
     return new Outcome.Ok<>(encodedValue, nodeAddress, 0);
   }
 
   void remove(Replica replica) {
     replicasByName.remove(replica.key, replica);
+  }
+
+  private int getOwnClaimId() {
+    return (int) (cluster.getState().clusterId() >>> CLAIM_ID_SHIFT);
   }
 
   private @Nullable Replica find(MovableActor actor) {

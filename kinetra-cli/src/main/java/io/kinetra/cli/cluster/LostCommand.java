@@ -1,0 +1,159 @@
+package io.kinetra.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kinetra.cli.support.ExitStatus;
+import io.kinetra.core.actor.ReplicaEffects.DecisionResult;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.node.LossCommands;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Lists the replicated actors whose states are lost, and accepts or ends them. */
+@Command(
+    name = "lost",
+    description = "List the replicated actors that are refused as state_lost, or decide on them.")
+final class LostCommand implements Callable<Integer> {
+  /** Half of the connections that a node's admin endpoint accepts. */
+  private static final int THREAD_COUNT = 16;
+
+  private record Actor(String kind, String name) {
+    @Override
+    public String toString() {
+      return kind + "/" + name;
+    }
+  }
+
+  @Spec CommandSpec spec;
+  @Mixin ClusterTarget target;
+
+  @Option(names = "--accept", description = "Continue from the newest state that is left.")
+  boolean isAccepted;
+
+  @Option(names = "--end", description = "Delete the state, saved changes included.")
+  boolean isEnded;
+
+  @Option(names = "--all", description = "Decide on every lost actor.")
+  boolean isAll;
+
+  @Parameters(paramLabel = "KIND/NAME", description = "The actors to decide on.")
+  List<String> names = List.of();
+
+  private final Map<String, NodeAddress> hostsByKind = new TreeMap<>();
+  private boolean isComplete = true;
+
+  @Override
+  public Integer call() throws IOException {
+    boolean isDeciding = isAccepted || isEnded;
+    if ((isAccepted && isEnded)
+        || (isAll && !names.isEmpty())
+        || isDeciding != (isAll || !names.isEmpty())) {
+      throw new ParameterException(
+          spec.commandLine(), "give one of --accept and --end, with either --all or actors");
+    }
+    ClusterClient client = target.createClient();
+    findHosts(client);
+    List<Actor> actors = names.isEmpty() ? listLostActors(client) : parseActors();
+    PrintWriter output = spec.commandLine().getOut();
+    if (isDeciding) {
+      List<String> failures =
+          ClusterClient.callInParallel(actors, THREAD_COUNT, actor -> decide(client, actor));
+      for (int index = 0; index < actors.size(); index++) {
+        if (failures.get(index).isEmpty()) {
+          output.println(actors.get(index) + (isAccepted ? ": accepted" : ": ended"));
+        } else {
+          reportFailure(actors.get(index) + ": " + failures.get(index));
+        }
+      }
+    } else {
+      actors.forEach(output::println);
+    }
+    return isComplete ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+  }
+
+  private void findHosts(ClusterClient client) throws IOException {
+    ClusterClient.Contact contact = client.findContact();
+    target.requireConfiguredName(contact.status());
+    List<NodeAddress> members = ClusterClient.listMembers(contact.status());
+    List<JsonNode> responses = client.queryNodes(members, LossCommands.LIST_KINDS, "");
+    for (int index = 0; index < members.size(); index++) {
+      for (JsonNode kind : responses.get(index).path("kinds")) {
+        hostsByKind.putIfAbsent(kind.asText(), members.get(index));
+      }
+    }
+    if (hostsByKind.isEmpty()) {
+      throw new IOException("no member that answers hosts a replicated kind");
+    }
+  }
+
+  private List<Actor> parseActors() throws IOException {
+    List<Actor> actors = new ArrayList<>();
+    for (String name : names) {
+      String kind =
+          hostsByKind.keySet().stream()
+              .filter(candidate -> name.startsWith(candidate + "/"))
+              .findFirst()
+              .orElseThrow(
+                  () -> new IOException(name + " has none of the kinds " + hostsByKind.keySet()));
+      actors.add(new Actor(kind, name.substring(kind.length() + 1)));
+    }
+    return actors;
+  }
+
+  private List<Actor> listLostActors(ClusterClient client) throws IOException {
+    List<Actor> actors = new ArrayList<>();
+    int unreachableCount = 0;
+    for (String kind : hostsByKind.keySet()) {
+      String lastName = "";
+      do {
+        JsonNode page = query(client, kind, LossCommands.LIST_LOST, kind + "\n" + lastName);
+        if (page.has("error")) {
+          throw new IOException("kind '" + kind + "': " + page.path("error").asText());
+        }
+        page.path("names").forEach(name -> actors.add(new Actor(kind, name.asText())));
+        unreachableCount += page.path("unreachable_count").asInt();
+        lastName = page.path("last_name").asText();
+      } while (!lastName.isEmpty());
+    }
+    if (unreachableCount > 0) {
+      reportFailure(unreachableCount + " more actors are failing over or do not answer; ask again");
+    }
+    return actors;
+  }
+
+  /** Returns why the decision was not applied, or an empty string. */
+  private String decide(ClusterClient client, Actor actor) {
+    String argument = String.join("\n", isAccepted ? "accept" : "end", actor.kind(), actor.name());
+    JsonNode response = query(client, actor.kind(), LossCommands.DECIDE_LOSS, argument);
+    if (response.has("error")) {
+      return response.path("error").asText();
+    }
+    return switch (DecisionResult.valueOf(response.path("result").asText())) {
+      case APPLIED -> "";
+      case NOT_LOST -> "unchanged, because it is not lost";
+      case TAKEN -> "unchanged, because it runs, fails over or cannot start now";
+    };
+  }
+
+  private void reportFailure(String message) {
+    isComplete = false;
+    spec.commandLine().getErr().println(message);
+  }
+
+  private JsonNode query(ClusterClient client, String kind, String command, String argument) {
+    NodeAddress host = Objects.requireNonNull(hostsByKind.get(kind));
+    return client.queryNodes(List.of(host), command, argument).get(0);
+  }
+}
