@@ -8,7 +8,8 @@ import java.util.function.Consumer;
 public interface ApplicationBuilder {
   /**
    * Lets this node host actors of {@code kind}. Every node must add the same kinds. If the kind's
-   * factory is an {@link Application}, that is configured too.
+   * factory is an {@link Application}, that is configured too; for a parallel kind, once for each
+   * core.
    */
   ApplicationBuilder addKind(ActorKind<?, ?> kind);
 
@@ -69,6 +70,16 @@ public interface ApplicationBuilder {
    */
   default ApplicationBuilder addStopHandler(
       ActorKind<?, ?> kind, BiConsumer<ActorSystem, ActorRef<?, ?>> handler) {
+    return this;
+  }
+
+  /**
+   * Configures {@code part} once for each of {@code node.cores}, in order. Its kinds, tasks and
+   * handlers run on that core's data loop, and may share state only with each other. Any other code
+   * that is not a parallel actor runs on the first core.
+   */
+  default ApplicationBuilder addToEachCore(Application part) {
+    part.configure(this);
     return this;
   }
 

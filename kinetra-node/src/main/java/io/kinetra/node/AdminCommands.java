@@ -1,6 +1,7 @@
 package io.kinetra.node;
 
 import io.kinetra.core.control.recovery.MissingMembers;
+import io.kinetra.core.data.hosting.ActorLoad;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminHandler;
@@ -8,6 +9,8 @@ import io.kinetra.recording.Recorder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -104,24 +107,9 @@ public final class AdminCommands {
         (argument, response) ->
             response.write(
                 StatusJson.write(
-                    Map.of(
-                        "actors",
-                        awaitResult(
-                            runtime
-                                .data
-                                .requestHottestActors(Integer.parseInt(argument))
-                                .orTimeout(5, TimeUnit.SECONDS))))));
+                    Map.of("actors", findHottestActors(runtime, Integer.parseInt(argument))))));
     handlers.put(
-        MOVE_CANARIES,
-        (argument, response) -> {
-          if (!awaitResult(
-              runtime
-                  .data
-                  .requestCanaries(NodeAddress.parse(argument), CANARY_COUNT_PER_KIND)
-                  .orTimeout(5, TimeUnit.SECONDS))) {
-            throw new IOException("the view has not settled, or " + argument + " is overloaded");
-          }
-        });
+        MOVE_CANARIES, (argument, response) -> moveCanaries(runtime, NodeAddress.parse(argument)));
     handlers.put(INITIALIZE, (argument, response) -> runtime.initialize(parseTokenFloor(argument)));
     handlers.put(RECOVER, (argument, response) -> recover(runtime, argument));
     handlers.put(
@@ -129,15 +117,41 @@ public final class AdminCommands {
     handlers.put(
         UPGRADE,
         (argument, response) ->
-            runtime.control.submitCommand(
-                new ControlCommand.RaiseWireVersion(Integer.parseInt(argument))));
+            runtime.submitCommand(new ControlCommand.RaiseWireVersion(Integer.parseInt(argument))));
     handlers.put(
         CHECK_STORE,
-        (argument, response) -> response.write(StatusJson.write(runtime.storeEpochs.checkStore())));
-    handlers.put(ACCEPT_STORE, (argument, response) -> runtime.storeEpochs.acceptStore());
+        (argument, response) ->
+            response.write(StatusJson.write(runtime.firstCore.storeEpochs.checkStore())));
+    handlers.put(ACCEPT_STORE, (argument, response) -> runtime.firstCore.storeEpochs.acceptStore());
     addDrainCommands(runtime, handlers);
     handlers.putAll(runtime.createStateCommands().createHandlers());
     return handlers;
+  }
+
+  private static List<ActorLoad> findHottestActors(NodeRuntime runtime, int count)
+      throws IOException, InterruptedException {
+    List<ActorLoad> actors = new ArrayList<>();
+    for (CompletableFuture<List<ActorLoad>> scan :
+        runtime.cores.stream().map(core -> core.data.requestHottestActors(count)).toList()) {
+      actors.addAll(awaitResult(scan.orTimeout(5, TimeUnit.SECONDS)));
+    }
+    return actors.stream()
+        .sorted(Comparator.comparingDouble(ActorLoad::coreShare).reversed())
+        .limit(count)
+        .toList();
+  }
+
+  /** The first core runs every kind, and so does its counterpart at {@code target}. */
+  private static void moveCanaries(NodeRuntime runtime, NodeAddress target)
+      throws IOException, InterruptedException {
+    if (!awaitResult(
+        runtime
+            .firstCore
+            .data
+            .requestCanaries(target, CANARY_COUNT_PER_KIND)
+            .orTimeout(5, TimeUnit.SECONDS))) {
+      throw new IOException("the view has not settled, or " + target + " is overloaded");
+    }
   }
 
   private static void recover(NodeRuntime runtime, String argument) {
@@ -190,7 +204,7 @@ public final class AdminCommands {
       response.flush();
     }
     awaitResult(drain);
-    if (!runtime.hasLeft) {
+    if (!runtime.hasLeft()) {
       throw new IOException("the node was closed before it had left the cluster");
     }
   }

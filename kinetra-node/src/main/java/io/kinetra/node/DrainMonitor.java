@@ -90,7 +90,8 @@ final class DrainMonitor implements EventSink, DrainListener {
 
   @Override
   public synchronized void onDrainGrace(long nowNanos, int waitingCount, long endNanos) {
-    graceEndNanos = System.nanoTime() + endNanos - nowNanos;
+    long coreEndNanos = System.nanoTime() + endNanos - nowNanos;
+    graceEndNanos = coreEndNanos - graceEndNanos > 0 ? coreEndNanos : graceEndNanos;
     if (mode == Mode.FORCED) {
       startTimer();
     }

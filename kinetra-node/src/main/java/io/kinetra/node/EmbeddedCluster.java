@@ -25,9 +25,17 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   /** Finds addresses for {@code nodeCount} nodes, but starts none. */
   public EmbeddedCluster(int nodeCount, Application application) throws IOException {
+    this(nodeCount, 1, application);
+  }
+
+  /** Leaves each node the ports for a {@code node.cores} of up to {@code maxCoreCount}. */
+  public EmbeddedCluster(int nodeCount, int maxCoreCount, Application application)
+      throws IOException {
     this.application = application;
     addresses =
-        FreePorts.findNodePorts(nodeCount).stream().map(port -> "127.0.0.1:" + port).toList();
+        FreePorts.findNodePorts(nodeCount, maxCoreCount).stream()
+            .map(port -> "127.0.0.1:" + port)
+            .toList();
   }
 
   /** Polls {@code condition} until it holds; fails after a minute. */
@@ -83,7 +91,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     for (int index = 0; index < addresses.size(); index++) {
       startNode(index, customizer);
     }
-    nodes.get(0).runtime.control.submitCommand(new ControlCommand.Initialize());
+    nodes.get(0).runtime.submitCommand(new ControlCommand.Initialize());
     for (KinetraNode node : nodes) {
       waitUntil(() -> node.isReady() && node.getStatus().members().size() == addresses.size());
     }

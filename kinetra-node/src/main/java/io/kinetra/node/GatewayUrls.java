@@ -86,7 +86,7 @@ public final class GatewayUrls {
     for (boolean requiresNewMachine : new boolean[] {true, false}) {
       streamSlots(firstSlot)
           .takeWhile(slot -> urls.size() < maxCount)
-          .filter(slot -> slot != selfSlot && hasGateway(slot))
+          .filter(slot -> hasGateway(slot) && (selfSlot < 0 || !view.isSameProcess(slot, selfSlot)))
           .filter(slot -> machineIds.add(view.getMachineId(slot)) || !requiresNewMachine)
           .forEach(slot -> urls.add(getUrl(slot)));
     }
@@ -116,6 +116,7 @@ public final class GatewayUrls {
   }
 
   private String getUrl(int slot) {
-    return expandTemplate(view.getProfile(slot).gatewayUrl(), view.getHostName(slot));
+    return expandTemplate(
+        view.getProfile(slot).gatewayUrl(), view.getProcessAddress(slot).toString());
   }
 }

@@ -12,6 +12,7 @@ import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminHandler;
 import io.kinetra.node.support.DaemonThreads;
+import io.kinetra.recording.Recorder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -83,7 +84,20 @@ public final class KinetraNode implements AutoCloseable {
    * @return false if {@code node.task_queue_capacity} is exceeded or the node has stopped
    */
   public boolean execute(Consumer<ActorSystem> task) {
-    return runtime.data.offerTask(task);
+    return execute(0, task);
+  }
+
+  /**
+   * Like {@link #execute(Consumer)}, on the data loop of any core. Each core is a sender of its
+   * own, and only the first, which all other methods use, shares its thread with serial kinds.
+   */
+  public boolean execute(int coreIndex, Consumer<ActorSystem> task) {
+    return runtime.cores.get(coreIndex).data.offerTask(task);
+  }
+
+  /** Returns the value of {@code node.cores}. */
+  public int getCoreCount() {
+    return runtime.cores.size();
   }
 
   /** Sends a request with the configured {@code actor.request_timeout}. */
@@ -172,8 +186,8 @@ public final class KinetraNode implements AutoCloseable {
   }
 
   /**
-   * Returns whether this node is a leased member that is not draining, and no longer waits for the
-   * leases of an earlier cluster.
+   * Returns whether each core of this node is a leased member that is not draining, and no longer
+   * waits for the leases of an earlier cluster.
    */
   public boolean isReady() {
     return runtime.isReady();
@@ -199,14 +213,15 @@ public final class KinetraNode implements AutoCloseable {
    * thread.
    */
   public void noteCaller(ActorRef<?, ?> actor, long fencingToken, String player) {
-    if (runtime.recorder != null && fencingToken != 0) {
-      runtime.recorder.noteCaller(actor, fencingToken, player);
+    Recorder recorder = runtime.firstCore.recorder;
+    if (recorder != null && fencingToken != 0) {
+      recorder.noteCaller(actor, fencingToken, player);
     }
   }
 
   /** Returns whether this node holds a lease, so that none of its view's actors has a successor. */
   public boolean isLeased() {
-    return runtime.clusterState.isLeased(getNanoTime());
+    return runtime.isLeased();
   }
 
   /**
@@ -215,12 +230,13 @@ public final class KinetraNode implements AutoCloseable {
    */
   public boolean isLive() {
     return !runtime.stopRequest.isDone()
-        && runtime.watchdog.getBlockedNanos() < MAX_BLOCKED_TIME.toNanos();
+        && runtime.cores.stream()
+            .allMatch(core -> core.watchdog.getBlockedNanos() < MAX_BLOCKED_TIME.toNanos());
   }
 
   /** Returns the gateways that the members of the current view advertise. */
   public GatewayUrls getGatewayUrls() {
-    ClusterState state = runtime.clusterState;
+    ClusterState state = runtime.firstCore.clusterState;
     return new GatewayUrls(state.view(), state.isMember() ? state.selfSlot() : -1);
   }
 
@@ -290,7 +306,7 @@ public final class KinetraNode implements AutoCloseable {
    * @throws IOException if the store does not answer, or has another id than the cluster's
    */
   public void acceptStore() throws IOException {
-    runtime.storeEpochs.acceptStore();
+    runtime.firstCore.storeEpochs.acceptStore();
   }
 
   /**
@@ -320,9 +336,10 @@ public final class KinetraNode implements AutoCloseable {
 
   /** Like {@link #recover()}, with fencing tokens above {@code tokenFloor}. */
   public void recover(long tokenFloor) {
-    runtime.control.submitCommand(new ControlCommand.RaiseTokenFloor(tokenFloor));
+    runtime.submitCommand(new ControlCommand.RaiseTokenFloor(tokenFloor));
     var unused =
         runtime
+            .firstCore
             .control
             .requestMissingMembers()
             .thenAccept(missing -> runtime.recover(missing.addresses(), tokenFloor));

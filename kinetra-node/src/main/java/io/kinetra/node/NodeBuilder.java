@@ -4,12 +4,11 @@ import io.kinetra.api.Application;
 import io.kinetra.core.LoopObserver;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.model.Core;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
-import io.kinetra.node.loop.ChannelHooks;
-import io.kinetra.node.loop.ObserverPair;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.socket.HostPort;
 import io.kinetra.recording.Recorder;
@@ -18,13 +17,12 @@ import io.kinetra.recording.SystemClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link KinetraNode}. Only {@link #seeds} is required. */
@@ -49,15 +47,13 @@ public final class NodeBuilder {
   private boolean isSystemClock = true;
   final List<Application> applications = new ArrayList<>();
 
-  private final Map<Channel, List<EventSink>> eventSinks = new EnumMap<>(Channel.class);
-  private final Map<Channel, LoopObserver> observers = new EnumMap<>(Channel.class);
-  private BiFunction<Channel, Loop, Loop> inboundDecorator = (channel, next) -> next;
-  private BiFunction<Channel, Transport, Transport> outboundDecorator = (channel, next) -> next;
+  private final Map<Integer, CoreHooks> hooksByCore = new HashMap<>();
 
   NodeBuilder() {}
 
   /**
    * Sets the local {@code host:port}. The node uses UDP and TCP on it, and UDP on the next port.
+   * Each further one of {@code node.cores} takes the next two UDP ports.
    */
   public NodeBuilder bind(String hostPort) {
     bindAddress = HostPort.parse(hostPort);
@@ -202,27 +198,32 @@ public final class NodeBuilder {
     return this;
   }
 
+  /** Returns the hooks of one of {@code node.cores}. The four methods below set the first one's. */
+  public CoreHooks getHooks(int coreIndex) {
+    return hooksByCore.computeIfAbsent(coreIndex, unused -> new CoreHooks());
+  }
+
   /** Adds a receiver of one loop's events, which include datagrams that fail authentication. */
   public NodeBuilder addEventSink(Channel channel, EventSink sink) {
-    eventSinks.computeIfAbsent(channel, unused -> new ArrayList<>()).add(sink);
+    getHooks(0).addEventSink(channel, sink);
     return this;
   }
 
   /** Adds an observer of one loop's inputs and outputs. */
   public NodeBuilder addObserver(Channel channel, LoopObserver observer) {
-    observers.merge(channel, observer, ObserverPair::new);
+    getHooks(0).addObserver(channel, observer);
     return this;
   }
 
   /** Wraps each channel's received datagrams before decryption; their source is only claimed. */
   public NodeBuilder inboundDecorator(BiFunction<Channel, Loop, Loop> decorator) {
-    inboundDecorator = decorator;
+    getHooks(0).setInboundDecorator(decorator);
     return this;
   }
 
   /** Wraps each channel's outgoing datagrams before encryption. */
   public NodeBuilder outboundDecorator(BiFunction<Channel, Transport, Transport> decorator) {
-    outboundDecorator = decorator;
+    getHooks(0).setOutboundDecorator(decorator);
     return this;
   }
 
@@ -237,8 +238,11 @@ public final class NodeBuilder {
     return new KinetraNode(NodeRuntime.start(this, NodeSettings.resolve(this)));
   }
 
-  /** Returns the node's recorder, or null if it has nowhere to write or is switched off. */
-  @Nullable Recorder createRecorder(Executor writerThread) {
+  /**
+   * Returns the recorder of {@code core}, or null if it has nowhere to write or is switched off.
+   */
+  @Nullable Recorder createRecorder(Core core, Executor writerThread) {
+    long maxSize = Math.max(64 << 10, config.get(RecordingConfig.MAX_SIZE) / core.count());
     Path directory =
         recordingDirectory != null || dataDirectory == null
             ? recordingDirectory
@@ -246,20 +250,11 @@ public final class NodeBuilder {
     return directory == null || !config.get(RecordingConfig.ENABLED)
         ? null
         : new Recorder(
-            directory,
-            config,
+            CoreRuntime.resolveDirectory(directory, core),
+            config.with(RecordingConfig.MAX_SIZE, maxSize + "B"),
             clock,
             wallClock,
             isSystemClock ? SystemClock.identify(clockOriginNanos) : SystemClock.UNKNOWN,
             writerThread);
-  }
-
-  ChannelHooks createHooks(Channel channel, EventSink log) {
-    return new ChannelHooks(
-        Stream.concat(Stream.of(log), eventSinks.getOrDefault(channel, List.of()).stream())
-            .toList(),
-        observers.getOrDefault(channel, LoopObserver.NONE),
-        next -> inboundDecorator.apply(channel, next),
-        next -> outboundDecorator.apply(channel, next));
   }
 }

@@ -27,6 +27,7 @@ public final class NodeConfig {
           "node.shared_memory",
           true,
           "Whether the nodes of one machine and user exchange messages through /dev/shm, which routers need.");
+  public static final ConfigKey<Integer> CORES = LoopConfig.CORES;
   public static final ConfigKey<Long> BATCH_INTERVAL = LoopConfig.BATCH_INTERVAL;
 
   public static final ConfigKey<Integer> TASK_QUEUE_CAPACITY = LoopConfig.TASK_QUEUE_CAPACITY;

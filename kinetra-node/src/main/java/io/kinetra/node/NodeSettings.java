@@ -1,5 +1,6 @@
 package io.kinetra.node;
 
+import io.kinetra.core.model.Core;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.View;
@@ -27,6 +28,7 @@ record NodeSettings(
     Supplier<KeyRing> keyRing =
         builder.keyFile == null ? () -> fixedKeys : new KeyFileWatcher(builder.keyFile);
     checkAddresses(bindAddress, address, keyRing.get());
+    checkPorts(Math.max(bindAddress.port(), address.port()), builder.config.get(NodeConfig.CORES));
     SeedList seeds = resolveSeeds(builder, address);
     String machine = builder.machine.isEmpty() ? address.formatHost() : builder.machine;
     NodeIdentity identity =
@@ -37,6 +39,32 @@ record NodeSettings(
             builder.isSeedListComplete,
             new SecureRandom().nextLong());
     return new NodeSettings(bindAddress, identity, seeds, keyRing, machine, builder.zone);
+  }
+
+  /** The first core has {@link #identity}, and each other one its own address and randomness. */
+  NodeIdentity createIdentity(Core core) {
+    return core.index() == 0
+        ? identity
+        : new NodeIdentity(
+            core.getMemberAddress(identity.address()),
+            identity.machineId(),
+            identity.seeds(),
+            identity.isSeedListComplete(),
+            new SecureRandom().nextLong());
+  }
+
+  private static void checkPorts(int firstPort, int coreCount) {
+    int lastPort = firstPort + Core.PORT_COUNT * coreCount - 1;
+    if (lastPort > 0xFFFF) {
+      throw new IllegalArgumentException(
+          "node.cores="
+              + coreCount
+              + " needs the ports "
+              + firstPort
+              + " to "
+              + lastPort
+              + "; the highest is 65535");
+    }
   }
 
   private static void checkAddresses(

@@ -19,9 +19,9 @@ final class NodeSockets {
 
   private NodeSockets() {}
 
-  static UdpSocket openSocket(NodeSettings settings, Channel channel, Config config)
+  static UdpSocket openSocket(
+      NodeAddress bindAddress, NodeIdentity identity, Channel channel, Config config)
       throws IOException {
-    NodeAddress bindAddress = settings.bindAddress();
     int bufferSize = Math.toIntExact(config.get(NodeConfig.SOCKET_BUFFER_SIZE));
     boolean isNative = config.get(NodeConfig.NATIVE_SOCKET) && LinuxUdpSocket.isAvailable();
     UdpSocket socket =
@@ -36,7 +36,7 @@ final class NodeSockets {
           bufferSize);
     }
     return channel == Channel.DATA && config.get(NodeConfig.SHARED_MEMORY)
-        ? addSharedMemory(socket, settings.identity())
+        ? addSharedMemory(socket, identity)
         : socket;
   }
 

@@ -5,6 +5,7 @@ import io.kinetra.core.control.lifecycle.ControlStatus;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodePhase;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param drainFailure why its latest drain has left it running, or an empty string
  * @param fenceRemainingMillis the time until the names of evicted members are free, or 0
  * @param keys the fingerprints of the accepted keys, beginning with the one used for sending
- * @param data the data loop's counters, or null if it did not answer within a second
+ * @param data the sums of the data loops' counters, or null if one did not answer within a second
  * @param rejectedDatagrams the discarded datagrams of both channels by reason
  * @param blockedLoopCount the data loop iterations longer than {@code node.blocked_loop_threshold}
  */
@@ -56,6 +57,7 @@ public record NodeStatus(
     long fenceRemainingMillis,
     List<String> keys,
     List<MemberInfo> members,
+    List<CoreInfo> cores,
     FailureDomains largestDomains,
     @Nullable DataStatus data,
     Failures failures,
@@ -98,16 +100,36 @@ public record NodeStatus(
       int exceptionSubjectCount,
       List<String> exceptionOrigins) {}
 
-  /** One member of the node's view, with the node's opinion of it. */
+  /** One of this node's {@code node.cores}, each of which is a member of the view. */
+  public record CoreInfo(
+      String address,
+      NodePhase phase,
+      int generation,
+      boolean isLeased,
+      int actorCount,
+      long handledCount) {}
+
+  /**
+   * One node of the view, with this node's opinion of its first core.
+   *
+   * @param coreCount how many of its cores the view has
+   */
   public record MemberInfo(
-      String address, int generation, int refutation, MemberStatus status, boolean isDraining) {
-    static MemberInfo of(ControlStatus.MemberEntry entry) {
+      String address,
+      int generation,
+      int refutation,
+      MemberStatus status,
+      boolean isDraining,
+      int coreCount) {
+    static MemberInfo of(NodeAddress address, List<ControlStatus.MemberEntry> cores) {
+      ControlStatus.MemberEntry entry = cores.get(0);
       return new MemberInfo(
-          entry.member().address().toString(),
+          address.toString(),
           entry.member().generation(),
           entry.refutation(),
           entry.status(),
-          entry.member().isDraining());
+          entry.member().isDraining(),
+          cores.size());
     }
   }
 

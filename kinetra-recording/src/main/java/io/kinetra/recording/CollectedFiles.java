@@ -23,7 +23,8 @@ public final class CollectedFiles {
 
   /**
    * Stores the files of {@code source} in {@code nodeDirectory}. If that has other content under
-   * one of their names, they go to its first subdirectory {@code disk-N} that has not.
+   * one of their names, they go to its first subdirectory {@code disk-N} that has not. Further
+   * cores keep their subdirectories.
    *
    * @return the number of fetched files
    */
@@ -32,25 +33,41 @@ public final class CollectedFiles {
     Path stagingDirectory = Files.createTempDirectory(nodeDirectory, ".staging");
     try {
       source.fetchInto(stagingDirectory);
-      List<Path> files = listFiles(stagingDirectory);
-      Path directory = nodeDirectory;
-      for (int diskNumber = 2; hasConflict(directory, files); diskNumber++) {
-        directory = nodeDirectory.resolve("disk-" + diskNumber);
+      int fileCount = moveFiles(stagingDirectory, nodeDirectory);
+      for (Path coreDirectory : listEntries(stagingDirectory)) {
+        fileCount += moveFiles(coreDirectory, nodeDirectory.resolve(coreDirectory.getFileName()));
       }
-      PrivateFiles.createDirectories(directory);
-      for (Path file : files) {
-        Path stored = directory.resolve(file.getFileName());
-        if (Files.notExists(stored) || Files.size(stored) < Files.size(file)) {
-          Files.move(file, stored, StandardCopyOption.ATOMIC_MOVE);
-        }
-      }
-      return files.size();
+      return fileCount;
     } finally {
-      for (Path file : listFiles(stagingDirectory)) {
+      deleteTree(stagingDirectory);
+    }
+  }
+
+  private static int moveFiles(Path stagingDirectory, Path nodeDirectory) throws IOException {
+    List<Path> files = listEntries(stagingDirectory).stream().filter(Files::isRegularFile).toList();
+    Path directory = nodeDirectory;
+    for (int diskNumber = 2; hasConflict(directory, files); diskNumber++) {
+      directory = nodeDirectory.resolve("disk-" + diskNumber);
+    }
+    PrivateFiles.createDirectories(directory);
+    for (Path file : files) {
+      Path stored = directory.resolve(file.getFileName());
+      if (Files.notExists(stored) || Files.size(stored) < Files.size(file)) {
+        Files.move(file, stored, StandardCopyOption.ATOMIC_MOVE);
+      } else {
         Files.delete(file);
       }
-      Files.delete(stagingDirectory);
     }
+    return files.size();
+  }
+
+  private static void deleteTree(Path path) throws IOException {
+    if (Files.isDirectory(path)) {
+      for (Path entry : listEntries(path)) {
+        deleteTree(entry);
+      }
+    }
+    Files.delete(path);
   }
 
   /** A node only appends to its files, so one copy of a file is a prefix of any later copy. */
@@ -65,7 +82,7 @@ public final class CollectedFiles {
     return false;
   }
 
-  private static List<Path> listFiles(Path directory) throws IOException {
+  private static List<Path> listEntries(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.toList();
     }

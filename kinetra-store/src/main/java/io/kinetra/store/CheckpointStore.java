@@ -217,7 +217,7 @@ public interface CheckpointStore extends Application, FencedStore {
 
   @Override
   default void register(ApplicationBuilder builder, FencedStore caller) {
-    StoreEffects.addEffects(this, (CheckpointStore) caller, builder);
+    builder.addToEachCore(core -> StoreEffects.addEffects(this, (CheckpointStore) caller, core));
   }
 
   /** With two batches at once, one is encoded or sent while the database commits the other. */

@@ -42,7 +42,8 @@ record ClusterReport(
           "VERSION",
           "WIRE",
           "ROLES",
-          "KINETRA");
+          "KINETRA",
+          "CORES");
 
   static ClusterReport collect(ClusterClient client) throws IOException {
     ClusterClient.Contact contact = client.findContact();
@@ -237,6 +238,13 @@ record ClusterReport(
     return text.isEmpty() ? "-" : LogText.escapeInvisible(text);
   }
 
+  /** Shows how many of the node's cores are members, if that is not all of them. */
+  private static String formatCores(JsonNode member, JsonNode node) {
+    int memberCount = member.path("core_count").asInt(1);
+    int coreCount = node.path("cores").size();
+    return memberCount + (memberCount < coreCount ? "/" + coreCount : "");
+  }
+
   private static List<String> createRow(JsonNode member, JsonNode node) {
     JsonNode profile = node.path("profile");
     String minWireVersion = profile.path("min_wire_version").asText();
@@ -258,7 +266,8 @@ record ClusterReport(
         formatCell(
             minWireVersion + (minWireVersion.equals(maxWireVersion) ? "" : "-" + maxWireVersion)),
         formatCell(joinTexts(profile.path("roles"))),
-        formatCell(node.path("release").asText()));
+        formatCell(node.path("release").asText()),
+        formatCores(member, node));
   }
 
   static void printTable(PrintWriter out, List<List<String>> rows) {

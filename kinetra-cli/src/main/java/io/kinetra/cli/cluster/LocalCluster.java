@@ -7,6 +7,8 @@ import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.config.PrivateFiles;
 import io.kinetra.gateway.GatewayConfig;
+import io.kinetra.node.NodeConfig;
+import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.process.JvmLauncher;
 import io.kinetra.node.socket.HostPort;
 import io.kinetra.node.storage.DataDirectory;
@@ -100,6 +102,28 @@ final class LocalCluster {
     return readSettings().getList(Setting.SEEDS, seed -> seed);
   }
 
+  private int readCoreCount() {
+    return readSettings().getConfig().get(NodeConfig.CORES);
+  }
+
+  /** Throws if the ports of adjacent nodes would overlap with the present settings. */
+  void checkPortRanges() {
+    int coreCount = readCoreCount();
+    int[] ports =
+        readAddresses().stream()
+            .mapToInt(address -> HostPort.parse(address).port())
+            .sorted()
+            .toArray();
+    for (int index = 1; index < ports.length; index++) {
+      if (ports[index] - ports[index - 1] < FreePorts.getPortCount(coreCount)) {
+        throw new BadInputException(
+            "node.cores="
+                + coreCount
+                + " needs more ports than lie between these nodes; run `kinetra cluster down`, and then `kinetra cluster up` with that setting");
+      }
+    }
+  }
+
   /** Returns the index of {@code node}, which is an index or a {@code host:port}. */
   int findIndex(String node) {
     List<String> addresses = readAddresses();
@@ -165,7 +189,12 @@ final class LocalCluster {
       arguments.add("--set=" + developmentKey + "=true");
     }
     copyJars(index, keepsJars).forEach(jar -> arguments.add("--app=" + jar));
-    return launcher.startDetached(MAIN_CLASS, arguments, getStoreVariables(), getLogFile(index));
+    return launcher.startDetached(
+        MAIN_CLASS,
+        JvmLauncher.chooseCoreOptions(readCoreCount()),
+        arguments,
+        getStoreVariables(),
+        getLogFile(index));
   }
 
   /** The cluster remembers its store, so that no node starts with another one than its peers. */

@@ -303,6 +303,7 @@ final class RestartCommand implements Callable<Integer> {
       (cluster.findProcess(index).isPresent() ? runningIndexes : stoppedIndexes).add(index);
     }
     cluster.writeSettings(applyOptions(cluster.readSettings()));
+    cluster.checkPortRanges();
     for (Path jar : cluster.readSettings().getPaths(Setting.APP)) {
       if (!Files.exists(jar)) {
         throw new BadInputException("app " + jar + ": no such file");

@@ -13,6 +13,7 @@ import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.node.AdminCommands;
+import io.kinetra.node.NodeConfig;
 import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.process.JvmLauncher;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
 /** Starts node processes on loopback, founds their cluster and leaves them running. */
@@ -57,7 +59,8 @@ final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--base-port",
       paramLabel = "PORT",
-      description = "Node i uses three ports from PORT + 3i (default 7400 if free); 0 takes any.")
+      description =
+          "The first of the consecutive ports, three for each node of one core (default 7400 if free); 0 takes any.")
   @Nullable Integer basePort;
 
   @Mixin ApplicationOptions applicationOptions;
@@ -77,7 +80,9 @@ final class UpCommand implements Callable<Integer> {
               + "; stop it with `kinetra cluster down`, or choose another --dir");
     }
     List<NodeAddress> addresses =
-        selectPorts().stream().map(port -> NodeAddress.parse("127.0.0.1:" + port)).toList();
+        selectPorts(readCoreCount()).stream()
+            .map(port -> NodeAddress.parse("127.0.0.1:" + port))
+            .toList();
     writeFiles(addresses.stream().map(NodeAddress::toString).toList());
     List<StoredState> storedStates =
         cluster.listDataDirectories().stream().map(DataDirectory::readState).toList();
@@ -170,20 +175,28 @@ final class UpCommand implements Callable<Integer> {
             AdminCommands.encodeRecovery(tokenFloor, earlierAddresses));
   }
 
-  private List<Integer> selectPorts() throws IOException {
+  /** Without {@code --app}, the earlier settings stay, as in {@link #writeFiles}. */
+  private int readCoreCount() {
+    ParseResult options = spec.commandLine().getParseResult();
+    return (options.hasMatchedOption("--app") ? new Settings() : cluster.readSettings())
+        .addOptions(options)
+        .getConfig()
+        .get(NodeConfig.CORES);
+  }
+
+  private List<Integer> selectPorts(int coreCount) throws IOException {
+    int portCount = FreePorts.getPortCount(coreCount);
     if (basePort != null && basePort == 0) {
-      return FreePorts.findNodePorts(nodeCount);
+      return FreePorts.findNodePorts(nodeCount, coreCount);
     }
     int firstPort = basePort == null ? HostPort.DEFAULT.port() : basePort;
-    int lastPort = firstPort + nodeCount * FreePorts.PORTS_PER_NODE - 1;
+    int lastPort = firstPort + nodeCount * portCount - 1;
     List<Integer> ports =
-        IntStream.range(0, nodeCount)
-            .mapToObj(index -> firstPort + index * FreePorts.PORTS_PER_NODE)
-            .toList();
+        IntStream.range(0, nodeCount).mapToObj(index -> firstPort + index * portCount).toList();
     if (firstPort > 0
         && lastPort > 0
         && lastPort <= 0xFFFF
-        && ports.stream().allMatch(FreePorts::isNodePortFree)) {
+        && ports.stream().allMatch(port -> FreePorts.isNodePortFree(port, coreCount))) {
       return ports;
     }
     if (basePort != null) {
@@ -196,7 +209,7 @@ final class UpCommand implements Callable<Integer> {
               + lastPort
               + " must be free, and between 1 and 65535");
     }
-    return FreePorts.findNodePorts(nodeCount);
+    return FreePorts.findNodePorts(nodeCount, coreCount);
   }
 
   private void writeFiles(List<String> seeds) throws IOException {

@@ -62,7 +62,7 @@ public final class NodeCommand implements Callable<Integer> {
       names = "--bind",
       paramLabel = "HOST:PORT",
       description =
-          "Local address (default 127.0.0.1:7400). Uses UDP and TCP on PORT, and UDP on PORT+1.")
+          "Local address (default 127.0.0.1:7400). Uses TCP on PORT, and from there two UDP ports for each of node.cores.")
   String bind = "";
 
   @Option(

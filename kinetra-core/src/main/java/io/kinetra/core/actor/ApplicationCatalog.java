@@ -18,6 +18,7 @@ import io.kinetra.api.Service;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.model.Contract;
+import io.kinetra.core.model.Core;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.ViewNumbers;
@@ -164,9 +165,17 @@ public final class ApplicationCatalog {
         encodedHandler);
   }
 
-  private final class Builder implements ApplicationBuilder {
+  final class Builder implements ApplicationBuilder {
     @Override
     public ApplicationBuilder addKind(ActorKind<?, ?> kind) {
+      if (tryRegisterKind(kind) && kind.factory() instanceof Application parts) {
+        parts.configure(this);
+      }
+      return this;
+    }
+
+    /** Returns false if the catalog has {@code kind} already. */
+    boolean tryRegisterKind(ActorKind<?, ?> kind) {
       ActorKind<?, ?> existing = kinds.putIfAbsent(ActorKey.computeKindId(kind.name()), kind);
       if (existing != null && !existing.equals(kind)) {
         throw new IllegalArgumentException(
@@ -183,10 +192,7 @@ public final class ApplicationCatalog {
           addSharedType("the moved state of kind '" + kind.name() + "'", kind.stateCodec());
         }
       }
-      if (existing == null && kind.factory() instanceof Application parts) {
-        parts.configure(this);
-      }
-      return this;
+      return existing == null;
     }
 
     @Override
@@ -260,10 +266,11 @@ public final class ApplicationCatalog {
   private final List<String> versions = new ArrayList<>();
   private final List<Service> services = new ArrayList<>();
   public final FencedStores fencedStores = new FencedStores();
+  final List<ActorKind<?, ?>> perCoreKinds = new ArrayList<>();
   private StoreGuard storeGuard = (store, isInspection) -> {};
   private Consumer<Throwable> failureObserver = failure -> {};
 
-  private ApplicationCatalog() {}
+  ApplicationCatalog() {}
 
   /** Configures the applications in order, so a later one can replace an effect handler. */
   public static ApplicationCatalog of(List<? extends Application> applications) {
@@ -275,11 +282,21 @@ public final class ApplicationCatalog {
 
   /** Returns what a node with this catalog and {@code roles} advertises. */
   public MemberProfile createProfile(List<String> roles) {
+    return createProfile(roles, Core.SINGLE);
+  }
+
+  /** Only the first core hosts the kinds that rely on one thread in the process. */
+  public MemberProfile createProfile(List<String> roles, Core core) {
     return MemberProfile.of(
-        kinds.values().stream().map(ActorKind::name).toList(),
-        String.join("+", versions),
-        roles,
-        hasStore());
+            kinds.values().stream()
+                .filter(
+                    kind -> core.index() == 0 || kind.isParallel() || perCoreKinds.contains(kind))
+                .map(ActorKind::name)
+                .toList(),
+            String.join("+", versions),
+            roles,
+            hasStore())
+        .withCore(core);
   }
 
   /**

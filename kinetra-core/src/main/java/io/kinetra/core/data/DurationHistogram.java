@@ -1,5 +1,7 @@
 package io.kinetra.core.data;
 
+import java.util.Arrays;
+
 /** Counts durations in buckets whose bounds are the powers of two from about 1 µs to 17 s. */
 public final class DurationHistogram {
   /** The last bucket has no bound. */
@@ -27,6 +29,14 @@ public final class DurationHistogram {
 
   public long getSumNanos() {
     return sumNanos;
+  }
+
+  /** Returns a new histogram with the values of both. */
+  public DurationHistogram merge(DurationHistogram other) {
+    DurationHistogram sum = new DurationHistogram();
+    Arrays.setAll(sum.counts, bucket -> counts[bucket] + other.counts[bucket]);
+    sum.sumNanos = sumNanos + other.sumNanos;
+    return sum;
   }
 
   public DurationHistogram copy() {

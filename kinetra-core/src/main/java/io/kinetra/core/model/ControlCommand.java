@@ -86,6 +86,9 @@ public sealed interface ControlCommand {
   /** From the data loop: a commanded drain has failed, so the node stays a member. */
   record CancelDrain() implements ControlCommand {}
 
+  /** The process will end, so a stopping core that is no member need not wait for the others. */
+  record AllowExit() implements ControlCommand {}
+
   /** From the data loop: no actor runs here any more, so a view may remove it without a fence. */
   record Leave() implements ControlCommand {}
 

@@ -193,6 +193,11 @@ public record MemberProfile(
     return minWireVersion <= version && version <= maxWireVersion;
   }
 
+  /** Returns whether the process reads {@code version}, also if it may join no view of that one. */
+  public boolean canRead(int version) {
+    return WireVersions.OLDEST <= version && version <= maxWireVersion;
+  }
+
   private byte[] encode() {
     WireWriter writer = new WireWriter().writeByte(minWireVersion).writeByte(maxWireVersion);
     writer.writeString(applicationVersion);

@@ -10,11 +10,14 @@ import io.kinetra.gateway.protocol.Result;
 import io.kinetra.gateway.route.RouteTable;
 import io.kinetra.node.KinetraNode;
 import io.netty.util.internal.PlatformDependent;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The limits and thread-safe services that all connections of one gateway share. */
 final class GatewayContext {
@@ -37,7 +40,11 @@ final class GatewayContext {
   final Set<Connection<?>> connections = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> webSocketCountsByPlayer = new ConcurrentHashMap<>();
   private final Map<Executor, IoThread> ioThreads = new ConcurrentHashMap<>();
-  final Topics topics;
+  private final AtomicInteger ioThreadCount = new AtomicInteger();
+
+  /** By core, so that a client's watch and its messages have one sender. */
+  final List<Topics> topics;
+
   final OtherGateways otherGateways;
 
   volatile boolean isClosing;
@@ -56,7 +63,8 @@ final class GatewayContext {
     serviceLimiter = new RateLimiter(limits.serviceRequestRate());
     addressLimiter = new RateLimiter(limits.serviceRequestRate());
     otherGateways = new OtherGateways(node);
-    topics = new Topics(this);
+    topics =
+        IntStream.range(0, node.getCoreCount()).mapToObj(core -> new Topics(this, core)).toList();
   }
 
   /** Returns a task that counts a request against its caller's rate, or throws a refusal. */
@@ -66,7 +74,10 @@ final class GatewayContext {
   }
 
   IoThread getIoThread(Executor eventLoop) {
-    return ioThreads.computeIfAbsent(eventLoop, unused -> new IoThread(eventLoop, node));
+    return ioThreads.computeIfAbsent(
+        eventLoop,
+        unused ->
+            new IoThread(eventLoop, node, ioThreadCount.getAndIncrement() % node.getCoreCount()));
   }
 
   /** Counts a player's WebSocket, or throws a refusal. */

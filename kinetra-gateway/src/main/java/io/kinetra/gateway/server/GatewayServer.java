@@ -62,7 +62,10 @@ public final class GatewayServer {
         limits.isDevelopmentMode()
             || node.getStatus().keys().equals(KeyRing.LOOPBACK.getFingerprints());
     ioGroup =
-        IoThreadGroups.createGroup(endpoints.clientAddress() == null ? 1 : limits.threadCount());
+        IoThreadGroups.createGroup(
+            endpoints.clientAddress() == null
+                ? 1
+                : Math.max(limits.threadCount(), node.getCoreCount()));
     gateway =
         new GatewayContext(
             node,

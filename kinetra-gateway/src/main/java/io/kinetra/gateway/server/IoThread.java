@@ -23,12 +23,17 @@ final class IoThread implements Executor {
 
   private final Executor eventLoop;
   private final KinetraNode node;
+
+  /** The node's core that sends for this thread's connections, which keeps their order. */
+  final int coreIndex;
+
   private final Queue<NodeTask> nodeTasks = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
   private final Runnable deferredWork = this::runDeferredWork;
   private boolean isScheduled;
 
-  IoThread(Executor eventLoop, KinetraNode node) {
+  IoThread(Executor eventLoop, KinetraNode node, int coreIndex) {
+    this.coreIndex = coreIndex;
     this.eventLoop = eventLoop;
     this.node = node;
   }
@@ -72,7 +77,7 @@ final class IoThread implements Executor {
   private void runDeferredWork() {
     isScheduled = false;
     for (NodeTask task = nodeTasks.poll(); task != null; task = nodeTasks.poll()) {
-      if (!node.execute(task)) {
+      if (!node.execute(coreIndex, task)) {
         task.handleRefusal();
       }
     }

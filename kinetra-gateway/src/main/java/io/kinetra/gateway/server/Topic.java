@@ -27,6 +27,7 @@ final class Topic<M, R> {
   private static final long FIRST_REFRESH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final GatewayContext gateway;
+  private final int coreIndex;
   private final Target<M, R> target;
   private final Map<Executor, FanOut> fanOutsByThread = new HashMap<>();
   private final AtomicInteger messageLength = new AtomicInteger();
@@ -38,20 +39,21 @@ final class Topic<M, R> {
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   private boolean isDetached;
 
-  Topic(GatewayContext gateway, Target<M, R> target) {
+  Topic(GatewayContext gateway, Target<M, R> target, int coreIndex) {
+    this.coreIndex = coreIndex;
     this.gateway = gateway;
     this.target = target;
   }
 
   /** Returns false if the data loop's queue is full. */
   boolean tryStart() {
-    return gateway.node.execute(this::attachWatch);
+    return gateway.node.execute(coreIndex, this::attachWatch);
   }
 
   void stop() {
     isStopped = true;
     // If the queue is full, the watch cancels itself on its next callback.
-    boolean unused = gateway.node.execute(system -> watchOrTimer.cancel());
+    boolean unused = gateway.node.execute(coreIndex, system -> watchOrTimer.cancel());
   }
 
   /** Returns the part of this topic on {@code ioThread}, which is the calling thread. */

@@ -12,9 +12,11 @@ import java.util.concurrent.Executor;
  */
 final class Topics {
   private final GatewayContext gateway;
+  private final int coreIndex;
   private final Map<String, Topic<?, ?>> topicsByActor = new HashMap<>();
 
-  Topics(GatewayContext gateway) {
+  Topics(GatewayContext gateway, int coreIndex) {
+    this.coreIndex = coreIndex;
     this.gateway = gateway;
   }
 
@@ -22,7 +24,7 @@ final class Topics {
   synchronized FanOut getFanOut(Target<?, ?> target, Executor ioThread) {
     Topic<?, ?> topic = topicsByActor.get(target.actor());
     if (topic == null) {
-      topic = new Topic<>(gateway, target);
+      topic = new Topic<>(gateway, target, coreIndex);
       if (!topic.tryStart()) {
         throw new RefusedException(Reason.OVERLOADED, Reason.OVERLOADED.getDefaultMessage());
       }

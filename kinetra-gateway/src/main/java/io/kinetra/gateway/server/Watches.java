@@ -79,7 +79,8 @@ final class Watches {
     }
     // Without a lease, the topic's latest state may be that of a replaced activation.
     connection.calls.checkReady();
-    FanOut fanOut = gateway.topics.getFanOut(target, connection.ioThread);
+    FanOut fanOut =
+        gateway.topics.get(connection.ioThread.coreIndex).getFanOut(target, connection.ioThread);
     Subscription subscription = new Subscription(() -> queueUpdate(actor));
     Presence<?> presence =
         ownPresencesByActor.containsKey(actor)
@@ -95,7 +96,10 @@ final class Watches {
       waitingWatches.remove(watch);
       suspendedActors.remove(actor);
       retriedActors.remove(actor);
-      gateway.topics.unsubscribe(actor, connection.ioThread, watch.subscription());
+      gateway
+          .topics
+          .get(connection.ioThread.coreIndex)
+          .unsubscribe(actor, connection.ioThread, watch.subscription());
       if (watch.presence() != null) {
         watch.presence().end();
       }

@@ -53,7 +53,7 @@ class TopicTest {
             /* authorizer= */ null,
             new Route.ConnectionEvents<>(null, null, /* connectsEachPlayer= */ false));
     // A topic without subscribers does not use its gateway.
-    new Topic<>(/* gateway= */ null, Target.of(route, "a")).attachWatch(system);
+    new Topic<>(/* gateway= */ null, Target.of(route, "a"), 0).attachWatch(system);
     calledMethods.clear();
   }
 

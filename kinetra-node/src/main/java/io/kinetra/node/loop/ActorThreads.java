@@ -112,6 +112,10 @@ final class ActorThreads implements ExecutorDriver {
   private final AtomicLong inlineState = new AtomicLong(ENDED);
 
   private final HeapMonitor heap;
+
+  /** The members of this process, which have equal shares of its processors and its heap. */
+  private final int memberCount;
+
   private final Semaphore activity = new Semaphore(0);
 
   /** Whether no application code has started since the last {@link #awaitActivity}. */
@@ -144,12 +148,13 @@ final class ActorThreads implements ExecutorDriver {
       LongSupplier clock,
       LongSupplier wallClock,
       ActivationObserver.Factory observers,
-      HeapMonitor heap,
+      CoreGroup cores,
       Listener listener) {
     this.clock = clock;
     this.wallClock = wallClock;
     this.observers = observers;
-    this.heap = heap;
+    heap = cores.heap;
+    memberCount = cores.coreCount;
     this.listener = listener;
     maxWorkerCount = ExecutorConfig.getWorkerCount(config, getCoreCount());
     checkIntervalNanos = getCheckIntervalNanos(config);
@@ -175,9 +180,11 @@ final class ActorThreads implements ExecutorDriver {
     return wallClock.getAsLong();
   }
 
+  /** Each member keeps one worker, so that a slow actor does not delay its others. */
   @Override
   public int getCoreCount() {
-    return Runtime.getRuntime().availableProcessors();
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    return Math.min(processorCount, Math.max(2, processorCount / memberCount));
   }
 
   @Override
@@ -187,14 +194,14 @@ final class ActorThreads implements ExecutorDriver {
 
   @Override
   public long getMaxHeapBytes() {
-    return Runtime.getRuntime().maxMemory();
+    return Runtime.getRuntime().maxMemory() / memberCount;
   }
 
   /** The usage includes garbage. A node that still starts actors has at least the second term. */
   @Override
   public long estimateFreeHeapBytes() {
     return Math.max(
-        getMaxHeapBytes() - HeapMonitor.readHeapBytes(),
+        getMaxHeapBytes() - HeapMonitor.readHeapBytes() / memberCount,
         (long) ((1 - HeapMonitor.COLLECTION_SHARE) * getMaxHeapBytes()));
   }
 
@@ -376,7 +383,8 @@ final class ActorThreads implements ExecutorDriver {
         listener.onSuspicion(run.key, true);
       }
     }
-    if (heapReserve == null && HeapMonitor.readHeapBytes() < getMaxHeapBytes() / 4 * 3) {
+    if (heapReserve == null
+        && HeapMonitor.readHeapBytes() / memberCount < getMaxHeapBytes() / 4 * 3) {
       heapReserve = createHeapReserve();
     }
   }

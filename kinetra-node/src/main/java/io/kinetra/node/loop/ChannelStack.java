@@ -92,7 +92,9 @@ public final class ChannelStack {
             MemoryLimits.capCount(
                     config,
                     LoopConfig.TASK_QUEUE_CAPACITY,
-                    Math.max(512, Runtime.getRuntime().maxMemory() / 16_384))
+                    Math.max(
+                        512,
+                        Runtime.getRuntime().maxMemory() / config.get(LoopConfig.CORES) / 16_384))
                 .get(LoopConfig.TASK_QUEUE_CAPACITY));
     EventSink counter =
         new EventSink() {

@@ -27,8 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -59,15 +57,15 @@ public final class DataDriver {
 
   private final ChannelStack stack;
   private final ApplicationCatalog catalog;
-  private final Executor effectExecutor;
+  private final CoreGroup cores;
+  private final boolean isHeapSupervisor;
   private final Owner owner;
-  private final HeapMonitor heap;
   private final ActorThreads threads;
   private final DataLoop loop;
   private final CrowdingMonitor crowding;
 
   /** The effects without a result; only the loop's thread uses it. */
-  private final Map<Long, CompletableFuture<Cancellable>> startedEffects = new HashMap<>();
+  private final Map<Long, Cancellable> startedEffects = new HashMap<>();
 
   private long switchNanos;
 
@@ -77,18 +75,18 @@ public final class DataDriver {
       Config config,
       ApplicationCatalog catalog,
       ActivationObserver.Factory observers,
-      Executor effectExecutor,
+      CoreGroup cores,
       Owner owner,
       LongSupplier wallClock,
       long nowNanos) {
     this.stack = stack;
     crowding = new CrowdingMonitor(stack.getEventLoop());
     this.catalog = catalog;
-    this.effectExecutor = effectExecutor;
+    this.cores = cores;
+    isHeapSupervisor = identity.profile().core().index() == 0;
     this.owner = owner;
     Output output = new Output();
-    heap = new HeapMonitor(output, this::getActorCount);
-    threads = new ActorThreads(config, stack.getClock(), wallClock, observers, heap, output);
+    threads = new ActorThreads(config, stack.getClock(), wallClock, observers, cores, output);
     stack.getObserver().onStart(nowNanos, identity, config, new byte[0]);
     loop =
         new DataLoop(
@@ -100,6 +98,7 @@ public final class DataDriver {
             stack.getEvents(),
             threads,
             nowNanos);
+    cores.addMember(identity.address(), catalog, output, threads, loop::getActorCount);
     stack.getEventLoop().setIterationHook(this::switchThreadIfNeeded);
   }
 
@@ -132,8 +131,11 @@ public final class DataDriver {
   public void supervise() {
     try {
       threads.checkProgress();
-      heap.checkHeap(threads.countOldestTurnChecks());
-      if (stack.getEventLoop().getBusyIteration() < 0) {
+      if (isHeapSupervisor) {
+        cores.checkHeap();
+      }
+      boolean isNeededByOthers = isHeapSupervisor && cores.coreCount > 1;
+      if (stack.getEventLoop().getBusyIteration() < 0 && !isNeededByOthers) {
         threads.awaitActivity();
       }
     } catch (InterruptedException e) {
@@ -195,10 +197,6 @@ public final class DataDriver {
     return threads.getInlineActorName();
   }
 
-  private int getActorCount() {
-    return loop.getActorCount();
-  }
-
   private void startLoopThread(boolean isTakeover) {
     DaemonThreads.createFactory("data").newThread(() -> runLoop(isTakeover)).start();
   }
@@ -249,8 +247,8 @@ public final class DataDriver {
                   startedEffects.remove(effectId);
                   loop.handleEffectResult(nowNanos, effectId, result);
                 });
-    CompletionStage<?> stage = catalog.executeEffect(effectName, input, callback);
-    return stage == null ? () -> {} : () -> stage.toCompletableFuture().cancel(true);
+    return cores.startEffect(
+        effectName, receiver -> catalog.executeEffect(effectName, input, receiver), callback);
   }
 
   private final class Output implements DataOutput, ActorThreads.Listener, HeapMonitor.Listener {
@@ -264,18 +262,12 @@ public final class DataDriver {
 
     @Override
     public void startEffect(long effectId, String effectName, byte[] input) {
-      startedEffects.put(
-          effectId,
-          CompletableFuture.supplyAsync(
-              () -> runEffect(effectId, effectName, input), effectExecutor));
+      startedEffects.put(effectId, runEffect(effectId, effectName, input));
     }
 
     @Override
     public void cancelEffect(long effectId) {
-      // Cancelling runs the application's dependent stages, so it must not run on the loop.
-      var unused =
-          Objects.requireNonNull(startedEffects.remove(effectId))
-              .thenAcceptAsync(Cancellable::cancel, effectExecutor);
+      Objects.requireNonNull(startedEffects.remove(effectId)).cancel();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.kinetra.node.loop;
 
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.core.model.Core;
 
 /** The tuning keys of the loops and their threads. */
 public final class LoopConfig {
@@ -41,5 +42,24 @@ public final class LoopConfig {
           1 << 24,
           "Calls from other threads that may wait for the data loop, rounded up to a power of two.");
 
+  public static final ConfigKey<Integer> CORES =
+      new ConfigKey<>(
+          "node.cores",
+          "1",
+          "The data loops of this node, or `auto` for one for each processor. Each takes the next two UDP ports.",
+          LoopConfig::parseCoreCount);
+
   private LoopConfig() {}
+
+  private static int parseCoreCount(String text) {
+    if (text.strip().equalsIgnoreCase("auto")) {
+      return Math.min(Core.MAX_COUNT, Runtime.getRuntime().availableProcessors());
+    }
+    int count = text.strip().matches("\\d{1,9}") ? Integer.parseInt(text.strip()) : 0;
+    if (count < 1 || count > Core.MAX_COUNT) {
+      throw new IllegalArgumentException(
+          "value '" + text + "' must be between 1 and " + Core.MAX_COUNT + ", or auto");
+    }
+    return count;
+  }
 }

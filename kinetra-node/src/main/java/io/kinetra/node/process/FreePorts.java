@@ -1,5 +1,6 @@
 package io.kinetra.node.process;
 
+import io.kinetra.core.model.Core;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.socket.HostPort;
 import java.io.IOException;
@@ -28,12 +29,18 @@ public final class FreePorts {
    * that concurrent processes rarely choose the same ones before binding them, and each call
    * continues after the last one.
    */
-  public static synchronized List<Integer> findNodePorts(int nodeCount) throws IOException {
+  public static List<Integer> findNodePorts(int nodeCount) throws IOException {
+    return findNodePorts(nodeCount, 1);
+  }
+
+  /** Like {@link #findNodePorts(int)}, for nodes with {@code coreCount} cores. */
+  public static synchronized List<Integer> findNodePorts(int nodeCount, int coreCount)
+      throws IOException {
     List<Integer> ports = new ArrayList<>();
     for (int i = 0; i < BLOCK_COUNT && ports.size() < nodeCount; i++) {
       int port = FIRST_PORT + nextBlock * PORTS_PER_NODE;
-      nextBlock = (nextBlock + 1) % BLOCK_COUNT;
-      if (isNodePortFree(port)) {
+      nextBlock = (nextBlock + getPortCount(coreCount) / PORTS_PER_NODE) % BLOCK_COUNT;
+      if (isNodePortFree(port, coreCount)) {
         ports.add(port);
       }
     }
@@ -43,10 +50,17 @@ public final class FreePorts {
     return ports;
   }
 
+  /**
+   * Returns the distance between the control ports of adjacent nodes with {@code coreCount} cores.
+   */
+  public static int getPortCount(int coreCount) {
+    return (Core.PORT_COUNT * coreCount + PORTS_PER_NODE - 1) / PORTS_PER_NODE * PORTS_PER_NODE;
+  }
+
   /** Returns whether all the ports of a node with {@code controlPort} can be bound on loopback. */
-  public static boolean isNodePortFree(int controlPort) {
+  public static boolean isNodePortFree(int controlPort, int coreCount) {
     try {
-      for (int port = controlPort; port < controlPort + PORTS_PER_NODE; port++) {
+      for (int port = controlPort; port < controlPort + getPortCount(coreCount); port++) {
         InetSocketAddress address =
             HostPort.toSocketAddress(NodeAddress.ofIpv4(LOOPBACK_IPV4, port));
         new DatagramSocket(address).close();

@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -57,6 +58,8 @@ public final class JvmLauncher implements AutoCloseable {
           "-XX:PerMethodTrapLimit=0",
           "-XX:PerBytecodeTrapLimit=0");
 
+  private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
+
   private final Set<Process> children = ConcurrentHashMap.newKeySet();
   private final Thread shutdownHook = new Thread(this::killChildren, "kinetra-launcher-shutdown");
 
@@ -90,7 +93,7 @@ public final class JvmLauncher implements AutoCloseable {
         .filter(option -> !option.isEmpty())
         .forEach(options::add);
     options.addAll(jvmOptions);
-    if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+    if (options.stream().noneMatch(option -> COLLECTOR_OPTION.matcher(option).matches())) {
       options.add("-XX:+UseSerialGC");
     }
     String classPath =
@@ -121,6 +124,22 @@ public final class JvmLauncher implements AutoCloseable {
         .toList();
   }
 
+  /**
+   * Returns the options with which a node of {@code coreCount} cores overrides the lean ones,
+   * except those that {@code JAVA_OPTS} sets. journal/node-cores.md has the measurements.
+   */
+  public static List<String> chooseCoreOptions(int coreCount) {
+    String given = System.getenv().getOrDefault("JAVA_OPTS", "");
+    List<String> options = new ArrayList<>();
+    if (coreCount > 1 && !COLLECTOR_OPTION.matcher(given).find()) {
+      options.add("-XX:+UseParallelGC");
+    }
+    if (coreCount > 1 && !given.contains("-Xm")) {
+      options.addAll(List.of("-Xms" + 96 * coreCount + "m", "-Xmn" + 64 * coreCount + "m"));
+    }
+    return options;
+  }
+
   /** Starts a child whose stderr is appended to {@code logFile}; stdin and stdout are pipes. */
   public Process start(
       Class<?> mainClass, List<String> jvmOptions, List<String> arguments, Path logFile)
@@ -139,13 +158,17 @@ public final class JvmLauncher implements AutoCloseable {
    * All its output is appended to {@code logFile}.
    */
   public Process startDetached(
-      String mainClass, List<String> arguments, Map<String, String> variables, Path logFile)
+      String mainClass,
+      List<String> jvmOptions,
+      List<String> arguments,
+      Map<String, String> variables,
+      Path logFile)
       throws IOException {
     if (!Files.exists(logFile)) {
       PrivateFiles.createFile(logFile).close();
     }
     ProcessBuilder builder =
-        createBuilder(findUtility("setsid"), mainClass, List.of(), arguments, logFile);
+        createBuilder(findUtility("setsid"), mainClass, jvmOptions, arguments, logFile);
     // Settings meant for another cluster must not override those of the child's own file.
     builder.environment().keySet().removeIf(variable -> variable.startsWith("KINETRA_"));
     builder.environment().putAll(variables);

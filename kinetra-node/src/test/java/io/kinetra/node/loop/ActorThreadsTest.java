@@ -20,6 +20,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.support.DaemonThreads;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -39,7 +40,7 @@ class ActorThreadsTest implements ActorThreads.Listener, DirectPort {
           () -> 0,
           () -> 0,
           ActivationObserver.Factory.NONE,
-          new HeapMonitor(null, () -> 0),
+          new CoreGroup(1, ForkJoinPool.commonPool()),
           this);
   private final CompletableFuture<Throwable> evidence = new CompletableFuture<>();
   private final AtomicInteger reportCount = new AtomicInteger();

@@ -100,6 +100,8 @@ public final class ControlLoop implements Loop {
       lifecycle.requestStop(nowNanos, Intent.DRAIN);
     } else if (command instanceof ControlCommand.CancelDrain) {
       lifecycle.cancelStop();
+    } else if (command instanceof ControlCommand.AllowExit) {
+      lifecycle.allowExit();
     } else if (command instanceof ControlCommand.Leave) {
       lifecycle.requestStop(nowNanos, Intent.LEAVE);
     } else if (command instanceof ControlCommand.ReportNoActors report) {

@@ -68,8 +68,7 @@ final class InboundRouter {
     try {
       reader.wrap(buffer, offset, length);
       boolean isSupported =
-          header.tryRead(reader)
-              && context.identity().profile().supportsWireVersion(header.getVersion());
+          header.tryRead(reader) && context.identity().profile().canRead(header.getVersion());
       reason = isSupported ? route(nowNanos, source) : RejectReason.INCOMPATIBLE_VERSION;
     } catch (MalformedMessageException e) {
       reason = RejectReason.MALFORMED;
@@ -85,7 +84,7 @@ final class InboundRouter {
 
   private @Nullable RejectReason route(long nowNanos, NodeAddress source) {
     ControlMessageType type = ControlMessageType.read(reader);
-    if (!context.identity().profile().supportsWireVersion(reader.getWireVersion())) {
+    if (!context.identity().profile().canRead(reader.getWireVersion())) {
       return RejectReason.INCOMPATIBLE_VERSION;
     }
     if (header.getGeneration() != 0 && lifecycle.getSession() == null) {

@@ -49,6 +49,9 @@ final class Lifecycle implements RecoveryHost {
   private boolean isStopping;
   private boolean hasLeft;
 
+  /** False while the drain of another core of this process can fail, which keeps all running. */
+  private boolean isExitAllowed;
+
   /** The latest generation, or 0 once the data loop holds no actor that could still move. */
   private int hostingGeneration;
 
@@ -62,6 +65,7 @@ final class Lifecycle implements RecoveryHost {
     this.context = context;
     this.memory = memory;
     this.output = output;
+    isExitAllowed = context.identity().profile().core().count() == 1;
     publisher = new StatePublisher(context, memory, output);
     joiner = new Joiner(nowNanos, context, memory, readiness);
   }
@@ -123,6 +127,9 @@ final class Lifecycle implements RecoveryHost {
     List<MemberProfile> profiles = new ArrayList<>();
     for (MemberRecord founder : founders) {
       StateReport report = Objects.requireNonNull(reports.get(founder.address()));
+      if (!report.profile().supportsWireVersion(wireVersion)) {
+        continue;
+      }
       profiles.add(report.profile().toWireVersion(wireVersion));
       admissions.add(
           new Admission(
@@ -173,10 +180,12 @@ final class Lifecycle implements RecoveryHost {
   }
 
   /** Returns the wire version of a new cluster: the newest that every responder supports. */
-  private static int findCommonVersion(Map<NodeAddress, StateReport> reports) {
-    return reports.values().stream()
-        .mapToInt(report -> report.sender().maxWireVersion())
-        .reduce(WireVersions.NEWEST, Math::min);
+  private int findCommonVersion(Map<NodeAddress, StateReport> reports) {
+    return Math.max(
+        context.identity().profile().minWireVersion(),
+        reports.values().stream()
+            .mapToInt(report -> report.sender().maxWireVersion())
+            .reduce(WireVersions.NEWEST, Math::min));
   }
 
   @Override
@@ -211,6 +220,7 @@ final class Lifecycle implements RecoveryHost {
     isStopping = true;
     if (intent == Intent.LEAVE) {
       hostingGeneration = 0;
+      isExitAllowed = true;
     }
     if (session != null && session.getIntent() != Intent.LEAVE) {
       session.setIntent(intent);
@@ -227,6 +237,10 @@ final class Lifecycle implements RecoveryHost {
         session.setIntent(Intent.STAY);
       }
     }
+  }
+
+  void allowExit() {
+    isExitAllowed = true;
   }
 
   void handleNoActors(int generation) {
@@ -246,7 +260,7 @@ final class Lifecycle implements RecoveryHost {
   }
 
   private boolean mayExit() {
-    return isStopping && hostingGeneration == 0;
+    return isStopping && hostingGeneration == 0 && isExitAllowed;
   }
 
   private void exitIfNonMember(long nowNanos) {

@@ -44,7 +44,9 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses,
     /** Most seeds serve another cluster than the one that this process has been a member of. */
     SUPERSEDED_CLUSTER,
     /** Too many nodes cannot store a recovery. */
-    UNWRITABLE_DISKS
+    UNWRITABLE_DISKS,
+    /** This process has several cores, which the views of the cluster cannot hold yet. */
+    NOT_UPGRADED
   }
 
   public Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses) {
@@ -60,7 +62,9 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses,
 
   /** Returns whether the members refuse this process for its release or its settings. */
   public boolean isIncompatible() {
-    return reason == Reason.CONFLICT || reason == Reason.OTHER_SETTINGS;
+    return reason == Reason.CONFLICT
+        || reason == Reason.OTHER_SETTINGS
+        || reason == Reason.NOT_UPGRADED;
   }
 
   /** Returns what is missing and how to continue, or an empty string. */
@@ -111,6 +115,8 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses,
               + " cannot write to their data directories; repair those, or run `kinetra cluster recover`";
       case WIRE_VERSION ->
           "the cluster was upgraded to a wire version that this build does not support; run a newer one";
+      case NOT_UPGRADED ->
+          "node.cores above 1 needs wire version 6; run `kinetra cluster upgrade`, or set node.cores=1";
       case UNKNOWN_MEMBERS ->
           "there is no quorum, and no data directory lists the cluster's members; if every node"
               + " that does not answer is down for good, run `kinetra cluster recover`";

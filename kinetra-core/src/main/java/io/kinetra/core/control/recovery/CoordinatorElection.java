@@ -42,6 +42,7 @@ final class CoordinatorElection {
   private long seedDeadlineNanos = Long.MAX_VALUE;
   private boolean mayFollowReferral;
   private int activeWireVersion;
+  private boolean hasHeardOfView;
   private int missingCursor;
   private Blocker blocker = Blocker.NONE;
   private Blocker sealBlocker = Blocker.NONE;
@@ -69,8 +70,11 @@ final class CoordinatorElection {
 
   Blocker getBlocker(long nowNanos) {
     int version = Math.max(activeWireVersion, memory.getStore().getWireVersion());
-    if (!context.identity().profile().supportsWireVersion(version)) {
+    if (!context.identity().profile().canRead(version)) {
       return Blocker.of(Blocker.Reason.WIRE_VERSION, List.of());
+    }
+    if (hasHeardOfView && !context.identity().profile().supportsWireVersion(version)) {
+      return Blocker.of(Blocker.Reason.NOT_UPGRADED, List.of());
     }
     return isClusterServing(nowNanos) ? Blocker.NONE : blocker;
   }
@@ -120,6 +124,7 @@ final class CoordinatorElection {
       return;
     }
     activeWireVersion = Math.max(activeWireVersion, reply.sender().wireVersion());
+    hasHeardOfView |= reply.sender().viewNumber() > 0;
     if (reply.isLeased()) {
       leaseHeardNanos = nowNanos;
       return;

@@ -171,7 +171,9 @@ final class StateResponder {
         isContending,
         request.clusterName().equals(context.identity().clusterName())
             && request.configFingerprint() == computeFingerprint()
-            && profile.supportsWireVersion(request.wireVersion()),
+            && (request.purpose() == Purpose.INITIALIZE
+                ? profile.canRead(request.wireVersion())
+                : profile.supportsWireVersion(request.wireVersion())),
         context.identity().machineId(),
         getJoinId(),
         store.getStoreEpoch(),

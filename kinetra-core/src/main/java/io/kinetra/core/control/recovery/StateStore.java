@@ -146,11 +146,11 @@ public final class StateStore implements ProposalLog {
     return records;
   }
 
-  /** Returns the active wire version of the last view, or the lowest that this process supports. */
+  /** Returns the active wire version of the last view, or the lowest that this build supports. */
   public int getWireVersion() {
     // Only a cluster that has activated version 6 has epochs.
     return Math.max(
-        recoveryEpoch == 0 ? context.identity().profile().minWireVersion() : WireVersions.V6,
+        recoveryEpoch == 0 ? WireVersions.OLDEST : WireVersions.V6,
         hasJoined() ? view.getWireVersion() : initial.wireVersion());
   }
 

@@ -154,6 +154,9 @@ public final class Drain extends DataComponent {
 
   /** Runs the step of the current state, and those of the states that it leads to. */
   public void poll() {
+    if (state == DrainState.AWAITING_VIEW && !cluster.getState().isMember() && isEmpty()) {
+      boolean unused = areAllCoresEmpty();
+    }
     DrainState previous = null;
     while (state != previous && isActive()) {
       previous = state;
@@ -371,8 +374,9 @@ public final class Drain extends DataComponent {
             && view.getMemberCount() > 1
             && Ranking.rankSlots(view)[0] == cluster.getSelfSlot();
     if (host.areEffectsComplete()
-        && !isAwaitingOthers
-        && leaveConditions.stream().allMatch(BooleanSupplier::getAsBoolean)) {
+        && leaveConditions.stream().allMatch(BooleanSupplier::getAsBoolean)
+        && areAllCoresEmpty()
+        && !isAwaitingOthers) {
       enterState(DrainState.LEAVING);
       isForced = true;
       timer.cancel();
@@ -380,6 +384,18 @@ public final class Drain extends DataComponent {
       listener.onLeaving();
       router.getOutputs().startLeaving(() -> havePeersStopped = true);
     }
+  }
+
+  /** The cores that still hold actors have timeouts of their own, and may have grace periods. */
+  private boolean areAllCoresEmpty() {
+    DrainListener.Verdict verdict = listener.onEmpty();
+    if (verdict == DrainListener.Verdict.CANCEL) {
+      cancel("another core cannot drain");
+    } else if (verdict == DrainListener.Verdict.WAIT && !isForced) {
+      timeoutStartNanos = time.getNowNanos();
+      scheduleTimeout();
+    }
+    return verdict == DrainListener.Verdict.LEAVE;
   }
 
   private void awaitPeers() {

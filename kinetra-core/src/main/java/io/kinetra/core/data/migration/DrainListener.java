@@ -2,6 +2,18 @@ package io.kinetra.core.data.migration;
 
 /** Learns, on the data loop's thread, how a drain ends. */
 public interface DrainListener {
+  /** What a member without actors does next, given the other cores of its process. */
+  enum Verdict {
+    WAIT,
+    LEAVE,
+    CANCEL
+  }
+
+  /** Called repeatedly while the member holds no actor and no unfinished write. */
+  default Verdict onEmpty() {
+    return Verdict.LEAVE;
+  }
+
   /** The node holds no actor and no unfinished write, so its process may end. */
   default void onLeaving() {}
 

@@ -7,7 +7,10 @@ import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntPredicate;
 
-/** Finds the members that can take an actor: those that run its kind and do not drain. */
+/**
+ * Finds the members that can take an actor: those that run its kind and do not drain. The cores of
+ * a process drain together, even if views mark them one by one.
+ */
 public final class HostSelector {
   /** Kind ids come from the network, so the cache is bounded. */
   private static final int MAX_CACHED_KIND_COUNT = 1_024;
@@ -23,7 +26,10 @@ public final class HostSelector {
   /** Returns whether the member in {@code slot} can take an actor of the kind {@code kindId}. */
   public boolean canHost(int slot, int kindId) {
     View view = cluster.getView();
-    return view.isOccupied(slot) && !view.isDraining(slot) && view.getProfile(slot).canHost(kindId);
+    return view.isOccupied(slot)
+        && !view.isDraining(slot)
+        && view.getProfile(slot).canHost(kindId)
+        && !(cluster.isDraining() && view.isSameProcess(slot, cluster.getSelfSlot()));
   }
 
   public boolean hasHost(int kindId) {

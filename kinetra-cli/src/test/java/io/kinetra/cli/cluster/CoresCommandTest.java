@@ -1,0 +1,69 @@
+package io.kinetra.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kinetra.cli.KinetraCommand;
+import io.kinetra.cli.support.ExitStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(240)
+class CoresCommandTest {
+  @TempDir Path directory;
+
+  private String runCommand(int expectedStatus, String commandLine) {
+    StringWriter output = new StringWriter();
+    int status =
+        KinetraCommand.execute(
+            new PrintWriter(output), new PrintWriter(output), commandLine.split(" ", -1));
+    assertThat(status).as("%s", output).isEqualTo(expectedStatus);
+    return output.toString();
+  }
+
+  private String runClusterCommand(int expectedStatus, String commandLine) {
+    return runCommand(expectedStatus, "cluster " + commandLine + " --dir=" + directory);
+  }
+
+  private List<Integer> listCoreCounts() throws IOException {
+    return new ObjectMapper()
+        .readTree(runClusterCommand(ExitStatus.SUCCESS, "status --json"))
+        .path("members")
+        .valueStream()
+        .map(member -> member.path("core_count").asInt())
+        .toList();
+  }
+
+  @Test
+  void operatesANodeOfSeveralCoresAsOne() throws Exception {
+    try {
+      assertThat(
+              runClusterCommand(
+                  ExitStatus.SUCCESS, "up --nodes=2 --base-port=0 --set=config.node.cores=3"))
+          .contains("2 members");
+      assertThat(listCoreCounts()).containsExactly(3, 3);
+
+      Path recordings = directory.resolve("collected");
+      runCommand(
+          ExitStatus.SUCCESS, "recordings collect --output=" + recordings + " --dir=" + directory);
+      assertThat(
+              runCommand(
+                  ExitStatus.SUCCESS,
+                  "replay " + recordings + " --output=" + directory.resolve("replayed")))
+          .contains("6 processes");
+
+      assertThat(runClusterCommand(ExitStatus.BAD_INPUT, "restart --set=config.node.cores=64"))
+          .contains("needs more ports");
+      runClusterCommand(ExitStatus.SUCCESS, "restart 1 --watch=0s --set=config.node.cores=2");
+      assertThat(listCoreCounts()).containsExactlyInAnyOrder(3, 2);
+    } finally {
+      runClusterCommand(ExitStatus.SUCCESS, "down");
+    }
+  }
+}
