@@ -20,7 +20,8 @@ enum BenchmarkCase {
   OPERATIONS(Setup.KINETRA_ONLY, OperationCases::measureOperations),
   SLOW_MACHINE(Setup.NO_CLUSTER, OverloadCases::measureSlowMachine),
   LARGE_MESSAGES(Setup.NO_CLUSTER, OverloadCases::measureLargeMessages),
-  ROOFLINE(Setup.NO_CLUSTER, SocketCases::measureDatagramCosts);
+  ROOFLINE(Setup.NO_CLUSTER, SocketCases::measureDatagramCosts),
+  SCALE(Setup.OWN_CLUSTERS, trial -> {});
 
   /** The cases of one setup share a cluster. */
   enum Setup {
@@ -28,10 +29,15 @@ enum BenchmarkCase {
     FAULTED,
     LARGE,
     KINETRA_ONLY,
-    NO_CLUSTER;
+    NO_CLUSTER,
+
+    /** {@link ScaleCase} starts them. */
+    OWN_CLUSTERS;
 
     boolean isApplicable(SystemName system) {
-      if (system.isTuned()) {
+      if (this == OWN_CLUSTERS) {
+        return system == SystemName.KINETRA;
+      } else if (system.isTuned()) {
         return this == REPEATED;
       }
       return !system.isPekko() || (this != KINETRA_ONLY && this != NO_CLUSTER);

@@ -6,6 +6,7 @@ import io.kinetra.benchmarks.worker.Step;
 import io.kinetra.benchmarks.worker.Worker;
 import io.kinetra.benchmarks.worker.WorkerSettings;
 import io.kinetra.benchmarks.worker.WorkerSettings.SystemName;
+import io.kinetra.node.NodeConfig;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.process.JvmLauncher;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -72,16 +74,7 @@ final class BenchmarkCluster implements AutoCloseable {
     boolean isSmall = nodeCount <= MAX_SMALL_NODE_COUNT;
     int nodeCoreCount = isSmall ? Math.max(1, coreCount / MAX_SMALL_NODE_COUNT) : coreCount;
     for (int index = 0; index < nodeCount; index++) {
-      workers.add(
-          launcher.start(
-              Worker.class,
-              getJvmOptions(isSmall, nodeCoreCount),
-              List.of(),
-              directory.resolve(index + ".log")));
-      writeLine(
-          index,
-          new WorkerSettings(
-              system, index, ports, directory.resolve("data-" + index).toString(), kinetraConfig));
+      startWorker(ports, getJvmOptions(isSmall, nodeCoreCount), /* isHost= */ true, kinetraConfig);
     }
     collectAnswers(nodeCount);
     for (int index = 0; index < nodeCount; index++) {
@@ -89,6 +82,39 @@ final class BenchmarkCluster implements AutoCloseable {
       String cores = core + "-" + (core + nodeCoreCount - 1);
       Commands.pinProcess(workers.get(index).pid(), cores);
     }
+  }
+
+  /** Starts worker 0 as the only host, and callers on one core each above its cores. */
+  void startHostAndCallers(
+      int firstCore, int hostCoreCount, List<String> hostOptions, int callerCount)
+      throws IOException, InterruptedException {
+    List<Integer> ports = FreePorts.findNodePorts(1 + callerCount, hostCoreCount);
+    Map<String, String> hostConfig = new TreeMap<>(kinetraConfig);
+    hostConfig.put(NodeConfig.CORES.name(), Integer.toString(hostCoreCount));
+    List<String> options = new ArrayList<>(getJvmOptions(/* isSmall= */ true, hostCoreCount));
+    options.addAll(hostOptions);
+    startWorker(ports, options, /* isHost= */ true, hostConfig);
+    for (int index = 0; index < callerCount; index++) {
+      startWorker(ports, getJvmOptions(/* isSmall= */ true, 1), /* isHost= */ false, kinetraConfig);
+    }
+    collectAnswers(workers.size());
+    int callerCore = firstCore + hostCoreCount;
+    Commands.pinProcess(workers.get(0).pid(), firstCore + "-" + (callerCore - 1));
+    for (Process caller : workers.subList(1, workers.size())) {
+      Commands.pinProcess(caller.pid(), callerCore + "-" + (callerCore + callerCount - 1));
+    }
+  }
+
+  private void startWorker(
+      List<Integer> ports, List<String> jvmOptions, boolean isHost, Map<String, String> config)
+      throws IOException {
+    int index = workers.size();
+    workers.add(
+        launcher.start(Worker.class, jvmOptions, List.of(), directory.resolve(index + ".log")));
+    writeLine(
+        index,
+        new WorkerSettings(
+            system, index, ports, directory.resolve("data-" + index).toString(), isHost, config));
   }
 
   /** Kinetra keeps its launcher's defaults; Pekko gets the options of its best run. */
@@ -157,12 +183,16 @@ final class BenchmarkCluster implements AutoCloseable {
 
   /** Sums the answers of the first {@code workerCount} workers, and throws if a reply was wrong. */
   Measurement collectAnswers(int workerCount) throws IOException {
+    return collectAnswers(0, workerCount);
+  }
+
+  Measurement collectAnswers(int firstIndex, int endIndex) throws IOException {
     CompletableFuture<?> timeout =
         CompletableFuture.runAsync(
             launcher::close,
             CompletableFuture.delayedExecutor(ANSWER_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     Measurement total = new Measurement();
-    for (int index = 0; index < workerCount; index++) {
+    for (int index = firstIndex; index < endIndex; index++) {
       String answer =
           workers
               .get(index)

@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -36,7 +37,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
   @Option(
       names = "--repeats",
-      description = "Runs of the saturated, latency, rate and creation cases.")
+      description = "Runs of the saturated, latency, rate, creation and scale cases.")
   int repeatCount = 3;
 
   @Option(names = "--fault-repeats", description = "Runs of the other cases.")
@@ -66,6 +67,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
   @Option(names = "--private-network", hidden = true)
   boolean hasPrivateNetwork;
 
+  @Mixin ScaleCase scale = new ScaleCase();
+
   private final ResultTable table = new ResultTable();
 
   public static void main(String[] arguments) {
@@ -89,7 +92,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
                           && cases.contains(candidate)
                           && isRunnable(candidate))
               .toList();
-      int runCount = setup == Setup.REPEATED ? repeatCount : faultRepeatCount;
+      int runCount =
+          setup == Setup.REPEATED || setup == Setup.OWN_CLUSTERS ? repeatCount : faultRepeatCount;
       for (int run = 0; run < runCount && !selected.isEmpty(); run++) {
         for (SystemName system : systems) {
           isSuccess &= !setup.isApplicable(system) || tryRunTrial(system, setup, selected);
@@ -122,6 +126,10 @@ public final class BenchmarkCommand implements Callable<Integer> {
   private boolean tryRunTrial(SystemName system, Setup setup, List<BenchmarkCase> selected)
       throws InterruptedException {
     try (BenchmarkCluster cluster = new BenchmarkCluster(system, kinetraConfig, logDirectory)) {
+      if (setup == Setup.OWN_CLUSTERS) {
+        scale.measure(kinetraConfig, logDirectory, firstCore, table);
+        return true;
+      }
       Trial trial = new Trial(cluster, table);
       boolean isLarge = setup == Setup.LARGE;
       if (setup != Setup.NO_CLUSTER) {

@@ -12,6 +12,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.model.MemberProfile;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeConfig;
 import java.io.IOException;
@@ -119,6 +120,7 @@ final class KinetraBackend implements Backend {
             .bind(addresses.get(settings.index()))
             .seeds(addresses)
             .machine("machine-" + settings.index())
+            .roles(settings.isHost() ? MemberProfile.DEFAULT_ROLES : List.of("caller"))
             .dataDirectory(Path.of(settings.dataDirectory()))
             .addApplication(builder -> builder.addKind(kind).addKind(OperationRun.KIND))
             .start();

@@ -9,6 +9,7 @@ public record WorkerSettings(
     int index,
     List<Integer> ports,
     String dataDirectory,
+    boolean isHost,
     Map<String, String> kinetraConfig) {
   /** The systems under test: with ordinary code, and with hand-written codecs and cached names. */
   public enum SystemName {
