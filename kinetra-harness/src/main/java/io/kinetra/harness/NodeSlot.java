@@ -10,6 +10,7 @@ import io.kinetra.trace.ProcessEvent;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,10 @@ final class NodeSlot {
   }
 
   private final int node;
+
+  /** The nodes from {@link #node} on that share each process. */
+  private final int coreCount;
+
   private final RunFiles files;
   private final Spawner spawner;
   private final RunJournal journal;
@@ -36,8 +41,15 @@ final class NodeSlot {
   private boolean isRestarting;
   private long endedCpuNanos;
 
-  NodeSlot(int node, int firstProcessIndex, RunFiles files, Spawner spawner, RunJournal journal) {
+  NodeSlot(
+      int node,
+      int coreCount,
+      int firstProcessIndex,
+      RunFiles files,
+      Spawner spawner,
+      RunJournal journal) {
     this.node = node;
+    this.coreCount = coreCount;
     this.nextProcessIndex = firstProcessIndex;
     this.files = files;
     this.spawner = spawner;
@@ -69,7 +81,7 @@ final class NodeSlot {
     }
     NodeProcess process = standbys.remove();
     current = process;
-    journal.recordProcess(node, ProcessEvent.START);
+    recordProcess(ProcessEvent.START);
     isRestarting = journal.isScheduled();
     if (isRestarting) {
       process.send(ChildCommand.SCHEDULE, journal.getStartNanos());
@@ -109,14 +121,14 @@ final class NodeSlot {
   void pause() throws IOException, InterruptedException {
     if (current != null && !isPaused) {
       current.sendSignal("STOP");
-      journal.recordProcess(node, ProcessEvent.PAUSE);
+      recordProcess(ProcessEvent.PAUSE);
       isPaused = true;
     }
   }
 
   void resume() throws IOException, InterruptedException {
     if (current != null && isPaused) {
-      journal.recordProcess(node, ProcessEvent.RESUME);
+      recordProcess(ProcessEvent.RESUME);
       current.sendSignal("CONT");
       isPaused = false;
     }
@@ -154,7 +166,7 @@ final class NodeSlot {
     }
     if (isRestarting && current.getReport().hasReached(NodeReport.Stage.STARTED)) {
       isRestarting = false;
-      journal.recordSocketsOpen(node);
+      IntStream.range(node, node + coreCount).forEach(journal::recordSocketsOpen);
     }
     if (isLeaving && current.getReport().hasReached(NodeReport.Stage.STOPPED)) {
       current.kill();
@@ -199,9 +211,13 @@ final class NodeSlot {
         || current.getReport().hasReached(NodeReport.Stage.STOPPED);
   }
 
+  private void recordProcess(ProcessEvent event) {
+    IntStream.range(node, node + coreCount).forEach(core -> journal.recordProcess(core, event));
+  }
+
   private int retire(NodeProcess process, ProcessEvent event) throws InterruptedException {
     int status = process.waitForExit();
-    journal.recordProcess(node, event);
+    recordProcess(event);
     endedCpuNanos += process.readCpuNanos();
     current = null;
     isLeaving = false;

@@ -6,6 +6,7 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.harness.child.InjectedFaults;
 import io.kinetra.harness.child.RunFiles;
 import io.kinetra.harness.hosts.HostList;
+import io.kinetra.node.NodeConfig;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.storage.FileTrees;
@@ -19,8 +20,10 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +52,9 @@ final class RunPlanner {
                 + effect.getType()
                 + " cannot be external; accepted: crash, pause, a clock's wall_step and network faults");
       }
+    }
+    if (scenario.config().get(NodeConfig.CORES) > 1) {
+      throw new BadInputException("config.node.cores: a scenario sets it as cluster.node_cores");
     }
     HostList hosts = settings.hosts();
     if (hosts != null
@@ -93,12 +99,26 @@ final class RunPlanner {
   /** Returns the nodes' addresses, which increase with the index on each host. */
   static List<NodeAddress> assignAddresses(ClusterSpec cluster, @Nullable HostList hosts)
       throws IOException {
-    return hosts != null
-        ? hosts.assignAddresses(cluster)
-        : FreePorts.findNodePorts(cluster.nodeCount()).stream()
+    if (hosts != null) {
+      return hosts.assignAddresses(cluster);
+    }
+    int[] firstNodes =
+        IntStream.range(0, cluster.nodeCount())
+            .map(cluster::getFirstNodeOfProcess)
+            .distinct()
+            .toArray();
+    List<Integer> ports =
+        FreePorts.findNodePorts(firstNodes.length, cluster.layout().nodeCount()).stream()
             .sorted()
-            .map(port -> NodeAddress.ofIpv4(LOOPBACK_IPV4, port))
             .toList();
+    List<NodeAddress> addresses = new ArrayList<>();
+    for (int index = 0; index < firstNodes.length; index++) {
+      NodeAddress address = NodeAddress.ofIpv4(LOOPBACK_IPV4, ports.get(index));
+      cluster
+          .listProcessNodes(firstNodes[index])
+          .forEach(node -> addresses.add(cluster.getCore(node).getMemberAddress(address)));
+    }
+    return addresses;
   }
 
   /** Chooses the paths, and generates a key unless one is given. */

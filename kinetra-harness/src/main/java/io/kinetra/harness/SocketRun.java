@@ -39,6 +39,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** This host's part of one run of a scenario on real processes. */
 public final class SocketRun {
@@ -184,7 +185,11 @@ public final class SocketRun {
                 JvmLauncher.chooseNodeOptions(
                     scenario.cluster().nodeCount()
                         / (settings.hosts() == null ? 1 : settings.hosts().getHostCount()),
-                    settings.jvmOptions()),
+                    Stream.concat(
+                            JvmLauncher.chooseCoreOptions(scenario.cluster().getCore(node).count())
+                                .stream(),
+                            settings.jvmOptions().stream())
+                        .toList()),
                 new NodePlan(
                     scenarioText,
                     addresses,
@@ -197,10 +202,12 @@ public final class SocketRun {
                     extension == null ? "" : extension.getName()));
     long scenarioNanos = journal.getScenarioNanos();
     return listLocalNodes()
+        .filter(node -> scenario.cluster().getCore(node).index() == 0)
         .mapToObj(
             node ->
                 new NodeSlot(
                     node,
+                    scenario.cluster().getCore(node).count(),
                     isInProgress ? countEarlierProcesses(node, scenarioNanos) : 0,
                     files,
                     spawner,

@@ -1,5 +1,6 @@
 package io.kinetra.scenario;
 
+import io.kinetra.core.model.Core;
 import io.kinetra.core.model.MemberProfile;
 import java.util.BitSet;
 import java.util.List;
@@ -19,30 +20,34 @@ public record ClusterSpec(
     int coreCount,
     int zoneCount,
     Selection seeds,
-    Selection nonHosts) {
+    Selection nonHosts,
+    ProcessLayout layout) {
   public static final Selection NO_NODES = new Selection.Nodes(List.of());
 
   public ClusterSpec(int nodeCount, int machineCount) {
-    this(nodeCount, machineCount, 0, 0, Selection.ALL, NO_NODES);
+    this(nodeCount, machineCount, 0, 0, Selection.ALL, NO_NODES, ProcessLayout.SINGLE);
   }
 
   public ClusterSpec withSeeds(Selection newSeeds) {
-    return new ClusterSpec(nodeCount, machineCount, coreCount, zoneCount, newSeeds, nonHosts);
+    return new ClusterSpec(
+        nodeCount, machineCount, coreCount, zoneCount, newSeeds, nonHosts, layout);
   }
 
   public ClusterSpec withNonHosts(Selection nodes) {
-    return new ClusterSpec(nodeCount, machineCount, coreCount, zoneCount, seeds, nodes);
+    return new ClusterSpec(nodeCount, machineCount, coreCount, zoneCount, seeds, nodes, layout);
   }
 
-  /** Returns the {@code roles} setting of {@code node}. */
+  /** Returns the {@code roles} setting of {@code node}. A process with any host has only hosts. */
   public List<String> getRoles(int node) {
-    return getFixedNodes(nonHosts).get(node) ? List.of("caller") : MemberProfile.DEFAULT_ROLES;
+    return listProcessNodes(node).allMatch(getFixedNodes(nonHosts)::get)
+        ? List.of("caller")
+        : MemberProfile.DEFAULT_ROLES;
   }
 
   /** Returns this cluster with {@code count} zones, or one for each machine if there are fewer. */
   public ClusterSpec withZones(int count) {
     return new ClusterSpec(
-        nodeCount, machineCount, coreCount, Math.min(count, machineCount), seeds, nonHosts);
+        nodeCount, machineCount, coreCount, Math.min(count, machineCount), seeds, nonHosts, layout);
   }
 
   public int getZone(int machine) {
@@ -62,8 +67,36 @@ public record ClusterSpec(
             .toList());
   }
 
+  public ClusterSpec withLayout(ProcessLayout newLayout) {
+    return new ClusterSpec(
+        nodeCount, machineCount, coreCount, zoneCount, seeds, nonHosts, newLayout);
+  }
+
+  /** A seed is a process, and so its first node. */
   public IntStream listSeedNodes() {
-    return getFixedNodes(seeds).stream();
+    return getFixedNodes(seeds).stream().map(this::getFirstNodeOfProcess).distinct();
+  }
+
+  /** Returns the position of {@code node} in its process. */
+  public Core getCore(int node) {
+    int machine = getMachine(node);
+    int index = (node - getFirstNodeOfMachine(machine)) % layout.nodeCount();
+    return new Core(
+        index, Math.min(layout.nodeCount(), getFirstNodeOfMachine(machine + 1) - (node - index)));
+  }
+
+  public int getFirstNodeOfProcess(int node) {
+    return node - getCore(node).index();
+  }
+
+  /** Returns the nodes that share a process with {@code node}, itself included. */
+  public IntStream listProcessNodes(int node) {
+    int firstNode = getFirstNodeOfProcess(node);
+    return IntStream.range(firstNode, firstNode + getCore(node).count());
+  }
+
+  private int getFirstNodeOfMachine(int machine) {
+    return (int) (((long) machine * nodeCount + machineCount - 1) / machineCount);
   }
 
   /** Returns the machine of {@code node}: consecutive nodes share one, as evenly as possible. */

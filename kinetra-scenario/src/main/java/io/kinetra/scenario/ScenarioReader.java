@@ -12,6 +12,7 @@ import io.kinetra.config.YamlValue;
 import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.core.model.Core;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -139,7 +140,16 @@ public final class ScenarioReader {
   }
 
   private static ClusterSpec readCluster(YamlValue cluster) {
-    cluster.checkKeys(List.of("nodes", "machines", "zones", "cores", "seeds", "non_hosts"));
+    cluster.checkKeys(
+        List.of(
+            "nodes",
+            "machines",
+            "zones",
+            "cores",
+            "node_cores",
+            "serial_kinds",
+            "seeds",
+            "non_hosts"));
     int nodeCount = cluster.getRequired("nodes").parse(createIntegerParser(1, MAX_NODE_COUNT));
     int machineCount =
         cluster.parseOrDefault("machines", createIntegerParser(1, nodeCount), nodeCount);
@@ -150,7 +160,10 @@ public final class ScenarioReader {
             cluster.parseOrDefault("cores", createIntegerParser(0, 1_024), 0),
             cluster.parseOrDefault("zones", createIntegerParser(0, machineCount), 0),
             Selection.ALL,
-            ClusterSpec.NO_NODES);
+            ClusterSpec.NO_NODES,
+            new ProcessLayout(
+                cluster.parseOrDefault("node_cores", createIntegerParser(1, Core.MAX_COUNT), 1),
+                cluster.parseOrDefault("serial_kinds", ValueParsers::parseBoolean, false)));
     Selection seeds = new SelectionReader(spec).readOptional(cluster, "seeds");
     if (seeds instanceof Selection.Random) {
       throw cluster.getRequired("seeds").createError("must not be random");

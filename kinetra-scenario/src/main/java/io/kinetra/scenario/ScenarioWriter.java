@@ -79,6 +79,11 @@ public final class ScenarioWriter {
                             "cores",
                             scenario.cluster().coreCount())
                         .addIf(
+                            scenario.cluster().layout().nodeCount() > 1,
+                            "node_cores",
+                            scenario.cluster().layout().nodeCount())
+                        .addIf(scenario.cluster().layout().hasSerialKinds(), "serial_kinds", true)
+                        .addIf(
                             !scenario.cluster().seeds().equals(Selection.ALL),
                             "seeds",
                             formatSelection(scenario.cluster().seeds()))

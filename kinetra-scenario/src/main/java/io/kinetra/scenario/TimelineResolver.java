@@ -58,7 +58,7 @@ final class TimelineResolver {
     SeededRandom random = new SeededRandom(streamSeed);
     if (fault.effect() instanceof FaultEffect.OnNodes effect) {
       NodeCondition condition =
-          new NodeCondition(effect, select(effect.nodes(), fault.atNanos(), random, new BitSet()));
+          new NodeCondition(effect, selectProcesses(effect.nodes(), fault.atNanos(), random));
       nodeConditions.put(index, condition);
       emitNodeCondition(fault.atNanos(), condition);
       steps.addRecovery(
@@ -77,7 +77,7 @@ final class TimelineResolver {
   private void performAction(int index, Fault fault, long streamSeed, long nowNanos) {
     FaultEffect.OnNodes effect = (FaultEffect.OnNodes) fault.effect();
     SeededRandom random = new SeededRandom(SeededRandom.deriveSeed(streamSeed, nowNanos));
-    BitSet nodes = select(effect.nodes(), nowNanos, random, new BitSet());
+    BitSet nodes = selectProcesses(effect.nodes(), nowNanos, random);
     long recoveryNanos = 0;
     if (effect instanceof FaultEffect.Pause pause) {
       recoveryNanos = pause.lengthNanos();
@@ -96,7 +96,10 @@ final class TimelineResolver {
       processes.leave(nowNanos, nodes, leave, fault.isExternal());
     } else if (effect instanceof FaultEffect.Recover recover) {
       recoveryNanos = FaultEffect.Recover.LENGTH_NANOS;
-      planRecovery(nowNanos, nodes.stream().toArray(), recover.tokenFloor());
+      planRecovery(
+          nowNanos,
+          nodes.stream().map(scenario.cluster()::getFirstNodeOfProcess).distinct().toArray(),
+          recover.tokenFloor());
     } else if (effect instanceof FaultEffect.Wire wire) {
       nodes.stream()
           .forEach(
@@ -188,6 +191,15 @@ final class TimelineResolver {
               grouped.or(nodes);
             });
     return new NetworkFault(fault, 0, grouped, grouped, groupByNode);
+  }
+
+  /** A fault of a process, its disk or its clock affects all of its nodes. */
+  private BitSet selectProcesses(Selection selection, long nowNanos, SeededRandom random) {
+    BitSet nodes = new BitSet();
+    select(selection, nowNanos, random, new BitSet()).stream()
+        .flatMap(scenario.cluster()::listProcessNodes)
+        .forEach(nodes::set);
+    return nodes;
   }
 
   private BitSet select(Selection selection, long nowNanos, SeededRandom random, BitSet excluded) {

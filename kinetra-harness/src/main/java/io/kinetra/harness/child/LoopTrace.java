@@ -29,9 +29,14 @@ final class LoopTrace implements LoopObserver, FaultInjector.DropListener, Close
   private long inputNanos;
 
   LoopTrace(
-      NodePlan plan, Channel channel, NodeAddresses addresses, NodeClock clock, NameSample sample)
+      NodePlan plan,
+      int node,
+      Channel channel,
+      NodeAddresses addresses,
+      NodeClock clock,
+      NameSample sample)
       throws IOException {
-    this.node = plan.node();
+    this.node = node;
     this.channel = channel;
     this.addresses = addresses;
     this.clock = clock;

@@ -1,10 +1,12 @@
 package io.kinetra.harness.child;
 
 import io.kinetra.api.ActorSystem;
+import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.ApplicationLoader;
+import io.kinetra.node.CoreHooks;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
 import io.kinetra.node.NodeConfig;
@@ -18,6 +20,7 @@ import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.store.JdbcCheckpointStore;
 import io.kinetra.trace.NameSample;
 import io.kinetra.trace.NodeAddresses;
+import io.kinetra.trace.NodeTrace;
 import io.kinetra.workload.Instruments;
 import io.kinetra.workload.Workload;
 import java.io.BufferedReader;
@@ -27,11 +30,14 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -48,7 +54,10 @@ public final class NodeMain {
   private final StateReporter reporter;
   private final NodeBuilder builder = KinetraNode.builder();
   private final List<LoopTrace> traces = new ArrayList<>();
-  private final Workload workload;
+
+  /** By core, each of which is a node of the scenario. */
+  private final List<Workload> workloads = new ArrayList<>();
+
   private final NodeExtension extension;
   private final Consumer<ActorSystem> extensionTask;
   private @Nullable KinetraNode node;
@@ -69,23 +78,11 @@ public final class NodeMain {
             plan.originNanos(),
             SeededRandom.deriveSeed(plan.node(), plan.processIndex()));
     reporter = new StateReporter(output, clock);
-    NameSample sample = NameSample.forProcesses(scenario);
-    for (Channel channel : Channel.values()) {
-      LoopTrace trace = new LoopTrace(plan, channel, addresses, clock, sample);
-      traces.add(trace);
-      builder.addObserver(channel, trace).addEventSink(channel, trace.getEvents());
+    for (int core = 0; core < scenario.cluster().getCore(plan.node()).count(); core++) {
+      addCore(core, scenario, timeline, addresses);
     }
-    builder.addEventSink(Channel.CONTROL, reporter).addObserver(Channel.DATA, reporter);
-    builder.addEventSink(
-        Channel.CONTROL, traces.get(Channel.DATA.ordinal()).getEvents().getRecentViews());
-    workload =
-        new Workload(
-            scenario,
-            plan.node(),
-            plan.processIndex(),
-            Instruments.create(traces.get(Channel.DATA.ordinal()).getEvents(), sample, false));
+    builder.addEventSink(Channel.CONTROL, reporter);
     configureNode(scenario);
-    installFaults(scenario, timeline, addresses);
     extension =
         plan.extensionClassName().isEmpty()
             ? (unusedBuilder, unusedPlan, unusedAddresses, unusedNotes) -> system -> {}
@@ -124,6 +121,37 @@ public final class NodeMain {
     Runtime.getRuntime().halt(1);
   }
 
+  private void addCore(int core, Scenario scenario, FaultTimeline timeline, NodeAddresses addresses)
+      throws IOException {
+    int coreNode = plan.node() + core;
+    NameSample sample = NameSample.forProcesses(scenario);
+    CoreHooks hooks = builder.getHooks(core);
+    List<LoopTrace> coreTraces = new ArrayList<>();
+    for (Channel channel : Channel.values()) {
+      LoopTrace trace = new LoopTrace(plan, coreNode, channel, addresses, clock, sample);
+      coreTraces.add(trace);
+      hooks.addObserver(channel, trace);
+      hooks.addEventSink(channel, trace.getEvents());
+    }
+    traces.addAll(coreTraces);
+    NodeTrace dataEvents = coreTraces.get(Channel.DATA.ordinal()).getEvents();
+    hooks.addObserver(Channel.DATA, reporter.createDataObserver());
+    hooks.addEventSink(Channel.CONTROL, dataEvents.getRecentViews());
+    workloads.add(
+        new Workload(
+            scenario,
+            coreNode,
+            plan.processIndex(),
+            Instruments.create(dataEvents, sample, false)));
+    FaultInjector.Environment environment =
+        createFaultEnvironment(coreNode, scenario, timeline, addresses);
+    if (environment != null) {
+      hooks.setInboundDecorator(
+          (channel, next) ->
+              new FaultInjector(environment, channel, coreTraces.get(channel.ordinal()), next));
+    }
+  }
+
   private void configureNode(Scenario scenario) throws IOException {
     List<String> seeds = plan.addresses().stream().map(NodeAddress::toString).toList();
     builder
@@ -133,12 +161,15 @@ public final class NodeMain {
         .zone(scenario.cluster().getZoneLabel(plan.node()))
         .roles(scenario.cluster().getRoles(plan.node()))
         .keyFile(plan.files().keyFile())
-        .config(scenario.config())
+        .config(scenario.config().with(NodeConfig.CORES, Integer.toString(workloads.size())))
         .dataDirectory(plan.files().getDataDirectory(plan.node()))
         .recordingDirectory(plan.files().getRecordingDirectory(plan.node()))
         .clock(clock)
         .wallClock(clock::getWallClockMillis)
-        .addApplication(workload);
+        .addApplication(
+            scenario.cluster().layout().hasSerialKinds()
+                ? workloads.get(0)
+                : this::addWorkloadToEachCore);
     usesStore = scenario.workload().needsStore();
     if (usesStore) {
       String url = System.getenv(JdbcCheckpointStore.URL_VARIABLE);
@@ -150,7 +181,14 @@ public final class NodeMain {
     ApplicationLoader.loadApplications(plan.applicationJars()).forEach(builder::addApplication);
   }
 
-  private void installFaults(Scenario scenario, FaultTimeline timeline, NodeAddresses addresses)
+  private void addWorkloadToEachCore(ApplicationBuilder application) {
+    Iterator<Workload> remaining = workloads.iterator();
+    application.addToEachCore(core -> remaining.next().configure(core));
+  }
+
+  /** Returns null if no fault needs an injector. */
+  private FaultInjector.@Nullable Environment createFaultEnvironment(
+      int coreNode, Scenario scenario, FaultTimeline timeline, NodeAddresses addresses)
       throws IOException {
     boolean isEverSlow =
         timeline.events().stream()
@@ -165,12 +203,9 @@ public final class NodeMain {
                   scenario.cluster(),
                   scenario.network().queueBytes())
               : null;
-      FaultInjector.Environment environment =
-          new FaultInjector.Environment(timeline, plan.node(), addresses, clock, bandwidth);
-      builder.inboundDecorator(
-          (channel, next) ->
-              new FaultInjector(environment, channel, traces.get(channel.ordinal()), next));
+      return new FaultInjector.Environment(timeline, coreNode, addresses, clock, bandwidth);
     }
+    return null;
   }
 
   private void startReporting() {
@@ -185,11 +220,7 @@ public final class NodeMain {
     switch (command) {
       case START -> startNode();
       case INITIALIZE -> getNode().initialize();
-      case REGISTER ->
-          runOnDataLoop(
-              system ->
-                  workload.registerNames(
-                      system, () -> reporter.advanceTo(NodeReport.Stage.REGISTERED)));
+      case REGISTER -> registerNames();
       case SCHEDULE -> {
         clock.schedule(argument);
         scenarioStartNanos = argument;
@@ -206,6 +237,17 @@ public final class NodeMain {
         getNode().close();
       }
     }
+  }
+
+  private void registerNames() {
+    AtomicInteger remainingCount = new AtomicInteger(workloads.size());
+    Runnable onDone =
+        () -> {
+          if (remainingCount.decrementAndGet() == 0) {
+            reporter.advanceTo(NodeReport.Stage.REGISTERED);
+          }
+        };
+    runOnEachCore((workload, system) -> workload.registerNames(system, onDone));
   }
 
   /** Reads the node's status as an operator does, and runs the command that it names. */
@@ -243,10 +285,12 @@ public final class NodeMain {
   private void startLoadIfScheduled() {
     if (node != null && scenarioStartNanos != null) {
       long originNanos = clock.toNodeTime(scenarioStartNanos);
-      runOnDataLoop(
-          system -> {
+      runOnEachCore(
+          (workload, system) -> {
             workload.start(system, originNanos);
-            extensionTask.accept(system);
+            if (workload.equals(workloads.get(0))) {
+              extensionTask.accept(system);
+            }
           });
     }
   }
@@ -255,7 +299,7 @@ public final class NodeMain {
     if (!isStopRequested) {
       haltAfterFailure(failure);
     }
-    workload.flush(clock.getAsLong());
+    workloads.forEach(workload -> workload.flush(clock.getAsLong()));
     try {
       for (LoopTrace trace : traces) {
         trace.close();
@@ -269,9 +313,12 @@ public final class NodeMain {
     reporter.advanceTo(NodeReport.Stage.STOPPED);
   }
 
-  private void runOnDataLoop(Consumer<ActorSystem> task) {
-    if (!getNode().execute(task)) {
-      throw new IllegalStateException("the data loop refused a task of the run");
+  private void runOnEachCore(BiConsumer<Workload, ActorSystem> task) {
+    for (int core = 0; core < workloads.size(); core++) {
+      Workload workload = workloads.get(core);
+      if (!getNode().execute(core, system -> task.accept(workload, system))) {
+        throw new IllegalStateException("the data loop refused a task of the run");
+      }
     }
   }
 

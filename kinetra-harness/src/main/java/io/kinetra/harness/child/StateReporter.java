@@ -7,20 +7,20 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Loop;
 import java.io.PrintStream;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the control loop's events and the data loop's counters, and prints {@link NodeReport}s to
  * the run.
  */
-final class StateReporter implements EventSink, LoopObserver {
+final class StateReporter implements EventSink {
   private static final long SAMPLE_INTERVAL_NANOS = 250_000_000;
 
   private final PrintStream output;
   private final LongSupplier clock;
-  private volatile @Nullable DataStatus dataStatus;
-  private long nextSampleNanos;
+  private final Map<LoopObserver, DataStatus> dataStatuses = new ConcurrentHashMap<>();
   private volatile View view = View.EMPTY;
   private volatile long leaseExpiryNanos;
   private NodeReport.Stage stage = NodeReport.Stage.SPAWNED;
@@ -41,12 +41,19 @@ final class StateReporter implements EventSink, LoopObserver {
     leaseExpiryNanos = expiryNanos;
   }
 
-  @Override
-  public void onPollComplete(long nowNanos, Loop loop) {
-    if (nowNanos >= nextSampleNanos && loop instanceof DataLoop dataLoop) {
-      nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
-      dataStatus = dataLoop.getStatus();
-    }
+  /** Returns the observer of one core's data loop. */
+  LoopObserver createDataObserver() {
+    return new LoopObserver() {
+      private long nextSampleNanos;
+
+      @Override
+      public void onPollComplete(long nowNanos, Loop loop) {
+        if (nowNanos >= nextSampleNanos && loop instanceof DataLoop dataLoop) {
+          nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
+          dataStatuses.put(this, dataLoop.getStatus());
+        }
+      }
+    };
   }
 
   synchronized void advanceTo(NodeReport.Stage next) {
@@ -56,15 +63,14 @@ final class StateReporter implements EventSink, LoopObserver {
 
   synchronized void printIfChanged() {
     View current = view;
-    DataStatus data = dataStatus;
     NodeReport report =
         new NodeReport(
             stage,
             current.getNumber(),
             current.getMemberCount(),
             clock.getAsLong() < leaseExpiryNanos,
-            data == null ? 0 : data.actorCount(),
-            data == null ? 0 : data.handledCount());
+            dataStatuses.values().stream().mapToLong(DataStatus::actorCount).sum(),
+            dataStatuses.values().stream().mapToLong(DataStatus::handledCount).sum());
     if (!report.equals(lastReport)) {
       lastReport = report;
       output.println(report.format());

@@ -1,6 +1,7 @@
 package io.kinetra.sim.fabric;
 
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.Core;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.scenario.BandwidthQueue;
@@ -62,7 +63,10 @@ public final class Fabric {
     this.software = software;
     int nodeCount = scenario.cluster().nodeCount();
     machinesByNode = IntStream.range(0, nodeCount).map(scenario.cluster()::getMachine).toArray();
-    seeds = IntStream.range(0, nodeCount).mapToObj(FabricAddresses::getAddress).toList();
+    seeds =
+        IntStream.range(0, nodeCount)
+            .mapToObj(node -> FabricAddresses.getAddress(node, scenario.cluster().getCore(node)))
+            .toList();
     addresses = new NodeAddresses(seeds.toArray(new NodeAddress[0]));
     controlSockets = new Socket[nodeCount];
     dataSockets = new Socket[nodeCount];
@@ -88,7 +92,14 @@ public final class Fabric {
     }
     for (int index = 0; index < nodeCount; index++) {
       Machine machine = machines.get(machinesByNode[index]);
-      SimulatedNode node = new SimulatedNode(this, machine, index);
+      Core core = scenario.cluster().getCore(index);
+      SimulatedNode node =
+          new SimulatedNode(
+              this,
+              machine,
+              index,
+              core.index() == 0 ? new NodeGroup() : nodes.get(index - 1).getGroup());
+      node.getGroup().addNode(node);
       nodes.add(node);
       controlSockets[index] = new Socket(this, node, machine, index, Channel.CONTROL);
       dataSockets[index] = new Socket(this, node, machine, index, Channel.DATA);
@@ -127,7 +138,9 @@ public final class Fabric {
           RandomStream.START_TIME
               .createRandom(scenario.seed(), node.getIndex())
               .nextLong(START_SPREAD_NANOS);
-      node.schedule(startNanos, () -> node.start(DiskState.EMPTY));
+      if (node.getCore().index() == 0) {
+        node.schedule(startNanos, () -> node.getGroup().start(DiskState.EMPTY));
+      }
     }
     return START_SPREAD_NANOS;
   }
@@ -222,6 +235,10 @@ public final class Fabric {
 
   NodeSoftware getSoftware() {
     return software;
+  }
+
+  NodeAddress getAddress(int node) {
+    return seeds.get(node);
   }
 
   List<NodeAddress> getSeeds() {

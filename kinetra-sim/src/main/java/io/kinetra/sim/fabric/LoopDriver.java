@@ -231,11 +231,10 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
         (socket.isSharingMemory(from) ? CpuCosts.SHARED_MEMORY_NANOS : CpuCosts.RECEIVE_NANOS)
             + bytes.length * CpuCosts.BYTE_NANOS);
     if (datagram.isCorrupted) {
-      events.onDatagramRejected(
-          localNanos, FabricAddresses.getAddress(from), RejectReason.UNAUTHENTICATED);
+      events.onDatagramRejected(localNanos, socket.getAddress(from), RejectReason.UNAUTHENTICATED);
     } else {
       trace.recordDelivered(nowNanos, channel, from, to, bytes, 0, bytes.length);
-      NodeAddress source = FabricAddresses.getAddress(from);
+      NodeAddress source = socket.getAddress(from);
       observer.onDatagram(localNanos, source, bytes, 0, bytes.length);
       target.handleDatagram(localNanos, source, bytes, 0, bytes.length);
     }

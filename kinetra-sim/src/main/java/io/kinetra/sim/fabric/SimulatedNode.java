@@ -5,6 +5,7 @@ import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.data.migration.DrainFailure;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.Core;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.scenario.DiskState;
@@ -30,14 +31,13 @@ public final class SimulatedNode {
   private final Fabric fabric;
   private final Machine machine;
   private final int index;
+  private final Core core;
+  private final NodeGroup group;
   private final Disk disk;
   private final SeededRandom clockRandom;
   private final SeededRandom processRandom;
   private final int naturalDriftPpm;
   private @Nullable SimulatedProcess process;
-  private @Nullable DiskState pendingRestart;
-  private boolean isLeaving;
-  private @Nullable DrainFailure drainFailure;
   private int driftPpm;
   private double cpuFactor = 1;
   private long eventCounter;
@@ -47,7 +47,9 @@ public final class SimulatedNode {
   /** The newest wire version of the build that later processes run, or 0 for the configured one. */
   private int maxWireVersion;
 
-  SimulatedNode(Fabric fabric, Machine machine, int index) {
+  SimulatedNode(Fabric fabric, Machine machine, int index, NodeGroup group) {
+    this.group = group;
+    core = fabric.getScenario().cluster().getCore(index);
     this.fabric = fabric;
     this.machine = machine;
     this.index = index;
@@ -91,20 +93,19 @@ public final class SimulatedNode {
 
   /** Performs one step of a fault timeline now. No loop reads a wall clock, so none is modelled. */
   public void perform(TimelineEvent.OnNode step) {
+    // Each core of a process gets the same steps at the same time.
+    boolean isLastCore = core.index() == core.count() - 1;
     if (step instanceof TimelineEvent.Pause) {
       pause();
     } else if (step instanceof TimelineEvent.Resume) {
       resume();
     } else if (step instanceof TimelineEvent.Crash) {
-      pendingRestart = null;
+      group.cancelRestart();
       endProcess(ProcessEvent.CRASH);
-    } else if (step instanceof TimelineEvent.Leave leave && process != null) {
-      isLeaving = true;
-      pendingRestart = null;
-      drainFailure = null;
-      process.startDrain(leave.isForced());
-    } else if (step instanceof TimelineEvent.Restart restart) {
-      start(restart.disk());
+    } else if (step instanceof TimelineEvent.Leave leave && isLastCore) {
+      group.startDrain(leave.isForced());
+    } else if (step instanceof TimelineEvent.Restart restart && isLastCore) {
+      group.start(restart.disk());
     } else if (step instanceof TimelineEvent.Recover recover && process != null) {
       recover(process, recover);
     } else if (step instanceof TimelineEvent.SetWireVersion wire && !wire.isActivation()) {
@@ -126,20 +127,13 @@ public final class SimulatedNode {
     }
   }
 
-  /** Starts a process now, or as soon as the present one has left. */
   void start(DiskState diskState) {
-    if (process != null) {
-      pendingRestart = isLeaving ? diskState : null;
-      return;
-    }
-    pendingRestart = null;
-    isLeaving = false;
     startCount++;
     recordProcess(ProcessEvent.START);
     long originNanos = 1 + clockRandom.nextLong(MAX_CLOCK_ORIGIN_NANOS);
     NodeIdentity identity =
         new NodeIdentity(
-            FabricAddresses.getAddress(index),
+            fabric.getAddress(index),
             machine.index() + 1,
             fabric.getSeeds(),
             false,
@@ -156,22 +150,14 @@ public final class SimulatedNode {
 
   /** Returns why the latest drain has left its process running, or null. */
   public @Nullable DrainFailure getDrainFailure() {
-    return drainFailure;
-  }
-
-  void handleDrainFailure(DrainFailure failure) {
-    drainFailure = failure;
-    isLeaving = false;
-    pendingRestart = null;
+    return group.getDrainFailure();
   }
 
   void completeLeave(SimulatedProcess leaver) {
     if (process == leaver) {
       fabric.getSoftware().onGracefulStop(leaver);
       endProcess(ProcessEvent.STOP);
-      if (pendingRestart != null) {
-        start(pendingRestart);
-      }
+      group.handleLeft(this);
     }
   }
 
@@ -192,6 +178,19 @@ public final class SimulatedNode {
 
   String getZone() {
     return fabric.getScenario().cluster().getZoneLabel(getIndex());
+  }
+
+  Core getCore() {
+    return core;
+  }
+
+  NodeGroup getGroup() {
+    return group;
+  }
+
+  /** Returns the position that decides which kinds this node hosts. */
+  Core getHostingCore() {
+    return fabric.getScenario().cluster().layout().hasSerialKinds() ? core : Core.SINGLE;
   }
 
   Machine getMachine() {

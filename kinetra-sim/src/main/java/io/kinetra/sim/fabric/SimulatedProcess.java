@@ -8,7 +8,6 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.control.lifecycle.ControlLoop;
 import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.data.DataOutput;
-import io.kinetra.core.data.migration.DrainFailure;
 import io.kinetra.core.data.migration.DrainListener;
 import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.event.EventSink;
@@ -112,14 +111,10 @@ public final class SimulatedProcess {
     submitCommand(node.getNowNanos(), command);
   }
 
-  void startDrain(boolean isForced) {
-    DrainListener listener =
-        new DrainListener() {
-          @Override
-          public void onFailure(DrainFailure failure) {
-            node.handleDrainFailure(failure);
-          }
-        };
+  void startDrain(boolean isForced, DrainListener listener) {
+    if (isForced && node.getCore().count() > 1) {
+      sendCommand(new ControlCommand.AllowExit());
+    }
     if (isForced) {
       sendCommand(new ControlCommand.Drain());
     }
@@ -135,7 +130,10 @@ public final class SimulatedProcess {
         software.getStoreScope().callTask(() -> ApplicationCatalog.of(applications));
     NodeIdentity identity =
         bareIdentity.withDeployment(
-            catalog.createProfile(software.getRoles(node.getIndex())).withZone(node.getZone()),
+            catalog
+                .createProfile(software.getRoles(node.getIndex()), node.getHostingCore())
+                .withCore(node.getCore())
+                .withZone(node.getZone()),
             "",
             lockId,
             software.getStoreScope().callTask(catalog::createContracts));

@@ -57,6 +57,10 @@ final class Socket {
         && fabric.getMachineIndex(otherNode) == machine.index();
   }
 
+  NodeAddress getAddress(int otherNode) {
+    return fabric.getAddress(otherNode);
+  }
+
   boolean isSharingMemory(NodeAddress peer) {
     return isSharingMemory(FabricAddresses.findNode(peer, fabric.getNodeCount()));
   }

@@ -8,6 +8,7 @@ import io.kinetra.core.config.ConfigKey;
 import io.kinetra.scenario.ClusterSpec;
 import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.NetworkSpec;
+import io.kinetra.scenario.ProcessLayout;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.Selection;
 import io.kinetra.scenario.WorkloadSpec;
@@ -77,6 +78,7 @@ final class Simplifications {
                     .withCluster(
                         new ClusterSpec(kept.size(), Math.min(kept.size(), cluster.machineCount()))
                             .withZones(cluster.zoneCount())
+                            .withLayout(cluster.layout())
                             .withNonHosts(renumberNonHosts(cluster, kept)))
                     .withFaults(
                         scenario.faults().stream()
@@ -132,6 +134,7 @@ final class Simplifications {
     return Stream.concat(
             Stream.of(
                 scenario.withNetwork(NetworkSpec.DEFAULT),
+                scenario.withCluster(scenario.cluster().withLayout(ProcessLayout.SINGLE)),
                 scenario.withCluster(scenario.cluster().withZones(0))),
             workloads.map(workload -> scenario.withWorkload(workload.build())))
         .toList();

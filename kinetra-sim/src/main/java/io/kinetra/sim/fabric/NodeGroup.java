@@ -1,0 +1,81 @@
+package io.kinetra.sim.fabric;
+
+import io.kinetra.core.data.migration.DrainBarrier;
+import io.kinetra.core.data.migration.DrainFailure;
+import io.kinetra.core.data.migration.DrainListener;
+import io.kinetra.scenario.DiskState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that are the cores of one process, and so start, drain and restart together. */
+final class NodeGroup implements DrainListener {
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private DrainBarrier barrier = new DrainBarrier(1, () -> {}, this);
+  private @Nullable DiskState pendingRestart;
+  private boolean isLeaving;
+  private @Nullable DrainFailure drainFailure;
+
+  void addNode(SimulatedNode node) {
+    nodes.add(node);
+  }
+
+  /** Starts a process now, or as soon as the present one has left. */
+  void start(DiskState diskState) {
+    if (isRunning()) {
+      pendingRestart = isLeaving ? diskState : null;
+      return;
+    }
+    pendingRestart = null;
+    isLeaving = false;
+    barrier = new DrainBarrier(nodes.size(), () -> submitDrains(/* isForced= */ true), this);
+    nodes.forEach(node -> node.start(diskState));
+  }
+
+  void cancelRestart() {
+    pendingRestart = null;
+  }
+
+  void startDrain(boolean isForced) {
+    if (isRunning()) {
+      isLeaving = true;
+      pendingRestart = null;
+      drainFailure = null;
+      submitDrains(isForced);
+    }
+  }
+
+  private void submitDrains(boolean isForced) {
+    if (isForced) {
+      barrier.force();
+    }
+    for (SimulatedNode node : nodes) {
+      SimulatedProcess process = node.getProcess();
+      if (process != null) {
+        process.startDrain(isForced, barrier.createListener(node.getCore().index()));
+      }
+    }
+  }
+
+  @Override
+  public void onFailure(DrainFailure failure) {
+    drainFailure = failure;
+    isLeaving = false;
+    pendingRestart = null;
+  }
+
+  @Nullable DrainFailure getDrainFailure() {
+    return drainFailure;
+  }
+
+  void handleLeft(SimulatedNode node) {
+    barrier.markLeft(node.getCore().index());
+    if (pendingRestart != null) {
+      start(pendingRestart);
+    }
+  }
+
+  private boolean isRunning() {
+    return nodes.stream().anyMatch(node -> node.getProcess() != null);
+  }
+}
