@@ -22,6 +22,7 @@
     <module>kinetra-testkit</module>
     <module>kinetra-recording</module>
     <module>kinetra-node</module>
+    <module>kinetra-protocol</module>
     <module>kinetra-gateway</module>
     <module>kinetra-store</module>
     <module>examples/match-backend</module>
@@ -57,6 +58,7 @@
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-testkit</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-recording</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-protocol</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-gateway</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-store</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-harness</artifactId><version>${project.version}</version></dependency>

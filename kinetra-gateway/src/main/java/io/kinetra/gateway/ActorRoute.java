@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import io.kinetra.api.ActorKind;
 import io.kinetra.gateway.auth.Authorizer;
 import io.kinetra.gateway.auth.Caller;
+import io.kinetra.gateway.auth.RouteCall;
+import io.kinetra.gateway.protocol.BinaryValue;
 import io.kinetra.gateway.protocol.Json;
 import io.kinetra.gateway.protocol.Payload;
 import io.kinetra.gateway.protocol.RefusedException;
@@ -17,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What clients may do with the actors of one kind. A client never supplies a message itself: each
- * method builds it from the JSON body and the authenticated caller. The functions given here run on
- * the gateway's I/O threads, so they must be thread-safe and not block.
+ * method builds it from the body and the authenticated caller. The functions given here run on the
+ * gateway's I/O threads, so they must be thread-safe and not block.
  */
 public final class ActorRoute<M, R> {
   private final ActorKind<M, R> kind;
-  private final Map<String, BiFunction<Caller, Payload, M>> methods = new HashMap<>();
-  private Route.Renderer<R> renderer = new Route.Renderer<>((caller, value) -> value, false);
+  private final Map<String, BiFunction<RouteCall, Payload, M>> methods = new HashMap<>();
+  private Route.Renderer<R> renderer = new Route.Renderer<>((call, value) -> value, false);
   private @Nullable Authorizer authorizer;
   private @Nullable Function<Caller, ? extends M> toConnectMessage;
   private @Nullable Function<Caller, ? extends M> toDisconnectMessage;
@@ -44,15 +46,33 @@ public final class ActorRoute<M, R> {
    */
   public <B> ActorRoute<M, R> addMethod(
       String name, Class<B> bodyType, BiFunction<Caller, B, ? extends M> toMessage) {
-    ObjectReader reader = Json.MAPPER.readerFor(bodyType);
-    Class<B> boxedType = toBoxedType(bodyType);
-    return putMethod(
-        name, (caller, body) -> toMessage.apply(caller, boxedType.cast(body.read(reader))));
+    return addJsonMethod(name, bodyType, (call, body) -> toMessage.apply(call.caller(), body));
   }
 
   /** Adds a method that ignores its body. */
   public ActorRoute<M, R> addMethod(String name, Function<Caller, ? extends M> toMessage) {
-    return putMethod(name, (caller, body) -> toMessage.apply(caller));
+    return putMethod(name, (call, body) -> toMessage.apply(call.caller()));
+  }
+
+  /**
+   * Like {@link #addMethod(String, Class, BiFunction)}, but {@code toMessage} also gets the actor's
+   * name.
+   */
+  public <B> ActorRoute<M, R> addJsonMethod(
+      String name, Class<B> bodyType, BiFunction<RouteCall, B, ? extends M> toMessage) {
+    ObjectReader reader = Json.MAPPER.readerFor(bodyType);
+    Class<B> boxedType = toBoxedType(bodyType);
+    return putMethod(
+        name, (call, body) -> toMessage.apply(call, boxedType.cast(body.read(reader))));
+  }
+
+  /**
+   * Adds a method whose {@code toMessage} gets the body's bytes, such as Protobuf, and refuses them
+   * as in {@link #addJsonMethod}.
+   */
+  public ActorRoute<M, R> addBinaryMethod(
+      String name, BiFunction<RouteCall, byte[], ? extends M> toMessage) {
+    return putMethod(name, (call, body) -> toMessage.apply(call, body.copyBytes()));
   }
 
   @SuppressWarnings("unchecked") // Both long.class and Long.class have the type Class<Long>.
@@ -60,7 +80,7 @@ public final class ActorRoute<M, R> {
     return (Class<B>) MethodType.methodType(type).wrap().returnType();
   }
 
-  private ActorRoute<M, R> putMethod(String name, BiFunction<Caller, Payload, M> method) {
+  private ActorRoute<M, R> putMethod(String name, BiFunction<RouteCall, Payload, M> method) {
     if (methods.putIfAbsent(checkName("name", name), method) != null) {
       throw new IllegalArgumentException("method name=" + name + " is already defined");
     }
@@ -90,7 +110,7 @@ public final class ActorRoute<M, R> {
 
   /** Converts replies and updates before Jackson writes them; by default they are written as is. */
   public ActorRoute<M, R> renderWith(Function<? super R, ?> toJsonValue) {
-    renderer = new Route.Renderer<>((caller, value) -> toJsonValue.apply(value), false);
+    renderer = new Route.Renderer<>((call, value) -> toJsonValue.apply(value), false);
     return this;
   }
 
@@ -99,7 +119,25 @@ public final class ActorRoute<M, R> {
    * replaces {@link #renderWith}, and costs one conversion per client instead of one per gateway.
    */
   public ActorRoute<M, R> renderForCaller(BiFunction<Caller, ? super R, ?> toJsonValue) {
-    renderer = new Route.Renderer<>(toJsonValue, true);
+    renderer = new Route.Renderer<>((call, value) -> toJsonValue.apply(call.caller(), value), true);
+    return this;
+  }
+
+  /**
+   * Encodes replies and updates in place of JSON. Clients of HTTP and of the JSON protocol get the
+   * bytes as a Base64 string. {@code toBytes} must not change an array that it has returned.
+   */
+  public ActorRoute<M, R> renderBytesWith(Function<? super R, byte[]> toBytes) {
+    renderer = new Route.Renderer<>((call, value) -> new BinaryValue(toBytes.apply(value)), false);
+    return this;
+  }
+
+  /**
+   * Like {@link #renderBytesWith}, but for each recipient, at the cost of {@link #renderForCaller}.
+   */
+  public ActorRoute<M, R> renderBytesForCaller(BiFunction<RouteCall, ? super R, byte[]> toBytes) {
+    renderer =
+        new Route.Renderer<>((call, value) -> new BinaryValue(toBytes.apply(call, value)), true);
     return this;
   }
 

@@ -9,8 +9,13 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.config.Config;
 import io.kinetra.gateway.auth.Authorizer;
+import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
+import io.kinetra.protocol.ClientFrame;
+import io.kinetra.protocol.GatewayFrame;
+import io.kinetra.protocol.Status;
 import java.net.ConnectException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -180,5 +185,26 @@ class AuthorizationTest implements GatewayApplication {
     decision.complete(true);
 
     assertThat(socket.takeMessage("update").path("value").asText()).isEqualTo("bye");
+  }
+
+  @Test
+  void repeatsABinaryWatchAfterATransientRefusalAndClosesItAfterADenial() throws Exception {
+    AtomicInteger attemptCount = new AtomicInteger();
+    authorizer =
+        access ->
+            access.getCaller().id().equals("bob") && attemptCount.incrementAndGet() < 3
+                ? CompletableFuture.failedFuture(
+                    new RefusedException(Reason.UNAVAILABLE, "failing over"))
+                : ALLOW.authorize(access);
+    TestBinarySocket client = TestBinarySocket.open(gateway, "bob", 0);
+    client.send(new ClientFrame.Watch(1, "table/a", 0, 0));
+    waitUntil(() -> attemptCount.get() >= 3);
+    publishText("second");
+    assertThat(client.takeFrame(GatewayFrame.State.class).channel()).isEqualTo(1);
+
+    authorizer = access -> CompletableFuture.completedFuture(false);
+
+    assertThat(client.takeFrame(GatewayFrame.Closed.class).status()).isEqualTo(Status.FORBIDDEN);
+    client.abort();
   }
 }

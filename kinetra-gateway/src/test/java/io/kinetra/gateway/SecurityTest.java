@@ -17,6 +17,9 @@ import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.node.security.ClusterKey;
 import io.kinetra.node.security.KeyRing;
+import io.kinetra.protocol.ClientFrame;
+import io.kinetra.protocol.GatewayFrame;
+import io.kinetra.protocol.Status;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -123,6 +126,34 @@ class SecurityTest {
         .isEqualTo(202);
     // The only member has nowhere to move the room's state, so the accepted drain must fail.
     waitUntil(() -> String.valueOf(node.getStatus().drainFailure()).contains("room/a"));
+  }
+
+  @Test
+  void renewsATokenWithoutAReconnectAndAppliesItsClaims() throws Exception {
+    TestGateway gateway = new TestGateway(node, builder);
+    gateway.createRoom("a");
+    gateway.createRoom("b");
+    String shortToken = issueToken(Caller.Role.PLAYER, Instant.now().plusSeconds(5));
+    TestBinarySocket renewing = TestBinarySocket.open(gateway, shortToken, 0);
+    TestBinarySocket expiring = TestBinarySocket.open(gateway, shortToken, 0);
+    renewing.send(new ClientFrame.Watch(1, "room/a", 0, 0));
+    renewing.takeFrame(GatewayFrame.State.class);
+
+    renewing.takeFrame(GatewayFrame.Renew.class);
+    renewing.send(
+        new ClientFrame.Token(
+            Tokens.issueToken(
+                tokenKeys,
+                new Caller("ann", Caller.Role.PLAYER, Set.of("room/b"), Set.of(), FAR_FUTURE))));
+
+    assertThat(renewing.takeFrame(GatewayFrame.Closed.class).status()).isEqualTo(Status.FORBIDDEN);
+    expiring.expectGoodbye(Status.UNAUTHENTICATED, GatewayFrame.Action.RECONNECT_WITH_NEW_TOKEN);
+    expiring.abort();
+    assertThat(renewing.call("room/a", "name", "").status()).isEqualTo(Status.FORBIDDEN);
+    assertThat(renewing.call("room/b", "name", "").status()).isEqualTo(Status.OK);
+    renewing.send(new ClientFrame.Token(issueToken(Caller.Role.ADMIN, FAR_FUTURE)));
+    renewing.expectGoodbye(Status.UNAUTHENTICATED, GatewayFrame.Action.RECONNECT_WITH_NEW_TOKEN);
+    renewing.abort();
   }
 
   private static JWTCreator.Builder createClaims() {

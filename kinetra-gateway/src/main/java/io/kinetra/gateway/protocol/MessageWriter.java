@@ -2,6 +2,7 @@ package io.kinetra.gateway.protocol;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
+import io.kinetra.protocol.Frame;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +26,7 @@ public final class MessageWriter {
   private static final SerializedString FENCING_TOKEN = new SerializedString("fencing_token");
   private static final SerializedString VALUE = new SerializedString("value");
 
-  private interface Fields {
+  private interface Content {
     void writeTo(JsonGenerator generator) throws IOException;
   }
 
@@ -132,15 +133,35 @@ public final class MessageWriter {
     generator.writeString(Long.toString(token));
   }
 
-  private static byte[] writeObject(Fields fields) {
+  /** Returns a reply or an update as the body of a binary frame. */
+  public static byte[] writeBody(@Nullable Object value) {
+    byte[] body =
+        value instanceof BinaryValue binary
+            ? binary.bytes()
+            : writeValue(generator -> generator.writeObject(value));
+    if (body.length > Frame.MAX_BODY_LENGTH) {
+      throw new IllegalArgumentException(
+          "body length=" + body.length + " must be <= " + Frame.MAX_BODY_LENGTH);
+    }
+    return body;
+  }
+
+  private static byte[] writeObject(Content fields) {
+    return writeValue(
+        generator -> {
+          generator.writeStartObject();
+          fields.writeTo(generator);
+          generator.writeEndObject();
+        });
+  }
+
+  private static byte[] writeValue(Content value) {
     try {
       // After a failure the generator is in the middle of an object, so it is not put back.
       Output output = IDLE_OUTPUT.get();
       IDLE_OUTPUT.set(null);
       output = output == null ? new Output() : output;
-      output.generator.writeStartObject();
-      fields.writeTo(output.generator);
-      output.generator.writeEndObject();
+      value.writeTo(output.generator);
       output.generator.flush();
       byte[] message = output.bytes.toByteArray();
       output.bytes.reset();

@@ -2,8 +2,9 @@ package io.kinetra.gateway.protocol;
 
 import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.IOException;
+import java.util.Arrays;
 
-/** The JSON body of a call, which is parsed once its method, and so its type, is known. */
+/** The body of a call, which is parsed once its method, and so its type, is known. */
 public final class Payload {
   static final Payload EMPTY = new Payload(new byte[0], 0, 0);
 
@@ -16,6 +17,10 @@ public final class Payload {
     this.buffer = buffer;
     this.offset = offset;
     this.length = length;
+  }
+
+  public byte[] copyBytes() {
+    return Arrays.copyOfRange(buffer, offset, offset + length);
   }
 
   /** Returns the value, or throws a {@link RefusedException}. */

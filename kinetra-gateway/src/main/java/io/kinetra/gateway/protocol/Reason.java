@@ -1,6 +1,7 @@
 package io.kinetra.gateway.protocol;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.protocol.Status;
 import java.util.Locale;
 
 /**
@@ -21,6 +22,7 @@ public enum Reason {
   FORBIDDEN(403, "the token does not allow this"),
   UNKNOWN_METHOD(404, "the method is unknown"),
   RATE_LIMITED(429, "the requests are too frequent"),
+  SUPERSEDED(409, "a later connection of this client has replaced this one"),
   INTERNAL_ERROR(500, "the application's route threw an exception; see the node's log");
 
   private final int httpStatus;
@@ -45,6 +47,11 @@ public enum Reason {
       case QUARANTINED -> QUARANTINED;
       case STATE_LOST -> STATE_LOST;
     };
+  }
+
+  /** Returns this reason in the binary protocol. */
+  public Status getStatus() {
+    return Status.valueOf(name());
   }
 
   public int getHttpStatus() {

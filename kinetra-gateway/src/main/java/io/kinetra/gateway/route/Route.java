@@ -3,6 +3,7 @@ package io.kinetra.gateway.route;
 import io.kinetra.api.ActorKind;
 import io.kinetra.gateway.auth.Authorizer;
 import io.kinetra.gateway.auth.Caller;
+import io.kinetra.gateway.auth.RouteCall;
 import io.kinetra.gateway.protocol.Payload;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** What clients may do with the actors of one kind. */
 public record Route<M, R>(
     ActorKind<M, R> kind,
-    Map<String, BiFunction<Caller, Payload, M>> methods,
+    Map<String, BiFunction<RouteCall, Payload, M>> methods,
     boolean isCreateAllowed,
     boolean isWatchAllowed,
     @Nullable M refreshMessage,
@@ -28,7 +29,7 @@ public record Route<M, R>(
    *
    * @param isPerCaller whether the result depends on the caller, so that clients cannot share it
    */
-  public record Renderer<R>(BiFunction<Caller, ? super R, ?> function, boolean isPerCaller) {}
+  public record Renderer<R>(BiFunction<RouteCall, ? super R, ?> function, boolean isPerCaller) {}
 
   /**
    * The messages that tell an actor of its clients.
@@ -42,21 +43,16 @@ public record Route<M, R>(
       boolean connectsEachPlayer) {}
 
   /** Returns the message of one call, or throws a {@link RefusedException}. */
-  public M createMessage(String methodName, Caller caller, Payload body) {
-    BiFunction<Caller, Payload, M> method = methods.get(methodName);
+  public M createMessage(String methodName, RouteCall call, Payload body) {
+    BiFunction<RouteCall, Payload, M> method = methods.get(methodName);
     if (method == null) {
       throw new RefusedException(
           Reason.UNKNOWN_METHOD, "method must be one of " + new TreeSet<>(methods.keySet()));
     }
     try {
-      return method.apply(caller, body);
+      return method.apply(call, body);
     } catch (IllegalArgumentException e) {
       throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
     }
-  }
-
-  /** Returns the value that Jackson writes for {@code caller}. */
-  public Object render(Caller caller, R value) {
-    return renderer.function().apply(caller, value);
   }
 }

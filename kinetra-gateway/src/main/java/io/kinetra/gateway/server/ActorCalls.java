@@ -58,7 +58,7 @@ final class ActorCalls {
       Payload body,
       @Nullable StreamStamp stamp,
       Consumer<Result> callback) {
-    M message = target.route().createMessage(method, caller, body);
+    M message = target.createMessage(caller, method, body);
     Consumer<Outcome<R>> handler =
         createHandler(
             caller,
@@ -68,7 +68,7 @@ final class ActorCalls {
               }
               callback.accept(result);
             },
-            value -> target.route().render(caller, value));
+            value -> target.render(caller, value));
     // Each task of a node runs in its NodeScope.
     submitTask(
         callback,
@@ -87,7 +87,7 @@ final class ActorCalls {
       @Nullable StreamStamp stamp,
       boolean reportsAcceptance,
       Consumer<Result> callback) {
-    M message = target.route().createMessage(method, caller, body);
+    M message = target.createMessage(caller, method, body);
     submitTask(
         callback,
         system -> {

@@ -1,80 +1,78 @@
 package io.kinetra.gateway.server;
 
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.gateway.auth.Caller;
-import io.kinetra.gateway.protocol.ClientMessage;
-import io.kinetra.gateway.protocol.MessageWriter;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.time.Instant;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The requests of one WebSocket after its hello. */
+/** The requests and watches of one WebSocket after its hello, in either protocol. */
 final class ClientSession {
   /** Where a session's messages go. */
   interface Output {
-    void sendResult(long id, Result result);
+    UpdateFormat getUpdateFormat();
 
-    void sendText(byte[] message);
+    /** Sends a watch's {@code message}, which later results may pass. */
+    void sendUpdate(String actor, Update update, byte[] message);
 
-    /** Sends a watch's message, which later results may pass. */
-    void sendUpdate(byte[] message);
+    /** Runs when the caller has lost the access to {@code actor}, after its watch has ended. */
+    void handleWatchEnd(String actor, Result.Refused refusal);
 
     /** Runs when the last pending request has its result. */
     void handleIdle();
   }
 
+  /** What a client says of itself; an absent text is empty. */
+  record Hello(String token, String player, String stream, int epoch) {}
+
+  final Grants grants;
+  final Watches watches;
+
   private final GatewayContext gateway;
   private final ActorCalls calls;
   private final Output output;
-  private final Caller caller;
   private final boolean isPlayer;
   private final Runnable admission;
-  private final Grants grants;
-  private final Watches watches;
   private final ClientStream stream;
   private final TellBarrier tellBarrier;
+  private Caller caller;
+  private String token;
   private int pendingRequestCount;
   private boolean isClosed;
-
-  /** The flush that awaits its result, or null. */
-  private @Nullable ClientMessage pendingFlush;
 
   /** The latest target, because most messages of a client go to one actor. */
   private @Nullable Target<?, ?> cachedTarget;
 
-  /** The other gateways that the client was last told of; null unless it watches them. */
-  private @Nullable List<String> namedGatewayUrls;
-
-  private ClientSession(
-      Connection<?> connection, Output output, Caller identity, ClientMessage hello) {
+  private ClientSession(Connection<?> connection, Output output, Caller identity, Hello hello) {
     this.output = output;
     gateway = connection.gateway;
     calls = connection.calls;
     caller = identity.withConnectionId(UUID.randomUUID().toString());
+    token = hello.token();
     isPlayer = gateway.authenticator.isIdentifiedPlayer(identity);
     admission = gateway.getAdmission(identity);
-    grants = new Grants(connection, caller, this::handleDecision);
-    watches = new Watches(connection, caller, grants, output::sendUpdate);
+    grants = new Grants(connection, this::getCaller, this::handleDecision);
+    watches = new Watches(connection, this::getCaller, grants, output);
     stream =
-        new ClientStream(caller.id(), hello, gateway.limits.idleTimeoutNanos(), System.nanoTime());
+        new ClientStream(
+            caller.id(),
+            hello.stream(),
+            hello.epoch(),
+            gateway.limits.idleTimeoutNanos(),
+            System.nanoTime());
     tellBarrier = new TellBarrier(calls, this::reportIfIdle);
   }
 
-  /** Answers {@code hello} and returns its session, or throws a refusal. */
-  static ClientSession open(Connection<?> connection, Output output, ClientMessage hello) {
+  /** Returns the session of {@code hello}, or throws a refusal. */
+  static ClientSession open(Connection<?> connection, Output output, Hello hello) {
     GatewayContext gateway = connection.gateway;
-    ClientSession session =
-        new ClientSession(
-            connection,
-            output,
-            gateway.authenticator.authenticate(hello.getToken(), hello.getPlayer()),
-            hello);
-    session.admission.run();
+    Caller identity = gateway.authenticator.authenticate(hello.token(), hello.player());
+    ClientSession session = new ClientSession(connection, output, identity, hello);
+    session.admitRequest();
     connection.calls.checkReady();
     if (session.isPlayer) {
       gateway.addWebSocket(session.caller.id());
@@ -85,29 +83,50 @@ final class ClientSession {
         throw e;
       }
     }
-    List<String> otherUrls = gateway.otherGateways.chooseUrls();
-    session.namedGatewayUrls = hello.watchesGateways() ? otherUrls : null;
-    Map<String, Object> value = new TreeMap<>();
-    value.put("caller", session.caller.id());
-    gateway.node.getGatewayUrls().findOwn().ifPresent(url -> value.put("gateway", url));
-    value.put("max_request_size", gateway.limits.maxRequestSize());
-    value.put("other_gateways", otherUrls);
-    output.sendResult(hello.getId(), new Result.Ok(value, 0));
     return session;
   }
 
-  /**
-   * Counts {@code message} against the caller's rate, or throws a refusal. The end of a watch is
-   * free, because its start was counted.
-   */
-  void admitRequest(ClientMessage message) {
-    if (!isUnwatch(message) || !watches.isWatching(message.getActor())) {
-      admission.run();
-    }
+  Caller getCaller() {
+    return caller;
   }
 
-  private static boolean isUnwatch(ClientMessage message) {
-    return message.getOperation().equals("unwatch");
+  /** Returns null if the client has named no stream. */
+  @Nullable StreamStamp getStamp() {
+    return stream.getStamp();
+  }
+
+  /** Counts a request against the caller's rate, or throws a refusal. */
+  void admitRequest() {
+    admission.run();
+  }
+
+  /** Throws a refusal if the token has expired, or its key has been retired. */
+  void checkToken() {
+    gateway.authenticator.authenticate(token, "");
+  }
+
+  /**
+   * Takes the claims of {@code newToken} and ends the watches that they exclude, or throws a
+   * refusal.
+   */
+  void replaceToken(String newToken) {
+    if (caller.expiry().equals(Instant.MAX)) {
+      return; // This gateway has no tokens.
+    }
+    Caller identity = gateway.authenticator.authenticate(newToken, "");
+    if (!identity.id().equals(caller.id()) || identity.role() != caller.role()) {
+      throw new RefusedException(
+          Reason.UNAUTHENTICATED, "a new token must have the sub and the role of the last");
+    }
+    caller = identity.withConnectionId(caller.connectionId());
+    token = newToken;
+    cachedTarget = null;
+    for (Target<?, ?> target : watches.listTargets()) {
+      gateway.failures.runUnlessRefused(
+          null,
+          () -> resolveTarget(target.actor()),
+          refusal -> handleDecision(target.actor(), refusal));
+    }
   }
 
   /**
@@ -118,112 +137,98 @@ final class ClientSession {
     return tellBarrier.tryFlush() && pendingRequestCount == 0;
   }
 
-  /** Handles {@code message}, or throws a refusal. */
-  void handleMessage(ClientMessage message) {
-    switch (message.getOperation()) {
-      case "call", "tell", "create", "lookup", "watch" -> {
-        Target<?, ?> target = resolveTarget(message.getActor());
-        if (grants.isGranted(target)) {
-          runOperation(target, message);
-        } else {
-          waitForGrant(target, message);
-        }
-      }
-      case "unwatch" -> {
-        Target<?, ?> target =
-            grants.isPending(message.getActor()) ? resolveTarget(message.getActor()) : null;
-        if (target == null || grants.isGranted(target)) {
-          unwatchActor(message);
-        } else {
-          // It must not overtake a watch that waits for its grant.
-          waitForGrant(target, message);
-        }
-      }
-      case "flush" -> startFlush(message);
-      case "ping" -> output.sendResult(message.getId(), Result.DONE);
-      default ->
-          throw new RefusedException(
-              Reason.MALFORMED,
-              "op must be one of call, tell, create, lookup, watch, unwatch, flush, ping");
+  /** Either throws a refusal, or runs {@code callback} once. */
+  void handleRequest(ClientRequest request, Consumer<Result> callback) {
+    // The end of a watch must not overtake its start, which may wait for a grant.
+    if (request.operation() == ClientRequest.Operation.UNWATCH
+        && !grants.isPending(request.actor())) {
+      watches.removeWatch(request.actor());
+      callback.accept(Result.DONE);
+      return;
+    }
+    Target<?, ?> target = resolveTarget(request.actor());
+    if (grants.isGranted(target)) {
+      runOperation(target, request, callback);
+    } else {
+      waitForGrant(target, request, callback);
     }
   }
 
-  private Target<?, ?> resolveTarget(String actor) {
+  /** Returns the target if the caller's token allows it, or throws a refusal. */
+  Target<?, ?> resolveTarget(String actor) {
     if (cachedTarget == null || !cachedTarget.actor().equals(actor)) {
       cachedTarget = Target.resolve(gateway.routes, caller, actor);
     }
     return cachedTarget;
   }
 
-  private void waitForGrant(Target<?, ?> target, ClientMessage message) {
+  private void waitForGrant(Target<?, ?> target, ClientRequest request, Consumer<Result> callback) {
     checkPendingLimit();
     grants.requestGrant(
         target,
         refusal -> {
           pendingRequestCount--;
-          if (!isClosed || message.getOperation().equals("tell")) {
+          if (!isClosed || request.operation() == ClientRequest.Operation.TELL) {
             gateway.failures.runUnlessRefused(
-                isUnwatch(message) ? null : refusal,
-                () -> runOperation(target, message),
-                cause -> output.sendResult(message.getId(), cause));
+                request.operation() == ClientRequest.Operation.UNWATCH ? null : refusal,
+                () -> runOperation(target, request, callback),
+                callback::accept);
           }
           reportIfIdle();
         });
     pendingRequestCount++;
   }
 
-  private void runOperation(Target<?, ?> target, ClientMessage message) {
-    long id = message.getId();
-    if (message.getOperation().equals("watch")) {
-      watches.addWatch(target);
-      output.sendResult(id, Result.DONE);
-    } else if (message.getOperation().equals("unwatch")) {
-      unwatchActor(message);
-    } else if (id == ClientMessage.NO_ID && message.getOperation().equals("tell")) {
-      sendTell(target, message, refusal -> output.sendResult(id, refusal));
-    } else {
-      startRequest(target, message);
+  private void runOperation(Target<?, ?> target, ClientRequest request, Consumer<Result> callback) {
+    switch (request.operation()) {
+      case WATCH -> {
+        watches.addWatch(target);
+        callback.accept(Result.DONE);
+      }
+      case UNWATCH -> {
+        watches.removeWatch(target.actor());
+        callback.accept(Result.DONE);
+      }
+      case CALL ->
+          startRequest(
+              callback,
+              end -> calls.ask(caller, target, request.method(), request.body(), getStamp(), end));
+      case CREATE -> startRequest(callback, end -> calls.create(caller, target, end));
+      case LOOKUP -> startRequest(callback, end -> calls.lookup(caller, target, end));
+      case TELL -> {
+        if (request.isResultExpected()) {
+          startRequest(callback, end -> sendTell(target, request, end));
+        } else {
+          sendTell(target, request, callback);
+        }
+      }
     }
   }
 
-  private void startRequest(Target<?, ?> target, ClientMessage message) {
+  /**
+   * Counts a request as pending until it has passed its result to the argument of {@code starter}.
+   */
+  private void startRequest(Consumer<Result> callback, Consumer<Consumer<Result>> starter) {
     checkPendingLimit();
-    long id = message.getId();
-    Consumer<Result> callback =
+    starter.accept(
         result -> {
           pendingRequestCount--;
-          output.sendResult(id, result);
+          callback.accept(result);
           reportIfIdle();
-        };
-    switch (message.getOperation()) {
-      case "call" ->
-          calls.ask(
-              caller, target, message.getMethod(), message.getBody(), stream.getStamp(), callback);
-      case "tell" -> sendTell(target, message, callback);
-      case "create" -> calls.create(caller, target, callback);
-      default -> calls.lookup(caller, target, callback);
-    }
+        });
     pendingRequestCount++;
   }
 
-  private void sendTell(Target<?, ?> target, ClientMessage message, Consumer<Result> callback) {
+  private void sendTell(Target<?, ?> target, ClientRequest request, Consumer<Result> callback) {
     calls.tell(
         caller,
         target,
-        message.getMethod(),
-        message.getBody(),
-        stream.getStamp(),
-        /* reportsAcceptance= */ message.getId() != ClientMessage.NO_ID,
+        request.method(),
+        request.body(),
+        getStamp(),
+        /* reportsAcceptance= */ request.isResultExpected(),
         callback);
     tellBarrier.addTell(target.ref());
-  }
-
-  private void startFlush(ClientMessage message) {
-    if (pendingFlush != null) {
-      throw new RefusedException(Reason.OVERLOADED, "an earlier flush is pending");
-    }
-    pendingFlush = message;
-    reportIfIdle();
   }
 
   private void checkPendingLimit() {
@@ -237,38 +242,13 @@ final class ClientSession {
   }
 
   private void reportIfIdle() {
-    if (pendingFlush != null && tryFlush()) {
-      output.sendResult(pendingFlush.getId(), Result.DONE);
-      pendingFlush = null;
-    }
     if (pendingRequestCount == 0) {
       output.handleIdle();
     }
   }
 
-  private void unwatchActor(ClientMessage message) {
-    watches.removeWatch(message.getActor());
-    output.sendResult(message.getId(), Result.DONE);
-  }
-
-  void sendWaitingUpdates() {
-    watches.sendWaitingUpdates();
-  }
-
-  List<FrameWriter.UnrenderedUpdates> sendLastUpdates() {
-    return watches.sendLastUpdates();
-  }
-
-  void sendGatewaysIfOutdated() {
-    if (namedGatewayUrls != null && gateway.otherGateways.isOutdated(namedGatewayUrls)) {
-      namedGatewayUrls = gateway.otherGateways.chooseUrls();
-      output.sendText(MessageWriter.writeGateways(namedGatewayUrls));
-    }
-  }
-
   /** Runs about once a second. */
   void runPeriodicTasks(long nowNanos) {
-    sendGatewaysIfOutdated();
     stream.updateRetention(nowNanos);
     watches.sendWaitingUpdates();
     watches.renewPresences(nowNanos);
@@ -281,13 +261,8 @@ final class ClientSession {
       watches.resumeWatch(actor);
     } else if (Grants.isDenial(refusal) && watches.isWatching(actor)) {
       watches.removeWatch(actor);
-      output.sendText(MessageWriter.writeWatchEnded(actor, refusal));
+      output.handleWatchEnd(actor, refusal);
     }
-  }
-
-  /** Ends the presences, but lets the watches and the pending requests continue. */
-  void endPresences() {
-    watches.endPresences();
   }
 
   void close() {

@@ -1,7 +1,6 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.core.codec.StreamStamp;
-import io.kinetra.gateway.protocol.ClientMessage;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -20,12 +19,11 @@ final class ClientStream {
   private final long retentionEndNanos;
   private @Nullable StreamStamp stamp;
 
-  ClientStream(String callerId, ClientMessage hello, long idleTimeoutNanos, long nowNanos) {
-    retentionEndNanos =
-        nowNanos + (hello.getEpoch() == 0 ? 0 : idleTimeoutNanos + RETENTION_MARGIN_NANOS);
-    if (!hello.getStream().isEmpty()) {
-      long streamId = computeStreamId(callerId, hello.getStream());
-      stamp = new StreamStamp(streamId, hello.getEpoch(), getRetentionSeconds(nowNanos));
+  ClientStream(String callerId, String stream, int epoch, long idleTimeoutNanos, long nowNanos) {
+    retentionEndNanos = nowNanos + (epoch == 0 ? 0 : idleTimeoutNanos + RETENTION_MARGIN_NANOS);
+    if (!stream.isEmpty()) {
+      long streamId = computeStreamId(callerId, stream);
+      stamp = new StreamStamp(streamId, epoch, getRetentionSeconds(nowNanos));
     }
   }
 
@@ -47,7 +45,7 @@ final class ClientStream {
   }
 
   /** The id depends on the caller, so that no player can supersede another's connection. */
-  private static long computeStreamId(String callerId, String stream) {
+  static long computeStreamId(String callerId, String stream) {
     byte[] text = (callerId.length() + ":" + callerId + stream).getBytes(StandardCharsets.UTF_8);
     try {
       return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text)).getLong();

@@ -9,12 +9,15 @@ import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
 import io.kinetra.gateway.route.RouteTable;
 import io.kinetra.node.KinetraNode;
+import io.kinetra.protocol.GatewayFrame;
 import io.netty.util.internal.PlatformDependent;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -35,6 +38,14 @@ final class GatewayContext {
       new UpdateBudget(
           Math.min(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory()) / 8,
           outputBudget);
+
+  /** Bounds the long bodies that are kept as the bases of deltas. */
+  final UpdateBudget baseBudget =
+      new UpdateBudget(Runtime.getRuntime().maxMemory() / 16, outputBudget);
+
+  /** The latest connection of each client of the binary protocol. */
+  final Map<Long, BinaryConnection> connectionsByStream = new ConcurrentHashMap<>();
+
   final FailureLog failures = new FailureLog();
 
   final Set<Connection<?>> connections = ConcurrentHashMap.newKeySet();
@@ -49,6 +60,7 @@ final class GatewayContext {
 
   volatile boolean isClosing;
 
+  private final long originNanos = System.nanoTime();
   private final RateLimiter playerLimiter;
   private final RateLimiter serviceLimiter;
 
@@ -73,11 +85,16 @@ final class GatewayContext {
         .getAdmission(caller.id());
   }
 
-  IoThread getIoThread(Executor eventLoop) {
+  IoThread getIoThread(ScheduledExecutorService eventLoop) {
     return ioThreads.computeIfAbsent(
         eventLoop,
         unused ->
             new IoThread(eventLoop, node, ioThreadCount.getAndIncrement() % node.getCoreCount()));
+  }
+
+  /** Returns a ping whose id is the time, so that a connection need not remember it. */
+  GatewayFrame createPing() {
+    return new GatewayFrame.Ping(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - originNanos));
   }
 
   /** Counts a player's WebSocket, or throws a refusal. */

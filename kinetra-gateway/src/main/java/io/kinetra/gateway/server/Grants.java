@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ final class Grants {
   /** A renewal starts this early, so that a player's inputs and updates do not wait for it. */
   private static final long RENEWAL_LEAD_NANOS = 2 * Connection.CHECK_INTERVAL_NANOS;
 
-  private final Caller caller;
+  private final Supplier<Caller> caller;
   private final FailureLog failures;
   private final BiConsumer<String, Result.@Nullable Refused> decisionListener;
   private final ActorCalls calls;
@@ -31,7 +32,7 @@ final class Grants {
 
   Grants(
       Connection<?> connection,
-      Caller caller,
+      Supplier<Caller> caller,
       BiConsumer<String, Result.@Nullable Refused> decisionListener) {
     this.caller = caller;
     this.decisionListener = decisionListener;
@@ -45,7 +46,7 @@ final class Grants {
   }
 
   private boolean isGrantedFor(Target<?, ?> target, long durationNanos) {
-    if (!target.needsAuthorization(caller)) {
+    if (!target.needsAuthorization(caller.get())) {
       return true;
     }
     Long expiryNanos = expiriesByActor.get(target.actor());
@@ -60,7 +61,7 @@ final class Grants {
   void requestGrant(Target<?, ?> target, Consumer<Result.@Nullable Refused> waiter) {
     String actor = target.actor();
     if (!isPending(actor)) {
-      calls.authorize(caller, target, refusal -> handleDecision(actor, refusal));
+      calls.authorize(caller.get(), target, refusal -> handleDecision(actor, refusal));
     }
     waitersByActor.computeIfAbsent(actor, unused -> new ArrayList<>()).add(waiter);
   }

@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * One client's HTTP connection. It answers pipelined requests in order, and upgrades to WebSocket.
  */
 final class HttpConnection extends Connection<FullHttpRequest> {
-  private static final String WEB_SOCKET_PATH = "/v1/websocket";
+  private static final String JSON_PATH = "/v1/websocket";
+  private static final String BINARY_PATH = "/v2/websocket";
   private static final String WEB_SOCKET_VERSION = "13";
   private static final int MAX_PIPELINED_REQUEST_COUNT = 32;
   private static final int CHUNK_LENGTH = 16 << 10;
@@ -182,8 +183,8 @@ final class HttpConnection extends Connection<FullHttpRequest> {
       }
       if (isMonitoringPort) {
         api.handleMonitoringRequest(request.method(), target.path(), responder);
-      } else if (target.path().equals(WEB_SOCKET_PATH)) {
-        upgradeToWebSocket(request, responder);
+      } else if (target.path().equals(JSON_PATH) || target.path().equals(BINARY_PATH)) {
+        upgradeToWebSocket(request, target.path(), responder);
       } else {
         api.handleRequest(
             request, target.path(), (InetSocketAddress) channel.remoteAddress(), responder);
@@ -220,7 +221,8 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     }
   }
 
-  private void upgradeToWebSocket(FullHttpRequest request, Consumer<FullHttpResponse> responder) {
+  private void upgradeToWebSocket(
+      FullHttpRequest request, String path, Consumer<FullHttpResponse> responder) {
     String version = request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "");
     if (!version.equals(WEB_SOCKET_VERSION)) {
       FullHttpResponse response =
@@ -237,23 +239,23 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     if (gateway.isClosing) {
       throw new RefusedException(Reason.UNAVAILABLE, "this gateway is closing; try another one");
     }
+    WebSocketConnection<?> connection =
+        path.equals(JSON_PATH)
+            ? new JsonConnection(gateway, channel)
+            : new BinaryConnection(gateway, channel);
     WebSocketDecoderConfig config =
         WebSocketDecoderConfig.newBuilder()
-            .maxFramePayloadLength(gateway.limits.maxRequestSize())
+            .maxFramePayloadLength(connection.getMaxMessageSize())
             .closeOnProtocolViolation(false)
             .build();
     try {
-      var unused =
-          new WebSocketServerHandshaker13(WEB_SOCKET_PATH, null, config)
-              .handshake(channel, request);
+      var unused = new WebSocketServerHandshaker13(path, null, config).handshake(channel, request);
     } catch (WebSocketHandshakeException e) {
       throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
     }
     channel
         .pipeline()
-        .addLast(
-            new WebSocketFrameAggregator(gateway.limits.maxRequestSize()),
-            new WebSocketConnection(gateway, channel))
+        .addLast(new WebSocketFrameAggregator(connection.getMaxMessageSize()), connection)
         .remove(this);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
     if (channel instanceof DuplexChannel duplex && duplex.isInputShutdown()) {

@@ -2,11 +2,14 @@ package io.kinetra.gateway.server;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.node.KinetraNode;
+import io.kinetra.protocol.FrameOutput;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +24,10 @@ final class IoThread implements Executor {
     default void handleRefusal() {}
   }
 
-  private final Executor eventLoop;
+  /** The buffer in which this thread encodes each frame. */
+  final FrameOutput frameEncoder = new FrameOutput();
+
+  private final ScheduledExecutorService eventLoop;
   private final KinetraNode node;
 
   /** The node's core that sends for this thread's connections, which keeps their order. */
@@ -32,7 +38,7 @@ final class IoThread implements Executor {
   private final Runnable deferredWork = this::runDeferredWork;
   private boolean isScheduled;
 
-  IoThread(Executor eventLoop, KinetraNode node, int coreIndex) {
+  IoThread(ScheduledExecutorService eventLoop, KinetraNode node, int coreIndex) {
     this.coreIndex = coreIndex;
     this.eventLoop = eventLoop;
     this.node = node;
@@ -46,6 +52,12 @@ final class IoThread implements Executor {
     } catch (RejectedExecutionException e) {
       LoggerFactory.getLogger(IoThread.class).debug("A task arrived after the gateway was closed");
     }
+  }
+
+  /** Runs {@code task} on this thread after {@code delayMillis}. */
+  void schedule(long delayMillis, Runnable task) {
+    // Through the queue, because Netty logs an exception only there.
+    var unused = eventLoop.schedule(() -> execute(task), delayMillis, TimeUnit.MILLISECONDS);
   }
 
   void submitToNode(NodeTask task) {

@@ -1,17 +1,18 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.gateway.auth.Caller;
+import java.util.function.Supplier;
 
 /** Tells one actor that one WebSocket is connected to it, again at intervals, and at its end. */
 final class Presence<M> {
-  private final Caller caller;
+  private final Supplier<Caller> caller;
   private final Target<M, ?> target;
   private final ActorCalls calls;
   private long sentNanos;
   private long fencingToken = -1;
   private boolean isEnded;
 
-  Presence(Caller caller, Target<M, ?> target, ActorCalls calls) {
+  Presence(Supplier<Caller> caller, Target<M, ?> target, ActorCalls calls) {
     this.caller = caller;
     this.target = target;
     this.calls = calls;
@@ -39,14 +40,14 @@ final class Presence<M> {
   void end() {
     if (!isEnded) {
       isEnded = true;
-      calls.sendEvent(caller, target, target.route().connectionEvents().onDisconnect());
+      calls.sendEvent(caller.get(), target, target.route().connectionEvents().onDisconnect());
     }
   }
 
   private void sendConnect() {
     if (!isEnded) {
       sentNanos = System.nanoTime();
-      calls.sendEvent(caller, target, target.route().connectionEvents().onConnect());
+      calls.sendEvent(caller.get(), target, target.route().connectionEvents().onConnect());
     }
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 
 /** One connection's watch of one actor. */
 final class Subscription {
+  private final UpdateFormat format;
   private final Runnable onUpdateWaiting;
   private final UpdateQueue waitingUpdates = new UpdateQueue();
 
@@ -17,7 +18,8 @@ final class Subscription {
   /** Whether this caller's messages have been short while those of others were long. */
   private boolean isShorterThanOthers;
 
-  Subscription(Runnable onUpdateWaiting) {
+  Subscription(UpdateFormat format, Runnable onUpdateWaiting) {
+    this.format = format;
     this.onUpdateWaiting = onUpdateWaiting;
   }
 
@@ -31,12 +33,16 @@ final class Subscription {
     return isReplacement;
   }
 
+  boolean isEmpty() {
+    return waitingUpdates.isEmpty();
+  }
+
   boolean isEndWaiting() {
     return waitingUpdates.endsWithDetached();
   }
 
   int estimateAllocation() {
-    int topicLength = waitingUpdates.estimateAllocation();
+    int topicLength = waitingUpdates.estimateAllocation(format);
     if (waitingUpdates.listUpdates().stream().noneMatch(Update::isPerCaller)) {
       return topicLength;
     }
@@ -46,10 +52,10 @@ final class Subscription {
   /** Returns the messages of the waiting updates, which go on waiting until they are taken. */
   List<byte[]> renderMessages(Caller caller) {
     List<byte[]> messages = new ArrayList<>(1);
-    boolean areOthersLong = waitingUpdates.estimateAllocation() > FrameWriter.PART_LENGTH;
+    boolean areOthersLong = waitingUpdates.estimateAllocation(format) > FrameWriter.PART_LENGTH;
     int length = 0;
     for (Update update : waitingUpdates.listUpdates()) {
-      byte[] message = update.getMessage(caller);
+      byte[] message = update.getMessage(caller, format);
       messages.add(message);
       length = update.isPerCaller() ? Math.max(length, message.length) : length;
     }

@@ -2,6 +2,8 @@ package io.kinetra.gateway.server;
 
 import io.kinetra.api.ActorRef;
 import io.kinetra.gateway.auth.Caller;
+import io.kinetra.gateway.auth.RouteCall;
+import io.kinetra.gateway.protocol.Payload;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.route.Route;
@@ -35,6 +37,16 @@ record Target<M, R>(String actor, Route<M, R> route, ActorRef<M, R> ref) {
   /** Returns whether the route's hook must be consulted for {@code caller}. */
   boolean needsAuthorization(Caller caller) {
     return route.authorizer() != null && caller.role() == Caller.Role.PLAYER;
+  }
+
+  /** Returns the message of one call, or throws a {@link RefusedException}. */
+  M createMessage(Caller caller, String method, Payload body) {
+    return route.createMessage(method, new RouteCall(caller, ref.getName()), body);
+  }
+
+  /** Returns the value that is written for {@code caller}. */
+  Object render(Caller caller, R value) {
+    return route.renderer().function().apply(new RouteCall(caller, ref.getName()), value);
   }
 
   private static <M, R> Target<M, R> create(String actor, Route<M, R> route, String name) {

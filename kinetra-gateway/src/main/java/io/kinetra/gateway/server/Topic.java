@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ final class Topic<M, R> {
   private final int coreIndex;
   private final Target<M, R> target;
   private final Map<Executor, FanOut> fanOutsByThread = new HashMap<>();
-  private final AtomicInteger messageLength = new AtomicInteger();
+  private final AtomicIntegerArray messageLengths = Update.createLengths();
   private @Nullable Update latestUpdate;
   private volatile boolean isStopped;
 
@@ -74,14 +74,23 @@ final class Topic<M, R> {
     fanOutsByThread.values().forEach(fanOut -> fanOut.offerUpdate(update));
   }
 
-  private byte[] writeUpdate(Caller caller, long fencingToken, long sequence, R value) {
+  private byte[] writeUpdate(
+      Caller caller, UpdateFormat format, long fencingToken, long sequence, R value) {
     try {
-      return MessageWriter.writeUpdate(
-          target.actor(), fencingToken, sequence, target.route().render(caller, value));
+      Object rendered = target.render(caller, value);
+      return format == UpdateFormat.BODY
+          ? MessageWriter.writeBody(rendered)
+          : MessageWriter.writeUpdate(target.actor(), fencingToken, sequence, rendered);
     } catch (Throwable e) {
       gateway.failures.logFailure("An update cannot be written as JSON", e);
-      return MessageWriter.writeDetached(target.actor());
+      return writeDetached(format);
     }
+  }
+
+  private byte[] writeDetached(UpdateFormat format) {
+    return format == UpdateFormat.BODY
+        ? Update.NO_BODY
+        : MessageWriter.writeDetached(target.actor());
   }
 
   void attachWatch(ActorSystem system) {
@@ -128,9 +137,10 @@ final class Topic<M, R> {
         publishUpdate(
             new Update(
                 fencingToken,
+                sequence,
                 target.route().renderer().isPerCaller(),
-                messageLength,
-                caller -> writeUpdate(caller, fencingToken, sequence, value)));
+                messageLengths,
+                (caller, format) -> writeUpdate(caller, format, fencingToken, sequence, value)));
       }
     }
 
@@ -145,10 +155,11 @@ final class Topic<M, R> {
         isDetached = true;
         publishUpdate(
             new Update(
-                0,
+                /* fencingToken= */ 0,
+                /* sequence= */ 0,
                 /* isPerCaller= */ false,
-                new AtomicInteger(),
-                caller -> MessageWriter.writeDetached(target.actor())));
+                Update.createLengths(),
+                (caller, format) -> writeDetached(format)));
       }
     }
 

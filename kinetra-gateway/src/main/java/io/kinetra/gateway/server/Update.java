@@ -1,37 +1,62 @@
 package io.kinetra.gateway.server;
 
+import io.kinetra.core.codec.DeltaCodec;
 import io.kinetra.gateway.auth.Caller;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One message of a {@link Topic}. Unless it differs by caller, the first client writes it for all.
+ * One message of a {@link Topic}. Unless it differs by caller, the first client encodes it for all.
  */
 final class Update {
+  /**
+   * The {@link UpdateFormat#BODY} of a detachment, or of a value that cannot be written. It is
+   * compared by identity.
+   */
+  static final byte[] NO_BODY = new byte[0];
+
+  private record Delta(byte[] base, byte @Nullable [] edits) {}
+
   private final long fencingToken;
+  private final long sequence;
   private final boolean isPerCaller;
-  private final Function<Caller, byte[]> writer;
+  private final BiFunction<Caller, UpdateFormat, byte[]> writer;
 
-  /** The length of the last message that its topic has encoded. */
-  private final AtomicInteger expectedLength;
+  /** For each format, the length of the last message that its topic has encoded. */
+  private final AtomicIntegerArray expectedLengths;
 
-  private volatile byte @Nullable [] sharedMessage;
+  private final AtomicReferenceArray<byte @Nullable []> sharedMessages =
+      new AtomicReferenceArray<>(UpdateFormat.values().length);
+
+  /** The clients that keep up have the same base, and so share these edits. */
+  private volatile @Nullable Delta lastDelta;
 
   /** Creates an update; {@code fencingToken} is 0 if it says that there is no activation. */
   Update(
       long fencingToken,
+      long sequence,
       boolean isPerCaller,
-      AtomicInteger expectedLength,
-      Function<Caller, byte[]> writer) {
-    this.expectedLength = expectedLength;
+      AtomicIntegerArray expectedLengths,
+      BiFunction<Caller, UpdateFormat, byte[]> writer) {
+    this.expectedLengths = expectedLengths;
     this.fencingToken = fencingToken;
+    this.sequence = sequence;
     this.isPerCaller = isPerCaller;
     this.writer = writer;
   }
 
+  static AtomicIntegerArray createLengths() {
+    return new AtomicIntegerArray(UpdateFormat.values().length);
+  }
+
   long getFencingToken() {
     return fencingToken;
+  }
+
+  long getSequence() {
+    return sequence;
   }
 
   boolean isDetached() {
@@ -43,28 +68,46 @@ final class Update {
   }
 
   /** Returns about what {@link #getMessage} would allocate. */
-  int estimateAllocation() {
-    return sharedMessage == null ? expectedLength.get() : 0;
+  int estimateAllocation(UpdateFormat format) {
+    return sharedMessages.get(format.ordinal()) == null ? expectedLengths.get(format.ordinal()) : 0;
   }
 
-  private byte[] writeMessage(Caller caller) {
-    byte[] message = writer.apply(caller);
-    expectedLength.set(message.length);
+  byte[] getMessage(Caller caller, UpdateFormat format) {
+    if (isPerCaller) {
+      return writeMessage(caller, format);
+    }
+    byte[] message = sharedMessages.get(format.ordinal());
+    return message != null ? message : writeSharedMessage(caller, format);
+  }
+
+  /**
+   * Returns the edits from {@code base} to this update's {@code body}, or null if they are no
+   * shorter.
+   */
+  byte @Nullable [] getEdits(byte[] base, byte[] body) {
+    if (isPerCaller) {
+      return DeltaCodec.encode(base, body);
+    }
+    Delta delta = lastDelta;
+    if (delta == null || delta.base() != base) {
+      delta = new Delta(base, DeltaCodec.encode(base, body));
+      lastDelta = delta;
+    }
+    return delta.edits();
+  }
+
+  private byte[] writeMessage(Caller caller, UpdateFormat format) {
+    byte[] message = writer.apply(caller, format);
+    expectedLengths.set(format.ordinal(), message.length);
     return message;
   }
 
-  byte[] getMessage(Caller caller) {
-    if (isPerCaller) {
-      return writeMessage(caller);
+  private synchronized byte[] writeSharedMessage(Caller caller, UpdateFormat format) {
+    byte[] message = sharedMessages.get(format.ordinal());
+    if (message == null) {
+      message = writeMessage(caller, format);
+      sharedMessages.set(format.ordinal(), message);
     }
-    byte[] message = sharedMessage;
-    return message != null ? message : writeSharedMessage(caller);
-  }
-
-  private synchronized byte[] writeSharedMessage(Caller caller) {
-    if (sharedMessage == null) {
-      sharedMessage = writeMessage(caller);
-    }
-    return sharedMessage;
+    return message;
   }
 }

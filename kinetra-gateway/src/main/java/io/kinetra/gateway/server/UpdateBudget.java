@@ -27,6 +27,16 @@ final class UpdateBudget {
     totalLength += referenceCounts.merge(message, 1, Integer::sum) == 1 ? message.length : 0;
   }
 
+  /** Like {@link #addReference}, but returns false instead of exceeding the budget. */
+  synchronized boolean tryAddReference(byte[] message) {
+    boolean isAllowed =
+        referenceCounts.containsKey(message) || totalLength + message.length <= maxTotalLength;
+    if (isAllowed) {
+      addReference(message);
+    }
+    return isAllowed;
+  }
+
   synchronized void removeReference(byte[] message) {
     if (referenceCounts.merge(message, -1, Integer::sum) == 0) {
       referenceCounts.remove(message);

@@ -21,10 +21,10 @@ final class UpdateQueue {
     return !updates.isEmpty() && updates.get(updates.size() - 1).isDetached();
   }
 
-  int estimateAllocation() {
+  int estimateAllocation(UpdateFormat format) {
     int length = 0;
     for (Update update : updates) {
-      length = Math.max(length, update.estimateAllocation());
+      length = Math.max(length, update.estimateAllocation(format));
     }
     return length;
   }

@@ -13,8 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The actors that one WebSocket watches or is connected to, and the updates that wait for it. */
@@ -24,9 +23,9 @@ final class Watches {
 
   private final Connection<?> connection;
   private final GatewayContext gateway;
-  private final Caller caller;
+  private final Supplier<Caller> caller;
   private final Grants grants;
-  private final Consumer<byte[]> sender;
+  private final ClientSession.Output output;
   private final Map<String, Watch> watchesByActor = new HashMap<>();
   private final Map<String, Presence<?>> ownPresencesByActor = new HashMap<>();
   private final Queue<Watch> waitingWatches = new ArrayDeque<>();
@@ -37,11 +36,15 @@ final class Watches {
   /** The watched actors whose updates have waited for the {@link UpdateBudget}. */
   private final Set<String> retriedActors = new HashSet<>();
 
-  Watches(Connection<?> connection, Caller caller, Grants grants, Consumer<byte[]> sender) {
+  Watches(
+      Connection<?> connection,
+      Supplier<Caller> caller,
+      Grants grants,
+      ClientSession.Output output) {
     this.grants = grants;
     this.connection = connection;
     this.caller = caller;
-    this.sender = sender;
+    this.output = output;
     gateway = connection.gateway;
   }
 
@@ -49,7 +52,7 @@ final class Watches {
   void connectPlayer() {
     for (Route<?, ?> route : gateway.routes.routesByKind().values()) {
       if (route.connectionEvents().connectsEachPlayer()) {
-        Target<?, ?> target = Target.of(route, caller.id());
+        Target<?, ?> target = Target.of(route, caller.get().id());
         ownPresencesByActor.put(target.actor(), new Presence<>(caller, target, connection.calls));
       }
     }
@@ -81,7 +84,8 @@ final class Watches {
     connection.calls.checkReady();
     FanOut fanOut =
         gateway.topics.get(connection.ioThread.coreIndex).getFanOut(target, connection.ioThread);
-    Subscription subscription = new Subscription(() -> queueUpdate(actor));
+    Subscription subscription =
+        new Subscription(output.getUpdateFormat(), () -> queueUpdate(actor));
     Presence<?> presence =
         ownPresencesByActor.containsKey(actor)
             ? null
@@ -144,6 +148,14 @@ final class Watches {
     }
   }
 
+  /** Sends {@code update} of {@code actor} again, unless a later one waits. */
+  void repeatUpdate(String actor, Update update) {
+    Watch watch = watchesByActor.get(actor);
+    if (watch != null && watch.subscription().isEmpty()) {
+      watch.subscription().offerUpdate(update);
+    }
+  }
+
   private void queueUpdate(String actor) {
     waitingWatches.add(Objects.requireNonNull(watchesByActor.get(actor)));
     sendWaitingUpdates();
@@ -184,19 +196,18 @@ final class Watches {
         List<Update> updates = watch.subscription().takeUpdates();
         unsentUpdates.add(
             new FrameWriter.UnrenderedUpdates(
-                expectedLength, () -> renderLastUpdates(watch.target(), updates)));
+                expectedLength, () -> sendEndedUpdates(watch.target(), updates)));
       }
     }
     return unsentUpdates;
   }
 
-  private List<byte[]> renderLastUpdates(Target<?, ?> target, List<Update> updates) {
-    List<byte[]> messages = new ArrayList<>();
+  private void sendEndedUpdates(Target<?, ?> target, List<Update> updates) {
     for (Update update : updates) {
-      messages.add(update.getMessage(caller));
-      gateway.node.noteCaller(target.ref(), update.getFencingToken(), caller.id());
+      output.sendUpdate(
+          target.actor(), update, update.getMessage(caller.get(), output.getUpdateFormat()));
+      gateway.node.noteCaller(target.ref(), update.getFencingToken(), caller.get().id());
     }
-    return messages;
   }
 
   /**
@@ -208,7 +219,7 @@ final class Watches {
     if (!checkCapacity(expectedLength, isRetry)) {
       return false;
     }
-    List<byte[]> messages = subscription.renderMessages(caller);
+    List<byte[]> messages = subscription.renderMessages(caller.get());
     int length = subscription.estimateAllocation();
     if (length / 2 > expectedLength && !checkCapacity(length, isRetry)) {
       return false;
@@ -233,19 +244,12 @@ final class Watches {
             queueUpdate(actor);
           }
         };
-    var unused =
-        connection
-            .channel
-            .eventLoop()
-            .schedule(
-                () -> connection.ioThread.execute(retry),
-                UpdateBudget.RETRY_DELAY_MILLIS,
-                TimeUnit.MILLISECONDS);
+    connection.ioThread.schedule(UpdateBudget.RETRY_DELAY_MILLIS, retry);
   }
 
   private void sendUpdate(Watch watch, Update update, byte[] message) {
-    sender.accept(message);
-    gateway.node.noteCaller(watch.target().ref(), update.getFencingToken(), caller.id());
+    output.sendUpdate(watch.target().actor(), update, message);
+    gateway.node.noteCaller(watch.target().ref(), update.getFencingToken(), caller.get().id());
     if (watch.presence() != null) {
       watch.presence().handleActivation(update.getFencingToken());
     }

@@ -1,7 +1,5 @@
 package io.kinetra.gateway.server;
 
-import io.kinetra.gateway.protocol.ClientMessage;
-import io.kinetra.gateway.protocol.MessageWriter;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
@@ -19,26 +17,26 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.ssl.SslHandler;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One client's WebSocket: its frames, its hello, and how it ends. */
-final class WebSocketConnection extends Connection<WebSocketFrame> implements ClientSession.Output {
+/** One client's WebSocket in either protocol: its session, its liveness and how it ends. */
+abstract class WebSocketConnection<W extends FrameWriter> extends Connection<WebSocketFrame>
+    implements ClientSession.Output {
   /** A refusal closes a WebSocket with this number plus the refusal's HTTP status. */
-  private static final int CLOSE_CODE_BASE = 4_000;
+  static final int CLOSE_CODE_BASE = 4_000;
 
   static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A client that ignores this many refusals for its rate within a second is disconnected. */
   private static final int MAX_RATE_REFUSAL_COUNT = 1_000;
 
-  private @Nullable ClientSession session;
-  private final FrameWriter writer;
-  private String token = "";
-  private boolean reportsTellCount;
-  private long tellCount;
+  final W writer;
+  @Nullable ClientSession session;
+
+  /** The other gateways that the client was last told of; null unless it watches them. */
+  @Nullable List<String> namedGatewayUrls;
 
   /**
    * Whether the client has ever read more slowly than the gateway writes, or awaits updates at the
@@ -48,19 +46,48 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
 
   private long closeStartNanos;
   private int rateRefusalCount;
-  private boolean isPingOutstanding;
+
   private boolean isLeaving;
   private boolean isClosing;
 
-  WebSocketConnection(GatewayContext gateway, Channel channel) {
+  WebSocketConnection(GatewayContext gateway, Channel channel, W writer) {
     super(WebSocketFrame.class, gateway, channel);
-    writer = new FrameWriter(channel, ioThread, gateway.outputBudget, gateway.updateBudget);
+    this.writer = writer;
+  }
+
+  abstract int getMaxMessageSize();
+
+  /** Handles a text or binary message, and throws nothing. */
+  abstract void handleMessage(byte[] bytes, boolean isText);
+
+  /** Tells the client why the connection ends, and closes it. */
+  abstract void refuseConnection(Result.Refused refusal);
+
+  abstract void sendGateways(List<String> otherUrls);
+
+  /** Runs about once a second while the session is open. */
+  abstract void runPeriodicTasks(long nowNanos);
+
+  /** Returns whether a close can wait for updates that are not rendered yet. */
+  abstract boolean canDeferClose();
+
+  /**
+   * Writes the protocol's last messages and the close frame, or lets the writer defer them.
+   *
+   * @param cause null if the client has begun the close
+   * @return whether they are deferred
+   */
+  abstract boolean writeClose(int code, String explanation, Result.@Nullable Refused cause);
+
+  /** Returns whether the gateway has begun the close, after which it handles no message. */
+  final boolean isClosing() {
+    return isClosing;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     if (frame instanceof CloseWebSocketFrame) {
-      sendClose(WebSocketCloseStatus.NORMAL_CLOSURE.code(), "");
+      sendClose(WebSocketCloseStatus.NORMAL_CLOSURE.code(), "", /* cause= */ null);
       closeChannel();
     } else if (!isClosing) {
       handleFrame(frame);
@@ -71,74 +98,24 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   }
 
   private void handleFrame(WebSocketFrame frame) {
-    ClientMessage message = new ClientMessage();
-    try {
-      if (frame instanceof PingWebSocketFrame) {
-        sendFrame(new PongWebSocketFrame(frame.content().retain()));
-      } else if (!(frame instanceof PongWebSocketFrame)) {
-        byte[] bytes = ByteBufUtil.getBytes(frame.content());
-        if (frame instanceof TextWebSocketFrame && !isUtf8(bytes)) {
-          gateway.metrics.countResult(new Result.Refused(Reason.MALFORMED));
-          sendClose(
-              WebSocketCloseStatus.INVALID_PAYLOAD_DATA.code(), "a text message must be UTF-8");
-          return;
-        }
-        readMessage(bytes, message);
-        handleMessage(message);
-      }
-    } catch (Throwable e) {
-      refuseMessage(message.getId(), gateway.failures.toRefusal(e));
+    if (frame instanceof PingWebSocketFrame) {
+      writer.writeFrame(new PongWebSocketFrame(frame.content().retain()));
+    } else if (!(frame instanceof PongWebSocketFrame)) {
+      handleMessage(ByteBufUtil.getBytes(frame.content()), frame instanceof TextWebSocketFrame);
     }
     if (session != null && !isClosing) {
-      isPingOutstanding = false;
       setTimeout(gateway.limits.idleTimeoutNanos());
     }
   }
 
-  private static boolean isUtf8(byte[] bytes) {
-    int signs = 0;
-    for (byte value : bytes) {
-      signs |= value;
-    }
-    return signs >= 0 || ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8);
-  }
-
-  /** Malformed messages count against the rate too; the refusal needs the id, so it comes last. */
-  private void readMessage(byte[] bytes, ClientMessage message) {
-    boolean isRead = false;
-    try {
-      message.read(bytes);
-      isRead = true;
-    } finally {
-      if (session != null) {
-        tellCount += message.getId() == ClientMessage.NO_ID ? 1 : 0;
-        session.admitRequest(isRead ? message : new ClientMessage());
-      }
-    }
-  }
-
-  private void refuseMessage(long id, Result.Refused refusal) {
-    sendResult(id, refusal);
+  /** Runs after a message was refused without reaching the node. */
+  final void handleRefusal(Result.Refused refusal) {
     if (session == null
         || (refusal.reason() == Reason.RATE_LIMITED
             && ++rateRefusalCount > MAX_RATE_REFUSAL_COUNT)) {
-      sendClose(refusal.reason());
+      sendClose(refusal);
     } else if (!gateway.node.isReady()) {
       handleNodeUnavailable();
-    }
-  }
-
-  private void handleMessage(ClientMessage message) {
-    if (session != null) {
-      session.handleMessage(message);
-    } else if (message.getOperation().equals("hello")) {
-      session = ClientSession.open(this, this, message);
-      token = message.getToken();
-      writer.setUsesParts(message.acceptsParts());
-      reportsTellCount = message.countsTells();
-    } else {
-      throw new RefusedException(
-          Reason.UNAUTHENTICATED, "the first message must have the op hello");
     }
   }
 
@@ -152,62 +129,19 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
     } else {
       writer.handleWritable();
       if (session != null) {
-        session.sendWaitingUpdates();
+        session.watches.sendWaitingUpdates();
       }
     }
   }
 
-  @Override
-  public void sendResult(long id, Result result) {
-    if (id != ClientMessage.NO_ID || !(result instanceof Result.Ok)) {
-      sendText(gateway.encodeResult(result, value -> MessageWriter.writeResult(id, value)));
-    }
+  final void sendClose(Result.Refused cause) {
+    Reason reason = cause.reason();
+    sendClose(CLOSE_CODE_BASE + reason.getHttpStatus(), reason.getWireName(), cause);
   }
 
-  @Override
-  public void sendText(byte[] message) {
+  final void sendClose(int code, String explanation, Result.@Nullable Refused cause) {
     if (!isClosing) {
-      writer.writeMessage(message);
-    }
-  }
-
-  @Override
-  public void sendUpdate(byte[] message) {
-    if (!isClosing) {
-      writer.writeUpdate(message);
-    }
-  }
-
-  private void sendFrame(WebSocketFrame frame) {
-    if (isClosing) {
-      frame.release();
-    } else {
-      writer.writeFrame(frame);
-    }
-  }
-
-  private void sendClose(Reason reason) {
-    sendClose(CLOSE_CODE_BASE + reason.getHttpStatus(), reason.getWireName());
-  }
-
-  private void sendClose(int code, String explanation) {
-    if (!isClosing) {
-      // Requests get no result from now on, so the close frame waits only if `closing` can tell the
-      // client to send them to another gateway.
-      boolean doUpdatesFollow =
-          reportsTellCount
-              && code == CLOSE_CODE_BASE + Reason.UNAVAILABLE.getHttpStatus()
-              && writer.isSendingLastUpdateInParts();
-      if (reportsTellCount) {
-        sendText(MessageWriter.writeClosing(tellCount, doUpdatesFollow));
-      }
-      CloseWebSocketFrame frame = new CloseWebSocketFrame(code, explanation);
-      if (doUpdatesFollow) {
-        isSlow = true; // Also if it is the update budget that delays the close frame.
-        writer.deferClose(frame);
-      } else {
-        sendFrame(frame);
-      }
+      isSlow |= writeClose(code, explanation, cause);
       isClosing = true;
       closeStartNanos = System.nanoTime();
       setCloseTimeout();
@@ -228,6 +162,11 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   @Override
   void handleNodeUnavailable() {
     super.handleNodeUnavailable();
+    leave();
+  }
+
+  /** Closes once the pending requests have their results. */
+  final void leave() {
     // A connection without a hello stays open, so that its hello gets an explicit refusal.
     isLeaving |= session != null;
     closeIfLeaving();
@@ -236,7 +175,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   @Override
   void handleDrain() {
     if (session != null) {
-      session.endPresences();
+      session.watches.endPresences();
     }
     handleNodeUnavailable();
   }
@@ -259,13 +198,23 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   private void closeIfLeaving() {
     if (isLeaving && (session == null || session.tryFlush())) {
       if (session != null) {
-        session.sendGatewaysIfOutdated();
-        List<FrameWriter.UnrenderedUpdates> unsentUpdates = session.sendLastUpdates();
-        if (reportsTellCount && !isClosing) {
+        sendGatewaysIfOutdated();
+        List<FrameWriter.UnrenderedUpdates> unsentUpdates = session.watches.sendLastUpdates();
+        if (canDeferClose() && !isClosing) {
           writer.addLastUpdates(unsentUpdates);
         }
       }
-      sendClose(Reason.UNAVAILABLE);
+      sendClose(
+          new Result.Refused(Reason.UNAVAILABLE, "this connection ends; try another gateway"));
+    }
+  }
+
+  private void sendGatewaysIfOutdated() {
+    if (namedGatewayUrls != null
+        && !isClosing
+        && gateway.otherGateways.isOutdated(namedGatewayUrls)) {
+      namedGatewayUrls = gateway.otherGateways.chooseUrls();
+      sendGateways(namedGatewayUrls);
     }
   }
 
@@ -277,20 +226,21 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
       return;
     }
     try {
-      // The token may have expired, or its key may have been retired.
-      gateway.authenticator.authenticate(token, "");
+      session.checkToken();
     } catch (RefusedException e) {
-      sendResult(ClientMessage.NO_ID, e.toResult());
-      sendClose(e.getReason());
+      refuseConnection(e.toResult());
+      return;
     }
-    if (!isClosing) {
-      session.runPeriodicTasks(nowNanos);
-    }
-    // A browser answers pings even while it throttles the timers of a hidden page.
-    if (!isPingOutstanding && getRemainingNanos(nowNanos) < gateway.limits.idleTimeoutNanos() / 2) {
-      isPingOutstanding = true;
-      sendFrame(new PingWebSocketFrame());
-    }
+    sendGatewaysIfOutdated();
+    session.runPeriodicTasks(nowNanos);
+    runPeriodicTasks(nowNanos);
+  }
+
+  /** Closes with a code of RFC 6455, because the client has violated that. */
+  final void refuseFrame(WebSocketCloseStatus status, Reason reason, String explanation) {
+    Result.Refused refusal = new Result.Refused(reason, explanation);
+    gateway.metrics.countResult(refusal);
+    sendClose(status.code(), explanation, refusal);
   }
 
   @Override
@@ -298,13 +248,12 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
     if (failure instanceof TooLongFrameException
         || (failure instanceof CorruptedWebSocketFrameException corrupted
             && corrupted.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG))) {
-      gateway.metrics.countResult(new Result.Refused(Reason.TOO_LARGE));
-      sendClose(
-          WebSocketCloseStatus.MESSAGE_TOO_BIG.code(),
-          "the limit is " + gateway.limits.maxRequestSize() + " bytes per message");
+      refuseFrame(
+          WebSocketCloseStatus.MESSAGE_TOO_BIG,
+          Reason.TOO_LARGE,
+          "the limit is " + getMaxMessageSize() + " bytes per message");
     } else if (failure instanceof CorruptedWebSocketFrameException corrupted) {
-      gateway.metrics.countResult(new Result.Refused(Reason.MALFORMED));
-      sendClose(corrupted.closeStatus().code(), corrupted.closeStatus().reasonText());
+      refuseFrame(corrupted.closeStatus(), Reason.MALFORMED, corrupted.closeStatus().reasonText());
     } else {
       super.exceptionCaught(context, failure);
     }
@@ -337,7 +286,8 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
     closeSession();
   }
 
-  private void closeSession() {
+  /** Runs at least once after the close has begun. */
+  void closeSession() {
     if (session != null) {
       session.close();
     }

@@ -12,4 +12,10 @@ class ReasonTest {
   void namesEveryRefusal(Refusal refusal) {
     assertThat(Reason.of(refusal).name()).isEqualTo(refusal.name());
   }
+
+  @ParameterizedTest
+  @EnumSource(Reason.class)
+  void hasARefusalInTheBinaryProtocol(Reason reason) {
+    assertThat(reason.getStatus().isRefusal()).isTrue();
+  }
 }

@@ -23,8 +23,8 @@ class FrameWriterTest {
 
     SlowChannel(boolean usesParts) {
       channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
-      IoThread ioThread = new IoThread(task -> {}, /* node= */ null, 0);
-      FrameWriter writer = new FrameWriter(channel, ioThread, budget, new UpdateBudget(0, budget));
+      IoThread ioThread = new IoThread(channel.eventLoop(), /* node= */ null, 0);
+      JsonWriter writer = new JsonWriter(channel, ioThread, budget, new UpdateBudget(0, budget));
       writer.setUsesParts(usesParts);
       writer.writeMessage(new byte[10 * FrameWriter.PART_LENGTH]);
     }

@@ -2,7 +2,7 @@ package io.kinetra.gateway.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -22,15 +22,15 @@ class UpdateBudgetTest {
 
   @Test
   void estimatesACallersOwnUpdateByItsOwnLastOne() {
-    AtomicInteger topicLength = new AtomicInteger(LONG_LENGTH);
-    Subscription subscription = new Subscription(() -> {});
+    AtomicIntegerArray topicLength = new AtomicIntegerArray(new int[] {LONG_LENGTH, 0});
+    Subscription subscription = new Subscription(UpdateFormat.JSON_MESSAGE, () -> {});
 
-    Update update = new Update(1, true, topicLength, caller -> new byte[200]);
+    Update update = new Update(1, 0, true, topicLength, (caller, format) -> new byte[200]);
     subscription.offerUpdate(update);
     assertThat(subscription.estimateAllocation()).isLessThanOrEqualTo(200);
 
     subscription.renderMessages(null);
-    topicLength.set(LONG_LENGTH);
+    topicLength.set(0, LONG_LENGTH);
 
     assertThat(subscription.estimateAllocation()).isLessThanOrEqualTo(200);
   }
@@ -40,12 +40,13 @@ class UpdateBudgetTest {
       value = "A short update waits once when the updates of other callers begin to be long",
       withExceptions = AssertionError.class)
   void keepsACallersEstimateWhenTheUpdatesOfOthersGrow() {
-    AtomicInteger topicLength = new AtomicInteger();
-    Subscription subscription = new Subscription(() -> {});
-    subscription.offerUpdate(new Update(1, true, topicLength, caller -> new byte[200]));
+    AtomicIntegerArray topicLength = new AtomicIntegerArray(new int[] {0, 0});
+    Subscription subscription = new Subscription(UpdateFormat.JSON_MESSAGE, () -> {});
+    subscription.offerUpdate(
+        new Update(1, 0, true, topicLength, (caller, format) -> new byte[200]));
     subscription.renderMessages(null);
 
-    topicLength.set(LONG_LENGTH);
+    topicLength.set(0, LONG_LENGTH);
 
     assertThat(subscription.estimateAllocation()).isLessThanOrEqualTo(200);
   }

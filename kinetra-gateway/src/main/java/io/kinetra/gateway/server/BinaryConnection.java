@@ -1,0 +1,385 @@
+package io.kinetra.gateway.server;
+
+import io.kinetra.gateway.auth.Caller;
+import io.kinetra.gateway.protocol.BinaryResult;
+import io.kinetra.gateway.protocol.Payload;
+import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.RefusedException;
+import io.kinetra.gateway.protocol.Result;
+import io.kinetra.protocol.ClientFrame;
+import io.kinetra.protocol.Frame;
+import io.kinetra.protocol.FrameInput;
+import io.kinetra.protocol.GatewayFrame;
+import io.kinetra.protocol.MalformedFrameException;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A WebSocket of the binary protocol, which docs/reference/protocol.md specifies. */
+final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
+  static final int MAX_CHANNEL_COUNT = 256;
+  static final int WINDOW_COUNT = 1_024;
+
+  private static final int MIN_WINDOW_SIZE = 256 << 10;
+  private static final int STREAM_LENGTH = 16;
+
+  /** Room for a token, or for the other fields and frames beside a body. */
+  private static final int MESSAGE_OVERHEAD = 16 << 10;
+
+  private static final int CONTROL_FRAME_RATE = 200;
+  private static final int CONTROL_FRAME_BURST = 1_024;
+  private static final int RENEWAL_DIVISOR = 5;
+  private static final long RATE_LIMIT_DELAY_MILLIS = 1_000;
+
+  final Fences fences = new Fences();
+
+  private final Map<Long, ClientChannel> channels = new HashMap<>(0);
+
+  /** It outlasts the close, for the last updates. */
+  private final Map<String, WatchChannel> watchesByActor = new HashMap<>(0);
+
+  private int controlFrameBudget = CONTROL_FRAME_BURST;
+  private long streamId;
+  private volatile int epoch;
+
+  /** When to ask for a new token; null once that is done, or without tokens. */
+  private @Nullable Instant renewalTime;
+
+  private boolean hasLeft;
+
+  BinaryConnection(GatewayContext gateway, Channel channel) {
+    super(
+        gateway,
+        channel,
+        new BinaryWriter(
+            channel, gateway, gateway.getIoThread(channel.eventLoop()), gateway::createPing));
+  }
+
+  @Override
+  int getMaxMessageSize() {
+    return gateway.limits.maxRequestSize() + MESSAGE_OVERHEAD;
+  }
+
+  int getWindowSize() {
+    return Math.max(MIN_WINDOW_SIZE, gateway.limits.maxRequestSize());
+  }
+
+  @Override
+  void handleMessage(byte[] bytes, boolean isText) {
+    try {
+      if (isText || bytes.length == 0) {
+        throw new MalformedFrameException(
+            "a message must be binary and hold a frame; JSON belongs on /v1/websocket");
+      }
+      for (FrameInput input = new FrameInput(bytes);
+          input.hasFrame() && !hasLeft && !isClosing(); ) {
+        handleFrame(input.readClientFrame());
+      }
+    } catch (MalformedFrameException e) {
+      refuseConnection(new Result.Refused(Reason.MALFORMED, String.valueOf(e.getMessage())));
+    } catch (Throwable e) {
+      refuseConnection(gateway.failures.toRefusal(e));
+    }
+  }
+
+  /** Handles {@code frame}, or throws what ends the connection. */
+  private void handleFrame(ClientFrame frame) {
+    if (session == null) {
+      if (!(frame instanceof ClientFrame.Hello hello)) {
+        throw new MalformedFrameException("the first frame must be HELLO");
+      }
+      handleHello(hello);
+    } else if (frame instanceof ClientFrame.Input input) {
+      checkBody(input.body());
+    } else if (frame instanceof ClientFrame.Request request) {
+      checkBody(request.body());
+      handleRequest(session, request);
+    } else if (--controlFrameBudget < 0) {
+      throw new RefusedException(
+          Reason.RATE_LIMITED,
+          "the limit is " + CONTROL_FRAME_RATE + " frames per second, beside REQUEST and INPUT");
+    } else {
+      handleControlFrame(session, frame);
+    }
+  }
+
+  private void handleControlFrame(ClientSession openSession, ClientFrame frame) {
+    if (frame instanceof ClientFrame.Watch watch) {
+      handleWatch(openSession, watch);
+    } else if (frame instanceof ClientFrame.Begin begin) {
+      refuseChannel(
+          begin.channel(),
+          begin.firstUnsent(),
+          new Result.Refused(Reason.UNAVAILABLE, "this gateway takes no inputs"));
+    } else if (frame instanceof ClientFrame.Close close) {
+      ClientChannel closed = channels.get(close.channel());
+      if (closed != null) {
+        closed.end();
+      }
+    } else if (frame instanceof ClientFrame.Token token) {
+      openSession.replaceToken(token.token());
+      scheduleRenewal(openSession.getCaller());
+    } else if (frame instanceof ClientFrame.Leave) {
+      hasLeft = true;
+      leave();
+    } else if (!(frame instanceof ClientFrame.Pong)) {
+      throw new MalformedFrameException("a connection has one HELLO");
+    }
+  }
+
+  private void checkBody(byte[] body) {
+    if (body.length > gateway.limits.maxRequestSize()) {
+      throw new RefusedException(
+          Reason.TOO_LARGE, "the limit is " + gateway.limits.maxRequestSize() + " bytes per body");
+    }
+  }
+
+  private void handleHello(ClientFrame.Hello hello) {
+    if (hello.version() != Frame.VERSION) {
+      throw new MalformedFrameException("version=" + hello.version() + " must be " + Frame.VERSION);
+    }
+    if (hello.stream().length != STREAM_LENGTH || hello.epoch() > Integer.MAX_VALUE) {
+      throw new MalformedFrameException("stream must have 16 bytes, and epoch must be below 2^31");
+    }
+    String stream = HexFormat.of().formatHex(hello.stream());
+    epoch = (int) hello.epoch();
+    ClientSession opened =
+        ClientSession.open(
+            this, this, new ClientSession.Hello(hello.token(), hello.player(), stream, epoch));
+    session = opened;
+    Caller caller = opened.getCaller();
+    streamId = Objects.requireNonNull(opened.getStamp()).streamId();
+    gateway.connectionsByStream.merge(streamId, this, BinaryConnection::chooseLater);
+    scheduleRenewal(caller);
+    sendFrame(
+        new GatewayFrame.Welcome(
+            caller.id(),
+            gateway.node.getGatewayUrls().findOwn().orElse(""),
+            TimeUnit.NANOSECONDS.toMillis(CHECK_INTERVAL_NANOS),
+            gateway.limits.maxRequestSize(),
+            MAX_CHANNEL_COUNT,
+            WINDOW_COUNT,
+            getWindowSize()));
+    namedGatewayUrls = gateway.otherGateways.chooseUrls();
+    sendGateways(namedGatewayUrls);
+    sendFrame(gateway.createPing());
+  }
+
+  /** Ends the connection of the lower epoch, which its client has abandoned. */
+  private static BinaryConnection chooseLater(BinaryConnection previous, BinaryConnection next) {
+    BinaryConnection earlier = next.epoch < previous.epoch ? next : previous;
+    if (next.epoch != previous.epoch) {
+      earlier.ioThread.execute(
+          () -> earlier.refuseConnection(new Result.Refused(Reason.SUPERSEDED)));
+    }
+    return earlier == next ? previous : next;
+  }
+
+  private void scheduleRenewal(Caller caller) {
+    Instant expiry = caller.expiry();
+    renewalTime =
+        expiry.equals(Instant.MAX)
+            ? null
+            : expiry
+                .minus(Duration.between(Instant.now(), expiry).dividedBy(RENEWAL_DIVISOR))
+                .minusNanos(CHECK_INTERVAL_NANOS);
+  }
+
+  private void handleRequest(ClientSession openSession, ClientFrame.Request request) {
+    Fences.Fence fence = fences.acquireFence(request.actor());
+    long version = fence.getVersion();
+    Consumer<Result> callback =
+        result -> {
+          boolean isFenced =
+              result instanceof Result.Ok ok
+                  && ok.fencingToken() != 0
+                  && !fence.tryAcceptReply(ok.fencingToken(), version);
+          fences.releaseFence(fence);
+          sendResult(
+              request.id(),
+              isFenced
+                  ? new Result.Unknown("the reply came from an activation that has been replaced")
+                  : result);
+        };
+    ClientRequest.Operation operation =
+        switch (request.operation()) {
+          case CALL -> ClientRequest.Operation.CALL;
+          case TELL -> ClientRequest.Operation.TELL;
+          case CREATE -> ClientRequest.Operation.CREATE;
+          case LOOKUP -> ClientRequest.Operation.LOOKUP;
+        };
+    Payload body = new Payload(request.body(), 0, request.body().length);
+    try {
+      openSession.admitRequest();
+      openSession.handleRequest(
+          new ClientRequest(
+              operation, request.actor(), request.method(), body, /* isResultExpected= */ true),
+          callback);
+    } catch (Throwable e) {
+      Result.Refused refusal = gateway.failures.toRefusal(e);
+      callback.accept(refusal);
+      handleRefusal(refusal);
+    }
+  }
+
+  private void sendResult(long id, Result result) {
+    if (!isClosing()) {
+      BinaryResult encoded = gateway.encodeResult(result, BinaryResult::encode);
+      writer.writeReply(
+          0,
+          encoded.body(),
+          rest -> new GatewayFrame.Result(id, encoded.status(), encoded.fencingToken(), rest));
+    }
+  }
+
+  private void handleWatch(ClientSession openSession, ClientFrame.Watch frame) {
+    if (!tryAdmitChannel(frame.channel(), 0)) {
+      return;
+    }
+    if (watchesByActor.containsKey(frame.actor())) {
+      refuseChannel(
+          frame.channel(),
+          0,
+          new Result.Refused(Reason.ALREADY_EXISTS, "another channel watches this actor"));
+      return;
+    }
+    WatchChannel watch = new WatchChannel(this, openSession, frame);
+    channels.put(watch.number, watch);
+    watchesByActor.put(watch.actor, watch);
+    watch.requestAccess();
+  }
+
+  private boolean tryAdmitChannel(long number, long firstUnapplied) {
+    if (number == 0 || channels.containsKey(number)) {
+      throw new MalformedFrameException("channel=" + number + " must be above 0, and not open");
+    }
+    if (channels.size() >= MAX_CHANNEL_COUNT) {
+      refuseChannel(
+          number,
+          firstUnapplied,
+          new Result.Refused(
+              Reason.OVERLOADED, "the limit is " + MAX_CHANNEL_COUNT + " channels per connection"));
+    }
+    return channels.size() < MAX_CHANNEL_COUNT;
+  }
+
+  void refuseChannel(long number, long firstUnapplied, Result.Refused refusal) {
+    gateway.metrics.countResult(refusal);
+    sendFrame(
+        new GatewayFrame.Closed(
+            number, refusal.reason().getStatus(), firstUnapplied, refusal.message()));
+  }
+
+  void removeChannel(ClientChannel removed) {
+    channels.remove(removed.number);
+    if (!isClosing()) {
+      watchesByActor.remove(removed.actor, removed);
+    }
+  }
+
+  void sendFrame(GatewayFrame frame) {
+    if (!isClosing()) {
+      writer.writeMessage(frame);
+    }
+  }
+
+  void sendWatchFrame(long channelNumber, byte[] body, Function<byte[], GatewayFrame> toFrame) {
+    if (!isClosing() || writer.isCloseDeferred()) {
+      writer.writeUpdate(channelNumber, body, toFrame);
+    }
+  }
+
+  @Override
+  public UpdateFormat getUpdateFormat() {
+    return UpdateFormat.BODY;
+  }
+
+  @Override
+  public void sendUpdate(String actor, Update update, byte[] body) {
+    Objects.requireNonNull(watchesByActor.get(actor)).sendUpdate(update, body);
+  }
+
+  @Override
+  public void handleWatchEnd(String actor, Result.Refused refusal) {
+    Objects.requireNonNull(watchesByActor.get(actor)).refuse(refusal);
+  }
+
+  @Override
+  void sendGateways(List<String> otherUrls) {
+    sendFrame(new GatewayFrame.Gateways(otherUrls));
+  }
+
+  @Override
+  void runPeriodicTasks(long nowNanos) {
+    controlFrameBudget = Math.min(CONTROL_FRAME_BURST, controlFrameBudget + CONTROL_FRAME_RATE);
+    List.copyOf(channels.values()).forEach(ClientChannel::runPeriodicTasks);
+    if (renewalTime != null && Instant.now().isAfter(renewalTime)) {
+      renewalTime = null;
+      sendFrame(new GatewayFrame.Renew());
+    }
+    sendFrame(gateway.createPing());
+  }
+
+  @Override
+  void refuseConnection(Result.Refused refusal) {
+    if (!isClosing()) {
+      gateway.metrics.countResult(refusal);
+      sendClose(refusal);
+    }
+  }
+
+  @Override
+  boolean canDeferClose() {
+    return true;
+  }
+
+  @Override
+  boolean writeClose(int code, String explanation, Result.@Nullable Refused cause) {
+    Runnable close =
+        () -> {
+          if (cause != null) {
+            writer.writeMessage(createGoodbye(cause));
+          }
+          writer.writeFrame(new CloseWebSocketFrame(code, explanation));
+        };
+    boolean isDeferred =
+        code == CLOSE_CODE_BASE + Reason.UNAVAILABLE.getHttpStatus()
+            && writer.isSendingLastUpdate();
+    if (isDeferred) {
+      writer.deferClose(close);
+    } else {
+      close.run();
+    }
+    return isDeferred;
+  }
+
+  private static GatewayFrame createGoodbye(Result.Refused cause) {
+    Reason reason = cause.reason();
+    GatewayFrame.Action action =
+        switch (reason) {
+          case UNAUTHENTICATED -> GatewayFrame.Action.RECONNECT_WITH_NEW_TOKEN;
+          case UNAVAILABLE, OVERLOADED, RATE_LIMITED, INTERNAL_ERROR ->
+              GatewayFrame.Action.RECONNECT;
+          default -> GatewayFrame.Action.STOP;
+        };
+    long delayMillis = reason == Reason.RATE_LIMITED ? RATE_LIMIT_DELAY_MILLIS : 0;
+    return new GatewayFrame.Goodbye(reason.getStatus(), action, delayMillis, cause.message());
+  }
+
+  @Override
+  void closeSession() {
+    List.copyOf(channels.values()).forEach(ClientChannel::end);
+    gateway.connectionsByStream.remove(streamId, this);
+    super.closeSession();
+  }
+}

@@ -1,0 +1,96 @@
+package io.kinetra.gateway.server;
+
+import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.Result;
+import org.jspecify.annotations.Nullable;
+
+/** One watch, or the inputs to one actor, on a connection of the binary protocol. */
+abstract class ClientChannel {
+  private static final long RETRY_MILLIS = 250;
+  private static final long RATE_RETRY_MILLIS = 20;
+
+  final BinaryConnection connection;
+  final ClientSession session;
+  final long number;
+  final String actor;
+  private boolean isAuthorizing;
+  private boolean isRetryScheduled;
+  private boolean isEnded;
+
+  ClientChannel(BinaryConnection connection, ClientSession session, long number, String actor) {
+    this.connection = connection;
+    this.session = session;
+    this.number = number;
+    this.actor = actor;
+  }
+
+  /** Does the work that waited for access to {@code target}, or throws a refusal. */
+  abstract void advance(Target<?, ?> target);
+
+  /** Ends this channel, and tells the client why. */
+  abstract void refuse(Result.Refused refusal);
+
+  /** Runs once, when this channel has ended for any reason. */
+  abstract void releaseResources();
+
+  /** Runs about once a second. */
+  abstract void runPeriodicTasks();
+
+  /** Returns whether a failure of the route's hook is transient, because the channel has worked. */
+  abstract boolean isResumed();
+
+  /** Calls {@link #advance} now, or once the caller has access and no transient refusal occurs. */
+  final void requestAccess() {
+    if (isAuthorizing || isRetryScheduled || isEnded) {
+      return;
+    }
+    try {
+      Target<?, ?> target = session.resolveTarget(actor);
+      if (session.grants.isGranted(target)) {
+        advance(target);
+      } else {
+        session.admitRequest();
+        session.grants.requestGrant(target, this::handleDecision);
+        isAuthorizing = true;
+      }
+    } catch (Throwable e) {
+      handleRefusal(connection.gateway.failures.toRefusal(e));
+    }
+  }
+
+  private void handleDecision(Result.@Nullable Refused refusal) {
+    isAuthorizing = false;
+    if (refusal == null) {
+      requestAccess();
+    } else if (!isEnded) {
+      handleRefusal(refusal);
+    }
+  }
+
+  private void handleRefusal(Result.Refused refusal) {
+    Reason reason = refusal.reason();
+    if (reason.isTransient() || (reason == Reason.INTERNAL_ERROR && isResumed())) {
+      isRetryScheduled = true;
+      connection.ioThread.schedule(
+          reason == Reason.RATE_LIMITED ? RATE_RETRY_MILLIS : RETRY_MILLIS,
+          () -> {
+            isRetryScheduled = false;
+            requestAccess();
+          });
+    } else {
+      refuse(refusal);
+    }
+  }
+
+  final boolean isEnded() {
+    return isEnded;
+  }
+
+  final void end() {
+    if (!isEnded) {
+      isEnded = true;
+      connection.removeChannel(this);
+      releaseResources();
+    }
+  }
+}

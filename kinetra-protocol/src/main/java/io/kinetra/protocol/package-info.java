@@ -1,0 +1,2 @@
+/** The frames of the binary client protocol, which docs/reference/protocol.md specifies. */
+package io.kinetra.protocol;
