@@ -69,10 +69,10 @@ final class RunPlanner {
     }
     int hostCount = hosts == null ? 0 : hosts.getHostCount();
     if (hostCount > 1
-        && scenario.workload().durableShare() > 0
+        && scenario.workload().hasDurableSessions()
         && System.getenv(JdbcCheckpointStore.URL_VARIABLE) == null) {
       throw new BadInputException(
-          "workload.durable_share with several --hosts needs a shared store; set "
+          "workload.durable_share or match.replicated with several --hosts needs a shared store; set "
               + JdbcCheckpointStore.URL_VARIABLE);
     }
     if (settings.gatherHost() < SocketSettings.NO_GATHERING || settings.gatherHost() >= hostCount) {

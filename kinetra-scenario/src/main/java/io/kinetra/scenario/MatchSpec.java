@@ -7,8 +7,17 @@ package io.kinetra.scenario;
  * @param size the number of sessions of one match
  * @param tickRate ticks per second
  * @param fastShare the share of matches that tick {@link #FAST_FACTOR} times as often
+ * @param isReplicated whether every name of the workload is a replicated actor
+ * @param stateBytes the size of a replicated state
  */
-public record MatchSpec(int size, double tickRate, Mode placement, double fastShare) {
+public record MatchSpec(
+    int size,
+    double tickRate,
+    Mode placement,
+    double fastShare,
+    boolean isReplicated,
+    int stateBytes) {
+  public static final int DEFAULT_STATE_BYTES = 4_096;
   public static final int FAST_FACTOR = 10;
 
   /** How a match and its sessions come together. */

@@ -246,7 +246,8 @@ public final class ScenarioReader {
     if (match == null) {
       return null;
     }
-    match.checkKeys(List.of("size", "tick_rate", "placement", "fast_share"));
+    match.checkKeys(
+        List.of("size", "tick_rate", "placement", "fast_share", "replicated", "state_size"));
     double tickRate = match.getRequired("tick_rate").parse(createNumberParser(0, MAX_TICK_RATE));
     if (tickRate < MIN_TICK_RATE) {
       throw match.getRequired("tick_rate").createError("must be at least 0.01");
@@ -258,7 +259,12 @@ public final class ScenarioReader {
             "placement",
             ValueParsers.createEnumParser(MatchSpec.Mode.NONE),
             MatchSpec.Mode.AUTOMATIC),
-        match.parseOrDefault("fast_share", FRACTION, 0.0));
+        match.parseOrDefault("fast_share", FRACTION, 0.0),
+        match.parseOrDefault("replicated", ValueParsers::parseBoolean, false),
+        match
+            .parseOrDefault(
+                "state_size", createSizeParser("0B", "16MiB"), (long) MatchSpec.DEFAULT_STATE_BYTES)
+            .intValue());
   }
 
   private static @Nullable RelaySpec readRelay(@Nullable YamlValue relay) {

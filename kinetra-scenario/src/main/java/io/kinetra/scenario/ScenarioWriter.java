@@ -258,7 +258,12 @@ public final class ScenarioWriter {
         .add("size", match.size())
         .add("tick_rate", formatNumber(match.tickRate()))
         .add("placement", match.placement().name().toLowerCase(Locale.ROOT))
-        .addIf(match.fastShare() > 0, "fast_share", formatNumber(match.fastShare()));
+        .addIf(match.fastShare() > 0, "fast_share", formatNumber(match.fastShare()))
+        .addIf(match.isReplicated(), "replicated", true)
+        .addIf(
+            match.stateBytes() != MatchSpec.DEFAULT_STATE_BYTES,
+            "state_size",
+            formatQuantity(match.stateBytes(), SIZE_UNITS));
   }
 
   private static String formatSelection(Selection selection) {

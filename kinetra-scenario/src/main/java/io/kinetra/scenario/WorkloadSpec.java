@@ -44,8 +44,16 @@ public record WorkloadSpec(
   public static final WorkloadSpec NONE =
       new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null, null, null);
 
+  public boolean isReplicated() {
+    return match != null && match.isReplicated();
+  }
+
+  public boolean hasDurableSessions() {
+    return durableShare > 0 || isReplicated();
+  }
+
   public boolean needsStore() {
-    return durableShare > 0 || alarm != null || (relay != null && relay.isDurable());
+    return hasDurableSessions() || alarm != null || (relay != null && relay.isDurable());
   }
 
   public Ramp getRamp() {

@@ -15,6 +15,9 @@ public interface ViewObserver {
    */
   void onView(long timeNanos, int node, View view);
 
+  /** Reports that an activation has started on {@code node}, if the workload is replicated. */
+  default void onActorStart(long timeNanos, int node) {}
+
   /** Reports that an actor has moved from node {@code source} to node {@code target}. */
   default void onMove(long timeNanos, int source, int target, long pauseNanos) {}
 }

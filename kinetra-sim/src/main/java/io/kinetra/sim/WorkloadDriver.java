@@ -2,9 +2,11 @@ package io.kinetra.sim;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Application;
+import io.kinetra.api.StopReason;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.Member;
@@ -196,6 +198,20 @@ final class WorkloadDriver implements NodeSoftware {
 
   private EventSink createMoveListener(SimulatedNode node) {
     return new EventSink() {
+      @Override
+      public void onActor(
+          long nowNanos,
+          String kindName,
+          ActorKey key,
+          long fencingToken,
+          int generation,
+          ActorEvent event,
+          @Nullable StopReason stopReason) {
+        if (event == ActorEvent.STARTED && scenario.workload().isReplicated()) {
+          observer.onActorStart(getScenarioNanos(node), node.getIndex());
+        }
+      }
+
       @Override
       public void onMove(
           long nowNanos,

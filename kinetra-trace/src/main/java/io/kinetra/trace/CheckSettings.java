@@ -1,5 +1,7 @@
 package io.kinetra.trace;
 
+import io.kinetra.core.codec.WireVersions;
+import io.kinetra.core.control.ControlConfig;
 import io.kinetra.scenario.Expectation;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.WorkloadSpec;
@@ -22,6 +24,9 @@ import java.util.TreeSet;
  * @param hasStorelessRelays whether it is known that no relay uses the store
  * @param clockIndexes in a replay, equal for the nodes whose times come from one clock; otherwise,
  *     and before release 0.4.0, empty
+ * @param zoneCount the zones among which the machines are divided in order, or 0
+ * @param isReplicated whether the session actors are replicated
+ * @param startsAtOldWireVersion whether the cluster begins with a version that has no backups
  */
 public record CheckSettings(
     boolean hasWorkload,
@@ -32,10 +37,14 @@ public record CheckSettings(
     int localNodeCount,
     boolean hasStorelessSessions,
     boolean hasStorelessRelays,
-    List<Integer> clockIndexes) {
+    List<Integer> clockIndexes,
+    int zoneCount,
+    boolean isReplicated,
+    boolean startsAtOldWireVersion) {
   /** The settings of a run without a scenario. */
   public static final CheckSettings DEFAULT =
-      new CheckSettings(false, Collections.emptySet(), 0, 1, 0, 0, false, false, List.of());
+      new CheckSettings(
+          false, Collections.emptySet(), 0, 1, 0, 0, false, false, List.of(), 0, false, false);
 
   public CheckSettings {
     expectations = Collections.unmodifiableSet(new TreeSet<>(expectations));
@@ -51,9 +60,12 @@ public record CheckSettings(
         sample.share(),
         0,
         0,
-        workload.durableShare() == 0,
+        !workload.hasDurableSessions(),
         workload.relay() == null || !workload.relay().isDurable(),
-        List.of());
+        List.of(),
+        scenario.cluster().zoneCount(),
+        workload.isReplicated(),
+        scenario.createInitialConfig().get(ControlConfig.MAX_WIRE_VERSION) < WireVersions.V6);
   }
 
   public CheckSettings withLocalNodes(int first, int count) {
@@ -66,7 +78,10 @@ public record CheckSettings(
         count,
         hasStorelessSessions,
         hasStorelessRelays,
-        clockIndexes);
+        clockIndexes,
+        zoneCount,
+        isReplicated,
+        startsAtOldWireVersion);
   }
 
   public CheckSettings withClockIndexes(List<Integer> newIndexes) {
@@ -79,7 +94,10 @@ public record CheckSettings(
         localNodeCount,
         hasStorelessSessions,
         hasStorelessRelays,
-        newIndexes);
+        newIndexes,
+        zoneCount,
+        isReplicated,
+        startsAtOldWireVersion);
   }
 
   /** Returns whether any target of the workload's one-way messages may use the store. */

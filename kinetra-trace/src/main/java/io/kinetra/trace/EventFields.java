@@ -92,8 +92,18 @@ public final class EventFields {
       case VIOLATION -> putViolation(LocalViolation.read(event));
       case GENERATION -> put("generation", Records.readGeneration(event));
       case REGISTRATION -> putRegistration(RegistrationStep.read(event));
+      case REPLICA -> putReplica(ReplicaStep.read(event));
       case DRAIN -> putDrain(DrainStep.read(event));
     };
+  }
+
+  private EventFields putReplica(ReplicaStep step) {
+    return put("event", step.kind())
+        .put("name", WorkloadNames.format(step.nameId()))
+        .put("fencing_token", step.fencingToken() == 0 ? null : step.fencingToken())
+        .put("writer_token", step.version().writerToken())
+        .put("tick_count", step.version().tickCount())
+        .put("reply_count", step.version().replyCount());
   }
 
   private EventFields putDrain(DrainStep step) {

@@ -51,5 +51,7 @@ public enum EventType {
   /** A release or a grant of a name; see {@link RegistrationStep}. */
   REGISTRATION,
   /** The start or the failure of a drain; see {@link DrainStep}. */
-  DRAIN
+  DRAIN,
+  /** A start, a loss or a received output of a replicated workload actor. */
+  REPLICA
 }

@@ -155,6 +155,17 @@ public final class NodeTrace implements EventSink {
     writer.commit();
   }
 
+  /** Records {@code step} at the time of the previous event. */
+  public void recordReplicaStep(ReplicaStep step) {
+    step.write(writer.begin(EventType.REPLICA, writer.getLastNanos(), node));
+    writer.commit();
+  }
+
+  public void recordReplicaStep(long nowNanos, ReplicaStep step) {
+    step.write(begin(EventType.REPLICA, nowNanos));
+    writer.commit();
+  }
+
   /** Records that this node has accepted a one-way message; see {@link OneWayStep}. */
   public void recordOneWayAccepted(long nowNanos, ActorKey target, long id) {
     writeShard(

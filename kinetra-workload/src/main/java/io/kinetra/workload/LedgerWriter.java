@@ -117,7 +117,7 @@ final class LedgerWriter implements EventSink {
       if (message != null && LedgerIds.isTraced(message.oneWayId())) {
         trace.recordOneWayDropped(
             nowNanos, message.sender(), message.oneWayId(), letter, /* isCounted= */ false);
-      } else if (message != null) {
+      } else if (message != null && message.oneWayId() != IdentifiedMessage.NO_ID) {
         countMessage(tally.getCounter(LedgerCounters.getDroppedName(letter.reason())), message, -1);
         recordCountedDrop(nowNanos, message, letter);
       }

@@ -63,6 +63,11 @@ final class Match implements MatchRole {
   }
 
   @Override
+  public void skipTicks(long tickCount) {
+    nextTick = Math.max(nextTick, tickCount);
+  }
+
+  @Override
   public void save(WireWriter writer) {
     writer.writeVarLong(nextTick);
   }

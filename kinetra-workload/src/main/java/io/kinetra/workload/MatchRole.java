@@ -10,6 +10,9 @@ interface MatchRole {
 
   void handle(ActorContext<WorkloadMessage, SessionReply> context, TickMessage message);
 
+  /** Continues a replicated actor that has sent the ticks below {@code tickCount}. */
+  default void skipTicks(long tickCount) {}
+
   void save(WireWriter writer);
 
   void restore(WireReader reader);

@@ -70,6 +70,10 @@ final class Matches {
         : new MatchSession(this, nameId - member);
   }
 
+  boolean isMatch(long nameId) {
+    return nameId % sessions.getNames().getSlotCount() % spec.getActorCount() == 0;
+  }
+
   ActorRef<WorkloadMessage, SessionReply> getRef(long nameId) {
     return sessions.getRef(nameId);
   }
@@ -128,12 +132,17 @@ final class Matches {
       int member) {
     long nowNanos = context.getNanoTime();
     LedgerWriter ledger = sessions.getLedger();
-    long id = ledger.createMessageId(nowNanos, target);
-    ledger.sendMessage(
-        context,
-        nowNanos,
-        target,
-        new TickMessage(node, id, targetId, context.getFencingToken(), tick, member, padding));
+    // The ledger would count a held output as accepted, long before it is sent.
+    long id =
+        spec.isReplicated() ? IdentifiedMessage.NO_ID : ledger.createMessageId(nowNanos, target);
+    TickMessage message =
+        new TickMessage(node, id, targetId, context.getFencingToken(), tick, member, padding);
+    if (spec.isReplicated()) {
+      ReplicatedSession.replicateTick(context, tick);
+      context.tell(target, message);
+    } else {
+      ledger.sendMessage(context, nowNanos, target, message);
+    }
   }
 
   void countUpdate(long nowNanos) {
@@ -152,8 +161,7 @@ final class Matches {
   /** Reports a message that is older than its sender's previous one, also across a move. */
   void checkOrder(long nowNanos, TickMessage message, long lastToken, long lastTick) {
     // A session echoes ticks, which a match that is created again may repeat.
-    boolean isInput =
-        message.nameId() % sessions.getNames().getSlotCount() % spec.getActorCount() == 0;
+    boolean isInput = isMatch(message.nameId());
     boolean isRepeated =
         message.fencingToken() == lastToken && message.tick() <= lastTick && !isInput;
     if (isRepeated || (message.fencingToken() < lastToken && !allowsDuplicates)) {

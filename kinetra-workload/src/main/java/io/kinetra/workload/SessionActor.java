@@ -67,6 +67,16 @@ final class SessionActor implements Actor<WorkloadMessage, SessionReply> {
     sessions.scheduleRelease(context, nameId);
   }
 
+  /** Starts as part of a {@link ReplicatedSession}, which keeps the state. */
+  void startRestored(ActorContext<WorkloadMessage, SessionReply> context, long tickCount) {
+    nameId = WorkloadNames.parse(context.getSelf().getName());
+    role = createRole();
+    if (role != null) {
+      role.skipTicks(tickCount);
+    }
+    onStart(context, StartReason.ON_DEMAND);
+  }
+
   @Override
   public void onMessage(
       ActorContext<WorkloadMessage, SessionReply> context,

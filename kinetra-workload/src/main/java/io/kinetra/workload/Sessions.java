@@ -11,6 +11,7 @@ import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.WorkloadSpec;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.NodeTrace;
+import io.kinetra.trace.ReplicaStep;
 import io.kinetra.trace.Sequences;
 import io.kinetra.trace.WorkloadNames;
 import java.time.Duration;
@@ -33,6 +34,7 @@ final class Sessions {
   private final int fanOut;
   private final long durationNanos;
   private final double durableShare;
+  private final boolean isReplicated;
   private final byte[] padding;
   private final Instruments instruments;
   private final NodeTrace trace;
@@ -65,7 +67,9 @@ final class Sessions {
     this.node = node;
     this.fanOut = spec.fanOut();
     this.durationNanos = scenario.durationNanos();
-    this.durableShare = spec.durableShare();
+    this.durableShare = spec.isReplicated() ? 0 : spec.durableShare();
+    isReplicated = spec.isReplicated();
+    MatchSpec match = spec.match();
     this.padding = SessionMessage.createPadding(scenario);
     this.instruments = instruments;
     this.trace = instruments.trace();
@@ -77,16 +81,17 @@ final class Sessions {
     this.nextTracedSequence = Sequences.getFirst(processIndex);
     this.nextUntracedSequence = nextTracedSequence;
     this.kind =
-        ActorKind.<WorkloadMessage, SessionReply>of(
-                WorkloadNames.KIND_NAME,
-                WorkloadMessage.CODEC,
-                SessionReply.CODEC,
-                () -> new SessionActor(this))
-            .withActivationOnDemand();
+        match != null && isReplicated
+            ? ReplicatedSession.createKind(this, match.stateBytes())
+            : ActorKind.<WorkloadMessage, SessionReply>of(
+                    WorkloadNames.KIND_NAME,
+                    WorkloadMessage.CODEC,
+                    SessionReply.CODEC,
+                    () -> new SessionActor(this))
+                .withActivationOnDemand();
     ledger = new LedgerWriter(trace, instruments.sample().selectOneWayTargets(spec), processIndex);
     ledger.addKind(kind);
     meter = new PlacementMeter(scenario, node, instruments.tally());
-    MatchSpec match = spec.match();
     matches = match == null ? null : new Matches(scenario, match, node, this);
   }
 
@@ -132,6 +137,16 @@ final class Sessions {
     return Arrays.equals(
         message.padding(),
         matches != null && message instanceof TickMessage ? matches.getPadding() : padding);
+  }
+
+  /** Records that an output of the actor with {@code nameId} has arrived, if it is replicated. */
+  void recordReceipt(long nowNanos, long nameId, ReplicaStep.Version version) {
+    if (isReplicated
+        && (instruments.sample().isComplete()
+            || instruments.sample().contains(getRef(nameId).key()))) {
+      trace.recordReplicaStep(
+          nowNanos, new ReplicaStep(ReplicaStep.Kind.RECEIVED, nameId, 0, version));
+    }
   }
 
   void countHandled(long nowNanos) {
@@ -244,6 +259,8 @@ final class Sessions {
     long counter = 0;
     if (outcome instanceof Outcome.Ok<SessionReply> ok) {
       counter = ok.value().counter();
+      recordReceipt(
+          nowNanos, message.nameId(), new ReplicaStep.Version(ok.fencingToken(), 0, counter));
       if (ok.value().digest()
           != SessionReply.computeDigest(message.sequence(), message.nameId(), ok.fencingToken())) {
         instruments

@@ -26,6 +26,7 @@ final class AimedFaultGenerator {
   private static final int MAX_RELAY_COUNT = 3;
   private static final int MAX_NAME_RANK = 3;
   private static final int MOVE_PERCENT = 25;
+  private static final int REPLICATION_PERCENT = 60;
 
   private final Scenario scenario;
   private final ViewLog log;
@@ -39,6 +40,13 @@ final class AimedFaultGenerator {
 
   /** Returns a fault that starts at or after {@code earliestNanos}. */
   Fault generateFault(long earliestNanos) {
+    Fault replicationFault =
+        scenario.workload().isReplicated() && draws.drawChance(REPLICATION_PERCENT)
+            ? new ReplicationFaults(scenario, draws).aimFault(log, earliestNanos)
+            : null;
+    if (replicationFault != null) {
+      return replicationFault;
+    }
     List<ViewLog.Move> moves = log.listMovesAfter(earliestNanos);
     if (!moves.isEmpty() && draws.drawChance(MOVE_PERCENT)) {
       return aimAtMove(draws.drawElement(moves));

@@ -20,12 +20,16 @@ final class RelayGenerator {
                   .setRelay(generateRelay(scenario.cluster().nodeCount(), draws))
                   .build());
     }
+    return addStalls(result, faultPeriodNanos, draws);
+  }
+
+  static Scenario addStalls(Scenario scenario, long faultPeriodNanos, Draws draws) {
     List<Fault> stalls = new ArrayList<>();
-    while (result.workload().needsStore() && stalls.size() < 3 && draws.drawChance(60)) {
+    while (scenario.workload().needsStore() && stalls.size() < 3 && draws.drawChance(60)) {
       long atNanos = draws.drawTimeBefore(faultPeriodNanos);
       stalls.add(new Fault(atNanos, draws.drawLengthNanos(), 0, new FaultEffect.StoreStall()));
     }
-    return ScheduleGenerator.addFaults(result, stalls);
+    return ScheduleGenerator.addFaults(scenario, stalls);
   }
 
   private static RelaySpec generateRelay(int nodeCount, Draws draws) {

@@ -66,6 +66,9 @@ public final class SeedExplorer {
       scenario =
           NonHostGenerator.addNonHosts(scenario, faultPeriodNanos, new Draws(Long.reverse(seed)));
     }
+    if (space.base().workload().isReplicated()) {
+      return RelayGenerator.addStalls(scenario, faultPeriodNanos, new Draws(~seed));
+    }
     return SetupGenerator.isWorkloadOpen(space.base())
         ? RelayGenerator.addRelaysAndStalls(
             LocalFaultGenerator.addAlarms(scenario, localDraws), faultPeriodNanos, new Draws(~seed))

@@ -50,6 +50,7 @@ final class SetupGenerator {
       scenario = scenario.withNetwork(generateNetwork(draws));
     }
     if (!scenario.config().getOverrides().containsKey(ControlConfig.POLICY.name())
+        && !scenario.workload().isReplicated()
         && draws.drawChance(25)) {
       scenario = scenario.withConfig(scenario.config().with(ControlConfig.POLICY, "available"));
     }
@@ -154,7 +155,14 @@ final class SetupGenerator {
         .setActorCount(actorCount)
         .setLifetimeNanos(draws.drawLogUniform(4, 40) * SECOND)
         .setPayloadBytes(WorkloadSpec.NONE.payloadBytes())
-        .setMatch(new MatchSpec(size, actorCount < 100 ? draws.drawInteger(2, 30) : 2, mode, 0))
+        .setMatch(
+            new MatchSpec(
+                size,
+                actorCount < 100 ? draws.drawInteger(2, 30) : 2,
+                mode,
+                0,
+                false,
+                MatchSpec.DEFAULT_STATE_BYTES))
         .build();
   }
 }

@@ -3,10 +3,15 @@ package io.kinetra.sim.search;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.sim.ViewObserver;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /** The first installation of each view, and the moves, in one single-threaded run. */
 final class ViewLog implements ViewObserver {
@@ -18,6 +23,7 @@ final class ViewLog implements ViewObserver {
 
   private final List<Move> moves = new ArrayList<>();
   private final List<Decision> decisions = new ArrayList<>();
+  private final Map<Integer, LongList> startTimesByNode = new TreeMap<>();
   private final LongSet viewIds = new LongOpenHashSet();
 
   @Override
@@ -30,6 +36,28 @@ final class ViewLog implements ViewObserver {
   @Override
   public void onMove(long timeNanos, int source, int target, long pauseNanos) {
     moves.add(new Move(timeNanos, source, target, pauseNanos));
+  }
+
+  @Override
+  public void onActorStart(long timeNanos, int node) {
+    startTimesByNode.computeIfAbsent(node, unused -> new LongArrayList()).add(timeNanos);
+  }
+
+  /** Returns the first of the closest two actor starts on {@code node} in the next 8 s. */
+  OptionalLong findStartBurst(int node, long timeNanos) {
+    long[] times =
+        startTimesByNode
+            .getOrDefault(node, LongList.of())
+            .longStream()
+            .filter(
+                startNanos -> startNanos >= timeNanos && startNanos < timeNanos + 8 * Draws.SECOND)
+            .toArray();
+    int bestIndex = 0;
+    for (int index = 1; index < times.length - 1; index++) {
+      boolean isCloser = times[index + 1] - times[index] < times[bestIndex + 1] - times[bestIndex];
+      bestIndex = isCloser ? index : bestIndex;
+    }
+    return times.length == 0 ? OptionalLong.empty() : OptionalLong.of(times[bestIndex]);
   }
 
   List<Move> listMovesAfter(long timeNanos) {

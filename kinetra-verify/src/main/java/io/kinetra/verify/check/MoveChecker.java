@@ -31,12 +31,19 @@ final class MoveChecker {
   private final ClusterStage cluster;
   private final GroundTruth truth;
   private final NameTable names;
+  private final StoreWaits storeWaits;
   private final Violations violations;
   private final ArrayDeque<Activation> stopped = new ArrayDeque<>();
   private final List<Loss> losses = new ArrayList<>();
   private long moveCount;
 
-  MoveChecker(CheckContext context, ClusterStage cluster, NameTable names, Violations violations) {
+  MoveChecker(
+      CheckContext context,
+      ClusterStage cluster,
+      NameTable names,
+      StoreWaits storeWaits,
+      Violations violations) {
+    this.storeWaits = storeWaits;
     this.context = context;
     this.cluster = cluster;
     truth = cluster.getTruth();
@@ -86,6 +93,9 @@ final class MoveChecker {
       losses.add(
           new Loss(origin, null, "was shut down, although another node could have taken it"));
     } else if (successor == null || successor.inheritedCount == Activation.NOT_INHERITED) {
+      if (storeWaits.explainsMove(origin, origin.stateNanos + MOVE_NANOS)) {
+        return; // ReplicaChecker follows the state until the store has returned.
+      }
       losses.add(
           new Loss(origin, successor, "handed over its state, but no activation began with it"));
     } else if (origin.handledCount > 0 && successor.inheritedCount != expectedCount) {

@@ -6,6 +6,7 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.OneWayStep;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RegistrationStep;
+import io.kinetra.trace.ReplicaStep;
 import io.kinetra.trace.RequestResult;
 import io.kinetra.trace.StateChange;
 import io.kinetra.trace.WorkloadNames;
@@ -85,6 +86,9 @@ sealed interface NameEvent {
 
   /** The node now sends the name's messages to {@code target}. */
   record Route(long timeNanos, int node, long nameId, int target) implements NameEvent {}
+
+  /** A step of a replicated actor. */
+  record Replica(long timeNanos, int node, ReplicaStep step) implements NameEvent {}
 
   /** A restore or a durable save. */
   record Checkpoint(long timeNanos, int node, Activation activation, StateChange change)

@@ -35,6 +35,8 @@ final class NameStage {
   private final SettledFailures settledFailures;
   private final UnknownOutcomes unknownOutcomes;
   private final CheckpointChecker checkpoints;
+  private final ReplicaChecker replicas;
+  private final StoreWaits storeWaits;
   private final MoveChecker moves;
   private final OneWayChecker oneWayMessages;
   private final CountedDropChecker countedDrops;
@@ -63,7 +65,9 @@ final class NameStage {
     settledFailures = new SettledFailures(context, truth, names);
     unknownOutcomes = new UnknownOutcomes(names);
     checkpoints = new CheckpointChecker(context.getLimits(), violations);
-    moves = new MoveChecker(context, cluster, names, violations);
+    replicas = new ReplicaChecker(context, cluster, violations);
+    storeWaits = new StoreWaits(context, cluster);
+    moves = new MoveChecker(context, cluster, names, storeWaits, violations);
     MessagePaths paths = new MessagePaths(context.getLimits(), cluster.getFailures(), names);
     oneWayMessages = new OneWayChecker(context, cluster, names, paths, violations);
     countedDrops = new CountedDropChecker(context, paths);
@@ -87,6 +91,7 @@ final class NameStage {
     if (isFinal) {
       oneWayMessages.finish(endNanos);
       moves.finish();
+      replicas.finish();
     }
     failover.expire(endNanos);
     reachability.expire(endNanos);
@@ -130,6 +135,10 @@ final class NameStage {
     return checkpoints;
   }
 
+  ReplicaChecker getReplicas() {
+    return replicas;
+  }
+
   OneWayChecker getOneWayMessages() {
     return oneWayMessages;
   }
@@ -160,6 +169,7 @@ final class NameStage {
       ownership.onTransition(transition);
       owners.onTransition(transition);
       moves.onTransition(transition);
+      storeWaits.onTransition(transition);
       oneWayMessages.onTransition(transition.activation());
       ActorEvent kind = transition.event();
       if (kind == ActorEvent.STARTED || kind == ActorEvent.RESUMED) {
@@ -181,10 +191,7 @@ final class NameStage {
       reachability.onAnswer(event.timeNanos(), event.node(), answer.lookup().nameId(), false);
       deferredEvents.add(event);
     } else if (event instanceof NameEvent.Call call) {
-      failover.onCall(call, reachability.findOutageStart(call.nameId()));
-      if (call.result() != RequestResult.OK) {
-        applyFailure(call, outboxes);
-      }
+      applyCall(call, outboxes);
     } else if (event instanceof NameEvent.OneWay step) {
       oneWayMessages.onStep(step);
     } else if (event instanceof NameEvent.Reply reply) {
@@ -199,10 +206,27 @@ final class NameStage {
       releases.onRegistration(registration);
     } else if (event instanceof NameEvent.CountedDrop drop) {
       countedDrops.onDrop(drop);
+    } else if (event instanceof NameEvent.Replica step) {
+      replicas.onStep(step);
+      storeWaits.onStep(step);
     } else if (event instanceof NameEvent.Route route) {
       oneWayMessages.onRoute(route);
     } else {
       checkpoints.onCheckpoint((NameEvent.Checkpoint) event);
+    }
+  }
+
+  private void applyCall(NameEvent.Call call, List<Outbox> outboxes) {
+    if (call.refusal() == Refusal.STATE_LOST) {
+      // S11 judges it, and for the other promises it is an answer.
+      replicas.onRefusal(call);
+      failover.onAnswer(call.nameId(), call.timeNanos(), true);
+      reachability.onAnswer(call.timeNanos(), call.node(), call.nameId(), true);
+    } else if (!storeWaits.explainsCall(call)) {
+      failover.onCall(call, reachability.findOutageStart(call.nameId()));
+      if (call.result() != RequestResult.OK) {
+        applyFailure(call, outboxes);
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import io.kinetra.trace.OneWayStep;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RegistrationStep;
+import io.kinetra.trace.ReplicaStep;
 import io.kinetra.trace.RequestResult;
 import io.kinetra.trace.StateChange;
 import io.kinetra.trace.StoredHeader;
@@ -123,6 +124,7 @@ final class NodeStage {
         outbox.add(new ClusterEvent.Gap(nowNanos, node));
         statistics.countGap(node);
       }
+      case REPLICA -> onReplica(nowNanos, node);
       case STATE -> onState(nowNanos, node, state);
       case LOAD -> onLoad(nowNanos, node);
       case ONE_WAY -> onOneWay(nowNanos, node);
@@ -223,6 +225,11 @@ final class NodeStage {
     } else if (activation != null) {
       outbox.add(activation.nameId, new NameEvent.Checkpoint(nowNanos, node, activation, change));
     }
+  }
+
+  private void onReplica(long nowNanos, int node) {
+    ReplicaStep step = ReplicaStep.read(event);
+    outbox.add(step.nameId(), new NameEvent.Replica(nowNanos, node, step));
   }
 
   private void onLoad(long nowNanos, int node) {

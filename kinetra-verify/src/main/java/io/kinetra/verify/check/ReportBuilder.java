@@ -220,7 +220,9 @@ final class ReportBuilder {
             truth.computeMean(
                 startNanos, endNanos, situation -> situation.quorum().isEmpty() ? 0 : 1)),
         calls.countSettledCalls(),
-        sum(stage -> stage.getCheckpoints().getRestoreCount()),
+        sum(
+            stage ->
+                stage.getCheckpoints().getRestoreCount() + stage.getReplicas().getRestoreCount()),
         sum(stage -> stage.getMoves().getMoveCount()),
         context.getManifest().checks().tracedShare(),
         context.getManifest().nodeCount(),

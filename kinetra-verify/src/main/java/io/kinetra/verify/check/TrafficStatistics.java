@@ -128,7 +128,9 @@ final class TrafficStatistics {
     signs.add(node, second, CallCounts.Column.SKIPPED, sample.getCount(LoadSample.SKIPPED));
     // The target of an untraced request is not known, so its refusal counts at the caller.
     signs.add(node, second, CallCounts.Column.OVERLOADED, overloadedCount);
-    return failedCount - overloadedCount;
+    return failedCount
+        - overloadedCount
+        - sample.getCount(LoadSample.getCounterName(Refusal.STATE_LOST));
   }
 
   /** Notes a datagram that a full queue dropped. */

@@ -192,6 +192,7 @@ public final class IndexBuilder implements AutoCloseable {
           ROUTE,
           TELL,
           STATE,
+          REPLICA,
           LOAD,
           VIOLATION,
           ONE_WAY,

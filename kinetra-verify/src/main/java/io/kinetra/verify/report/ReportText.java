@@ -232,7 +232,7 @@ public final class ReportText {
     }
     report.inconclusiveReasons().forEach(reason -> addRow("untested", "%s", reason));
     if (report.verdict() == Verdict.PASS) {
-      addRow("verdict", "PASS: no violation of P2 to P5, S1 to S7, S9 or S10");
+      addRow("verdict", "PASS: no violation of P2 to P5, S1 to S7 or S9 to S11");
     } else if (report.verdict() == Verdict.INCONCLUSIVE) {
       addRow("verdict", "INCONCLUSIVE: no violation, but the run could not test its promises");
     } else {

@@ -111,7 +111,8 @@ public final class ScriptedHistory {
    */
   public ScriptedHistory useWorkload() {
     manifest =
-        manifest.withChecks(new CheckSettings(true, Set.of(), 0, 1, 0, 0, true, true, List.of()));
+        manifest.withChecks(
+            new CheckSettings(true, Set.of(), 0, 1, 0, 0, true, true, List.of(), 0, false, false));
     return this;
   }
 

@@ -64,6 +64,7 @@ public final class EventText {
           PROBE,
           ROUTE,
           STATE,
+          REPLICA,
           LOAD,
           ONE_WAY,
           LEDGER,

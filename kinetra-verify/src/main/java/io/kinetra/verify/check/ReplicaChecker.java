@@ -1,0 +1,193 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.trace.ReplicaStep;
+import io.kinetra.trace.ReplicaStep.Version;
+import io.kinetra.trace.WorkloadNames;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.report.Violations;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * S11, for one shard of names, in both directions.
+ *
+ * <p>An output that anyone has received was confirmed. So each activation with a higher token must
+ * start with that state or a later writer's, unless one between them was told of a loss. And each
+ * loss needs failures that {@link FailureBursts} does not count as a single one.
+ */
+final class ReplicaChecker {
+  /** A fenced activation's late output is compared with this many successors. */
+  private static final int MAX_START_COUNT = 8;
+
+  /** A loss, and the latest earlier time at which the name was known to have its state. */
+  private record Loss(long nameId, long intactNanos, long timeNanos, int node) {}
+
+  private static final class History {
+    final NavigableMap<Long, ReplicaStep> startsByToken = new TreeMap<>();
+
+    /** The highest received version of each writer. */
+    final NavigableMap<Long, Version> receiptsByToken = new TreeMap<>();
+
+    long intactNanos = Limits.LONG_AGO;
+    long startNanos = Limits.LONG_AGO;
+    boolean isLost;
+    boolean isReported;
+  }
+
+  private final CheckContext context;
+  private final ClusterStage cluster;
+  private final Violations violations;
+  private final Long2ObjectOpenHashMap<History> historiesByName = new Long2ObjectOpenHashMap<>();
+  private final List<Loss> losses = new ArrayList<>();
+  private long restoreCount;
+
+  ReplicaChecker(CheckContext context, ClusterStage cluster, Violations violations) {
+    this.context = context;
+    this.cluster = cluster;
+    this.violations = violations;
+  }
+
+  void onStep(NameEvent.Replica event) {
+    ReplicaStep step = event.step();
+    History history = getHistory(step.nameId());
+    switch (step.kind()) {
+      case RECEIVED -> addReceipt(history, event);
+      case REFUSED -> onLoss(step.nameId(), event);
+      case STARTED -> addStart(history, event);
+      case ACCEPTED -> {
+        onLoss(step.nameId(), event);
+        addStart(history, event);
+      }
+    }
+  }
+
+  /** Notes a refusal as {@code STATE_LOST}, unless the name has started since the call began. */
+  void onRefusal(NameEvent.Call call) {
+    if (call.startNanos() > getHistory(call.nameId()).startNanos) {
+      onLoss(call.nameId(), call);
+    }
+  }
+
+  private void onLoss(long nameId, NameEvent event) {
+    History history = getHistory(nameId);
+    if (!history.isLost) {
+      history.isLost = true;
+      losses.add(new Loss(nameId, history.intactNanos, event.timeNanos(), event.node()));
+    }
+  }
+
+  /** Returns the number of starts that had to have a received state, and were told of no loss. */
+  long getRestoreCount() {
+    return restoreCount;
+  }
+
+  /** Checks the losses, now that all failures are known. */
+  void finish() {
+    if (losses.isEmpty() || !context.getAssumedNodes().isEmpty()) {
+      return; // A machine that checks only itself does not know the others' failures.
+    }
+    FailureBursts bursts = new FailureBursts(context, cluster);
+    for (Loss loss : losses) {
+      if (!bursts.hasGreaterFailure(loss.intactNanos(), loss.timeNanos())) {
+        String name = WorkloadNames.format(loss.nameId());
+        violations.addForName(
+            "S11",
+            loss.timeNanos(),
+            loss.node(),
+            name,
+            "name=%s has lost its state, although at most one process, machine or zone at a time has failed since its start at time_ns=%d",
+            name,
+            loss.intactNanos());
+      }
+    }
+  }
+
+  private History getHistory(long nameId) {
+    return historiesByName.computeIfAbsent(nameId, unused -> new History());
+  }
+
+  private void addStart(History history, NameEvent.Replica event) {
+    ReplicaStep start = event.step();
+    history.isLost = false;
+    history.startNanos = event.timeNanos();
+    // An accepted state counts only once it is confirmed.
+    history.intactNanos =
+        start.kind() == ReplicaStep.Kind.STARTED ? event.timeNanos() : history.intactNanos;
+    history.startsByToken.put(start.fencingToken(), start);
+    if (start.kind() == ReplicaStep.Kind.ACCEPTED) {
+      history.receiptsByToken.headMap(start.fencingToken(), false).clear();
+    }
+    Map.Entry<Long, Version> receipt = history.receiptsByToken.lowerEntry(start.fencingToken());
+    if (receipt != null) {
+      restoreCount++;
+      compareStarts(history, receipt.getValue(), event);
+    }
+    if (history.startsByToken.size() > MAX_START_COUNT) {
+      history.startsByToken.pollFirstEntry();
+    }
+    if (history.receiptsByToken.size() > MAX_START_COUNT) {
+      history.receiptsByToken.pollFirstEntry();
+    }
+  }
+
+  private void addReceipt(History history, NameEvent.Replica event) {
+    Version version = event.step().version();
+    if (history.startsByToken.size() == MAX_START_COUNT
+        && version.writerToken() < history.startsByToken.firstKey()
+        && !history.receiptsByToken.containsKey(version.writerToken())) {
+      return; // The next start, which may have been told of a loss, is no longer known.
+    }
+    if (!history.receiptsByToken.containsKey(version.writerToken())
+        && isAccepted(history.startsByToken.get(version.writerToken()))) {
+      history.intactNanos = Math.max(history.intactNanos, history.startNanos);
+    }
+    history.receiptsByToken.merge(
+        version.writerToken(),
+        version,
+        (left, right) ->
+            new Version(
+                left.writerToken(),
+                Math.max(left.tickCount(), right.tickCount()),
+                Math.max(left.replyCount(), right.replyCount())));
+    compareStarts(history, version, event);
+  }
+
+  private void compareStarts(History history, Version received, NameEvent.Replica event) {
+    for (ReplicaStep start :
+        history.startsByToken.tailMap(received.writerToken(), false).values()) {
+      if (start.kind() == ReplicaStep.Kind.ACCEPTED) {
+        history.receiptsByToken.remove(received.writerToken());
+        return;
+      }
+      if (start.version().isBehind(received) && !history.isReported) {
+        history.isReported = true;
+        String name = WorkloadNames.format(start.nameId());
+        violations.addForName(
+            "S11",
+            event.timeNanos(),
+            event.node(),
+            name,
+            "an output of name=%s with %s was received, but fencing_token=%d started with %s and was told of no loss",
+            name,
+            describe(received),
+            start.fencingToken(),
+            describe(start.version()));
+      }
+    }
+  }
+
+  private static boolean isAccepted(@Nullable ReplicaStep start) {
+    return start != null && start.kind() == ReplicaStep.Kind.ACCEPTED;
+  }
+
+  private static String describe(Version version) {
+    return ("writer_token=" + version.writerToken())
+        + (" tick_count=" + version.tickCount())
+        + (" reply_count=" + version.replyCount());
+  }
+}
