@@ -44,6 +44,7 @@ import io.kinetra.core.wire.RegistryMessages;
 import io.kinetra.core.wire.RoutingMessages;
 import io.kinetra.core.wire.WatchMessages;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -267,7 +268,8 @@ public final class DataLoop implements Loop {
         router.getStatus(),
         router.getDeadLetters().getCounts(),
         links.getCounters(),
-        executors);
+        executors,
+        copies.sender.isEnabled() ? List.of(copies.getStatus()) : List.of());
   }
 
   /** Starts to move a few actors to {@code target}; returns false if that is not yet possible. */

@@ -2,6 +2,7 @@ package io.kinetra.core;
 
 import io.kinetra.core.data.hosting.ExecutorStatus;
 import io.kinetra.core.data.link.LinkCounters;
+import io.kinetra.core.data.replica.CopyStatus;
 import io.kinetra.core.data.routing.DeadLetterCount;
 import io.kinetra.core.data.routing.RoutingStatus;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.List;
  * @param actorCount the names hosted here, including suspended and stopping actors
  * @param handledCount the invocations of message handlers since the process started
  * @param directoryEntryCount the names in the shards of which this node is the primary
+ * @param copies one row for each ack level; none on a node without a replicated kind
  */
 public record DataStatus(
     int actorCount,
@@ -21,4 +23,5 @@ public record DataStatus(
     RoutingStatus routing,
     List<DeadLetterCount> deadLetters,
     LinkCounters links,
-    ExecutorStatus executors) {}
+    ExecutorStatus executors,
+    List<CopyStatus> copies) {}

@@ -117,6 +117,7 @@ record ClusterReport(
             .put("member_count", nodes.size())
             .put("is_serving", isServing())
             .put("reported_by", contact.path("address").asText());
+    CopySummary.of(nodes).addTo(report);
     ArrayNode others = report.putArray("other_clusters");
     for (JsonNode status : otherClusters) {
       others.add(
@@ -169,6 +170,7 @@ record ClusterReport(
     }
     printTable(out, rows);
     printKinds(out);
+    CopySummary.of(nodes).describe().ifPresent(out::println);
     out.println("Active wire version: " + contact.path("wire_version").asInt());
     listWarnings().forEach(warning -> out.println("Warning: " + LogText.escapeInvisible(warning)));
     if (!blocker.isEmpty()) {

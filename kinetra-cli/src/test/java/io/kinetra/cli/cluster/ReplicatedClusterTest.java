@@ -29,6 +29,9 @@ class ReplicatedClusterTest {
   private static final List<String> NAMES =
       IntStream.range(0, 12).mapToObj(index -> "c" + index).sorted().toList();
 
+  private static final String COPY_SUMMARY =
+      "Replicated actors: 12, of which 0 lack a copy; acks come from another process";
+
   /** Each message is added to the state. */
   private static final ActorKind<Long, Long> KIND =
       DurableKind.<Long, Long, Long>of(
@@ -108,6 +111,9 @@ class ReplicatedClusterTest {
       try (KinetraNode client = startClient()) {
         assertThat(addToAll(client, 1)).containsOnly(1L);
         assertThat(addToAll(client, 1)).containsOnly(2L);
+        while (!runCommand(ExitStatus.SUCCESS, "status").contains(COPY_SUMMARY)) {
+          Thread.sleep(50);
+        }
         runCommand(ExitStatus.SUCCESS, "kill 1");
         assertThat(addToAll(client, 0)).containsOnly(2L);
         assertThat(runCommand(ExitStatus.SUCCESS, "lost")).isBlank();

@@ -4,6 +4,7 @@ import io.kinetra.core.DataStatus;
 import io.kinetra.core.data.hosting.EffectStatus;
 import io.kinetra.core.data.hosting.KindStatus;
 import io.kinetra.core.data.link.LinkCounters;
+import io.kinetra.core.data.replica.CopyStatus;
 import io.kinetra.core.data.routing.DeadLetterCount;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.node.FailureDomains;
@@ -124,6 +125,7 @@ final class NodeMetrics {
   private static void collectData(DataStatus data, MetricSamples samples) {
     LinkCounters links = data.links();
     collectRouting(links, samples);
+    data.copies().forEach(copies -> collectCopies(copies, samples));
     samples.addGauge(
         "kinetra_admit_share",
         "The share of new requests that this node admits; below 1 it is overloaded.",
@@ -165,6 +167,27 @@ final class NodeMetrics {
         "kinetra_retransmitted_datagrams",
         "Datagrams that the data loop sent again.",
         (double) links.retransmittedDatagramCount);
+  }
+
+  private static void collectCopies(CopyStatus copies, MetricSamples samples) {
+    String[] tags = {"ack_level", formatLabel(copies.ackLevel())};
+    samples.addGauge(
+        "kinetra_replicated_actors", "Replicated actors on this node.", copies.recordCount(), tags);
+    samples.addGauge(
+        "kinetra_uncopied_actors",
+        "Replicated actors on this node that lack a copy.",
+        copies.uncopiedCount(),
+        tags);
+    samples.addGauge(
+        "kinetra_held_copy_bytes",
+        "The copies of other nodes' actors.",
+        (double) copies.heldBytes(),
+        tags);
+    samples.addCounter(
+        "kinetra_sent_copy_bytes",
+        "Copies and deltas sent to backups.",
+        (double) copies.sentBytes(),
+        tags);
   }
 
   private static void collectFailedStarts(NodeStatus status, MetricSamples samples) {

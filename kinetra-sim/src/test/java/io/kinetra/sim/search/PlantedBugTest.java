@@ -59,7 +59,13 @@ class PlantedBugTest {
   @MethodSource("listPatchNames")
   @EnabledIfSystemProperty(named = PROPERTY, matches = ".+")
   void searchFindsTheBug(String patchName) throws Exception {
-    String base = Files.readString(SCENARIOS.resolve("search/small.yaml")) + LOSS;
+    String base =
+        Files.readString(
+                SCENARIOS.resolve(
+                    patchName.startsWith("replica-")
+                        ? "search/replicated.yaml"
+                        : "search/small.yaml"))
+            + LOSS;
     try (PatchedBuild build = new PatchedBuild(PATCHES.resolve(patchName), directory)) {
       long firstSeed = 1;
       String failure;

@@ -2,6 +2,7 @@ package io.kinetra.core.data.inheritance;
 
 import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ledger.Origin;
@@ -62,6 +63,9 @@ final class ReturnedCopies extends DataComponent {
   void handleFirstView() {
     int generation = cluster.getState().generation();
     int removalViewNumber = cluster.getState().evictionViewNumber();
+    if (cluster.getView().getWireVersion() < WireVersions.V6) {
+      copies.clear(); // That version has no reservations, and only the store confirms.
+    }
     ArrayDeque<Copy> unreserved = new ArrayDeque<>(copies);
     if (unreserved.isEmpty()) {
       return;

@@ -42,6 +42,11 @@ public final class CopySender extends DataComponent {
     handleView();
   }
 
+  /** Returns whether this node hosts a replicated kind. */
+  public boolean isEnabled() {
+    return !kindNames.isEmpty();
+  }
+
   /**
    * Copies {@code record}, unless the name has one that is as new. A newer one may overtake it.
    *

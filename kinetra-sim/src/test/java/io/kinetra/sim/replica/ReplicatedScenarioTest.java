@@ -1,0 +1,45 @@
+package io.kinetra.sim.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.scenario.ScenarioReader;
+import io.kinetra.sim.search.Trial;
+import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplicatedScenarioTest {
+  private static Report runScenario(String text) {
+    Trial trial = Trial.run(ScenarioReader.readText(text), List.of());
+    assertThat(trial.getVerdict()).as("%s", trial.violation()).isEqualTo(Verdict.PASS);
+    return trial.report();
+  }
+
+  @Test
+  void keepsEveryMatchThroughTheLossOfOneZoneAfterAnother() throws IOException {
+    Report report =
+        runScenario(Files.readString(Path.of("../scenarios/replicated-zone-loss.yaml")));
+
+    assertThat(report.membership().evictionCount()).isEqualTo(8);
+    assertThat(report.coverage().restoreCount()).isGreaterThan(60);
+    assertThat(report.refusals()).doesNotContainKey("state_lost");
+  }
+
+  @Test
+  void refusesOrAnnouncesTheLossesOfAGreaterFailure() {
+    Report report =
+        runScenario(
+            """
+            duration: 15s
+            cluster: {nodes: 7}
+            workload: {actors: 90, rate: 10, match: {size: 2, tick_rate: 1, replicated: true}}
+            faults: [{at: 2s, type: crash, nodes: [4, 5, 6]}]
+            """);
+
+    assertThat(report.refusals()).containsKey("state_lost");
+  }
+}

@@ -1,0 +1,108 @@
+package io.kinetra.verify.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Refusal;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.ReplicaStep;
+import io.kinetra.trace.ReplicaStep.Kind;
+import io.kinetra.trace.ReplicaStep.Version;
+import io.kinetra.verify.report.Violation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReplicaCheckerTest {
+  private static final String UNANNOUNCED = "was told of no loss";
+  private static final String UNEXPLAINED = "has lost its state, although";
+
+  private final ScriptedHistory history = new ScriptedHistory();
+
+  ReplicaCheckerTest() {
+    addStep(1, Kind.STARTED, 10, Version.INITIAL);
+    addStep(2, Kind.RECEIVED, 0, new Version(10, 5, 0));
+    addStep(3, Kind.RECEIVED, 0, new Version(10, 0, 2));
+  }
+
+  private ScriptedHistory addStep(double seconds, Kind kind, long token, Version version) {
+    ReplicaStep step = new ReplicaStep(kind, 7, token, version);
+    return history.atNode(
+        seconds, 0, trace -> trace.recordReplicaStep(ScriptedHistory.toNanos(seconds), step));
+  }
+
+  private void crash(double seconds, int node) {
+    history.process(seconds, node, ProcessEvent.CRASH);
+  }
+
+  private List<String> listMessages(double endSeconds) {
+    return history.check(endSeconds).violations().stream()
+        .filter(violation -> violation.invariant().equals("S11"))
+        .map(Violation::message)
+        .toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 5, 2", "10, 6, 3", "15, 0, 0"})
+  void acceptsAStartWithTheReceivedStateOrALaterOne(long writer, long ticks, long replies) {
+    addStep(10, Kind.STARTED, 20, new Version(writer, ticks, replies));
+
+    assertThat(history.assertAccepted(20).coverage().restoreCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, 0", "10, 4, 2", "10, 5, 1", "9, 99, 99"})
+  void rejectsAnUnannouncedBlankOrOlderStart(long writer, long ticks, long replies) {
+    addStep(10, Kind.STARTED, 20, new Version(writer, ticks, replies))
+        .assertRejected(20, "S11", UNANNOUNCED);
+  }
+
+  @Test
+  void rejectsALateOutputThatASuccessorHasMissed() {
+    addStep(10, Kind.STARTED, 20, new Version(10, 5, 2));
+    addStep(12, Kind.RECEIVED, 0, new Version(10, 6, 0)).assertRejected(20, "S11", UNANNOUNCED);
+  }
+
+  @Test
+  void rejectsARefusalWithoutAnyFailure() {
+    history.refuse(10, 0, Refusal.STATE_LOST).assertRejected(20, "S11", UNEXPLAINED);
+  }
+
+  @Test
+  void rejectsALossAfterOneFailure() {
+    crash(5, 4);
+    addStep(10, Kind.ACCEPTED, 20, Version.INITIAL);
+
+    assertThat(listMessages(12)).singleElement().asString().contains(UNEXPLAINED);
+  }
+
+  @Test
+  void acceptsAnAnnouncedOlderStateAfterTwoFailures() {
+    crash(5, 4);
+    crash(6, 3);
+    addStep(10, Kind.ACCEPTED, 20, Version.INITIAL);
+    addStep(11, Kind.STARTED, 30, Version.INITIAL);
+
+    assertThat(listMessages(12)).isEmpty();
+  }
+
+  @Test
+  void rejectsALossBeforeTheSecondFailure() {
+    crash(5, 4);
+    addStep(10, Kind.REFUSED, 0, Version.INITIAL);
+    crash(11, 3);
+
+    assertThat(listMessages(12)).singleElement().asString().contains(UNEXPLAINED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"64, 0", "66, 1"})
+  void countsAFurtherFailureAsSingleAfter60Seconds(double seconds, int violationCount) {
+    crash(5, 4);
+    history.evictLastNode(9);
+    crash(seconds, 3);
+    addStep(70, Kind.REFUSED, 0, Version.INITIAL);
+
+    assertThat(listMessages(72)).hasSize(violationCount);
+  }
+}
