@@ -134,7 +134,7 @@ public final class DurableKind<S, M, R> {
   /**
    * Keeps copies of each running actor's state in the memory of two other machines, which {@link
    * DurableContext#replicate} waits for. If its host fails, the actor continues on one of them
-   * without a message. It uses the store to start, stop, move and {@code persist}.
+   * without a message. It uses the store to start, to stop and to {@code persist}.
    */
   public DurableKind<S, M, R> withReplication() {
     return definition.withOptions(definition.idleTimeout(), definition.isRestarted(), true);

@@ -184,7 +184,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     List<Runnable> backgroundCallbacks =
         isPlanned && !isEnding() ? writer.takeBackgroundCallbacks() : List.of();
     try {
-      if (reason != StopReason.MIGRATED || isStopPostponed) {
+      if (reason != StopReason.MIGRATED || isStopPostponed || definition.isReplicated()) {
         saveFinalState(reason); // Before the callback too, which may throw.
       }
       long savedVersion = state.getVersion();

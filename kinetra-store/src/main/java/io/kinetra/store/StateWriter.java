@@ -132,7 +132,7 @@ final class StateWriter {
 
   /**
    * Returns what a successor must write before it restores, or no bytes. A replicated actor's node
-   * writes its last state before the move.
+   * passes its state on.
    */
   byte[] encodeUnsavedState() {
     if (isSaved() || isReplicated) {

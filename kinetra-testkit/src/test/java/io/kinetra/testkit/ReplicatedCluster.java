@@ -8,6 +8,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
+import io.kinetra.api.StopReason;
 import io.kinetra.sim.ClusterBuilder;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.DurableActor;
@@ -41,15 +42,19 @@ final class ReplicatedCluster {
   private final List<Script> scripts = new ArrayList<>(List.of(READ, REPLICATE, PERSIST));
   DurableKind<Long, Integer, Long> definition =
       DurableKind.of(
-              "counter",
-              Codecs.LONG,
-              () -> 0L,
-              Codecs.forType(Integer.class),
-              Codecs.LONG,
-              Counter::new)
-          .withReplication();
+          "counter",
+          Codecs.LONG,
+          () -> 0L,
+          Codecs.forType(Integer.class),
+          Codecs.LONG,
+          Counter::new);
   Script startScript = READ;
   boolean acceptsLoss;
+
+  /** Whether the kind is replicated on the processes that start from now on. */
+  boolean isReplicated = true;
+
+  int stopCount;
   ActorKind<Integer, Long> kind;
   SimulatedCluster cluster;
 
@@ -76,6 +81,11 @@ final class ReplicatedCluster {
     }
 
     @Override
+    public void onStop(DurableContext<Long, Integer, Long> context, StopReason reason) {
+      stopCount++;
+    }
+
+    @Override
     public void onReminder(
         DurableContext<Long, Integer, Long> context, String name, Instant dueTime) {
       firedReminders.add(name);
@@ -87,7 +97,9 @@ final class ReplicatedCluster {
     cluster =
         clusterBuilder
             .addApplication(store)
-            .addApplication(builder -> builder.addKind(kind))
+            .addApplication(
+                builder ->
+                    builder.addKind(isReplicated ? definition.withReplication().toKind() : kind))
             .start();
     return cluster.runFor(Duration.ofSeconds(5));
   }

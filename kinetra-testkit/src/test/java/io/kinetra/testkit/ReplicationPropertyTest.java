@@ -72,6 +72,12 @@ class ReplicationPropertyTest {
     String name = names.get(random.nextInt(names.size()));
     int choice = random.nextInt(200);
     Script script = choice == 0 ? THROW : choice < 4 ? STOP : choice < 10 ? PERSIST : REPLICATE;
+    if (choice > 195) {
+      String anchor = names.get(random.nextInt(names.size()));
+      system.tell(
+          counters.kind.getRef(name),
+          counters.createMessage(context -> context.placeNear(counters.kind.getRef(anchor))));
+    }
     long earlierCount = confirmedCounts.get(name);
     system.ask(
         counters.kind.getRef(name),

@@ -242,6 +242,51 @@ class ReplicationTest {
     assertStates(names, 5);
   }
 
+  @SimulationTest(seedCount = 5)
+  void drainsANodeWhileTheStoreIsDown(SimulationRun run) {
+    List<String> names = startCounters(run, 5, 1);
+    names.forEach(name -> counters.ask(name, context -> context.setState(5L)));
+    counters.store.isDown = true;
+
+    cluster.leave(4);
+    cluster.runUntil(
+        "the moves", Duration.ofSeconds(5), () -> counters.listHostedNames(4).isEmpty());
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(6));
+
+    counters.store.isDown = false;
+    cluster.runUntil("the drain", Duration.ofSeconds(20), () -> !cluster.isRunning(4));
+  }
+
+  @SimulationTest(seedCount = 20)
+  void survivesTheCrashOfEitherEndOfAMove(SimulationRun run) {
+    List<String> names = startCounters(run, 5, 1);
+
+    cluster.forceLeave(4);
+    cluster.runUntil("the first stop", Duration.ofSeconds(5), () -> counters.stopCount > 0);
+    cluster.runFor(Duration.ofNanos(run.getRandom().nextInt(6_000_000)));
+    cluster.crash(run.getRandom().nextBoolean() ? 4 : run.getRandom().nextInt(4));
+    counters.runSeconds(35);
+
+    assertStates(names, 1);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void keepsStatesThroughADeployThatTurnsReplicationOffAndOn(SimulationRun run) {
+    List<String> names = startCounters(run, 4, 1);
+    long expected = 1;
+    for (boolean isReplicated : new boolean[] {false, true}) {
+      counters.isReplicated = isReplicated;
+      for (int node : new int[] {3, 2, 1, 0}) {
+        cluster.leave(node);
+        cluster.runUntil("the drain", Duration.ofSeconds(29), () -> !cluster.isRunning(node));
+        cluster.restart(node).runUntilConverged(Duration.ofSeconds(20));
+        counters.runSeconds(2);
+        assertStates(names, expected++);
+        names.forEach(name -> counters.ask(name, REPLICATE));
+      }
+    }
+  }
+
   @SimulationTest(seedCount = 3)
   void fallsBackToTheStoreAsTheClusterShrinksAndReturns(SimulationRun run) {
     List<String> names = startCounters(run, 3, 1);
@@ -293,7 +338,8 @@ class ReplicationTest {
   void refusesTheAvailablePolicy() {
     ApplicationCatalog catalog =
         ApplicationCatalog.of(
-            List.<Application>of(builder -> builder.addKind(counters.definition.toKind())));
+            List.<Application>of(
+                builder -> builder.addKind(counters.definition.withReplication().toKind())));
     Config config = Config.DEFAULT.with(ControlConfig.POLICY, "available");
 
     assertThatThrownBy(() -> Replicas.checkPolicy(catalog, config))

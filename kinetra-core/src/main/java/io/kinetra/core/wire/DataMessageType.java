@@ -61,7 +61,9 @@ public enum DataMessageType {
   INDEX_PAGE(78, true, InheritanceMessages.IndexPage.class),
   NEWER_COPY(79, true, InheritanceMessages.NewerCopy.class),
   COPIES_SENT(80, true, InheritanceMessages.CopiesSent.class),
-  TAKEOVER(81, true, InheritanceMessages.Takeover.class);
+  TAKEOVER(81, true, InheritanceMessages.Takeover.class),
+  RELEASE_MOVED(82, false, InheritanceMessages.ReleaseMoved.class),
+  MOVED_RELEASED(83, false, InheritanceMessages.MovedReleased.class);
 
   private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[TypeCode.V6_FLAG];
   private static final Map<Class<?>, DataMessageType> BY_CLASS = new LinkedHashMap<>();

@@ -6,7 +6,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.model.MemberRef;
 import java.util.List;
 
-/** The messages between the two heirs of a removed host. */
+/** The messages between the two heirs of a removed host, and the two ends of a replicated move. */
 public final class InheritanceMessages {
   private InheritanceMessages() {}
 
@@ -31,6 +31,14 @@ public final class InheritanceMessages {
   /** Follows the last {@link NewerCopy}. */
   @Since(V6)
   public record CopiesSent(MemberRef host) implements HeirMessage {}
+
+  /** The successor of the moved activation with {@code token} has copies of its own. */
+  @Since(V6)
+  public record ReleaseMoved(ActorKey key, long token) implements DataMessage {}
+
+  /** Neither the sender nor its heirs can start the activation with {@code token} any more. */
+  @Since(V6)
+  public record MovedReleased(ActorKey key, long token) implements DataMessage {}
 
   /** The steps of one name's takeover. */
   public enum Step {

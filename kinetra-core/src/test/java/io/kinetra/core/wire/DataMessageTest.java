@@ -59,6 +59,8 @@ class DataMessageTest {
             new InheritanceMessages.NewerCopy(host, position, new byte[] {7}, PAYLOAD),
             true,
             "4f 01 02 KEY 03 04 0107 025566"),
+        new Golden(new InheritanceMessages.ReleaseMoved(KEY, 1), false, "52 KEY 01"),
+        new Golden(new InheritanceMessages.MovedReleased(KEY, 1), false, "53 KEY 01"),
         new Golden(new InheritanceMessages.CopiesSent(host), true, "50 01 02"),
         new Golden(
             new InheritanceMessages.Takeover(host, KEY, InheritanceMessages.Step.RELEASED),

@@ -23,6 +23,7 @@ import io.kinetra.core.data.migration.MoveResult;
 import io.kinetra.core.data.migration.OutboundMigrations;
 import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
@@ -82,14 +83,21 @@ final class Activations extends DataComponent {
     actor.hostedKind.actorCount++;
     setRunning(actor, ActorEvent.STARTED);
     mailboxes.getMailbox(actor).isStarting = true;
-    mailboxes.add(actor, createStart(reason, cause));
+    mailboxes.add(actor, createStart(actor, reason, cause));
   }
 
-  private Input.Start createStart(StartReason reason, @Nullable PendingStart cause) {
+  private Input.Start createStart(
+      HostedActor actor, StartReason reason, @Nullable PendingStart cause) {
     if (cause == null || cause.getState() == null) {
       return new Input.Start(reason, null, null);
     }
     MovedStates.Content content = MovedStates.decodeContent(cause.getState());
+    Predecessor predecessor = cause.getPredecessor();
+    ReplicaRecord replica = content.replica();
+    // A state that has come back from a failed start is in the store by now.
+    if (replica != null && predecessor != null && predecessor.token() == replica.token()) {
+      inheritances.moved.startSuccessor(actor, predecessor, replica);
+    }
     Predecessor origin = cause.getOrigin();
     boolean mayDiscard =
         origin != null && origin.generation() <= cluster.getView().getDiscardViewNumber();
@@ -120,6 +128,11 @@ final class Activations extends DataComponent {
       PendingStart cause = Objects.requireNonNull(mailboxes.getMailbox(actor).pendingStart);
       start(actor, cause.getReason(), cause);
       cause.onStarting(actor);
+      if (!actor.hostedKind.isReplicated && replicas.hasReplica(actor)) {
+        // This release restores only from the store, so the row is completed first.
+        handleStarted(actor);
+        end(actor, StopReason.FINISHED, null, null);
+      }
     } else if (actor.phase == HostedActor.SUSPENDED) {
       setRunning(actor, ActorEvent.RESUMED);
       ActorMailbox mailbox = mailboxes.getMailbox(actor);

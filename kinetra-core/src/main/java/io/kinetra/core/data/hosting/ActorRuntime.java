@@ -118,7 +118,9 @@ public final class ActorRuntime extends DataComponent {
     kinds = new HostedKinds(cluster, catalog, this);
     replicas = new Replicas(context, copies.sender, effects::start, environment.nodeAddress());
     inheritances = new Inheritances(context, kinds, registrar, replicas, transfers);
-    copies.sender.enable(catalog.listReplicatedKindNames(), replicas::areRowsComplete);
+    copies.sender.enable(
+        catalog.listReplicatedKindNames(),
+        () -> replicas.areRowsComplete() && inheritances.moved.isEmpty());
     copies.table.setListener(inheritances::addFrozenCopies);
     hosts = new HostSelector(cluster);
     stateReceiver = new StateReceiver(context, kinds, driver::estimateFreeHeapBytes);
@@ -201,6 +203,10 @@ public final class ActorRuntime extends DataComponent {
 
       case INDEX_PAGE, NEWER_COPY, COPIES_SENT, TAKEOVER ->
           inheritances.handleMessage(slot, (InheritanceMessages.HeirMessage) message);
+      case RELEASE_MOVED ->
+          inheritances.moved.handleRelease((InheritanceMessages.ReleaseMoved) message);
+      case MOVED_RELEASED ->
+          replicas.handleSourceRelease((InheritanceMessages.MovedReleased) message);
       case STREAM_EPOCHS -> streamWatermarks.handleMessage((HostingMessages.StreamEpochs) message);
       case QUARANTINE -> quarantine.handleMessage((HostingMessages.Quarantine) message);
       default ->

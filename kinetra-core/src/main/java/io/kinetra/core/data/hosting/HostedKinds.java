@@ -106,8 +106,9 @@ final class HostedKinds implements ActorHost {
   }
 
   @Override
-  public void sendStreamWatermarks(ActorKey key, int slot) {
-    getKind(key).runtime.streamWatermarks.sendWatermarks(key, slot);
+  public void prepareOffer(ActorKey key, int slot) {
+    runtime.streamWatermarks.sendWatermarks(key, slot);
+    runtime.inheritances.moved.handleOffer(key, slot);
   }
 
   @Override

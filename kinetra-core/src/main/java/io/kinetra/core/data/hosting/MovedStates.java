@@ -8,6 +8,8 @@ import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.data.replica.ReplicaRecord;
+import io.kinetra.core.wire.Layouts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * layout:
  *
  * <ul>
- *   <li>Version 6: the field is {@link #VERSION_6_MARKER}, and the {@link StateTypes} follow.
+ *   <li>Version 6: the field is {@link #VERSION_6_MARKER}, and the {@link StateTypes} and an
+ *       optional {@link ReplicaRecord} follow.
  *   <li>Version 4, for a typed state: the field is its schema, and the sender's own schema follows
  *       if that differs. Release 0.3.0 also uses this for a value behind a prefix or before others,
  *       and then appends their descriptions within the field.
@@ -27,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class MovedStates {
-  /** A decoded header, and the state behind it. */
-  record Content(byte @Nullable [] claim, StateTypes types, byte[] state) {}
+  /** A decoded header, and the state behind it. A replicated actor has a {@code replica}. */
+  record Content(
+      byte @Nullable [] claim, StateTypes types, @Nullable ReplicaRecord replica, byte[] state) {}
 
   private static final byte[] NO_BYTES = {};
 
@@ -43,6 +47,10 @@ final class MovedStates {
         new WireWriter(64).writeBytes(content.claim() == null ? NO_BYTES : content.claim());
     if (wireVersion >= WireVersions.V6) {
       types.write(header.writeBytes(VERSION_6_MARKER));
+      header.writeBoolean(content.replica() != null);
+      if (content.replica() != null) {
+        Layouts.write(content.replica(), header);
+      }
     } else if (types.isTyped()) {
       header.writeBytes(types.types().get(0).schema()).writeBytes(types.senderSchema());
     } else {
@@ -60,11 +68,14 @@ final class MovedStates {
     byte[] claim = reader.readBytes();
     byte[] firstField = reader.readBytes();
     StateTypes types = Arrays.equals(firstField, VERSION_6_MARKER) ? StateTypes.read(reader) : null;
+    ReplicaRecord replica =
+        types != null && reader.readBoolean() ? Layouts.read(ReplicaRecord.class, reader) : null;
     byte[] secondField = types == null ? reader.readBytes() : NO_BYTES;
     byte[] state = reader.readRawBytes(reader.getRemaining());
     return new Content(
         claim.length == 0 ? null : claim,
         types == null ? decodeVersion4(firstField, secondField, state) : types,
+        replica,
         state);
   }
 

@@ -253,7 +253,7 @@ final class OutputDispatcher extends DataComponent {
         state == null
             ? null
             : MovedStates.encodeContent(
-                new MovedStates.Content(claim.encoded, types, state),
+                new MovedStates.Content(claim.encoded, types, replicas.tryStartMove(actor), state),
                 cluster.getView().getWireVersion()),
         stopped.cause() == null ? claim.loss : stopped.cause());
   }

@@ -192,6 +192,10 @@ final class Inheritance extends DataComponent {
     InheritedCopy copy = copies.get(roleIndex++);
     if (copy.role == Role.EXCHANGING) {
       CopyHeader header = CopyHeader.decode(copy.record.metadata());
+      if (header.use() == CopyHeader.Use.DISCARD) {
+        drop(copy);
+        return 1;
+      }
       if (isProven) {
         copy.evidence =
             header.isSufficient() && !hasLostPeer ? Evidence.SUFFICIENT : Evidence.FINAL;

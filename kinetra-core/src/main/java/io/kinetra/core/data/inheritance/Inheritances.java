@@ -33,6 +33,7 @@ public final class Inheritances extends DataComponent {
   final Registrar<? extends MovableActor> registrar;
   final Replicas replicas;
   final Reserver reserver;
+  public final MovedCopies moved;
   private final ActorHost actorHost;
   private final ReturnedCopies returned;
   private final List<FrozenCopies> frozenCopies = new ArrayList<>(0);
@@ -50,12 +51,13 @@ public final class Inheritances extends DataComponent {
     this.registrar = registrar;
     this.replicas = replicas;
     reserver = new Reserver(context, transfers);
+    moved = new MovedCopies(context, this);
     returned = new ReturnedCopies(context, this);
   }
 
   /** Returns whether this node could leave without taking a state along. */
   public boolean isEmpty() {
-    return inheritancesByHost.isEmpty() && returned.isEmpty();
+    return inheritancesByHost.isEmpty() && returned.isEmpty() && moved.isEmpty();
   }
 
   public void handleView(ShardTable previous) {
@@ -97,6 +99,7 @@ public final class Inheritances extends DataComponent {
   public void handleGenerationEnd() {
     inheritancesByHost.values().forEach(Inheritance::handleGenerationEnd);
     inheritancesByHost.clear();
+    moved.handleGenerationEnd(returned::add);
     reserver.handleGenerationEnd();
   }
 

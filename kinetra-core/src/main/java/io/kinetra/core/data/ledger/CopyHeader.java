@@ -2,27 +2,43 @@ package io.kinetra.core.data.ledger;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import java.util.List;
 
 /**
  * The metadata of a copy.
  *
- * @param isSufficient whether heirs may continue from it without asking the store. That requires an
- *     open row, and that no holder of an older copy can start the actor
- * @param isFinished whether the actor has stopped by itself, so that heirs only complete its row
  * @param groupHash equal for the actors that should continue on the same heir
  */
-public record CopyHeader(boolean isSufficient, boolean isFinished, int groupHash) {
-  private static final int LENGTH = 2 + Integer.BYTES;
+public record CopyHeader(Use use, int groupHash) {
+  /** What heirs do with a copy that is the newest of its name. */
+  public enum Use {
+    /**
+     * They continue from it without asking the store. That requires an open row, and that no holder
+     * of an older copy can start the actor.
+     */
+    CONTINUE,
+    /** They continue from it unless the row is complete, or tells of a later activation. */
+    ASK_STORE,
+    /** The actor has stopped by itself, so they only complete its row. */
+    FINISH,
+    /** The actor has moved, and its successor has copies of its own. */
+    DISCARD
+  }
+
+  private static final List<Use> USES = List.of(Use.values());
 
   public static CopyHeader decode(byte[] metadata) {
     WireReader reader = new WireReader().wrap(metadata);
-    return new CopyHeader(reader.readBoolean(), reader.readBoolean(), reader.readInt());
+    return new CopyHeader(reader.readChoice(USES), reader.readInt());
   }
 
-  byte[] encode() {
-    return new WireWriter(LENGTH)
-        .writeBoolean(isSufficient)
-        .writeBoolean(isFinished)
+  public boolean isSufficient() {
+    return use == Use.CONTINUE;
+  }
+
+  public byte[] encode() {
+    return new WireWriter(1 + Integer.BYTES)
+        .writeByte(USES.indexOf(use))
         .writeInt(groupHash)
         .toByteArray();
   }

@@ -12,6 +12,7 @@ import io.kinetra.core.actor.ReplicaEffects.Row;
 import io.kinetra.core.actor.ReplicaEffects.RowClaim;
 import io.kinetra.core.actor.ReplicaEffects.Verdict;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.ledger.CopyHeader.Use;
 import io.kinetra.core.data.ledger.Origin.Evidence;
 import io.kinetra.core.data.replica.CopyListener;
 import io.kinetra.core.data.replica.CopyRefusal;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * The state of one replicated activation, from its restore until its row is complete again. The
  * rules are in docs/internals/replication.md.
  *
- * <p>Transitions: LOADING to SERVING or LOST; LOST to SERVING on the first change; any of these to
- * FENCED; any to CLOSED, once the activation has ended.
+ * <p>Transitions: LOADING to SERVING or LOST; LOST to SERVING on the first change; SERVING to
+ * MOVING; LOADING or SERVING to FENCED; any to CLOSED, once the activation has ended.
  */
 final class Replica implements RowClient.Listener, CopyListener {
   private static final byte[] NO_BYTES = {};
@@ -37,6 +38,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     LOADING,
     LOST,
     SERVING,
+    MOVING,
     FENCED,
     CLOSED
   }
@@ -60,6 +62,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   private Phase phase = Phase.LOADING;
   private Mark mark = Mark.UNKNOWN;
   private long claimToken;
+  private long originToken;
   private @Nullable Origin origin;
   private @Nullable PendingDecision decision;
   private @Nullable Call<?> restoreCall;
@@ -111,7 +114,8 @@ final class Replica implements RowClient.Listener, CopyListener {
     if (origin != null) {
       CopyHeader header = CopyHeader.decode(origin.record().metadata());
       groupHash = header.groupHash();
-      isFinished = header.isFinished();
+      isFinished = header.use() == Use.FINISH;
+      originToken = origin.record().token();
       hasRival = true;
       if (origin.evidence() == Evidence.SUFFICIENT) {
         state = origin.record().state();
@@ -173,11 +177,38 @@ final class Replica implements RowClient.Listener, CopyListener {
 
   /** Ends all work, because the name is lost. Returns the newest record, if it has any changes. */
   @Nullable ReplicaRecord abandon() {
-    boolean hasChanges = phase == Phase.SERVING && !isStoredCompletely();
+    boolean hasChanges = hasUnstoredState();
     setPhase(Phase.CLOSED);
-    return hasChanges
-        ? new ReplicaRecord(token, lastSequence, createHeader().encode(), state)
-        : null;
+    return hasChanges ? createRecord() : null;
+  }
+
+  /** Returns the record for a successor, or null if the state must pass through the store. */
+  @Nullable ReplicaRecord tryStartMove() {
+    if (!canCopiesConfirm()) {
+      return null;
+    }
+    setPhase(Phase.MOVING);
+    return createRecord();
+  }
+
+  /** The source of the move from the activation with {@code sourceToken} has dropped its copies. */
+  void handleSourceRelease(long sourceToken) {
+    if (sourceToken == originToken) {
+      handleRivalEnd();
+    }
+  }
+
+  private void handleRivalEnd() {
+    hasRival = false;
+    advance();
+  }
+
+  private boolean hasUnstoredState() {
+    return (phase == Phase.SERVING || phase == Phase.MOVING) && !isStoredCompletely();
+  }
+
+  private ReplicaRecord createRecord() {
+    return new ReplicaRecord(token, lastSequence, createHeader().encode(), state);
   }
 
   @Override
@@ -224,6 +255,7 @@ final class Replica implements RowClient.Listener, CopyListener {
       case LOADING -> advanceLoad();
       case LOST -> advanceLoss();
       case SERVING -> advanceService();
+      case MOVING -> advanceMove();
       case FENCED -> advanceFence();
       case CLOSED -> {}
     }
@@ -312,6 +344,16 @@ final class Replica implements RowClient.Listener, CopyListener {
     }
   }
 
+  /** No other member may get the state while heirs would continue from it unasked. */
+  private void advanceMove() {
+    sendCopy();
+    if (isEnded && !canHeirsBypassStore()) {
+      setPhase(Phase.CLOSED);
+      owner.handOver(this, createRecord());
+      closeListener.run();
+    }
+  }
+
   private void advanceService() {
     // A name that has only been read as absent needs neither copies nor an open row.
     boolean isUnused = state.length == 0 && stateSequence == 1 && mark == Mark.COMPLETE;
@@ -321,7 +363,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     }
     if (mark == Mark.COMPLETE) {
       confirmedSequence = Math.max(confirmedSequence, storedSequence);
-    } else if (mark == Mark.OPEN && !hasRival && !needsCompleteRow()) {
+    } else if (canCopiesConfirm()) {
       confirmedSequence = Math.max(confirmedSequence, copiedSequence);
     }
     if (copiedSequence > 0 || storedSequence > 0) {
@@ -379,6 +421,10 @@ final class Replica implements RowClient.Listener, CopyListener {
     return isEnded || isFinished || isRejected || copies.isStoreRequired();
   }
 
+  private boolean canCopiesConfirm() {
+    return phase == Phase.SERVING && mark == Mark.OPEN && !hasRival && !needsCompleteRow();
+  }
+
   private boolean isStoredCompletely() {
     return mark == Mark.COMPLETE && storedSequence >= stateSequence;
   }
@@ -390,9 +436,8 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private CopyHeader createHeader() {
-    boolean isSufficient =
-        phase == Phase.SERVING && mark == Mark.OPEN && !hasRival && !needsCompleteRow();
-    return new CopyHeader(isSufficient, isFinished, groupHash);
+    Use use = isFinished ? Use.FINISH : Use.ASK_STORE;
+    return new CopyHeader(canCopiesConfirm() ? Use.CONTINUE : use, groupHash);
   }
 
   private void sendCopy() {
@@ -437,7 +482,7 @@ final class Replica implements RowClient.Listener, CopyListener {
         wakeUp,
         isOwner -> {
           if (phase != Phase.SERVING) {
-            return;
+            return; // After a move, the successor's own write finds any other claim.
           } else if (isOwner) {
             storedSequence = sequence;
             hasRival = false; // A rival asks the row, which now tells of this activation.
@@ -453,13 +498,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     Origin released = origin;
     if (released != null) {
       origin = null;
-      released
-          .releaser()
-          .accept(
-              () -> {
-                hasRival = false;
-                advance();
-              });
+      released.releaser().accept(this::handleRivalEnd);
     }
   }
 
@@ -485,6 +524,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private void updateIncompleteCount(int delta) {
-    owner.incompleteCount += phase == Phase.SERVING && mark != Mark.COMPLETE ? delta : 0;
+    owner.incompleteCount +=
+        (phase == Phase.SERVING || phase == Phase.MOVING) && mark != Mark.COMPLETE ? delta : 0;
   }
 }

@@ -17,7 +17,9 @@ import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.registry.ShardSweep;
 import io.kinetra.core.data.replica.CopySender;
 import io.kinetra.core.data.replica.ReplicaRecord;
+import io.kinetra.core.wire.InheritanceMessages.MovedReleased;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +28,12 @@ public final class Replicas extends DataComponent {
   /** A claim id has 30 bits. */
   private static final int CLAIM_ID_SHIFT = Long.SIZE - 30;
 
-  final CopySender copies;
+  public final CopySender copies;
   private final Consumer<Call<?>> effectStarter;
   private final String nodeAddress;
   private final ShardedMap<Replica> replicasByName = new ShardedMap<>();
   private final ShardSweep sweep;
+  private BiConsumer<ActorKey, ReplicaRecord> handOverListener = (key, record) -> {};
   private boolean isStoreRequired;
   private boolean canBeInherited;
 
@@ -108,7 +111,32 @@ public final class Replicas extends DataComponent {
     }
   }
 
-  /** Starts to complete the row of {@code actor}, which has ended and still has its name. */
+  /** Sets what keeps the state of an actor that has moved, until its successor has copies. */
+  public void setHandOverListener(BiConsumer<ActorKey, ReplicaRecord> listener) {
+    handOverListener = listener;
+  }
+
+  /**
+   * Precedes the {@link #handleEnd} of an actor that moves. Returns the record for its successor,
+   * or null if that must restore from the store.
+   */
+  public @Nullable ReplicaRecord tryStartMove(MovableActor actor) {
+    Replica replica = find(actor);
+    return replica == null ? null : replica.tryStartMove();
+  }
+
+  public void handleSourceRelease(MovedReleased message) {
+    Replica replica = replicasByName.get(message.key());
+    if (replica != null) {
+      replica.handleSourceRelease(message.token());
+    }
+  }
+
+  public boolean hasReplica(MovableActor actor) {
+    return find(actor) != null;
+  }
+
+  /** Starts to complete the row of the ended {@code actor}, unless its state moves. */
   public void handleEnd(MovableActor actor, boolean hasFinished) {
     Replica replica = find(actor);
     if (replica != null) {
@@ -116,7 +144,7 @@ public final class Replicas extends DataComponent {
     }
   }
 
-  /** Runs {@code listener} once a successor of the ended {@code actor} can start from the store. */
+  /** Runs {@code listener} once a successor of the ended {@code actor} may start. */
   public void awaitClose(MovableActor actor, Runnable listener) {
     Replica replica = find(actor);
     if (replica == null) {
@@ -153,6 +181,11 @@ public final class Replicas extends DataComponent {
 
   public Outcome<?> createResult(byte[] encodedValue) {
     return new Outcome.Ok<>(encodedValue, nodeAddress, 0);
+  }
+
+  void handOver(Replica replica, ReplicaRecord record) {
+    remove(replica);
+    handOverListener.accept(replica.key, record);
   }
 
   void remove(Replica replica) {

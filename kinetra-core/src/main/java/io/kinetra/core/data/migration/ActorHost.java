@@ -29,8 +29,10 @@ public interface ActorHost {
    */
   void claim(ActorKey key, @Nullable Predecessor predecessor, PendingStart start);
 
-  /** Sends the watermarks of the clients' streams to {@code key} ahead of an offer. */
-  void sendStreamWatermarks(ActorKey key, int slot);
+  /**
+   * Precedes the offer of {@code key} to {@code slot}, which also needs its clients' watermarks.
+   */
+  void prepareOffer(ActorKey key, int slot);
 
   /** Returns whether this node awaits no effect. */
   boolean areEffectsComplete();

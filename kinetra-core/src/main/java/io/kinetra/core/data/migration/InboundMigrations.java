@@ -41,6 +41,7 @@ public final class InboundMigrations extends DataComponent {
     private final @Nullable BufferedMessage creation;
 
     private final Consumer<@Nullable Refusal> listener;
+    private @Nullable Predecessor predecessor;
     private @Nullable Predecessor origin;
     private boolean hasPredecessorRestored;
     private boolean isLastOffer;
@@ -74,6 +75,11 @@ public final class InboundMigrations extends DataComponent {
     @Override
     public @Nullable Predecessor getOrigin() {
       return origin;
+    }
+
+    @Override
+    public @Nullable Predecessor getPredecessor() {
+      return predecessor;
     }
 
     @Override
@@ -228,6 +234,7 @@ public final class InboundMigrations extends DataComponent {
 
   private void claim(ActorKey key, @Nullable Predecessor predecessor, InboundMigration migration) {
     directory.removeMoveHint(key);
+    migration.predecessor = predecessor;
     host.claim(key, predecessor, migration);
   }
 

@@ -25,6 +25,11 @@ public interface PendingStart {
     return null;
   }
 
+  /** Returns the activation whose name this one takes over, or null. */
+  default @Nullable Predecessor getPredecessor() {
+    return null;
+  }
+
   /** Returns whether the {@link #getOrigin} keeps the actor running if its state is refused. */
   default boolean isRefusable() {
     return false;

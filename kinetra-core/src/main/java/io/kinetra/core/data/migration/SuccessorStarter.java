@@ -175,7 +175,7 @@ final class SuccessorStarter extends DataComponent {
     if (progress == Progress.REJECTED) {
       migration.rejectingSlots.add(target);
     } else if (links.hasCapacity(target, offerLength)) {
-      host.sendStreamWatermarks(migration.actor.getKey(), target);
+      host.prepareOffer(migration.actor.getKey(), target);
       registrar.reportOffer(migration.actor);
       sender.send(
           target,
