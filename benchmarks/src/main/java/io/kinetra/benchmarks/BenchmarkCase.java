@@ -21,7 +21,9 @@ enum BenchmarkCase {
   SLOW_MACHINE(Setup.NO_CLUSTER, OverloadCases::measureSlowMachine),
   LARGE_MESSAGES(Setup.NO_CLUSTER, OverloadCases::measureLargeMessages),
   ROOFLINE(Setup.NO_CLUSTER, SocketCases::measureDatagramCosts),
-  SCALE(Setup.OWN_CLUSTERS, trial -> {});
+  SCALE(Setup.OWN_CLUSTERS, trial -> {}),
+  TICKS(Setup.OWN_CLUSTERS, trial -> {}),
+  REPLICATED(Setup.OWN_CLUSTERS, trial -> {});
 
   /** The cases of one setup share a cluster. */
   enum Setup {
@@ -31,7 +33,7 @@ enum BenchmarkCase {
     KINETRA_ONLY,
     NO_CLUSTER,
 
-    /** {@link ScaleCase} starts them. */
+    /** {@link ScaleCase} and {@link ReplicationCases} start them. */
     OWN_CLUSTERS;
 
     boolean isApplicable(SystemName system) {

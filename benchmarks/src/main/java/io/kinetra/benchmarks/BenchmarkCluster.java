@@ -2,6 +2,7 @@ package io.kinetra.benchmarks;
 
 import io.kinetra.benchmarks.worker.Load;
 import io.kinetra.benchmarks.worker.Measurement;
+import io.kinetra.benchmarks.worker.StateSettings;
 import io.kinetra.benchmarks.worker.Step;
 import io.kinetra.benchmarks.worker.Worker;
 import io.kinetra.benchmarks.worker.WorkerSettings;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The worker processes of one system, pinned to cores. */
 final class BenchmarkCluster implements AutoCloseable {
@@ -41,6 +43,7 @@ final class BenchmarkCluster implements AutoCloseable {
   private final SystemName system;
   private final Map<String, String> kinetraConfig;
   private final Path directory;
+  private @Nullable StateSettings state;
 
   /** Prepares a cluster whose logs and data go to a new directory below {@code logDirectory}. */
   BenchmarkCluster(SystemName system, Map<String, String> kinetraConfig, Path logDirectory)
@@ -62,6 +65,11 @@ final class BenchmarkCluster implements AutoCloseable {
 
   Path getDirectory() {
     return directory;
+  }
+
+  /** Gives the sessions of the workers that start from now on a state. */
+  void setState(StateSettings settings) {
+    state = settings;
   }
 
   int getNodeCount() {
@@ -114,7 +122,13 @@ final class BenchmarkCluster implements AutoCloseable {
     writeLine(
         index,
         new WorkerSettings(
-            system, index, ports, directory.resolve("data-" + index).toString(), isHost, config));
+            system,
+            index,
+            ports,
+            directory.resolve("data-" + index).toString(),
+            isHost,
+            state,
+            config));
   }
 
   /** Kinetra keeps its launcher's defaults; Pekko gets the options of its best run. */

@@ -37,7 +37,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
   @Option(
       names = "--repeats",
-      description = "Runs of the saturated, latency, rate, creation and scale cases.")
+      description =
+          "Runs of the saturated, latency, rate, creation, scale, ticks and replicated cases.")
   int repeatCount = 3;
 
   @Option(names = "--fault-repeats", description = "Runs of the other cases.")
@@ -123,11 +124,26 @@ public final class BenchmarkCommand implements Callable<Integer> {
     return true;
   }
 
+  private void runOwnClusters(List<BenchmarkCase> selected)
+      throws IOException, InterruptedException {
+    ReplicationCases replication =
+        new ReplicationCases(kinetraConfig, logDirectory, firstCore, coreCount, table);
+    if (selected.contains(BenchmarkCase.SCALE)) {
+      scale.measure(kinetraConfig, logDirectory, firstCore, table);
+    }
+    if (selected.contains(BenchmarkCase.TICKS)) {
+      replication.measureTicks();
+    }
+    if (selected.contains(BenchmarkCase.REPLICATED)) {
+      replication.measureRequests();
+    }
+  }
+
   private boolean tryRunTrial(SystemName system, Setup setup, List<BenchmarkCase> selected)
       throws InterruptedException {
     try (BenchmarkCluster cluster = new BenchmarkCluster(system, kinetraConfig, logDirectory)) {
       if (setup == Setup.OWN_CLUSTERS) {
-        scale.measure(kinetraConfig, logDirectory, firstCore, table);
+        runOwnClusters(selected);
         return true;
       }
       Trial trial = new Trial(cluster, table);

@@ -9,6 +9,11 @@ interface Backend {
   /** Blocks until the node is in a cluster of the expected size. */
   void awaitCluster() throws InterruptedException;
 
+  /** Returns the number of updates from this worker's matches, which count as replies. */
+  default long getConfirmedTickCount() {
+    return 0;
+  }
+
   void execute(int lane, Runnable task);
 
   /**

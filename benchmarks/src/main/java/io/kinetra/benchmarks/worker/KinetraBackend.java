@@ -15,6 +15,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeConfig;
+import io.kinetra.store.JdbcCheckpointStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,6 +63,7 @@ final class KinetraBackend implements Backend {
 
   private final WorkerSettings settings;
   private final ActorKind<Request, Response> kind;
+  private final @Nullable DurableSessions durableSessions;
   private final KinetraNode node;
   private final Consumer<Outcome<Response>> callback;
   private final List<@Nullable ActorRef<Request, Response>> cachedRefs;
@@ -93,7 +95,9 @@ final class KinetraBackend implements Backend {
     this.settings = settings;
     boolean isTuned = settings.system().isTuned();
     cachedRefs = new ArrayList<>(Collections.nCopies(isTuned ? Load.TRACKED_NAME_COUNT : 0, null));
-    kind =
+    StateSettings state = settings.state();
+    durableSessions = state == null ? null : new DurableSessions(state, session);
+    ActorKind<Request, Response> plainKind =
         ActorKind.of(
                 "session",
                 isTuned ? REQUEST_CODEC : Codecs.forType(Request.class),
@@ -101,6 +105,7 @@ final class KinetraBackend implements Backend {
                 () -> new SessionActor(session))
             .withActivationOnDemand()
             .withParallelExecution();
+    kind = durableSessions == null ? plainKind : durableSessions.kind;
     callback =
         outcome -> {
           if (outcome instanceof Outcome.Ok<Response> ok) {
@@ -123,6 +128,8 @@ final class KinetraBackend implements Backend {
             .roles(settings.isHost() ? MemberProfile.DEFAULT_ROLES : List.of("caller"))
             .dataDirectory(Path.of(settings.dataDirectory()))
             .addApplication(builder -> builder.addKind(kind).addKind(OperationRun.KIND))
+            .addApplication(
+                state == null ? builder -> {} : JdbcCheckpointStore.open(state.storeUrl()))
             .start();
   }
 
@@ -148,6 +155,15 @@ final class KinetraBackend implements Backend {
       viewNumber = node.getStatus().viewNumber();
       Thread.sleep(STABLE_VIEW_MILLIS);
     }
+    DurableSessions sessions = durableSessions;
+    if (sessions != null) {
+      execute(0, () -> sessions.startMatches(getSystem(), settings.index()));
+    }
+  }
+
+  @Override
+  public long getConfirmedTickCount() {
+    return durableSessions == null ? 0 : durableSessions.confirmedTickCount.sum();
   }
 
   @Override

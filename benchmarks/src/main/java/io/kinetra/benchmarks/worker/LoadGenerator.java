@@ -17,10 +17,13 @@ final class LoadGenerator {
   private final byte[] payload = new byte[PAYLOAD_LENGTH];
   private final byte[] hostsByName = new byte[Load.TRACKED_NAME_COUNT];
   private final ReplyChecker[] checkers;
+  private final boolean checksOrder;
   private int[] zipfSamples = new int[0];
   private volatile @Nullable LoadRun currentRun;
 
-  LoadGenerator() {
+  /** Hazelcast completes the calls to one key in any order. */
+  LoadGenerator(boolean checksOrder) {
+    this.checksOrder = checksOrder;
     new SplittableRandom().nextBytes(payload);
     checkers =
         Stream.generate(() -> new ReplyChecker(payload))
@@ -29,8 +32,12 @@ final class LoadGenerator {
   }
 
   void handleResponse(int lane, Response response) {
+    ReplyChecker checker = checkers[lane];
     Objects.requireNonNull(currentRun)
-        .handleResponse(lane, response, checkers[lane].isCorrect(response));
+        .handleResponse(
+            lane,
+            response,
+            checksOrder ? checker.isCorrect(response) : checker.hasDigest(response));
   }
 
   void handleFailure(int lane, boolean isRefusal) {
@@ -45,6 +52,7 @@ final class LoadGenerator {
     LoadRun run = new LoadRun(backend, step, payload, zipfSamples, hostsByName);
     currentRun = run;
     ProcessMeter meter = ProcessMeter.startAt(step.startNanos());
+    long startTickCount = backend.getConfirmedTickCount();
     run.start();
     long endNanos = System.nanoTime() + load.durationNanos();
     if (load.mode() == Load.Mode.SWEEP || load.mode() == Load.Mode.FAILOVER) {
@@ -56,7 +64,7 @@ final class LoadGenerator {
     }
     long timelyReplyCount = run.collectLanes(/* hasLatencies= */ false).replyCount;
     Measurement result = meter.stop();
-    result.timelyReplyCount = timelyReplyCount;
+    result.timelyReplyCount = timelyReplyCount + backend.getConfirmedTickCount() - startTickCount;
     result.add(run.stop());
     awaitOutcomes(run, result.sentCount);
     result.add(run.collectLanes(/* hasLatencies= */ true));

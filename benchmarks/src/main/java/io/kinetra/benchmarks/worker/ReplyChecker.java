@@ -11,9 +11,14 @@ final class ReplyChecker {
     payloadChecksum = Session.computeChecksum(payload);
   }
 
+  boolean hasDigest(Response response) {
+    return response.digest()
+        == Session.computeDigest(response.nameIndex(), response.tag(), payloadChecksum);
+  }
+
   boolean isCorrect(Response response) {
     int nameIndex = response.nameIndex();
-    if (response.digest() != Session.computeDigest(nameIndex, response.tag(), payloadChecksum)) {
+    if (!hasDigest(response)) {
       return false;
     }
     if (nameIndex >= lastReplies.length) {

@@ -3,6 +3,7 @@ package io.kinetra.benchmarks.worker;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kinetra.benchmarks.worker.StateSettings.Confirmation;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -35,11 +36,17 @@ public final class Worker {
         new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     WorkerSettings settings = JSON.readValue(input.readLine(), WorkerSettings.class);
     Session session = new Session(settings.index());
-    LoadGenerator generator = new LoadGenerator();
-    Backend backend =
-        settings.system().isPekko()
-            ? new PekkoBackend(settings, session, generator)
-            : new KinetraBackend(settings, session, generator);
+    StateSettings state = settings.state();
+    boolean isHazelcast = state != null && state.confirmation() == Confirmation.HAZELCAST;
+    LoadGenerator generator = new LoadGenerator(/* checksOrder= */ !isHazelcast);
+    Backend backend;
+    if (state != null && isHazelcast) {
+      backend = new HazelcastBackend(settings, state, session, generator);
+    } else if (settings.system().isPekko()) {
+      backend = new PekkoBackend(settings, session, generator);
+    } else {
+      backend = new KinetraBackend(settings, session, generator);
+    }
     backend.awaitCluster();
     writeAnswer(new Measurement());
     for (String line = input.readLine(); line != null; line = input.readLine()) {

@@ -2,6 +2,7 @@ package io.kinetra.benchmarks.worker;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a worker is started with; it listens on {@code ports.get(index)}. */
 public record WorkerSettings(
@@ -10,6 +11,7 @@ public record WorkerSettings(
     List<Integer> ports,
     String dataDirectory,
     boolean isHost,
+    @Nullable StateSettings state,
     Map<String, String> kinetraConfig) {
   /** The systems under test: with ordinary code, and with hand-written codecs and cached names. */
   public enum SystemName {
