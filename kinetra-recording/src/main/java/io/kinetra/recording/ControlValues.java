@@ -50,7 +50,8 @@ public final class ControlValues {
 
   /** Returns whether a {@link EntryType#COMMAND} entry of any build starts a graceful stop. */
   public static boolean isDrain(Entry command) {
-    return command.openPayload().readString().equals("Drain");
+    String name = command.openPayload().readString();
+    return name.equals("Drain") || name.equals("TryDrain");
   }
 
   /**

@@ -484,10 +484,12 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   private void start(Input.Start start) {
     setPhase(RUNNING);
-    Actor<M, R> created = Objects.requireNonNull(kind.factory().get(), "the factory returned null");
-    actor = created;
-    if (start.state != null) {
-      actor = StateImport.restoreState(this, created, start.state, start.arrival);
+    actor = UndecodedActor.holdFailedState(this, start);
+    if (actor == null) {
+      actor = Objects.requireNonNull(kind.factory().get(), "the factory returned null");
+      if (start.state != null) {
+        actor = StateImport.restoreState(this, actor, start.state, start.arrival);
+      }
     }
     if (start.claim != null) {
       getLocal(StoreClaim.class, StoreClaim::new).encoded = start.claim;

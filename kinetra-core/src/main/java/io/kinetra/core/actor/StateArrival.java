@@ -8,18 +8,29 @@ import io.kinetra.core.codec.WireWriter;
  *
  * @param isRefusable whether the sender keeps the actor running if this host refuses the state
  * @param mayDiscard whether an operator has allowed the loss of the sender's new components
+ * @param startFailure why the state has failed to start and is only to be held, or empty
  */
-public record StateArrival(StateTypes types, boolean isRefusable, boolean mayDiscard) {
+public record StateArrival(
+    StateTypes types, boolean isRefusable, boolean mayDiscard, String startFailure) {
+  public StateArrival(StateTypes types, boolean isRefusable, boolean mayDiscard) {
+    this(types, isRefusable, mayDiscard, "");
+  }
+
   /** Returns the types with which the state leaves again if it stays unchanged. */
   StateTypes getForwardedTypes() {
     return new StateTypes(types.types(), types.isTyped(), types.senderSchema(), mayDiscard);
   }
 
   public static StateArrival read(WireReader reader) {
-    return new StateArrival(StateTypes.read(reader), reader.readBoolean(), reader.readBoolean());
+    return new StateArrival(
+        StateTypes.read(reader), reader.readBoolean(), reader.readBoolean(), reader.readString());
   }
 
   public void write(WireWriter writer) {
-    types.write(writer).writeBoolean(isRefusable).writeBoolean(mayDiscard);
+    types
+        .write(writer)
+        .writeBoolean(isRefusable)
+        .writeBoolean(mayDiscard)
+        .writeString(startFailure);
   }
 }

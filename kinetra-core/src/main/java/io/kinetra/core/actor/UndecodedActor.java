@@ -8,8 +8,8 @@ import io.kinetra.core.codec.UnsupportedValueException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces an actor whose moved state this release refuses, and whose sender cannot keep it. It
- * refuses every message, and its next move passes on the state unchanged.
+ * Replaces an actor whose moved state this release refuses or fails to start with, and that no
+ * other member can keep. It refuses every message, and its next move passes on the state unchanged.
  */
 final class UndecodedActor<M, R> implements Actor<M, R> {
   private final byte[] state;
@@ -25,6 +25,26 @@ final class UndecodedActor<M, R> implements Actor<M, R> {
       Activation<M, R> activation, byte[] state, String refusal) {
     activation.reportFailure(activation.toString(), new UnsupportedValueException(refusal));
     return new UndecodedActor<>(state, "this release cannot decode the actor's state: " + refusal);
+  }
+
+  /**
+   * Returns the actor that holds the state of {@code start}, or null unless that has failed before.
+   */
+  static <M, R> @Nullable Actor<M, R> holdFailedState(
+      Activation<M, R> activation, Input.Start start) {
+    byte[] state = start.state;
+    StateArrival arrival = start.arrival;
+    if (state == null || arrival == null || arrival.startFailure().isEmpty()) {
+      return null;
+    }
+    activation.getExtras().importRemainder =
+        new StateImport.Remainder(
+            arrival.getForwardedTypes(),
+            StateExport.computeHash(state, 0, state.length),
+            StateTypes.NO_BYTES,
+            null);
+    return new UndecodedActor<>(
+        state, "the actor failed to start with its moved state: " + arrival.startFailure());
   }
 
   @Override

@@ -83,6 +83,9 @@ public sealed interface ControlCommand {
   /** Starts a graceful stop: a view marks this node as draining. */
   record Drain() implements ControlCommand {}
 
+  /** From the data loop: like {@link Drain}, for a commanded drain, which may fail. */
+  record TryDrain() implements ControlCommand {}
+
   /** From the data loop: a commanded drain has failed, so the node stays a member. */
   record CancelDrain() implements ControlCommand {}
 

@@ -17,6 +17,9 @@ final class SlotTable {
 
   private static final int STEP_MASK = 3 << STEP_SHIFT;
 
+  /** Set beside {@link #DRAINING_FLAG} while the drain may fail, from wire version 6 on. */
+  private static final int COMMANDED_FLAG = 0x20;
+
   /** Set only in the encoded flags, if a pair follows the slot. */
   private static final int PAIR_FLAG = 0x80;
 
@@ -113,11 +116,19 @@ final class SlotTable {
   }
 
   void markDraining(int slot) {
-    flags[slot] |= DRAINING_FLAG;
+    flags[slot] = (byte) ((flags[slot] | DRAINING_FLAG) & ~COMMANDED_FLAG);
+  }
+
+  void markDrainCommanded(int slot) {
+    flags[slot] |= DRAINING_FLAG | COMMANDED_FLAG;
+  }
+
+  boolean isDrainCommanded(int slot) {
+    return hasFlag(slot, COMMANDED_FLAG);
   }
 
   void clearDraining(int slot) {
-    flags[slot] &= ~DRAINING_FLAG;
+    flags[slot] &= ~(DRAINING_FLAG | COMMANDED_FLAG);
   }
 
   int getShardStep(int slot) {

@@ -278,6 +278,11 @@ public final class View {
     return slots.isDraining(slot);
   }
 
+  /** Returns whether the member drains, but stays if its drain fails. */
+  public boolean isDrainCommanded(int slot) {
+    return slots.isDrainCommanded(slot);
+  }
+
   /** Returns how far the slow start of {@code slot} is: 0 without shards, up to the last step. */
   public int getShardStep(int slot) {
     return slots.getShardStep(slot);

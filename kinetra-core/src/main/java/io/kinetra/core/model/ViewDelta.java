@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  * @param zoneChanges empty before wire version 6
  * @param storeEpoch the successor's {@link View#getStoreEpoch}, or {@code NONE} for its parent's
  * @param resumedSlots members that no longer drain; it is empty before wire version 6
+ * @param commandedSlots members that begin a drain that may fail; it is empty before wire version 6
  * @param pairChanges new pairs of members that stay; it is empty before wire version 6
  */
 public record ViewDelta(
@@ -46,6 +47,7 @@ public record ViewDelta(
     List<ZoneChange> zoneChanges,
     StoreEpoch storeEpoch,
     IntList resumedSlots,
+    IntList commandedSlots,
     List<PairChange> pairChanges) {
 
   /** Set in the encoded wire version if {@code storeId} follows it. */
@@ -57,11 +59,11 @@ public record ViewDelta(
    */
   private static final int SLOW_START_FLAG = 2 * View.MAX_SLOT_COUNT;
 
-  /** Set in the same count if {@code resumedSlots} ends the delta. */
-  private static final int RESUME_FLAG = 2 * SLOW_START_FLAG;
+  /** Set in the same count if {@code resumedSlots} and {@code commandedSlots} follow the epoch. */
+  private static final int DRAIN_CHANGE_FLAG = 2 * SLOW_START_FLAG;
 
   /** Set in the same count if {@code pairChanges} follows that. */
-  private static final int PAIR_FLAG = 2 * RESUME_FLAG;
+  private static final int PAIR_FLAG = 2 * DRAIN_CHANGE_FLAG;
 
   /** Creates a delta that changes no zone or pair, and resumes no member. */
   public ViewDelta(
@@ -90,6 +92,7 @@ public record ViewDelta(
         discardViewNumber,
         List.of(),
         StoreEpoch.NONE,
+        IntList.of(),
         IntList.of(),
         List.of());
   }
@@ -153,7 +156,8 @@ public record ViewDelta(
         wireVersion >= WireVersions.V6 && reader.readUnsignedByte() != 0
             ? StoreEpoch.read(reader)
             : StoreEpoch.NONE,
-        (flaggedCount & RESUME_FLAG) == 0 ? IntList.of() : SlotLists.read(reader),
+        (flaggedCount & DRAIN_CHANGE_FLAG) == 0 ? IntList.of() : SlotLists.read(reader),
+        (flaggedCount & DRAIN_CHANGE_FLAG) == 0 ? IntList.of() : SlotLists.read(reader),
         (flaggedCount & PAIR_FLAG) == 0 ? List.of() : reader.readList(PairChange::read));
   }
 
@@ -165,11 +169,12 @@ public record ViewDelta(
     writer.writeByte(wireVersion | (storeId == 0 ? 0 : STORE_ID_FLAG));
     (storeId == 0 ? writer : writer.writeVarLong(storeId)).writeVarLong(admissions.size());
     admissions.forEach(admission -> admission.write(writer));
+    boolean hasDrainChange = !resumedSlots.isEmpty() || !commandedSlots.isEmpty();
     boolean hasSlowStart = !startingSlots.isEmpty() || !promotedSlots.isEmpty();
     writer.writeVarLong(
         newProfiles.size()
             | (hasSlowStart ? SLOW_START_FLAG : 0)
-            | (resumedSlots.isEmpty() ? 0 : RESUME_FLAG)
+            | (hasDrainChange ? DRAIN_CHANGE_FLAG : 0)
             | (pairChanges.isEmpty() ? 0 : PAIR_FLAG));
     newProfiles.forEach(profile -> profile.write(writer));
     if (hasSlowStart) {
@@ -185,8 +190,9 @@ public record ViewDelta(
     } else {
       storeEpoch.write(writer.writeByte(1));
     }
-    if (!resumedSlots.isEmpty()) {
+    if (hasDrainChange) {
       SlotLists.write(resumedSlots, writer);
+      SlotLists.write(commandedSlots, writer);
     }
     if (!pairChanges.isEmpty()) {
       writer.writeList(pairChanges, PairChange::write);
@@ -204,6 +210,7 @@ public record ViewDelta(
         + leftSlots.size()
         + drainingSlots.size()
         + resumedSlots.size()
+        + commandedSlots.size()
         + admissions.size()
         + promotedSlots.size()
         + zoneChanges.size()
@@ -227,6 +234,7 @@ public record ViewDelta(
         zoneChanges,
         storeEpoch,
         resumedSlots,
+        commandedSlots,
         pairChanges);
   }
 
@@ -282,6 +290,9 @@ public record ViewDelta(
     }
     require(slotCount <= View.MAX_SLOT_COUNT, "slotCount", slotCount);
     SlotTable slots = new SlotTable(parent.slots, slotCount);
+    for (int slot : commandedSlots) {
+      slots.markDrainCommanded(requireOccupied(parent, slot));
+    }
     for (int slot : drainingSlots) {
       slots.markDraining(requireOccupied(parent, slot));
     }
@@ -351,6 +362,7 @@ public record ViewDelta(
     return parent.getMemberCount() == 1
         && !parent.isDraining(parent.getOldestSlot())
         && drainingSlots.isEmpty()
+        && commandedSlots.isEmpty()
         && admissions.size() == 1
         && admissions.get(0).slot() < parent.getSlotCount()
         && !parent.getEvictedAddress(admissions.get(0).slot()).isNone();

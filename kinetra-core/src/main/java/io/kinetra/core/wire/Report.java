@@ -26,7 +26,9 @@ public record Report(
   public enum Intent {
     STAY,
     DRAIN,
-    LEAVE
+    LEAVE,
+    /** A drain that may fail, from wire version 6 on. */
+    TRY_DRAIN
   }
 
   public Report withAccepted(boolean isAccepted) {

@@ -11,7 +11,9 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
+import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
+import io.kinetra.api.StartReason;
 import io.kinetra.core.data.migration.DrainFailure;
 import io.kinetra.core.data.migration.DrainFailure.RemainingActor;
 import io.kinetra.core.model.ClusterState;
@@ -28,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commanded drain leaves an actor that cannot move running, fails, and names that actor. */
@@ -47,6 +50,23 @@ class CommandedDrainTest {
     public byte[] saveState() {
       return stateSupplier.get();
     }
+
+    @Override
+    public void restoreState(byte[] state) {
+      failIn("restoreState");
+      restoredState = state;
+    }
+
+    @Override
+    public void onStart(ActorContext<Long, Long> context, StartReason reason) {
+      failIn("onStart");
+    }
+
+    private void failIn(String callback) {
+      if (callback.equals(failingCallback)) {
+        throw new IllegalStateException("expected by the test");
+      }
+    }
   }
 
   private final Ledger ledger = new Ledger();
@@ -57,6 +77,8 @@ class CommandedDrainTest {
   private Supplier<byte[]> stateSupplier = () -> new byte[1];
   private SimulatedCluster cluster;
   private int callCount;
+  private String failingCallback = "";
+  private byte[] restoredState = new byte[0];
 
   @AfterEach
   void closeCluster() {
@@ -121,6 +143,52 @@ class CommandedDrainTest {
     assertThat(getValue(cluster.ask(0, archive, 0L))).isEqualTo(2);
     assertThat(ledger.getLatestActor(stateless).callbacks).endsWith("stop SHUTDOWN");
     assertThat(ledger.getLatestActor(ordinary).callbacks).containsExactly("start MIGRATED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"restoreState, 6", "onStart, 6", "restoreState, 4"})
+  void keepsAStateThatStartsOnNoMemberUntilARepair(String callback, String wireVersion) {
+    cluster = createBuilder(3).setConfig("wire.max_version", wireVersion).start();
+    createArchive(1);
+    stateSupplier = () -> new byte[] {42};
+    failingCallback = callback;
+
+    DrainFailure failure = failDrain(1, TIMEOUT);
+
+    assertThat(failure.actors()).extracting(RemainingActor::name).containsExactly("archive/a");
+    assertThat(cluster.ask(0, archive, 0L))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> {
+              assertThat(refused.reason()).isEqualTo(Refusal.START_FAILED);
+              assertThat(refused.detail()).contains("expected by the test");
+            });
+
+    failingCallback = "";
+    restoredState = new byte[0];
+    stateSupplier = () -> new byte[1];
+    cluster.leave(1).runUntil("node=1 to stop", TIMEOUT, () -> !cluster.isRunning(1));
+    assertThat(restoredState).containsExactly(42);
+    assertThat(moves.lostNames).isEmpty();
+  }
+
+  @ParameterizedTest(name = "delayMillis={0}, hasBusyActor={1}")
+  @CsvSource({"0, true", "0, false", "500, true", "5000, true"})
+  void movesTheActorsOfTheLastStayingMemberToOneWhoseDrainFails(
+      int delayMillis, boolean hasBusyActor) {
+    cluster = createBuilder(3).start();
+    createArchive(0);
+    for (int node = 1; node <= 2 && hasBusyActor; node++) {
+      ActorRef<Command, Long> busy = ledger.createOn(cluster, node, "busy-" + node + "-", 1).get(0);
+      getValue(cluster.ask(0, busy, ledger.createScript(ActorContext::holdMigration)));
+    }
+    stateSupplier = () -> new byte[] {42};
+
+    cluster.leave(1, 2).runFor(Duration.ofMillis(delayMillis)).forceLeave(0);
+    cluster.runUntil("node=0 to stop", TIMEOUT, () -> !cluster.isRunning(0));
+
+    assertThat(restoredState).containsExactly(42);
+    assertThat(moves.lostNames).isEmpty();
   }
 
   @Test

@@ -60,6 +60,7 @@ final class ChangeQueue {
       new Object2ObjectLinkedOpenHashMap<>();
   private final IntSortedSet drainingSlots = new IntRBTreeSet();
   private final IntSortedSet resumedSlots = new IntRBTreeSet();
+  private final IntSortedSet commandedSlots = new IntRBTreeSet();
   private final IntSortedSet leavingSlots = new IntRBTreeSet();
   private final IntSortedSet promotedSlots = new IntRBTreeSet();
   private final Int2ObjectSortedMap<ZoneChange> zoneChanges = new Int2ObjectRBTreeMap<>();
@@ -112,6 +113,7 @@ final class ChangeQueue {
     storeEpoch = StoreEpoch.NONE;
     drainingSlots.clear();
     resumedSlots.clear();
+    commandedSlots.clear();
     leavingSlots.clear();
     promotedSlots.clear();
     zoneChanges.clear();
@@ -169,7 +171,11 @@ final class ChangeQueue {
   void addIntent(long nowNanos, int slot, Intent intent) {
     if (intent == Intent.LEAVE && (slot != selfSlot || isLastVoterToLeave())) {
       noteChange(nowNanos, leavingSlots.add(slot));
-    } else if (intent != Intent.STAY && !view.isDraining(slot)) {
+    } else if (intent == Intent.TRY_DRAIN) {
+      if (!view.isDrainCommanded(slot)) {
+        noteChange(nowNanos, commandedSlots.add(slot));
+      }
+    } else if (intent != Intent.STAY && (!view.isDraining(slot) || view.isDrainCommanded(slot))) {
       noteChange(nowNanos, drainingSlots.add(slot));
     } else if (intent == Intent.STAY
         && view.isDraining(slot)
@@ -309,6 +315,7 @@ final class ChangeQueue {
         List.copyOf(zoneChanges.values()),
         storeEpoch,
         new IntArrayList(resumedSlots),
+        new IntArrayList(commandedSlots),
         pairChanges.selectChanges(evictedSlots, leftSlots));
   }
 

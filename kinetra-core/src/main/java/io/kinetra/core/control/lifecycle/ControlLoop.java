@@ -98,6 +98,8 @@ public final class ControlLoop implements Loop {
       memory.setSeeds(update.seeds());
     } else if (command instanceof ControlCommand.Drain) {
       lifecycle.requestStop(nowNanos, Intent.DRAIN);
+    } else if (command instanceof ControlCommand.TryDrain) {
+      lifecycle.requestStop(nowNanos, Intent.TRY_DRAIN);
     } else if (command instanceof ControlCommand.CancelDrain) {
       lifecycle.cancelStop();
     } else if (command instanceof ControlCommand.AllowExit) {

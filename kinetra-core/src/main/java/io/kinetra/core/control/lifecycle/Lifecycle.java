@@ -47,6 +47,7 @@ final class Lifecycle implements RecoveryHost {
   private @Nullable Joiner joiner;
   private @Nullable MemberSession session;
   private boolean isStopping;
+  private Intent drainIntent = Intent.DRAIN;
   private boolean hasLeft;
 
   /** False while the drain of another core of this process can fail, which keeps all running. */
@@ -111,7 +112,7 @@ final class Lifecycle implements RecoveryHost {
     session = new MemberSession(nowNanos, context, memory, readiness, publisher, history);
     hostingGeneration = session.getGeneration();
     if (isStopping) {
-      session.setIntent(Intent.DRAIN);
+      session.setIntent(drainIntent);
     }
   }
 
@@ -160,6 +161,7 @@ final class Lifecycle implements RecoveryHost {
                     ? StoreEpoch.NONE
                     : findLatestEpoch(reports)
                         .withFounding(founders.get(0).viewNumber(), nonce, isCommanded),
+                none,
                 none,
                 List.of())
             .applyTo(new View(0, nonce, 0, List.of()));
@@ -218,6 +220,7 @@ final class Lifecycle implements RecoveryHost {
   /** Asks for a view that marks this node as draining, or that removes it. */
   void requestStop(long nowNanos, Intent intent) {
     isStopping = true;
+    drainIntent = intent == Intent.TRY_DRAIN ? intent : Intent.DRAIN;
     if (intent == Intent.LEAVE) {
       hostingGeneration = 0;
       isExitAllowed = true;

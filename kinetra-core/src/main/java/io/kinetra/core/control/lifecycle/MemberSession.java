@@ -1,5 +1,6 @@
 package io.kinetra.core.control.lifecycle;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.OwnershipPolicy;
@@ -445,7 +446,9 @@ final class MemberSession {
         new Report(
             completion,
             requestedShardStep,
-            intent,
+            intent == Intent.TRY_DRAIN && getView().getWireVersion() < WireVersions.V6
+                ? Intent.DRAIN
+                : intent,
             acceptor.getAcceptedValue() != null,
             // Wire version 4 has no code for the data port.
             readiness.getImpairment() == Impairment.DATA_PATHS

@@ -106,7 +106,10 @@ final class Activations extends DataComponent {
         content.state(),
         content.claim(),
         new StateArrival(
-            content.types(), cause.isRefusable(), mayDiscard || content.types().isDiscardable()));
+            content.types(),
+            cause.isRefusable(),
+            mayDiscard || content.types().isDiscardable(),
+            cause.getStartFailure()));
   }
 
   /** Suspends an actor that has missed a lapse of the lease, and then runs it if possible. */
@@ -266,7 +269,8 @@ final class Activations extends DataComponent {
     }
     if (hasFailed
         && start != null
-        && outbound.tryStartReturn(actor, start, String.valueOf(cause))) {
+        && (outbound.tryStartReturn(actor, start, String.valueOf(cause))
+            || tryKeepState(actor, start, String.valueOf(cause)))) {
       mailbox.pendingStart = null;
       nextState = start.getState();
     } else if (mailbox.isStarting && !actor.hasLostName()) {
@@ -280,6 +284,15 @@ final class Activations extends DataComponent {
     messages.addAll(takeMessages(actor));
     replicas.handleEnd(actor, /* hasFinished= */ reason == StopReason.FINISHED || hasFailed);
     outbound.handleEnd(actor, nextState, hasFailed ? null : cause, messages);
+  }
+
+  /** A durable actor starts from its store instead. */
+  private boolean tryKeepState(HostedActor actor, PendingStart start, String cause) {
+    byte[] state = start.getState();
+    return state != null
+        && start.mustKeepState()
+        && MovedStates.decodeContent(state).claim() == null
+        && outbound.tryKeepState(actor, start, cause);
   }
 
   /** Refuses what is left in the mailbox of an actor that has ended. */

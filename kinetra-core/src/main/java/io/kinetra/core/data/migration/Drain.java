@@ -132,10 +132,11 @@ public final class Drain extends DataComponent {
       timeoutStartNanos = nowNanos;
       attempts.clear();
       enterState(DrainState.AWAITING_VIEW);
-      output.sendCommand(new ControlCommand.Drain());
     } else if (isForced || !isForcedRequest) {
       return;
     }
+    output.sendCommand(
+        isForcedRequest ? new ControlCommand.Drain() : new ControlCommand.TryDrain());
     listener = newListener;
     timeoutStartNanos = Math.max(timeoutStartNanos, nowNanos);
     isForced = isForcedRequest;
@@ -160,6 +161,9 @@ public final class Drain extends DataComponent {
     DrainState previous = null;
     while (state != previous && isActive()) {
       previous = state;
+      if (state != DrainState.CANCELLING && isNeededAsTarget()) {
+        cancel("no other member stays to take the actors of one that must stop");
+      }
       switch (state) {
         case AWAITING_VIEW -> enterState(DrainState.PLANNING);
         case PLANNING -> planActors();
@@ -219,13 +223,18 @@ public final class Drain extends DataComponent {
   }
 
   /**
-   * Returns whether this drain is part of a stop of every member. Peers that were lost long before
-   * it began are not expected back.
+   * Returns whether this drain is part of a forced stop of every member. Peers that were lost long
+   * before it began are not expected back.
    */
   boolean isClusterStopping() {
     return isForced
         && hosts.isEveryMemberDraining()
+        && !peers.hasCommandedPeer()
         && !peers.isLostSince(startNanos - timeouts.getHostWaitNanos());
+  }
+
+  private boolean isNeededAsTarget() {
+    return !isForced && hosts.isEveryMemberDraining() && peers.hasForcedPeer();
   }
 
   private boolean isActive() {

@@ -213,10 +213,19 @@ final class DrainAttempts extends DataComponent {
     if (drain.isClusterStopping()) {
       return Mode.SHUT_DOWN_WITH_CLUSTER;
     }
-    return peers.isLostSince(time.getNowNanos() - timeouts.getHostWaitNanos())
+    return isAwaitingFailedDrain()
+            || peers.isLostSince(time.getNowNanos() - timeouts.getHostWaitNanos())
             || (hosts.hasHost(key.getKindId()) && !isRejectedForGood(history))
         ? Mode.MOVE_OR_SHUT_DOWN
         : Mode.SHUT_DOWN_WITHOUT_HOST;
+  }
+
+  /** The commanded drains of the peers are about to fail, which makes them targets again. */
+  private boolean isAwaitingFailedDrain() {
+    return drain.isForced()
+        && hosts.isEveryMemberDraining()
+        && peers.hasCommandedPeer()
+        && !hasElapsed(drain.getTimeoutStartNanos(), timeouts.getHostWaitNanos());
   }
 
   private boolean isRejectedForGood(History history) {

@@ -45,6 +45,8 @@ public final class InboundMigrations extends DataComponent {
     private @Nullable Predecessor origin;
     private boolean hasPredecessorRestored;
     private boolean isLastOffer;
+    private boolean mustKeepState;
+    private String startFailure = "";
 
     InboundMigration(
         byte @Nullable [] state,
@@ -85,6 +87,16 @@ public final class InboundMigrations extends DataComponent {
     @Override
     public boolean isRefusable() {
       return origin != null && !isLastOffer;
+    }
+
+    @Override
+    public boolean mustKeepState() {
+      return mustKeepState;
+    }
+
+    @Override
+    public String getStartFailure() {
+      return startFailure;
     }
 
     @Override
@@ -145,9 +157,13 @@ public final class InboundMigrations extends DataComponent {
    * Handles the state that the member in {@code slot} offers.
    *
    * @param returnFailureListener present if that member returns an actor that failed to start there
+   * @param mustKeepState see {@link PendingStart#mustKeepState}
    */
   void handleMigrate(
-      int slot, HostingMessages.Migrate message, @Nullable Runnable returnFailureListener) {
+      int slot,
+      HostingMessages.Migrate message,
+      @Nullable Runnable returnFailureListener,
+      boolean mustKeepState) {
     ActorKey key = message.key();
     int generation = cluster.getView().getGeneration(slot);
     Consumer<@Nullable Refusal> listener =
@@ -182,6 +198,7 @@ public final class InboundMigrations extends DataComponent {
           cluster.getView().getWireVersion() < WireVersions.V6
               ? cluster.getView().isDraining(slot)
               : message.isLastOffer();
+      migration.mustKeepState = mustKeepState;
       migration.origin =
           returnFailureListener == null && message.state() != null ? predecessor : null;
       claim(key, predecessor, migration);
@@ -225,6 +242,8 @@ public final class InboundMigrations extends DataComponent {
     InboundMigration successor =
         new InboundMigration(migration.state, actor.listWatermarks(), migration.messages, listener);
     successor.hasPredecessorRestored = actor.hasRestored;
+    successor.mustKeepState = migration.isOfCommandedDrain();
+    successor.startFailure = migration.startFailure;
     claim(
         actor.getKey(),
         new Predecessor(

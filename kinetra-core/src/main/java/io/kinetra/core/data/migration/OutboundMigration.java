@@ -79,6 +79,9 @@ final class OutboundMigration {
   /** Why the actor of a return has failed to start here. */
   String returnReason = "";
 
+  /** Why the state has failed to start here, where it is now only to be held, or empty. */
+  String startFailure = "";
+
   /** Whether a forced drain ends the actor unless a target keeps this state, readable or not. */
   boolean isLastOffer;
 
@@ -193,6 +196,10 @@ final class OutboundMigration {
   /** Returns whether this attempt has to end the actor's stay, whatever that loses. */
   boolean isForced() {
     return isFinal() && request.isForced();
+  }
+
+  boolean isOfCommandedDrain() {
+    return cause == MoveCause.DRAIN && !request.isForced();
   }
 
   boolean needsTarget() {

@@ -189,6 +189,19 @@ public final class OutboundMigrations extends DataComponent {
   }
 
   /**
+   * Arranges that an activation without application code holds a state whose {@code start} has
+   * thrown.
+   */
+  public boolean tryKeepState(MovableActor actor, PendingStart start, String reason) {
+    if (actor.migration != null) {
+      return false;
+    }
+    addStop(actor, cluster.getSelfSlot(), result -> {}).startFailure = reason;
+    start.onStarted(actor);
+    return true;
+  }
+
+  /**
    * Takes over an activation that has ended, for any reason and after its last output.
    *
    * @param state its saved state if it stopped with {@code MIGRATED}

@@ -35,6 +35,16 @@ public interface PendingStart {
     return false;
   }
 
+  /** Returns whether a commanded drain needs the state to stay here if the start throws. */
+  default boolean mustKeepState() {
+    return false;
+  }
+
+  /** Returns why the state has failed to start and is only to be held, or an empty string. */
+  default String getStartFailure() {
+    return "";
+  }
+
   /** Runs when the actor has its name and takes messages, before its start callback. */
   default void onStarting(MovableActor actor) {}
 

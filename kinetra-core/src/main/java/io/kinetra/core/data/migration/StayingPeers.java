@@ -1,5 +1,6 @@
 package io.kinetra.core.data.migration;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
@@ -16,6 +17,9 @@ final class StayingPeers extends DataComponent {
   /** When the last of them failed or was cut off. */
   private long lossNanos = NEVER;
 
+  private boolean hasCommandedPeer;
+  private boolean hasForcedPeer;
+
   StayingPeers(DataContext context, NodeAddress selfAddress) {
     super(context);
     this.selfAddress = selfAddress;
@@ -23,6 +27,12 @@ final class StayingPeers extends DataComponent {
 
   /** Returns whether the current view has such a member, and {@code previous} had none. */
   boolean handleView(ShardTable previous) {
+    View view = cluster.getView();
+    IntList peers = view.listSlots(slot -> view.isDraining(slot) && slot != cluster.getSelfSlot());
+    hasCommandedPeer = peers.intStream().anyMatch(view::isDrainCommanded);
+    hasForcedPeer =
+        view.getWireVersion() >= WireVersions.V6
+            && !peers.intStream().allMatch(view::isDrainCommanded);
     IntList earlierPeers = listSlots(previous.getView());
     if (!listSlots(cluster.getView()).isEmpty()) {
       lossNanos = NEVER;
@@ -35,6 +45,16 @@ final class StayingPeers extends DataComponent {
       lossNanos = time.getNowNanos();
     }
     return false;
+  }
+
+  /** Returns whether another member drains, but stays if its drain fails. */
+  boolean hasCommandedPeer() {
+    return hasCommandedPeer;
+  }
+
+  /** Under wire version 4 no drain is known to be forced. */
+  boolean hasForcedPeer() {
+    return hasForcedPeer;
   }
 
   boolean isLostSince(long sinceNanos) {

@@ -104,7 +104,7 @@ final class SuccessorStarter extends DataComponent {
   private void handleMigrate(int slot, HostingMessages.Migrate message) {
     OutboundMigration migration = pending.findOffer(slot, message.key());
     if (migration == null || !migration.actor.isRegistered()) {
-      inbound.handleMigrate(slot, message, null);
+      inbound.handleMigrate(slot, message, null, /* mustKeepState= */ false);
     } else {
       migration.rejectionReason = message.returnReason();
       pending.addFailedTarget(message.key(), slot);
@@ -112,7 +112,8 @@ final class SuccessorStarter extends DataComponent {
       inbound.handleMigrate(
           slot,
           message,
-          () -> pending.reportLoss(migration, "it failed to start on its target and here"));
+          () -> pending.reportLoss(migration, "it failed to start on its target and here"),
+          migration.isOfCommandedDrain());
     }
   }
 
@@ -149,7 +150,7 @@ final class SuccessorStarter extends DataComponent {
   /** Offers the state and the buffered messages to a target, or else keeps the actor here. */
   private void startSuccessor(OutboundMigration migration) {
     MovableActor actor = migration.actor;
-    int target = targets.selectTarget(migration);
+    int target = migration.startFailure.isEmpty() ? targets.selectTarget(migration) : -1;
     long length = migration.computeOfferLength();
     if (target >= 0 && length > Records.MAX_MESSAGE_LENGTH) {
       handleExcessBacklog(migration);
