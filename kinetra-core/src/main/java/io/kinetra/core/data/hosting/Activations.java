@@ -27,6 +27,7 @@ import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.timer.TimerGroups;
 import io.kinetra.core.wire.Predecessor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ final class Activations extends DataComponent {
   private final ArrayDeque<HostedActor> replacedActors = new ArrayDeque<>(0);
 
   private final IncrementalTask replacementTask;
+  private final TimerGroups handOverTimers = new TimerGroups(time);
 
   /** The current generation, or the previous one while the node is not a member. */
   private int lastGeneration;
@@ -192,8 +194,9 @@ final class Activations extends DataComponent {
   Cancellable requestHandOver(HostedActor actor, HandOverRequest request) {
     HandOver input = new HandOver(request);
     Cancellable timer =
-        time.scheduleAfter(
-            request.maxWaitNanos(), () -> mailboxes.add(actor, new Input.HandOverTimeout(input)));
+        handOverTimers.scheduleAt(
+            time.getNowNanos() + request.maxWaitNanos(),
+            () -> mailboxes.add(actor, new Input.HandOverTimeout(input)));
     mailboxes.add(actor, input);
     return () -> {
       input.cancel();

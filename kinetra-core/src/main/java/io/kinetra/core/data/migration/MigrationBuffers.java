@@ -10,6 +10,7 @@ import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.OutboundMigration.Phase;
 import io.kinetra.core.data.routing.DeadLetters;
+import io.kinetra.core.timer.TimerGroups;
 import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -60,6 +61,7 @@ public final class MigrationBuffers extends DataComponent {
 
   private final NameMap<Long> slowestReplyNanosByName = new NameMap<>();
   private final long maxOverflowBytes;
+  private final TimerGroups overdueTimers = new TimerGroups(time);
 
   /** The backlogs with which actors have last restarted here. */
   private final Object2ObjectOpenHashMap<ActorKey, BacklogTrend> trendsByName =
@@ -111,7 +113,7 @@ public final class MigrationBuffers extends DataComponent {
   }
 
   void refuseExpiredRequests(OutboundMigration migration) {
-    if (!migration.isBufferOpen()) {
+    if (!migration.isBufferOpen() || migration.bufferedBytes == 0) {
       return;
     }
     double waitShare = waitSharesByName.getOrDefault(migration.actor.getKey(), MAX_WAIT_SHARE);
@@ -217,8 +219,8 @@ public final class MigrationBuffers extends DataComponent {
     migration.stopNanos = time.getNowNanos();
     migration.timer.cancel();
     migration.timer =
-        time.scheduleAfter(
-            (long) (defaultTimeoutNanos * MAX_WAIT_SHARE),
+        overdueTimers.scheduleAt(
+            migration.stopNanos + (long) (defaultTimeoutNanos * MAX_WAIT_SHARE),
             () -> {
               migration.isOverdue = true;
               if (migration.isBufferOpen()) {

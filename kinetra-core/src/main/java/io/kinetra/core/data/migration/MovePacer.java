@@ -7,7 +7,7 @@ import java.util.Collection;
 final class MovePacer {
   static final long POLL_INTERVAL_NANOS = 2_000_000;
 
-  private static final int MAX_ACTIVE_COUNT = 256;
+  private static final int MAX_ACTIVE_COUNT = 512;
 
   /** This many states of any size may be in transit, so that the link is not idle between them. */
   private static final int MIN_TRANSFER_COUNT = 2;
@@ -30,9 +30,10 @@ final class MovePacer {
   static final long IDLE_STOP_NANOS = 20_000_000;
 
   /**
-   * The draining nodes of one machine together start 50,000 moves a second, which its link carries.
+   * The draining nodes of one machine together start 200,000 moves a second, which its link
+   * carries.
    */
-  private static final long MOVE_INTERVAL_NANOS = 20_000;
+  private static final long MOVE_INTERVAL_NANOS = 5_000;
 
   /** The total wait of a drain for effects, so that a slow service cannot cost the other states. */
   private long maxEffectWaitNanos;

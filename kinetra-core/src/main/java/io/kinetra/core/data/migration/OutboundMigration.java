@@ -8,6 +8,7 @@ import io.kinetra.core.wire.link.Records;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -143,14 +144,20 @@ final class OutboundMigration {
         actor.listWatermarks(),
         isLastOffer,
         returnReason,
-        messages.stream().map(message -> message.toMoved(nowNanos, defaultTimeoutNanos)).toList());
+        messages.isEmpty()
+            ? List.of()
+            : messages.stream()
+                .map(message -> message.toMoved(nowNanos, defaultTimeoutNanos))
+                .toList());
   }
 
   /** Returns a bound on the encoded length of {@link #createOffer}. */
   long computeOfferLength() {
-    return computeHeaderLength()
-        + (needsParts() ? 0 : getStateLength())
-        + messages.stream().mapToLong(BufferedMessage::getMaxEncodedLength).sum();
+    long length = computeHeaderLength() + (needsParts() ? 0 : getStateLength());
+    for (BufferedMessage message : messages) {
+      length += message.getMaxEncodedLength();
+    }
+    return length;
   }
 
   /** Returns whether no other member has a copy of {@link #messages}. */

@@ -14,6 +14,7 @@ import io.kinetra.core.data.routing.OutputLog;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.View;
+import io.kinetra.core.timer.TimerGroups;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Predecessor;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -54,6 +55,7 @@ public final class OutboundMigrations extends DataComponent {
       new ObjectLinkedOpenHashSet<>(0);
 
   private final MovePacer pacer = new MovePacer();
+  private final TimerGroups preparationTimers = new TimerGroups(time);
 
   public OutboundMigrations(
       DataContext context,
@@ -150,8 +152,9 @@ public final class OutboundMigrations extends DataComponent {
       outputs.addAnswer(actor.getKey(), cluster.getPrimary(actor.getKey()));
     }
     migration.timer =
-        time.scheduleAfter(
-            preparationTimeoutNanos, () -> pending.finish(migration, MoveResult.POSTPONED));
+        preparationTimers.scheduleAt(
+            time.getNowNanos() + preparationTimeoutNanos,
+            () -> pending.finish(migration, MoveResult.POSTPONED));
     // A state that is offered to a failed member may be lost, so the target must answer first.
     boolean hasTarget = cluster.getView().isOccupied(targetSlot) && migration.needsTarget();
     migration.preparationCount = hasTarget ? 2 : 1;

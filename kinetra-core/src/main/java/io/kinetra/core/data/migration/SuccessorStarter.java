@@ -39,6 +39,7 @@ final class SuccessorStarter extends DataComponent {
   private final StateSender stateSender;
   private final StateReceiver stateReceiver;
   private final MovePacer pacer;
+  private final long requestTimeoutNanos;
   final DurationHistogram pauses = new DurationHistogram();
 
   /** The actors that have moved away since the process started. */
@@ -63,6 +64,7 @@ final class SuccessorStarter extends DataComponent {
     this.inbound = inbound;
     this.pending = pending;
     this.pacer = pacer;
+    requestTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
     buffers = pending.buffers;
     stateSender = pending.stateSender;
     stateReceiver = inbound.stateReceiver;
@@ -178,9 +180,7 @@ final class SuccessorStarter extends DataComponent {
     } else if (links.hasCapacity(target, offerLength)) {
       host.prepareOffer(migration.actor.getKey(), target);
       registrar.reportOffer(migration.actor);
-      sender.send(
-          target,
-          migration.createOffer(time.getNowNanos(), config.get(DataConfig.REQUEST_TIMEOUT)));
+      sender.send(target, migration.createOffer(time.getNowNanos(), requestTimeoutNanos));
       pending.markOffered(migration, target);
     } else if (migration.isOverdue) {
       migration.hasFoundLinkFull = true;
