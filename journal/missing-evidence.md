@@ -37,7 +37,7 @@ Up to three events for each activation, two for each admission, and 18 bytes for
 
 ## Still open
 
-- An overlap with an activation in the last second of its recording is not examined, nor is one within the clock error between merged reports.
+- An overlap with an activation in the last second of its recording was at first not examined, nor was one within the clock error between merged reports. Both are now inconclusive. A report's intervals carry the releases, so a move between machines is still decided; a restart through a third machine's primary needs the traces.
 - An untraced message without any end is explained by any node's failure, up to a bound on their number.
 - Only overlaps use the causal order. The checks of lookups, replies, saves and moved states keep their allowance for the clock error.
 

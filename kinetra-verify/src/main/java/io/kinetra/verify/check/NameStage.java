@@ -58,7 +58,7 @@ final class NameStage {
     ownership = new OwnershipChecker(context, truth, names, duplicates, releases, violations);
     lookups = new LookupChecker(context, truth, names, violations);
     hosts = new NameHosts(context, names, cluster.getViews());
-    owners = new OwnerSampler(context);
+    owners = new OwnerSampler(context, releases);
     overload = new OverloadMeter(context.getMeasurement(), cluster.getRoles(), hosts);
     failover = new FailoverMeter(context, cluster, hosts);
     reachability = new ReachabilityChecker(context, truth, names, violations);

@@ -13,12 +13,19 @@ final class OwnerSampler {
   /** The sample has as many names as this number of nodes hosts. */
   private static final int SAMPLED_NODE_COUNT = 8;
 
+  private record Start(long timeNanos, long predecessorToken) {}
+
+  /** The release of {@code activation} follows {@code endNanos}, so it is read at the end. */
+  private record Run(Activation activation, Start start, long endNanos) {}
+
+  private final ReleaseOrder releases;
   private final boolean isEnabled;
   private final int divisor;
-  private final Map<Activation, Long> startTimes = new LinkedHashMap<>();
-  private final List<OwnerSample.Interval> intervals = new ArrayList<>();
+  private final Map<Activation, Start> starts = new LinkedHashMap<>();
+  private final List<Run> runs = new ArrayList<>();
 
-  OwnerSampler(CheckContext context) {
+  OwnerSampler(CheckContext context, ReleaseOrder releases) {
+    this.releases = releases;
     isEnabled = !context.getAssumedNodes().isEmpty() && context.getManifest().isExclusive();
     divisor = Math.max(1, context.getManifest().nodeCount() / SAMPLED_NODE_COUNT);
   }
@@ -28,29 +35,38 @@ final class OwnerSampler {
     if (!isEnabled || activation.nameId < 0 || HashCommon.mix(activation.nameId) % divisor != 0) {
       return;
     }
-    Long startNanos = startTimes.remove(activation);
-    if (startNanos != null) {
-      intervals.add(createInterval(activation, startNanos, transition.timeNanos()));
+    Start start = starts.remove(activation);
+    if (start != null) {
+      runs.add(createRun(activation, start, transition.timeNanos()));
     }
     if (transition.event() == ActorEvent.STARTED || transition.event() == ActorEvent.RESUMED) {
-      startTimes.put(activation, transition.timeNanos());
+      starts.put(
+          activation, new Start(transition.timeNanos(), releases.findPredecessorToken(activation)));
     }
   }
 
   List<OwnerSample.Interval> listIntervals(long runEndNanos) {
-    List<OwnerSample.Interval> all = new ArrayList<>(intervals);
-    startTimes.forEach(
-        (activation, startNanos) -> all.add(createInterval(activation, startNanos, runEndNanos)));
-    return all;
+    List<Run> all = new ArrayList<>(runs);
+    starts.forEach((activation, start) -> all.add(createRun(activation, start, runEndNanos)));
+    return all.stream().map(OwnerSampler::createInterval).toList();
   }
 
-  private static OwnerSample.Interval createInterval(
-      Activation activation, long startNanos, long endNanos) {
+  private static Run createRun(Activation activation, Start start, long endNanos) {
+    return new Run(
+        activation,
+        start,
+        Math.min(endNanos, activation.process.findInterruptionNanos(start.timeNanos())));
+  }
+
+  private static OwnerSample.Interval createInterval(Run run) {
+    Activation activation = run.activation();
     return new OwnerSample.Interval(
         activation.nameId,
         activation.getHost(),
         activation.fencingToken,
-        startNanos,
-        Math.min(endNanos, activation.process.findInterruptionNanos(startNanos)));
+        run.start().timeNanos(),
+        run.endNanos(),
+        run.start().predecessorToken(),
+        activation.release == ReleaseOrder.Release.AFTER_STOP);
   }
 }

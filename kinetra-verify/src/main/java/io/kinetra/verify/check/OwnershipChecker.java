@@ -105,7 +105,6 @@ final class OwnershipChecker {
     if (errorNanos > 0
         && earlier.wasRunning(later.startNanos - errorNanos)
         && !earlier.wasRunning(later.startNanos + errorNanos)
-        && !earlier.process.isUnflushed(later.startNanos)
         && !releases.isOrdered(earlier, later)) {
       addUndecidedOverlap(
           later,
@@ -178,10 +177,14 @@ final class OwnershipChecker {
   }
 
   private void checkPair(NameEvent.Transition transition, Activation other, long nowNanos) {
+    Activation activation = transition.activation();
     if (isExclusive && other.process.isUnflushed(transition.timeNanos())) {
+      if (other.isRunning(nowNanos) || isUnreleased(transition, other, nowNanos)) {
+        addUndecidedOverlap(
+            activation, other, "its stop may be missing from the last second of its recording");
+      }
       return;
     }
-    Activation activation = transition.activation();
     String action = Records.formatConstant(transition.event());
     LoopGenerations.Lease lease =
         other.process.getGenerations().classifyLease(other.generation, nowNanos);
@@ -202,10 +205,7 @@ final class OwnershipChecker {
                 + " had been running since time_ns="
                 + other.stateNanos);
       }
-    } else if (isExclusive
-        && transition.event() == ActorEvent.STARTED
-        && other.process.isObserved(nowNanos)
-        && !truth.isRemoved(other.getHost(), other.generation, nowNanos)) {
+    } else if (isExclusive && isUnreleased(transition, other, nowNanos)) {
       report(
           "P4",
           transition.timeNanos(),
@@ -216,6 +216,13 @@ final class OwnershipChecker {
               + other.generation
               + " had not been evicted");
     }
+  }
+
+  /** Returns whether {@code transition} is a start while {@code other} still had the name. */
+  private boolean isUnreleased(NameEvent.Transition transition, Activation other, long nowNanos) {
+    return transition.event() == ActorEvent.STARTED
+        && other.process.isObserved(nowNanos)
+        && !truth.isRemoved(other.getHost(), other.generation, nowNanos);
   }
 
   private void supersedePredecessors(long nowNanos, Activation successor) {

@@ -75,6 +75,12 @@ final class ReleaseOrder {
     return token == earlier.fencingToken && earlier.release == Release.AFTER_STOP;
   }
 
+  /** Returns the token whose release preceded the start of {@code activation}, or 0. */
+  long findPredecessorToken(Activation activation) {
+    Token predecessor = predecessors.get(new Key(activation.nameId, activation.fencingToken));
+    return predecessor == null ? 0 : predecessor.fencingToken();
+  }
+
   /** Forgets the releases that the clocks can order with any start that is still unchecked. */
   void expire(long nowNanos) {
     long limitNanos = nowNanos - 4 * clockErrorNanos - Limits.SECOND;

@@ -129,7 +129,11 @@ public final class ReportMerger {
     List<String> reasons =
         new ArrayList<>(
             Stream.concat(
-                    collect(Report::inconclusiveReasons),
+                    Stream.concat(
+                        collect(Report::inconclusiveReasons),
+                        OwnerSample.findUndecidedChecks(
+                            parts.stream().map(Report::ownerSample).toList())
+                            .stream()),
                     checksLedger
                         ? ledger.stream().flatMap(row -> row.findUndecidedCheck().stream())
                         : Stream.empty())
