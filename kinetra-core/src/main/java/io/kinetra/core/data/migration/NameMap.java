@@ -13,6 +13,9 @@ final class NameMap<V> {
   private final Int2ObjectOpenHashMap<Map<ActorKey, V>> segments = new Int2ObjectOpenHashMap<>(0);
 
   @Nullable V get(ActorKey key) {
+    if (segments.isEmpty()) {
+      return null;
+    }
     Map<ActorKey, V> segment = segments.get(getSegmentIndex(key));
     return segment == null ? null : segment.get(key);
   }
@@ -29,6 +32,9 @@ final class NameMap<V> {
   }
 
   void remove(ActorKey key) {
+    if (segments.isEmpty()) {
+      return;
+    }
     Map<ActorKey, V> segment = segments.get(getSegmentIndex(key));
     if (segment != null && segment.remove(key) != null && segment.isEmpty()) {
       segments.remove(getSegmentIndex(key));

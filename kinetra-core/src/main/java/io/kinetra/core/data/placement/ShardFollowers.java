@@ -30,7 +30,7 @@ final class ShardFollowers extends DataComponent {
   private static final long TIMEOUT_NANOS = 90_000_000_000L;
 
   /** A round tests at most this many actors, whether or not they can move. */
-  private static final int MAX_TESTED_COUNT = 8_192;
+  private static final int MAX_TESTED_COUNT = 4_096;
 
   private final Registrar<? extends PlacedActor> registrar;
   private final Mover mover;

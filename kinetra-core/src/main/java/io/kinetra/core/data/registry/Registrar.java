@@ -13,6 +13,8 @@ import io.kinetra.core.wire.RegistryMessages;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class Registrar<T extends Registration> extends DataComponent {
   /** The claim itself, its answer and the hint for the backup. */
   private static final int MESSAGES_PER_CLAIM = 3;
+
+  /** The records of one transfer, whose cache misses overlap. */
+  private static final int MAX_BATCH_SIZE = 16;
 
   /** Consecutive records of one shard share datagrams. */
   private static final Comparator<Registration> SHARD_ORDER =
@@ -263,14 +268,39 @@ public final class Registrar<T extends Registration> extends DataComponent {
   }
 
   private void queueTransfers() {
-    forPrimaries.sort(SHARD_ORDER);
     // A reclaim is granted only after the view has settled.
-    forPrimaries.forEach(
-        next -> transfers.add(() -> updatePrimary(next), next.isRegistered || next.token == 0));
-    forPrimaries.clear();
-    forBackups.sort(SHARD_ORDER);
-    forBackups.forEach(next -> transfers.add(() -> updateBackup(next), false));
-    forBackups.clear();
+    queueBatches(forPrimaries, this::updatePrimary, next -> next.isRegistered || next.token == 0);
+    queueBatches(forBackups, this::updateBackup, next -> false);
+  }
+
+  /** Empties {@code records} into transfers, each of a few records of one shard. */
+  private void queueBatches(
+      List<Registration> records,
+      ToIntFunction<Registration> update,
+      Predicate<Registration> isRequired) {
+    records.sort(SHARD_ORDER);
+    int end = 0;
+    for (int start = 0; start < records.size(); start = end) {
+      Registration first = records.get(start);
+      end = start + 1;
+      while (end < Math.min(records.size(), start + MAX_BATCH_SIZE)
+          && SHARD_ORDER.compare(first, records.get(end)) == 0
+          && isRequired.test(first) == isRequired.test(records.get(end))) {
+        end++;
+      }
+      List<Registration> batch = new ArrayList<>(records.subList(start, end));
+      transfers.add(() -> updateBatch(batch, update), isRequired.test(first));
+    }
+    records.clear();
+  }
+
+  private int updateBatch(List<Registration> batch, ToIntFunction<Registration> update) {
+    registrations.prefetchKeys(batch);
+    int length = 0;
+    for (Registration registration : batch) {
+      length += update.applyAsInt(registration);
+    }
+    return length;
   }
 
   private static void unregister(Registration registration) {

@@ -76,6 +76,10 @@ public final class RegistrationMap<T extends Registration> {
   private int indexShift = POSITION_BITS;
   private int count;
 
+  /** Keeps the compiler from removing the loads of {@link #prefetchKeys}. */
+  @SuppressWarnings("UnusedVariable")
+  private long checksum;
+
   int getCount() {
     return count;
   }
@@ -83,6 +87,16 @@ public final class RegistrationMap<T extends Registration> {
   /** Loads the first entry that {@code keyHash} probes into the cache; returns a checksum. */
   public int prefetchEntry(long keyHash) {
     return getSegment(keyHash).prefetchEntry((int) keyHash);
+  }
+
+  /** Loads {@code records} and their keys in a loop so short that their cache misses overlap. */
+  void prefetchKeys(List<? extends Registration> records) {
+    long sum = 0;
+    for (int index = 0; index < records.size(); index++) {
+      Registration record = records.get(index);
+      sum += record.appliedChangeCount + record.key.getHash();
+    }
+    checksum = sum;
   }
 
   /** Returns the likely record of {@code keyHash}, without reading it, as a cast would. */

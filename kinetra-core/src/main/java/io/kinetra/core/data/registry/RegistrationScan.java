@@ -36,7 +36,9 @@ public final class RegistrationScan<T extends Registration> {
   public List<T> takeNext() {
     int position = (int) (offset % RegistrationMap.POSITION_COUNT);
     offset += registrations.getPositionCount(position);
-    return registrations.listSegment(position);
+    List<T> records = registrations.listSegment(position);
+    registrations.prefetchKeys(records);
+    return records;
   }
 
   /** Passes the next segment to {@code visitor}, as a part of an {@link IncrementalTask}. */

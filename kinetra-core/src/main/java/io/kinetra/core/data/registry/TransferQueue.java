@@ -16,8 +16,8 @@ public final class TransferQueue extends DataComponent {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final long MIN_BYTES_PER_SECOND = 32 * 1024;
   private static final long BURST_NANOS = 20_000_000;
-  private static final int MAX_TRANSFERS_PER_POLL = 4_096;
-  private static final int MAX_BYTES_PER_POLL = 128 * 1024;
+  private static final int MAX_TRANSFERS_PER_POLL = 1_024;
+  private static final int MAX_BYTES_PER_POLL = 64 * 1024;
 
   /** A late pass of the loop sends what was due in this much time, so that it keeps the rate. */
   private static final long MAX_CATCH_UP_NANOS = 500_000_000;
