@@ -12,7 +12,9 @@ Read, not confirmed by a patch: `MovePacer` stops up to 4 MiB of states at once,
 
 ## Fix
 
-**None.** Bounding the batch by the measured rate was not tried. On a link whose round trips exceed the rate's window it would stay at its floor, and a drain that times out loses states, which is worse.
+**None.** Bounding the states in transit by what had arrived in the last 500 ms, or twice the shortest move, was tried on the test's seed. With a floor of 256 KiB, 99 of 2,000 requests
+ended as `unknown`, and the other cases of `DrainStateTest` passed. With 64 KiB, 12 did, all in the drain's first seconds. Replies and states share one stream, so a fix probably needs a priority
+in the link. Neither variant was kept.
 
 ## Test
 

@@ -38,24 +38,33 @@ drains that they had (`force: true`). Its other drains are commanded.
 A second search of 1,000 seeds had three failures, none with a drain. 37200001406 (S3) and 37200001534 (S7) also fail on the parent commit.
 37200001850 (S5, a late reminder) passes there and on later commits, and was not traced.
 
-## A large node
+## Two losses that remained
 
-The drain visits a few thousand actors in a turn, and its maps by name are segmented. Single runs, with three hosts, a driver and 2.2 million
-small actors on four cores; no state was lost in either:
+- **The last staying member.** The view did not say which drains are forced. SIGTERM to that member, while all others ran commanded drains,
+  was a stop of the cluster: it discarded its states unreported, and the others then failed their drains and served on. The view now marks
+  commanded drains (`ViewDelta.commandedSlots`). Asking each peer would cost a stop of 1,000 nodes a million messages. Letting the commanded
+  drains fail by themselves was tried first: a busy actor delays that for 19 s, and the forced node waits for 15. They now fail at once.
+- **A state that starts nowhere.** An independent model-run test found that a commanded drain destroyed a state whose `restoreState` or
+  `onStart` threw on the target and again on the source. A new activation without application code now holds the bytes, because the failed
+  one may have armed timers. Its name answers `START_FAILED` until a move succeeds or a forced drain ends it. A durable actor still falls
+  back to its store, and a move that placement started still loses such a state; both report it.
 
-| Limits | Actors | Time | Actors a second |
-|---|---|---|---|
-| 50,000 moves a second, 256 active, 1,024 pending (kept) | 764,272 | 21 s | 36,000 |
-| 250,000 moves a second, 2,048 active, 4,096 pending | 757,262 | 15 s | 50,000 |
+## The checks
 
-Both miss the target of 100,000, and the remaining limit was not profiled. The higher limits have not been through a seed search.
+A failed drain left no trace event, and its node stayed exempt from S7 and S9. `DrainChecker` now reports a failure under S6, unless a
+fault or a missing target explains it. Its first version knew no store stalls, and so reported `leaving-before-effects-1`, where an actor
+awaits a store that is stalled for 35 s. Half of the generated drains are forced, and the stored schedules run both ways.
+
+Restoring the test of refused last effects found a loss that was not reported: an actor that stopped during a drain left 256 refusals of its
+effects unread in its mailbox. The report now comes from where those outcomes are discarded.
+
+The rate of a large node's drain is in [drain-rate.md](drain-rate.md).
 
 ## Cost
 
 - A polling loop that a message starts needs `runAsStart`. Without it a commanded drain fails after 19 s, and a forced one reports a loss.
 - `drain()` on the last member fails if it has actors with states in memory. A stop of the cluster is `forceDrain()` or SIGTERM.
 - While the store is down, a name whose last write a commanded drain has started is unavailable, where it used to lose that write.
-- The view does not say which drains are forced. If SIGTERM reaches the last staying member while all others run commanded drains, that
-  member takes it for a stop of the cluster, and reports no loss.
+- Under wire version 4 the view does not say which drains are forced, so SIGTERM to the last staying member still counts as a stop of the cluster.
 
 **Tests.** `CommandedDrainTest`, `DrainCallTest.awaitsAChainOfCallsThatAMessageHasStarted`, `DrainCommandTest`.

@@ -54,7 +54,7 @@ class ReleasedOutputTest {
   private static final Pattern NEW_FIELDS =
       Pattern.compile(
           ",\"wall_time\":\"[^\"]*\"|,\"(min_)?discard_view_number\":0"
-              + "|,\"zone\":\"\"|,\"zone_change\":null|,\"(zone_changes|resumed_slots)\":\\[]"
+              + "|,\"zone\":\"\"|,\"zone_change\":null|,\"(zone_changes|(resumed|commanded)_slots)\":\\[]"
               + "|,\"pair_change\":null|,\"pair_changes\":\\[]"
               + "|,\"(cannot_vote|is_non_voter)\":false"
               + "|,\"core\":\\{\"index\":0,\"count\":1}"

@@ -484,12 +484,9 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   private void start(Input.Start start) {
     setPhase(RUNNING);
-    actor = UndecodedActor.holdFailedState(this, start);
-    if (actor == null) {
-      actor = Objects.requireNonNull(kind.factory().get(), "the factory returned null");
-      if (start.state != null) {
-        actor = StateImport.restoreState(this, actor, start.state, start.arrival);
-      }
+    actor = StateImport.createActor(this, start);
+    if (start.state != null) {
+      actor = StateImport.restoreState(this, actor, start.state, start.arrival);
     }
     if (start.claim != null) {
       getLocal(StoreClaim.class, StoreClaim::new).encoded = start.claim;

@@ -88,6 +88,14 @@ final class StateImport extends CodecInterceptor {
     sentTypes = arrival.types().types();
   }
 
+  /** Returns a new actor, or the holder of a state that has already failed to start here. */
+  static <M, R> Actor<M, R> createActor(Activation<M, R> activation, Input.Start start) {
+    Actor<M, R> holder = UndecodedActor.holdFailedState(activation, start);
+    return holder != null
+        ? holder
+        : Objects.requireNonNull(activation.getKind().factory().get(), "the factory returned null");
+  }
+
   /**
    * Returns {@code actor} with {@code state} restored, or an {@link UndecodedActor} if the state is
    * refused and cannot return. Otherwise a refusal throws {@link IncompatibleSchemaException}.
@@ -99,6 +107,9 @@ final class StateImport extends CodecInterceptor {
       Actor<M, R> actor,
       byte[] state,
       @Nullable StateArrival arrival) {
+    if (actor instanceof UndecodedActor) {
+      return actor;
+    }
     if (actor instanceof SelfDescribingActor) {
       actor.restoreState(state);
       return actor;

@@ -350,6 +350,37 @@ class DrainStateTest {
     drainMediumStates(10_000_000, Duration.ofSeconds(5));
   }
 
+  /** The time is simulated, so this tests the pacing and not a machine's speed. */
+  @Test
+  void movesOver100000SmallActorsASecond() {
+    try (SimulatedCluster cluster =
+        createBuilder().setConfig("placement.enabled", "false").start()) {
+      for (int batch = 0; batch < 20; batch++) {
+        String prefix = "buffer-" + batch + "-";
+        cluster
+            .execute(
+                1,
+                system ->
+                    IntStream.range(0, 1_000)
+                        .forEach(
+                            index ->
+                                system.create(
+                                    BUFFER.getRef(prefix + index), Placement.LOCAL, outcome -> {})))
+            .runFor(Duration.ofMillis(50));
+      }
+      DataLoop loop = cluster.getProcess(1).getDataLoop();
+      assertThat(loop.getActorCount()).isEqualTo(20_000);
+
+      cluster
+          .leave(1)
+          .runUntil("the first move", DRAIN_TIMEOUT, () -> loop.getActorCount() < 20_000);
+      cluster.runFor(Duration.ofMillis(200));
+
+      assertThat(loop.getActorCount()).isZero();
+      assertThat(moves.lostNames).isEmpty();
+    }
+  }
+
   @Test
   void fillsALinkWhoseDelayHasGrown() {
     drainMediumStates(25_000_000, Duration.ofSeconds(10));
