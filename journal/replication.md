@@ -2,8 +2,8 @@
 
 **Problem.** A name survives the loss of its host, but its state does so only through a database write. Replicated actors are to keep
 the state in other machines' memory, with two promises: a start that is reported as proven has every confirmed write, and a single
-failure never gives `STATE_LOST`. Either is trivial without the other. No code implements this yet. `models/replication.pml` checks the
-rules below for one name.
+failure never gives `STATE_LOST`. Either is trivial without the other. `models/replication.pml` checks the rules below for one name. The code follows rules 1 to 7; for 8 to 11, see
+`replication-ledger.md`, which replaced the successor queries.
 
 ## View fields, messages and states
 

@@ -1,0 +1,36 @@
+# Lost or absent: the row of a replicated actor
+
+**Problem.** `replication.md` left out births, ends and `persist`, and had each start from a leftover copy ask its successor's heirs. A name
+without a copy may be new, stopped or lost, and only a disk can tell which. The rules that were built are in
+`docs/internals/replication.md`. No option below was built twice; the rejected ones fell to a schedule on paper.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who writes the row | The node. It also completes it after an exception, a stuck handler or a failed start | The actor, as for durable kinds: those ends run no callback |
+| When it is opened | At the start, in the background, unless the state is absent | At the first `replicate`: a running match would then wait for the database |
+| A leftover copy | Its header says whether it may continue unasked. Any other start compares its token with the row's | Queries to the recipient and its heirs: the view would have to keep removed members' pairs, for an unknown time |
+| Blank starts during a takeover | Reservations at the primary | None, with a start that waits for an inherited copy: a client's message always wins the race, so the match would leave its group |
+| A doubtful copy | Written into the open row, so an operator finds it after any restart | Kept in the heir's memory and refused at the primary: a second table of lost names, gone with that heir |
+| A returning host | Starts again from its record, with the primary's history as proof | A reclaim: any message to a lost name starts a refusing activation, which counts as an owner and destroys the true state |
+| The operator's decision | Claims the name with the lowest reservation | A conditional SQL update: it works for one store only, and can mark the row of an actor that still runs |
+| A state that the backups refuse | That activation confirms in the store | An error: the outputs would wait for ever |
+
+## Moves
+
+The first version (8d1e6d87) moved through the store: complete, offer, load, open. The search showed that a move which meets an outage
+freezes its match for all of it (seeds 38100001186, 38100001233 and 38100001401). The direct move reuses the takeover's release, with the
+source as the keeper. Its test found a loss in the first version: a move took only the last copied state, without a recent `setState`.
+
+## The model
+
+`models/ledger.pml` has three activations of one name. It holds with one write (1,496,967 states) and two (10,799,448), and each of its eight
+mutations fails. Its first violation was the model's own: it counted an accepted loss only when that activation confirmed, although its row
+write may already have replaced the state. It checks safety only. It omits reservations' ranks, the loss of a primary and the operator's decision.
+
+## Cost
+
+`benchmarks/run ticks replicated`, JDK 25; `docs/performance.md` has the present figures.
+
+| Build | Tick with `replicate`, µs | Requests per CPU-second, saturated: 100 bytes | 4 KiB |
+|---|---|---|---|
+| 30972232, one run | 76 | 68,900 | 12,600 |

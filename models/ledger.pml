@@ -1,0 +1,198 @@
+/*
+ * The activations of one replicated name and its row in the store: starts, stops, takeovers, moves,
+ * returning hosts and accepted losses. docs/internals/replication.md has the rules.
+ *
+ * It assumes what replication.pml proves: both heirs together have the last record that a holder
+ * has acknowledged. An activation's index is its token. Any holder of a copy may fail or be late,
+ * and the row write of a removed host may arrive at any time.
+ *
+ * Checked: each confirmed state has all earlier confirmed writes, unless a loss was announced.
+ */
+#ifndef TOKEN_COUNT
+#define TOKEN_COUNT 3
+#endif
+#ifndef WRITE_COUNT
+#define WRITE_COUNT 2
+#endif
+
+mtype = { LOADING, SERVING, MOVING, CLOSED, UNKNOWN, OPEN, COMPLETE, CONTINUE, ASK_STORE, DISCARD,
+          SUFFICIENT, FINAL, DOUBTFUL };
+
+/* A state is a set of writes. */
+typedef Copy { mtype evidence; byte state };
+typedef Activation {
+  mtype heirsUse; byte heirsState; /* The last acknowledged record. */
+  mtype writeMark; byte writeState; /* The row write in flight. */
+  Copy inherited; /* On its heirs, or on its own host after a move. */
+  Copy returned
+};
+Activation all[TOKEN_COUNT + 1];
+
+/* The owner, if there is one. */
+byte token, state, originToken;
+mtype phase = CLOSED, mark, evidence;
+bool hasRival, needsCompleteRow, isEnded, hasSentContinue;
+
+byte rowClaim, rowToken, rowState; /* rowToken is 0 in a complete row. */
+byte confirmed, writeCount, i;
+
+#define OWNER all[token]
+#define IS_ACTIVE (phase == SERVING || phase == MOVING)
+#define IS_STORED (mark == COMPLETE && rowState == state && OWNER.writeMark == 0)
+#ifdef MUTATE_CONTINUE_BEFORE_OPEN
+#define IS_OPEN true
+#else
+#define IS_OPEN (mark == OPEN)
+#endif
+#ifdef MUTATE_IGNORE_RIVAL
+#define IS_ALONE true
+#else
+#define IS_ALONE (!hasRival)
+#endif
+#define CAN_COPIES_CONFIRM (phase == SERVING && IS_OPEN && IS_ALONE && !needsCompleteRow)
+#define IS_COPIED (OWNER.heirsUse != 0 && OWNER.heirsState == state)
+#define IS_RESERVED(t) (t <= TOKEN_COUNT && all[t % (TOKEN_COUNT + 1)].inherited.evidence == SUFFICIENT)
+#ifdef MUTATE_NO_RESERVATION
+#define IS_FREE (phase == CLOSED && token < TOKEN_COUNT)
+#else
+#define IS_FREE (phase == CLOSED && token < TOKEN_COUNT && !IS_RESERVED(1) && !IS_RESERVED(2) && \
+                 !IS_RESERVED(3) && !IS_RESERVED(4))
+#endif
+
+inline close() {
+  phase = CLOSED; state = 0; originToken = 0; mark = 0; evidence = 0;
+  hasRival = false; needsCompleteRow = false; isEnded = false; hasSentContinue = false
+}
+
+inline start(newEvidence, newState, origin) {
+  token++; state = newState; originToken = origin; evidence = newEvidence; hasRival = origin != 0;
+  phase = (evidence == SUFFICIENT -> SERVING : LOADING);
+  mark = (evidence == SUFFICIENT -> OPEN : UNKNOWN)
+}
+
+inline dropCopy(copy) { copy.evidence = 0; copy.state = 0 }
+
+inline selectToken() {
+  i = 1;
+  do
+  :: i < token -> i++
+  :: break
+  od
+}
+
+inline loadRow() {
+  rowClaim = token;
+  if
+  :: rowToken == 0 -> state = rowState; mark = COMPLETE; phase = SERVING
+#ifdef MUTATE_FINAL_IGNORES_ROW
+  :: rowToken != 0 && evidence == FINAL -> phase = SERVING
+#else
+  :: rowToken != 0 && evidence == FINAL && originToken >= rowToken -> phase = SERVING
+#endif
+  :: else ->
+    if
+    :: close() /* Refused as STATE_LOST. */
+    :: state = rowState; phase = SERVING; confirmed = confirmed & state /* Accepted. */
+    fi
+  fi;
+  evidence = 0
+}
+
+inline removeOwner() {
+  if
+  :: OWNER.heirsUse == 0 || OWNER.heirsUse == DISCARD
+  :: else ->
+    OWNER.inherited.state = OWNER.heirsState;
+    if
+    :: OWNER.inherited.evidence = (OWNER.heirsUse == CONTINUE -> SUFFICIENT : FINAL)
+    :: OWNER.inherited.evidence = DOUBTFUL; OWNER.inherited.state = 0
+    fi
+  fi;
+  if
+  :: IS_ACTIVE ->
+    OWNER.returned.state = state;
+#ifdef MUTATE_RETURN_WITHOUT_PROOF
+    OWNER.returned.evidence = FINAL
+#else
+    OWNER.returned.evidence = (OWNER.inherited.evidence == SUFFICIENT -> DOUBTFUL : FINAL)
+#endif
+  :: else
+  fi;
+  OWNER.heirsUse = 0; OWNER.heirsState = 0;
+  close()
+}
+
+active proctype replicatedName() {
+  do
+  :: atomic { IS_FREE -> start(0, 0, 0) }
+  :: atomic { phase == LOADING -> loadRow() }
+  :: atomic { phase == SERVING && !isEnded && writeCount < WRITE_COUNT ->
+      state = state | (1 << writeCount); writeCount++ }
+  :: atomic { phase == SERVING && !isEnded -> needsCompleteRow = !needsCompleteRow } /* No pair. */
+  :: atomic { phase == SERVING && !isEnded -> isEnded = true; needsCompleteRow = true }
+  :: atomic { IS_ACTIVE ->
+      hasSentContinue = CAN_COPIES_CONFIRM; OWNER.heirsState = state;
+      OWNER.heirsUse = (hasSentContinue -> CONTINUE : ASK_STORE) }
+  :: atomic { phase == SERVING && !isEnded && (IS_STORED || (CAN_COPIES_CONFIRM && IS_COPIED)) ->
+      assert((state & confirmed) == confirmed);
+      confirmed = state }
+  :: atomic { phase == SERVING && OWNER.writeMark == 0 && !needsCompleteRow && IS_COPIED ->
+      mark = (mark == OPEN -> OPEN : UNKNOWN); OWNER.writeMark = OPEN; OWNER.writeState = state }
+#ifdef MUTATE_COMPLETE_UNDER_CONTINUE
+  :: atomic { phase == SERVING && OWNER.writeMark == 0 && needsCompleteRow ->
+#else
+  :: atomic { phase == SERVING && OWNER.writeMark == 0 && needsCompleteRow && !hasSentContinue ->
+#endif
+      mark = (mark == COMPLETE -> COMPLETE : UNKNOWN);
+      OWNER.writeMark = COMPLETE; OWNER.writeState = state }
+  :: atomic { phase == SERVING && isEnded && IS_STORED -> /* Its last copy may stay for ever. */
+      if
+      :: OWNER.heirsUse != 0 && OWNER.heirsUse != CONTINUE ->
+        OWNER.inherited.evidence = FINAL; OWNER.inherited.state = OWNER.heirsState
+      :: true
+      fi;
+      OWNER.heirsUse = 0; OWNER.heirsState = 0;
+      close() }
+  :: atomic { CAN_COPIES_CONFIRM && token < TOKEN_COUNT -> phase = MOVING }
+#ifdef MUTATE_MOVE_UNDER_CONTINUE
+  :: atomic { phase == MOVING ->
+      OWNER.inherited.evidence = (hasSentContinue -> SUFFICIENT : FINAL);
+#else
+  :: atomic { phase == MOVING && !hasSentContinue ->
+      OWNER.inherited.evidence = FINAL;
+#endif
+      OWNER.inherited.state = state; OWNER.heirsUse = 0; OWNER.heirsState = 0;
+      i = token; close(); start(SUFFICIENT, all[i].inherited.state, i); i = 0 }
+  :: atomic { phase == SERVING && hasRival && OWNER.heirsUse != 0 -> /* The release. */
+      dropCopy(all[originToken].inherited); hasRival = false }
+  :: atomic { phase != CLOSED -> removeOwner() }
+  :: atomic { token > 0 -> selectToken();
+      if
+      :: all[i].writeMark != 0 ->
+        if
+        :: rowClaim <= i ->
+          rowClaim = i; rowState = all[i].writeState;
+          rowToken = (all[i].writeMark == OPEN -> i : 0);
+          if
+          :: i == token && phase == SERVING -> mark = all[i].writeMark; hasRival = false
+          :: else
+          fi
+        :: else
+        fi;
+        all[i].writeMark = 0; all[i].writeState = 0
+      :: all[i].inherited.evidence == SUFFICIENT && phase == CLOSED && token < TOKEN_COUNT ->
+        start(SUFFICIENT, all[i].inherited.state, i);
+#ifndef MUTATE_KEEPER_CONTINUES
+        all[i].inherited.evidence = FINAL /* The keeper's copy. */
+#endif
+      :: all[i].inherited.evidence != 0 && IS_FREE ->
+        start(all[i].inherited.evidence, all[i].inherited.state, i)
+      :: all[i].returned.evidence != 0 && IS_FREE ->
+        start(all[i].returned.evidence, all[i].returned.state, i);
+        dropCopy(all[i].returned)
+      :: all[i].inherited.evidence != 0 -> dropCopy(all[i].inherited) /* Its holders fail. */
+      :: true
+      fi;
+      i = 0 }
+  od
+}
