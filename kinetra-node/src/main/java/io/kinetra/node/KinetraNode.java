@@ -234,6 +234,11 @@ public final class KinetraNode implements AutoCloseable {
             .allMatch(core -> core.watchdog.getBlockedNanos() < MAX_BLOCKED_TIME.toNanos());
   }
 
+  /** Returns the active wire version of this node's view, without blocking. */
+  public int getWireVersion() {
+    return runtime.firstCore.clusterState.view().getWireVersion();
+  }
+
   /** Returns the gateways that the members of the current view advertise. */
   public GatewayUrls getGatewayUrls() {
     ClusterState state = runtime.firstCore.clusterState;

@@ -234,7 +234,8 @@ final class CheckpointSession implements ActorLocal {
     StoredState merged = addUnknownComponents(state);
     long maxBytes = StoreClaim.getMaxWriteBytes(context);
     // The exact size costs two more copies, so it is computed only near the limit.
-    if (merged.value().length + merged.reminders().length > maxBytes / 2) {
+    if (merged.value().length + merged.reminders().length + merged.sessions().length
+        > maxBytes / 2) {
       Write write = new Write(writer, sequence + 1, merged.toBytes(), wakeUp);
       if (Codecs.toBytes(CheckpointStore.SAVE.inputCodec(), write).length > maxBytes) {
         throw new IllegalArgumentException(TOO_LARGE);

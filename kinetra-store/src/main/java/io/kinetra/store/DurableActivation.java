@@ -9,13 +9,16 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.NumberedInput;
 import io.kinetra.core.actor.ReplicaEffects.Restored;
 import io.kinetra.core.actor.ReplicaEffects.Verdict;
 import io.kinetra.core.actor.SelfDescribingActor;
+import io.kinetra.core.actor.SessionKeeper;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import java.time.Instant;
 import java.util.Map;
@@ -29,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * The actor that the runtime sees for a {@link DurableActor}. It restores the state while messages
  * wait in the mailbox, and then passes everything to a {@link RestoredActor}.
  */
-final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingActor {
+final class DurableActivation<S, M, R>
+    implements Actor<M, R>, SelfDescribingActor, SessionKeeper<M, R> {
   /** Below the default {@code actor.max_mailbox_delay}, whose refusal would not name the store. */
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
@@ -130,6 +134,20 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
     } else {
       restored.handleMessage(message, reply);
     }
+  }
+
+  @Override
+  public void onNumberedInput(NumberedInput<M, R> input) {
+    if (restored == null) {
+      input.refuseTransmission(refusal, refusalDetail);
+    } else {
+      restored.handleInput(input);
+    }
+  }
+
+  @Override
+  public boolean tryAdvanceEpoch(StreamStamp stamp) {
+    return restored == null || restored.tryAdvanceEpoch(stamp);
   }
 
   @Override
@@ -282,6 +300,11 @@ final class DurableActivation<S, M, R> implements Actor<M, R>, SelfDescribingAct
         if (isLost && accepted.isEmpty()) {
           refuseAsLost();
           return;
+        }
+        if (isLost) {
+          // The outputs of later inputs may have left, so none of those may be repeated.
+          state.sessions.clear();
+          state.markSessionsChanged();
         }
         restored = new RestoredActor<>(context, definition, state, actor);
         accepted.ifPresent(restored::replicate);

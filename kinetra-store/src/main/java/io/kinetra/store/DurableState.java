@@ -2,15 +2,20 @@ package io.kinetra.store;
 
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.actor.InputSessions;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The state and reminders of a durable actor, with a version that counts their changes. */
+/**
+ * The state, reminders and input sessions of a durable actor, with a version that counts their
+ * changes.
+ */
 final class DurableState<S> {
   final Reminders reminders;
+  final InputSessions sessions = new InputSessions();
 
   private final Codec<S> codec;
   private final Supplier<S> initialState;
@@ -21,6 +26,9 @@ final class DurableState<S> {
   /** The version at which the reminders, or anything else that the wake-up depends on, changed. */
   private long wakeUpVersion;
 
+  /** The version of the last change of the sessions that an acknowledgement depends on. */
+  private long sessionsVersion;
+
   /** {@code storedBytes} is null for an absent checkpoint. */
   DurableState(Codec<S> codec, Supplier<S> initialState, byte @Nullable [] storedBytes) {
     this.codec = codec;
@@ -29,6 +37,9 @@ final class DurableState<S> {
     isAbsent = stored == null;
     value = stored == null ? initialState.get() : Codecs.fromBytes(codec, stored.value());
     reminders = new Reminders(stored == null ? new byte[0] : stored.reminders());
+    if (stored != null) {
+      sessions.replaceAll(stored.sessions());
+    }
   }
 
   S getValue() {
@@ -53,10 +64,20 @@ final class DurableState<S> {
     wakeUpVersion = ++version;
   }
 
+  long getSessionsVersion() {
+    return sessionsVersion;
+  }
+
+  void markSessionsChanged() {
+    sessionsVersion = ++version;
+  }
+
+  /** The sessions end too, because nothing would ever remove a row that only they kept. */
   void delete() {
     value = initialState.get();
     isAbsent = true;
-    version++;
+    sessions.clear();
+    markSessionsChanged();
     if (reminders.findEarliest() != null) {
       reminders.clear();
       markWakeUpChanged();
@@ -65,24 +86,32 @@ final class DurableState<S> {
 
   /** Returns the checkpoint, or null if there should be none. */
   @Nullable StoredState encode() {
-    return isAbsent && reminders.findEarliest() == null ? null : encodeValue();
+    return isAbsent && reminders.findEarliest() == null && !sessions.hasSession()
+        ? null
+        : encodeValue();
   }
 
   /** Like {@link #encode}, with the initial state for an absent checkpoint. */
   StoredState encodeValue() {
     return new StoredState(
-        Codecs.toBytes(codec, value), StoredState.getSchema(codec), reminders.toBytes());
+        Codecs.toBytes(codec, value),
+        StoredState.getSchema(codec),
+        reminders.toBytes(),
+        0,
+        null,
+        sessions.toBytes());
   }
 
   StoredState encodeInitialValue() {
     return StoredState.encode(codec, initialState.get());
   }
 
-  /** Takes the value and the reminders from a result of {@link #encodeValue}. */
+  /** Takes the value, the reminders and the sessions from a result of {@link #encodeValue}. */
   void revertTo(StoredState stored) {
     value = Codecs.fromBytes(codec, stored.value());
     isAbsent = false;
     reminders.replaceAll(stored.reminders());
+    sessions.replaceAll(stored.sessions());
   }
 
   void writeSnapshot(WireWriter snapshot) {
@@ -99,5 +128,6 @@ final class DurableState<S> {
     isAbsent = snapshot.readBoolean();
     version = snapshot.readVarLong();
     wakeUpVersion = snapshot.readVarLong();
+    sessionsVersion = 0;
   }
 }

@@ -107,6 +107,11 @@ final class OutputGate {
     discardFrom(0, cause);
   }
 
+  /** Returns whether the running callback has added an output. */
+  boolean hasUnsealedOutput() {
+    return !outputs.isEmpty() && outputs.getLast().version == UNSEALED;
+  }
+
   boolean isEmpty() {
     return outputs.isEmpty();
   }

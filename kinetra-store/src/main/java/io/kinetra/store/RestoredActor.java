@@ -9,8 +9,10 @@ import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.ActorFields;
 import io.kinetra.core.actor.FailureText;
+import io.kinetra.core.actor.NumberedInput;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.ThreadAbandonedError;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.WakeUp;
@@ -42,15 +44,12 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   private final StoreClaim claim;
   private final StateWriter writer;
   private final InputGate inputGate;
+  private final ClaimChecks claimChecks;
+  private final DurableInputs<M, R> inputs;
   private final DurableActor<S, M, R> actor;
   private @Nullable Cancellable reminderTimer;
   private long armedWakeUpVersion = -1;
 
-  /** The checks of the claim that the store has yet to answer. Messages wait for them. */
-  private int claimCheckCount;
-
-  private @Nullable Cancellable claimCheckTimer;
-  private String claimCheckFailure = StateWriter.NO_ANSWER;
   private long lastActivityNanos;
 
   /** The reminders that were due at the start; null once one has fired or none is near. */
@@ -85,7 +84,9 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
         new StateWriter(
             context, state, definition, this::createWakeUp, this::updateGates, this::runGuarded);
     this.actor = actor;
-    session.setClaimChecker(() -> runCallback(this::checkClaim));
+    claimChecks = new ClaimChecks(context, this::updateGates);
+    inputs = new DurableInputs<>(this, state, writer, this::runInputHandler);
+    session.setClaimChecker(() -> runCallback(claimChecks::startCheck));
     claim.isWrittenAtShutdown = true;
   }
 
@@ -124,7 +125,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
    * Returns null while a write is under way, the actor is stopping, or a first reminder is near.
    */
   byte @Nullable [] saveSnapshot() {
-    if (!writer.isIdle() || isEnding() || startReminders != null || claimCheckCount > 0) {
+    if (!writer.isIdle() || isEnding() || startReminders != null || claimChecks.isPending()) {
       return null;
     }
     WireWriter snapshot = new WireWriter();
@@ -170,6 +171,26 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
             throw failure;
           }
         });
+  }
+
+  void handleInput(NumberedInput<M, R> input) {
+    String overdueCause = findOverdueCause();
+    if (overdueCause == null) {
+      lastActivityNanos = getNanoTime();
+      runCallback(() -> inputs.handleInput(input));
+    } else {
+      input.refuseTransmission(Refusal.UNAVAILABLE, overdueCause);
+    }
+  }
+
+  /** An input that is not written is repeated, so its outputs wait for its write. */
+  private void runInputHandler(M message, Reply<R> reply) {
+    actor.onMessage(this, message, reply);
+    isPersistRequested |= gate.hasUnsealedOutput();
+  }
+
+  boolean tryAdvanceEpoch(StreamStamp stamp) {
+    return state.sessions.tryAdvanceEpoch(stamp, getWallTime().getEpochSecond());
   }
 
   void handleStop(StopReason reason) {
@@ -326,6 +347,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       }
       writer.freeze();
       claim.reportDeferredFailure(context, failure);
+      inputs.discardAcks();
       gate.discardUnsealedOutputs("the callback threw " + failure.getClass().getName());
       if (!isFailing) {
         isFailing = true;
@@ -479,34 +501,9 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     writer.flush();
   }
 
-  /** If the claim is gone, this activation stops, and its successor gets the messages. */
-  private void checkClaim() {
-    if (claimCheckCount++ == 0) {
-      claimCheckFailure = StateWriter.NO_ANSWER;
-      claimCheckTimer =
-          context.schedule(
-              StateWriter.MAX_WAIT_NANOS,
-              () -> {
-                claimCheckTimer = null;
-                updateGates();
-              });
-    }
-    CheckpointSession.of(context)
-        .checkClaim(
-            failure -> {
-              if (failure != null) {
-                claimCheckFailure = failure;
-              } else if (--claimCheckCount == 0 && claimCheckTimer != null) {
-                claimCheckTimer.cancel();
-              }
-              updateGates();
-            });
-  }
-
   private @Nullable String findOverdueCause() {
-    return claimCheckCount > 0 && claimCheckTimer == null
-        ? claimCheckFailure
-        : writer.findOverdueCause();
+    String cause = claimChecks.findOverdueCause();
+    return cause == null ? writer.findOverdueCause() : cause;
   }
 
   private void persistWakeUp() {
@@ -519,6 +516,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       claim.confirmStart(context);
     }
     runGuarded(() -> gate.releaseOutputs(writer.getDurableVersion()));
+    inputs.releaseAcks();
     if (!writer.hasPendingVersion()) {
       throwDeferredFailure();
     }
@@ -527,7 +525,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       gate.failReplies(Outcome.Unknown.STORE_FAILURE_PREFIX + overdueCause);
       inputGate.setStoreOverdue(overdueCause);
     } else {
-      inputGate.setClosed(isEnding() || gate.isBacklogged() || claimCheckCount > 0);
+      inputGate.setClosed(isEnding() || gate.isBacklogged() || claimChecks.isPending());
     }
   }
 

@@ -134,7 +134,8 @@ final class StateRewriter {
         unknownComponents.getMergedSchema(),
         state.reminders(),
         computeOwnHash(),
-        state.decision());
+        state.decision(),
+        state.sessions());
   }
 
   private int computeOwnHash() {

@@ -28,6 +28,9 @@ final class StateWriter {
   /** Leaves half of the promised 0.5 s to the write that is in flight, and to the network. */
   private static final long COPY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final int TIMER_FLAG = 1;
+  private static final int COPY_TIMER_FLAG = 2;
+
   /** One encoded version; null components mean what they do in {@link CheckpointStore.Write}. */
   record EncodedVersion(long version, @Nullable StoredState state, @Nullable WakeUp wakeUp) {}
 
@@ -52,6 +55,12 @@ final class StateWriter {
 
   /** The latest version for which a replicated actor's copy is not enough. */
   private long persistedVersion;
+
+  /** The latest version that confirms an input. No output waits for it. */
+  private long requestedVersion;
+
+  /** The latest such version whose write starts without a delay. */
+  private long urgentVersion;
 
   private long waitStartNanos;
   private long retryNanos = Checkpoints.MIN_RETRY_NANOS;
@@ -111,6 +120,15 @@ final class StateWriter {
     requiredVersion = state.getVersion();
   }
 
+  /**
+   * Lets the next flush write {@code version}, at once if {@code isUrgent}, and else after a delay
+   * that collects further changes.
+   */
+  void requestVersion(long version, boolean isUrgent) {
+    requestedVersion = version;
+    urgentVersion = isUrgent ? version : urgentVersion;
+  }
+
   /** Makes a replicated actor's next required version wait for the store too. */
   void markPersisted() {
     persistedVersion = state.getVersion();
@@ -123,6 +141,7 @@ final class StateWriter {
   /** Excludes the changes since the required version from all further writes. */
   void freeze() {
     isFrozen = true;
+    urgentVersion = 0;
     backgroundCallbacks = List.of();
   }
 
@@ -170,9 +189,10 @@ final class StateWriter {
     if (isReplicated && !backgroundCallbacks.isEmpty()) {
       startBackgroundSave();
     }
-    if (!isBusy && (isRequired || !backgroundCallbacks.isEmpty())) {
+    if (!isBusy
+        && (isRequired || urgentVersion > durableVersion || !backgroundCallbacks.isEmpty())) {
       startWrite();
-    } else if (isReplicated && !isSaved()) {
+    } else if ((isReplicated || requestedVersion > durableVersion) && !isSaved()) {
       armCopyTimer();
     }
   }
@@ -245,15 +265,15 @@ final class StateWriter {
 
   /** Returns whether no write is in flight or waits for a retry. */
   boolean isIdle() {
-    return !isBusy && migrationHold == null;
+    return !isBusy && migrationHold == null && requestedVersion <= durableVersion;
   }
 
   /** Requires {@link #isIdle}. */
   void writeSnapshot(WireWriter snapshot) {
-    snapshot.writeVarLong(requiredVersion).writeVarLong(durableVersion).writeBoolean(isTimerArmed);
-    if (isReplicated) {
-      snapshot.writeBoolean(isCopyTimerArmed);
-    }
+    snapshot
+        .writeVarLong(requiredVersion)
+        .writeVarLong(durableVersion)
+        .writeByte((isTimerArmed ? TIMER_FLAG : 0) | (isCopyTimerArmed ? COPY_TIMER_FLAG : 0));
   }
 
   /** Reverses {@link #writeSnapshot}. */
@@ -261,12 +281,13 @@ final class StateWriter {
     requiredVersion = snapshot.readVarLong();
     durableVersion = snapshot.readVarLong();
     backgroundCallbacks = List.of();
-    if (snapshot.readBoolean()) {
+    int flags = snapshot.readUnsignedByte();
+    if ((flags & TIMER_FLAG) != 0) {
       waitStartNanos = context.getNanoTime();
       armTimer();
     }
     persistedVersion = 0;
-    if (isReplicated && snapshot.readBoolean()) {
+    if ((flags & COPY_TIMER_FLAG) != 0) {
       armCopyTimer();
     }
   }

@@ -24,19 +24,24 @@ import org.jspecify.annotations.Nullable;
  *     StateRewriter#createForFirstSave}
  * @param decision what the writer knew of a decision to discard components; null until the state's
  *     session has set it. If it is present, it follows the hash, and the format version is 2
+ * @param sessions the encoded input sessions of a durable actor, or empty. If there are any, the
+ *     format version is 3, and they follow the hash with a length prefix, before a flag for the
+ *     decision
  */
 record StoredState(
     byte[] value,
     byte[] schema,
     byte[] reminders,
     int keeperHash,
-    @Nullable DiscardDecision decision) {
+    @Nullable DiscardDecision decision,
+    byte[] sessions) {
   /** The version byte of an open row; see {@link ReplicaRows}. */
   static final int OPEN_VERSION = 127;
 
   private static final byte[] EMPTY = {};
   private static final int PLAIN_VERSION = 1;
   private static final int DECISION_VERSION = 2;
+  private static final int SESSIONS_VERSION = 3;
 
   /** No string ends with this, because 0xFF is not UTF-8. */
   private static final long MAGIC = 0xFF_C0_9D_41_52_54_4E_4BL;
@@ -44,7 +49,7 @@ record StoredState(
   private static final int FOOTER_LENGTH = Integer.BYTES + Long.BYTES;
 
   StoredState(byte[] value, byte[] schema, byte[] reminders) {
-    this(value, schema, reminders, 0, null);
+    this(value, schema, reminders, 0, null, EMPTY);
   }
 
   static <S> StoredState encode(Codec<S> codec, S state) {
@@ -62,7 +67,7 @@ record StoredState(
 
   static StoredState fromBytes(byte[] bytes) {
     if (!hasFooter(bytes)) {
-      return new StoredState(bytes, EMPTY, EMPTY, 0, DiscardDecision.NONE);
+      return new StoredState(bytes, EMPTY, EMPTY, 0, DiscardDecision.NONE, EMPTY);
     }
     WireReader reader = openTrailer(bytes);
     int valueLength = reader.getPosition();
@@ -71,20 +76,23 @@ record StoredState(
       throw new IncompatibleSchemaException(
           "a replicated actor lost its copies, so only a kind withReplication() can accept it");
     }
-    if (version != PLAIN_VERSION && version != DECISION_VERSION) {
+    if (version < PLAIN_VERSION || version > SESSIONS_VERSION) {
       throw new IncompatibleSchemaException(
-          "the state has format version=" + version + ", but this release reads 1 and 2");
+          "the state has format version=" + version + ", but this release reads 1 to 3");
     }
     byte[] schema = reader.readBytes();
     int keeperHash = reader.readInt();
-    DiscardDecision decision =
-        version == DECISION_VERSION ? DiscardDecision.read(reader) : DiscardDecision.NONE;
+    byte[] sessions = version == SESSIONS_VERSION ? reader.readBytes() : EMPTY;
+    boolean hasDecision =
+        version == SESSIONS_VERSION ? reader.readBoolean() : version == DECISION_VERSION;
+    DiscardDecision decision = hasDecision ? DiscardDecision.read(reader) : DiscardDecision.NONE;
     return new StoredState(
         Arrays.copyOf(bytes, valueLength),
         schema,
         reader.readRawBytes(reader.getRemaining()),
         keeperHash,
-        decision);
+        decision,
+        sessions);
   }
 
   /** Returns a reader of the bytes between the value and the footer. */
@@ -108,22 +116,31 @@ record StoredState(
   /** Returns this state with {@code own}, unless another activation has encoded it. */
   StoredState withDecision(DiscardDecision own) {
     return decision == null && own.isPresent() && schema.length > 0
-        ? new StoredState(value, schema, reminders, keeperHash, own)
+        ? new StoredState(value, schema, reminders, keeperHash, own, sessions)
         : this;
   }
 
   StoredState withKeeperHash(int hash) {
-    return new StoredState(value, schema, reminders, hash, decision);
+    return new StoredState(value, schema, reminders, hash, decision, sessions);
   }
 
   byte[] toBytes() {
     boolean hasDecision = getDecision().isPresent();
+    int plainVersion = hasDecision ? DECISION_VERSION : PLAIN_VERSION;
     WireWriter writer =
-        new WireWriter(value.length + schema.length + reminders.length + 3 * FOOTER_LENGTH)
+        new WireWriter(
+                value.length
+                    + schema.length
+                    + reminders.length
+                    + sessions.length
+                    + 3 * FOOTER_LENGTH)
             .writeRawBytes(value, 0, value.length)
-            .writeByte(hasDecision ? DECISION_VERSION : PLAIN_VERSION)
+            .writeByte(sessions.length > 0 ? SESSIONS_VERSION : plainVersion)
             .writeBytes(schema)
             .writeInt(keeperHash);
+    if (sessions.length > 0) {
+      writer.writeBytes(sessions).writeBoolean(hasDecision);
+    }
     return finishLayout(
         (hasDecision ? getDecision().write(writer) : writer)
             .writeRawBytes(reminders, 0, reminders.length),

@@ -408,7 +408,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     }
     try {
       if (input instanceof Input.Message message) {
-        handleMessage(message);
+        ReplyChannel.deliver(this, message);
       } else if (!tryRunCallback(input)) {
         handleLifecycle(input);
       }
@@ -440,24 +440,6 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     ActivationObserver observer = executor.environment.observers().createObserver(this);
     if (observer != null) {
       getExtras().observer = observer;
-    }
-  }
-
-  private void handleMessage(Input.Message message) {
-    ReplyChannel<R> reply = new ReplyChannel<>(this, message);
-    M value = tryDecode(kind.messageCodec(), message.getPayload());
-    if (value == null) {
-      reply.refuse(
-          Refusal.MALFORMED, "the host cannot decode the message: " + executor.codecFailure);
-      return;
-    }
-    try {
-      Objects.requireNonNull(actor).onMessage(this, value, reply);
-      reply.handleReturn();
-    } catch (Throwable failure) {
-      String cause = reportFailure(toString(), failure);
-      reply.fail(cause);
-      end(StopReason.FAILED, null, null, cause);
     }
   }
 

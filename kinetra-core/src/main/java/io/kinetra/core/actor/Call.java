@@ -172,7 +172,9 @@ public final class Call<T> extends Input implements Output {
     return size + (resultCodec == null ? 0 : 1);
   }
 
-  @SuppressWarnings("unchecked") // The data loop passes an owner exactly if there is no codec.
+  @SuppressWarnings(
+      "unchecked") // The data loop passes an owner, or the bytes of an InputAck, if there is no
+  // codec.
   void runCallback(Scope scope) {
     Outcome<?> decoded = Objects.requireNonNull(outcome);
     if (resultCodec != null && decoded instanceof Outcome.Ok<?> ok) {

@@ -4,6 +4,8 @@ import io.kinetra.api.ActorContext;
 import io.kinetra.api.Owner;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.InputHeader;
+import io.kinetra.core.codec.StreamStamp;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,17 @@ public abstract class Input {
 
     public final boolean isRequest() {
       return isRequest;
+    }
+
+    /** Returns the stream for which a node has sent this message, or null. */
+    public @Nullable StreamStamp getStamp() {
+      return null;
+    }
+
+    /** Returns the header of a numbered input, or null. */
+    public final @Nullable InputHeader getInputHeader() {
+      StreamStamp stamp = getStamp();
+      return stamp == null ? null : stamp.input();
     }
 
     /**

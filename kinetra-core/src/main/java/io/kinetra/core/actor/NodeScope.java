@@ -77,6 +77,30 @@ public final class NodeScope extends Scope {
     startCall(call, target.kind().messageCodec(), message);
   }
 
+  /** Returns the encoded {@code message}, or why it cannot be sent. */
+  public <M> Outcome<byte[]> encodeMessage(ActorRef<M, ?> target, M message) {
+    checkAccess();
+    Refusal refusal = encode(target.kind().messageCodec(), message);
+    return refusal == null
+        ? new Outcome.Ok<>(executor.takeEncoded(), "", 0)
+        : new Outcome.Refused<>(refusal);
+  }
+
+  /** Sends one transmission of a numbered input; {@code stamp} has its header. */
+  public void sendInput(
+      ActorRef<?, ?> target,
+      StreamStamp stamp,
+      byte[] payload,
+      Consumer<Outcome<byte[]>> callback) {
+    checkAccess();
+    Call<byte[]> call =
+        new Call<>(
+            Call.Type.ASK, target, executor.environment.requestTimeoutNanos(), null, callback);
+    call.stamp = stamp;
+    call.payload = payload;
+    emit(call);
+  }
+
   /** Reads the clock only when asked, because no lease check precedes the node's callbacks. */
   @Override
   public long getNanoTime() {

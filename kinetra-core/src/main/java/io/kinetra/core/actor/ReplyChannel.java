@@ -3,6 +3,9 @@ package io.kinetra.core.actor;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.StreamStamp;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The return path of one delivered message. */
@@ -16,14 +19,48 @@ final class ReplyChannel<R> implements Reply<R> {
   private boolean isDeferred;
   private long deadlineNanos;
 
-  ReplyChannel(Activation<?, R> activation, Input.Message message) {
+  private ReplyChannel(Activation<?, R> activation, Input.Message message) {
     this.activation = activation;
     request = message;
     isRequest = message.isRequest();
   }
 
+  /** Passes {@code message} to the actor, which fails if its handler throws. */
+  static <M, R> void deliver(Activation<M, R> activation, Input.Message message) {
+    ReplyChannel<R> reply = new ReplyChannel<>(activation, message);
+    StreamStamp stamp = message.getStamp();
+    try {
+      if (stamp != null && stamp.input() != null) {
+        NumberedInput.deliver(activation, reply, message.getPayload(), stamp);
+      } else if (stamp != null
+          && activation.getActor() instanceof SessionKeeper<?, ?> keeper
+          && !keeper.tryAdvanceEpoch(stamp)) {
+        reply.refuse(Refusal.UNAVAILABLE, StreamStamp.SUPERSEDED_DETAIL);
+      } else {
+        runHandler(activation, message, reply);
+      }
+      reply.handleReturn();
+    } catch (Throwable failure) {
+      String cause = activation.reportFailure(activation.toString(), failure);
+      reply.fail(cause);
+      activation.end(StopReason.FAILED, null, null, cause);
+    }
+  }
+
+  private static <M, R> void runHandler(
+      Activation<M, R> activation, Input.Message message, Reply<R> reply) {
+    M value = activation.tryDecode(activation.getKind().messageCodec(), message.getPayload());
+    if (value == null) {
+      reply.refuse(
+          Refusal.MALFORMED,
+          "the host cannot decode the message: " + activation.executor.codecFailure);
+    } else {
+      Objects.requireNonNull(activation.getActor()).onMessage(activation, value, reply);
+    }
+  }
+
   /** Notes that the handler has returned, so that a move waits for a later reply. */
-  void handleReturn() {
+  private void handleReturn() {
     if (isRequest && request != null) {
       isDeferred = true;
       request.isReplyDeferred = true;
@@ -51,6 +88,13 @@ final class ReplyChannel<R> implements Reply<R> {
       String cause = "the reply cannot be sent: " + refusal;
       activation.reportFailure(activation.toString(), new IllegalArgumentException(cause));
       fail(refusal == Refusal.MALFORMED ? cause + ", " + activation.executor.codecFailure : cause);
+    }
+  }
+
+  /** Answers a request with {@code payload} in place of an encoded reply. */
+  void sendEncoded(byte[] payload) {
+    if (request != null && activation.canSend()) {
+      complete(new Output.Answer(request, payload));
     }
   }
 

@@ -9,11 +9,16 @@ import io.kinetra.core.codec.WireWriter;
  * @param isRefusable whether the sender keeps the actor running if this host refuses the state
  * @param mayDiscard whether an operator has allowed the loss of the sender's new components
  * @param startFailure why the state has failed to start and is only to be held, or empty
+ * @param sessions the encoded {@link InputSessions} that move with the state
  */
 public record StateArrival(
-    StateTypes types, boolean isRefusable, boolean mayDiscard, String startFailure) {
+    StateTypes types,
+    boolean isRefusable,
+    boolean mayDiscard,
+    String startFailure,
+    byte[] sessions) {
   public StateArrival(StateTypes types, boolean isRefusable, boolean mayDiscard) {
-    this(types, isRefusable, mayDiscard, "");
+    this(types, isRefusable, mayDiscard, "", StateTypes.NO_BYTES);
   }
 
   /** Returns the types with which the state leaves again if it stays unchanged. */
@@ -23,7 +28,11 @@ public record StateArrival(
 
   public static StateArrival read(WireReader reader) {
     return new StateArrival(
-        StateTypes.read(reader), reader.readBoolean(), reader.readBoolean(), reader.readString());
+        StateTypes.read(reader),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readString(),
+        reader.readBytes());
   }
 
   public void write(WireWriter writer) {
@@ -31,6 +40,7 @@ public record StateArrival(
         .write(writer)
         .writeBoolean(isRefusable)
         .writeBoolean(mayDiscard)
-        .writeString(startFailure);
+        .writeString(startFailure)
+        .writeBytes(sessions);
   }
 }

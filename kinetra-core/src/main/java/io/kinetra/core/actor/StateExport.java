@@ -4,6 +4,7 @@ import static io.kinetra.core.actor.StateTypes.NO_BYTES;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.api.Actor;
+import io.kinetra.api.ActorLocal;
 import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.Schema;
@@ -24,6 +25,7 @@ public final class StateExport extends CodecInterceptor {
   private byte @Nullable [] ownState;
   private byte @Nullable [] sentState;
   private StateTypes types = StateTypes.NONE;
+  private byte[] sessions = NO_BYTES;
 
   private StateExport() {}
 
@@ -34,6 +36,9 @@ public final class StateExport extends CodecInterceptor {
     byte[] state = isDescribed ? actor.saveState() : export.runObserved(actor::saveState);
     export.ownState = state;
     export.sentState = state;
+    for (ActorLocal local : activation.getExtras().locals) {
+      export.sessions = local instanceof InputSessions kept ? kept.toBytes() : export.sessions;
+    }
     if (state != null && !isDescribed) {
       export.describeState(activation, state);
     }
@@ -48,6 +53,11 @@ public final class StateExport extends CodecInterceptor {
   /** Returns the result of {@code saveState} with the kept components. */
   public byte @Nullable [] getSentState() {
     return sentState;
+  }
+
+  /** Returns the encoded {@link InputSessions} of an actor that is not durable. */
+  public byte[] getSessions() {
+    return sessions;
   }
 
   public StateTypes getTypes() {

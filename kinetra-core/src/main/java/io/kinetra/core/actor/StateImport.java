@@ -107,6 +107,9 @@ final class StateImport extends CodecInterceptor {
       Actor<M, R> actor,
       byte[] state,
       @Nullable StateArrival arrival) {
+    if (arrival != null && arrival.sessions().length > 0) {
+      activation.getLocal(InputSessions.class, InputSessions::new).replaceAll(arrival.sessions());
+    }
     if (actor instanceof UndecodedActor) {
       return actor;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
@@ -109,11 +110,34 @@ class DataMessageTest {
             new Envelope(
                 DataMessageType.ASK, 9, 1, 4, 0, 0, 0, KEY, PAYLOAD, new StreamStamp(-2, 3, 300)),
             false,
-            "01 09 a08040 04 feffffffffffffff 03 ac02 00 KEY 5566"),
+            "01 09 a08040 04 feffffffffffffff 06 ac02 00 KEY 5566"),
+        new Golden(
+            new Envelope(
+                DataMessageType.ASK,
+                9,
+                0,
+                9,
+                0,
+                0,
+                0,
+                KEY,
+                PAYLOAD,
+                new StreamStamp(
+                    -2,
+                    new InputHeader(
+                        InputHeader.Type.INPUT,
+                        5,
+                        300,
+                        298,
+                        true,
+                        false,
+                        new InputHeader.Expiry(7, -1)))),
+            false,
+            "01 09 808040 feffffffffffffff 01 01 05 0500000000000000 ac02 02 07 01 00 KEY 5566"),
         new Golden(
             new HostingMessages.StreamEpochs(KEY, List.of(new StreamStamp(-2, 3, 300))),
             false,
-            "3c KEY feffffffffffffff 03 ac02"),
+            "3c KEY feffffffffffffff 06 ac02"),
         new Golden(createEnvelope(DataMessageType.CREATE), false, "02 ac02 00 00 KEY 5566"),
         new Golden(createEnvelope(DataMessageType.LOOKUP), false, "03 ac02 00 00 KEY 5566"),
         new Golden(createEnvelope(DataMessageType.WATCH), false, "04 ac02 00 00 KEY 5566"),

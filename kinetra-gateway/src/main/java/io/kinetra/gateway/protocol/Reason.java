@@ -22,6 +22,7 @@ public enum Reason {
   FORBIDDEN(403, "the token does not allow this"),
   UNKNOWN_METHOD(404, "the method is unknown"),
   RATE_LIMITED(429, "the requests are too frequent"),
+  EXPIRED(408, "the input had expired when its turn came"),
   SUPERSEDED(409, "a later connection of this client has replaced this one"),
   INTERNAL_ERROR(500, "the application's route threw an exception; see the node's log");
 

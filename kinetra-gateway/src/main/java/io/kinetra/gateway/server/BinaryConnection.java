@@ -15,11 +15,13 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,10 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A WebSocket of the binary protocol, which docs/reference/protocol.md specifies. */
 final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
-  static final int MAX_CHANNEL_COUNT = 256;
-  static final int WINDOW_COUNT = 1_024;
+  private static final int MAX_CHANNEL_COUNT = 256;
 
-  private static final int MIN_WINDOW_SIZE = 256 << 10;
   private static final int STREAM_LENGTH = 16;
 
   /** Room for a token, or for the other fields and frames beside a body. */
@@ -41,7 +41,16 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   private static final int RENEWAL_DIVISOR = 5;
   private static final long RATE_LIMIT_DELAY_MILLIS = 1_000;
 
+  /** While updates flow, a confirmation waits this long for the next, which saves a packet. */
+  private static final long CONFIRMATION_DELAY_MILLIS = 50;
+
   final Fences fences = new Fences();
+  final ClientClock clientClock = new ClientClock();
+  final InputWindow inputWindow;
+
+  private final Queue<InputChannel> unconfirmedChannels = new ArrayDeque<>(0);
+  private boolean isConfirmationScheduled;
+  private boolean hasRecentUpdate;
 
   private final Map<Long, ClientChannel> channels = new HashMap<>(0);
 
@@ -63,15 +72,13 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
         channel,
         new BinaryWriter(
             channel, gateway, gateway.getIoThread(channel.eventLoop()), gateway::createPing));
+    inputWindow = new InputWindow(gateway);
+    writer.setFlushListener(this::sendConfirmations);
   }
 
   @Override
   int getMaxMessageSize() {
     return gateway.limits.maxRequestSize() + MESSAGE_OVERHEAD;
-  }
-
-  int getWindowSize() {
-    return Math.max(MIN_WINDOW_SIZE, gateway.limits.maxRequestSize());
   }
 
   @Override
@@ -101,6 +108,10 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
       handleHello(hello);
     } else if (frame instanceof ClientFrame.Input input) {
       checkBody(input.body());
+      // The inputs that were under way when their channel was closed are ignored.
+      if (channels.get(input.channel()) instanceof InputChannel inputChannel) {
+        inputChannel.addInput(input);
+      }
     } else if (frame instanceof ClientFrame.Request request) {
       checkBody(request.body());
       handleRequest(session, request);
@@ -117,22 +128,29 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     if (frame instanceof ClientFrame.Watch watch) {
       handleWatch(openSession, watch);
     } else if (frame instanceof ClientFrame.Begin begin) {
-      refuseChannel(
-          begin.channel(),
-          begin.firstUnsent(),
-          new Result.Refused(Reason.UNAVAILABLE, "this gateway takes no inputs"));
+      if (tryAdmitChannel(begin.channel(), begin.firstUnsent())) {
+        InputChannel opened = new InputChannel(this, openSession, begin);
+        channels.put(opened.number, opened);
+        opened.requestAccess();
+      }
     } else if (frame instanceof ClientFrame.Close close) {
       ClientChannel closed = channels.get(close.channel());
       if (closed != null) {
-        closed.end();
+        closed.handleClientClose();
       }
     } else if (frame instanceof ClientFrame.Token token) {
       openSession.replaceToken(token.token());
       scheduleRenewal(openSession.getCaller());
+      List.copyOf(channels.values()).stream()
+          .filter(InputChannel.class::isInstance)
+          .forEach(ClientChannel::requestAccess);
     } else if (frame instanceof ClientFrame.Leave) {
       hasLeft = true;
       leave();
-    } else if (!(frame instanceof ClientFrame.Pong)) {
+    } else if (frame instanceof ClientFrame.Pong pong) {
+      clientClock.addPong(
+          gateway.getPingNanos(pong.pingId()), pong.clientMillis(), gateway.node.getNanoTime());
+    } else {
       throw new MalformedFrameException("a connection has one HELLO");
     }
   }
@@ -168,8 +186,8 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
             TimeUnit.NANOSECONDS.toMillis(CHECK_INTERVAL_NANOS),
             gateway.limits.maxRequestSize(),
             MAX_CHANNEL_COUNT,
-            WINDOW_COUNT,
-            getWindowSize()));
+            InputWindow.MAX_COUNT,
+            inputWindow.getMaxSize()));
     namedGatewayUrls = gateway.otherGateways.chooseUrls();
     sendGateways(namedGatewayUrls);
     sendFrame(gateway.createPing());
@@ -293,7 +311,40 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     }
   }
 
+  void sendReply(long channelNumber, byte[] body, Function<byte[], GatewayFrame> toFrame) {
+    if (!isClosing()) {
+      writer.writeReply(channelNumber, body, toFrame);
+    }
+  }
+
+  /** Lets {@code inputChannel} send its confirmation with the next flush. */
+  void deferConfirmation(InputChannel inputChannel) {
+    unconfirmedChannels.add(inputChannel);
+    if (isConfirmationScheduled) {
+      return;
+    }
+    if (hasRecentUpdate) {
+      isConfirmationScheduled = true;
+      hasRecentUpdate = false;
+      ioThread.schedule(
+          CONFIRMATION_DELAY_MILLIS,
+          () -> {
+            isConfirmationScheduled = false;
+            sendConfirmations();
+          });
+    } else {
+      writer.deferFlush();
+    }
+  }
+
+  private void sendConfirmations() {
+    while (!unconfirmedChannels.isEmpty()) {
+      unconfirmedChannels.remove().sendConfirmation();
+    }
+  }
+
   void sendWatchFrame(long channelNumber, byte[] body, Function<byte[], GatewayFrame> toFrame) {
+    hasRecentUpdate = true;
     if (!isClosing() || writer.isCloseDeferred()) {
       writer.writeUpdate(channelNumber, body, toFrame);
     }
@@ -345,6 +396,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
 
   @Override
   boolean writeClose(int code, String explanation, Result.@Nullable Refused cause) {
+    sendConfirmations();
     Runnable close =
         () -> {
           if (cause != null) {

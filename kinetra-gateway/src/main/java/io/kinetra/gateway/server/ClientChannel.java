@@ -34,7 +34,11 @@ abstract class ClientChannel {
   abstract void releaseResources();
 
   /** Runs about once a second. */
-  abstract void runPeriodicTasks();
+  void runPeriodicTasks() {}
+
+  void handleClientClose() {
+    end();
+  }
 
   /** Returns whether a failure of the route's hook is transient, because the channel has worked. */
   abstract boolean isResumed();

@@ -11,9 +11,12 @@ import io.kinetra.gateway.protocol.Result;
 final class Explanations {
   private Explanations() {}
 
-  static Result explainRefusal(Outcome.Refused<?> refused, boolean isTrusted) {
-    Reason reason = Reason.of(refused.reason());
-    String detail = isTrusted ? refused.detail() : refused.detail().split(":", 2)[0];
+  static Result.Refused explainRefusal(Outcome.Refused<?> refused, boolean isTrusted) {
+    return explainRefusal(Reason.of(refused.reason()), refused.detail(), isTrusted);
+  }
+
+  static Result.Refused explainRefusal(Reason reason, String fullDetail, boolean isTrusted) {
+    String detail = isTrusted ? fullDetail : fullDetail.split(":", 2)[0];
     if (reason == Reason.START_FAILED) {
       boolean showsCause = isTrusted && !detail.isEmpty();
       return new Result.Refused(

@@ -19,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -43,6 +44,9 @@ final class GatewayContext {
   final UpdateBudget baseBudget =
       new UpdateBudget(Runtime.getRuntime().maxMemory() / 16, outputBudget);
 
+  /** The memory of the unconfirmed inputs of all connections. */
+  final LongAdder heldInputBytes = new LongAdder();
+
   /** The latest connection of each client of the binary protocol. */
   final Map<Long, BinaryConnection> connectionsByStream = new ConcurrentHashMap<>();
 
@@ -60,12 +64,13 @@ final class GatewayContext {
 
   volatile boolean isClosing;
 
-  private final long originNanos = System.nanoTime();
+  private final long originNanos;
   private final RateLimiter playerLimiter;
   private final RateLimiter serviceLimiter;
 
   GatewayContext(KinetraNode node, RouteTable routes, Limits limits, Authenticator authenticator) {
     this.node = node;
+    originNanos = node.getNanoTime();
     this.routes = routes;
     this.limits = limits;
     this.authenticator = authenticator;
@@ -94,7 +99,15 @@ final class GatewayContext {
 
   /** Returns a ping whose id is the time, so that a connection need not remember it. */
   GatewayFrame createPing() {
-    return new GatewayFrame.Ping(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - originNanos));
+    return new GatewayFrame.Ping(TimeUnit.NANOSECONDS.toMillis(node.getNanoTime() - originNanos));
+  }
+
+  /**
+   * Returns a time on the node's clock that is no later than the sending of the ping with {@code
+   * pingId}.
+   */
+  long getPingNanos(long pingId) {
+    return originNanos + TimeUnit.MILLISECONDS.toNanos(pingId);
   }
 
   /** Counts a player's WebSocket, or throws a refusal. */

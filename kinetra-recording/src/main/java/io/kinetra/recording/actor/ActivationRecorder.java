@@ -59,7 +59,7 @@ public final class ActivationRecorder implements ActivationObserver {
         inputCount > 0
             && (inputCount >= snapshotInputCount || segmentNumber != stripe.getSegmentNumber());
     ActivationSnapshot snapshot = isSnapshotDue ? trySnapshot() : null;
-    RecordedInput.Type type = RecordedInput.findType(input);
+    RecordedInput.Type type = RecordedInput.findType(input, activation);
     stripe.lock();
     try {
       enterSegment();
@@ -83,7 +83,7 @@ public final class ActivationRecorder implements ActivationObserver {
     if (hasOwnHandles()) {
       handles.beginInput(input);
     } else {
-      hasOpenRequest = type == RecordedInput.Type.ASK;
+      hasOpenRequest = input instanceof Input.Message message && message.isRequest();
     }
   }
 

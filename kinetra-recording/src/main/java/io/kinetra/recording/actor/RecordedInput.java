@@ -9,10 +9,12 @@ import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.SessionKeeper;
 import io.kinetra.core.actor.StateArrival;
 import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.random.SeededRandom;
@@ -44,10 +46,26 @@ public record RecordedInput(
     WATCH_CHANGE,
     UPDATE,
     CLAIM_CHECK,
-    PERIODIC_CLAIM_CHECK;
+    PERIODIC_CLAIM_CHECK,
+    /** A numbered input, or a client's message to an actor that checks its epoch. */
+    STAMPED;
 
     boolean isCallback() {
       return this == RESULT || this == EXPIRY || this == WATCH_CHANGE || this == UPDATE;
+    }
+  }
+
+  private static final class StampedMessage extends Input.Message {
+    private final StreamStamp stamp;
+
+    StampedMessage(boolean isRequest, StreamStamp stamp, byte[] payload) {
+      super(payload, isRequest);
+      this.stamp = stamp;
+    }
+
+    @Override
+    public StreamStamp getStamp() {
+      return stamp;
     }
   }
 
@@ -82,6 +100,9 @@ public record RecordedInput(
   public @Nullable Input toInput(Handles handles, SeededRandom random, FencedStores stores) {
     return switch (type) {
       case TELL, ASK -> new Input.Message(body.readRawBytes(body.getRemaining()), type == Type.ASK);
+      case STAMPED ->
+          new StampedMessage(
+              body.readBoolean(), StreamStamp.read(body), body.readRawBytes(body.getRemaining()));
       case START -> {
         random.setState(body.readLong());
         StartReason reason = StartReason.valueOf(body.readString());
@@ -145,8 +166,12 @@ public record RecordedInput(
     return handles.find(((Input.Update) input).watch);
   }
 
-  static Type findType(Input input) {
+  static Type findType(Input input, Activation<?, ?> activation) {
     if (input instanceof Input.Message message) {
+      if (message.getInputHeader() != null
+          || (message.getStamp() != null && activation.getActor() instanceof SessionKeeper)) {
+        return Type.STAMPED;
+      }
       return message.isRequest() ? Type.ASK : Type.TELL;
     } else if (input instanceof Input.Expiry) {
       return Type.EXPIRY;
@@ -180,6 +205,9 @@ public record RecordedInput(
   static void write(
       WireWriter writer, Type type, Input input, Handles handles, Activation<?, ?> activation) {
     if (input instanceof Input.Message message) {
+      if (type == Type.STAMPED) {
+        Objects.requireNonNull(message.getStamp()).write(writer.writeBoolean(message.isRequest()));
+      }
       writer.writeRawBytes(message.getPayload(), 0, message.getPayload().length);
     } else if (input instanceof Input.Start start) {
       writer

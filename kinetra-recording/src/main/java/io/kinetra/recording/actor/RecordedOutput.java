@@ -50,7 +50,9 @@ public record RecordedOutput(
     STOP,
     EXCEPTION,
     TOKEN_FLOOR,
-    STOPPING
+    STOPPING,
+    /** The payload is an {@code InputAck}. */
+    INPUT_ACK
   }
 
   private static final List<Type> TYPES = List.of(Type.values());
@@ -67,7 +69,8 @@ public record RecordedOutput(
   /** Returns null for an output that says nothing about the actor's own code. */
   public static @Nullable RecordedOutput of(Output output, boolean isAccepted, Handles handles) {
     if (output instanceof Output.Answer answer) {
-      return ofPayload(Type.REPLY, handles.remove(answer.request()), answer.payload(), "", "");
+      Type type = answer.request().getInputHeader() == null ? Type.REPLY : Type.INPUT_ACK;
+      return ofPayload(type, handles.remove(answer.request()), answer.payload(), "", "");
     } else if (output instanceof Output.Publish publish) {
       return ofPayload(Type.PUBLISH, Handles.NONE, publish.payload(), "", "");
     } else if (output instanceof Output.Tell tell) {

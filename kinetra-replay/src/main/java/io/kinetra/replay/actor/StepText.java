@@ -8,8 +8,11 @@ import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.InputAck;
+import io.kinetra.core.actor.InputOutcome;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.InputHeader;
 import io.kinetra.recording.actor.Handles;
 import io.kinetra.recording.actor.RecordedInput;
 import io.kinetra.recording.actor.RecordedOutput;
@@ -49,7 +52,7 @@ final class StepText {
   String describeInput(
       ActorKind<?, ?> kind, RecordedInput.Type type, @Nullable Input input, long handle) {
     if (input instanceof Input.Message message) {
-      return Records.formatConstant(type) + " " + decode(kind.messageCodec(), message.getPayload());
+      return describeDelivery(kind, message);
     } else if (input instanceof Input.Start start) {
       return "start ("
           + Records.formatConstant(start.reason)
@@ -79,11 +82,38 @@ final class StepText {
     };
   }
 
+  private String describeDelivery(ActorKind<?, ?> kind, Input.Message message) {
+    InputHeader header = message.getInputHeader();
+    if (header == null) {
+      return (message.isRequest() ? "ask " : "tell ")
+          + decode(kind.messageCodec(), message.getPayload());
+    }
+    return switch (header.type()) {
+      case OPEN, CLOSE -> Records.formatConstant(header.type()) + " an input session";
+      case SUBSTITUTE -> "input " + header.sequence() + ", which its sender has given up";
+      case INPUT ->
+          "input " + header.sequence() + " " + decode(kind.messageCodec(), message.getPayload());
+    };
+  }
+
+  private String describeAck(ActorKind<?, ?> kind, InputAck ack) {
+    InputOutcome outcome = ack.outcome();
+    if (ack.type() != InputAck.Type.DECIDED) {
+      return Records.formatConstant(ack.type());
+    }
+    return outcome.type() == InputOutcome.Type.REPLIED
+        ? "reply " + decode(kind.replyCodec(), outcome.body())
+        : (Records.formatConstant(outcome.type()) + " " + outcome.reason().toLowerCase(Locale.ROOT))
+            .strip();
+  }
+
   String describeOutput(ActorKind<?, ?> kind, RecordedOutput output, long nowNanos) {
     String type = Records.formatConstant(output.type());
     String request = output.handle() == Handles.NONE ? "" : " to request " + output.handle();
     return switch (output.type()) {
       case REPLY, PUBLISH -> type + request + " " + decode(kind.replyCodec(), output.payload());
+      case INPUT_ACK ->
+          "acknowledgement" + request + ": " + describeAck(kind, InputAck.decode(output.payload()));
       case TELL -> type + " " + describeMessage(output) + (output.isAccepted() ? "" : " (refused)");
       case ASK, CREATE, CREATE_LOCALLY, LOOKUP ->
           "call " + output.handle() + ": " + type + " " + describeMessage(output);

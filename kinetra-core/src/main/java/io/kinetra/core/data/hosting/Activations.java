@@ -111,7 +111,8 @@ final class Activations extends DataComponent {
             content.types(),
             cause.isRefusable(),
             mayDiscard || content.types().isDiscardable(),
-            cause.getStartFailure()));
+            cause.getStartFailure(),
+            content.sessions()));
   }
 
   /** Suspends an actor that has missed a lapse of the lease, and then runs it if possible. */

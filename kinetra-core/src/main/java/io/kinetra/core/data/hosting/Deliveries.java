@@ -109,7 +109,9 @@ public final class Deliveries extends DataComponent {
   /** Returns null, or the refusal that the caller must get. */
   private @Nullable Refusal route(int slot, Envelope envelope) {
     StreamStamp stamp = envelope.stamp();
-    if (stamp != null && !streamWatermarks.tryAdvance(envelope.key(), stamp)) {
+    if (stamp != null
+        && stamp.input() == null
+        && !streamWatermarks.tryAdvance(envelope.key(), stamp)) {
       responder.reject(slot, envelope, StreamWatermarks.SUPERSEDED);
       return null;
     }

@@ -1,6 +1,7 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.wire.DataMessageType;
@@ -50,6 +51,11 @@ final class Delivery extends Input.Message {
   BufferedMessage toBuffered(ClusterState state, long receivedNanos) {
     int generation = hasCaller(state) ? callerGeneration : 0;
     return new BufferedMessage(callerSlot, generation, envelope, receivedNanos);
+  }
+
+  @Override
+  public @Nullable StreamStamp getStamp() {
+    return envelope.stamp();
   }
 
   @Override

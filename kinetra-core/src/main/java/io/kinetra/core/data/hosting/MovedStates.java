@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * layout:
  *
  * <ul>
- *   <li>Version 6: the field is {@link #VERSION_6_MARKER}, and the {@link StateTypes} and an
- *       optional {@link ReplicaRecord} follow.
+ *   <li>Version 6: the field is {@link #VERSION_6_MARKER}, and the {@link StateTypes}, the input
+ *       sessions and an optional {@link ReplicaRecord} follow.
  *   <li>Version 4, for a typed state: the field is its schema, and the sender's own schema follows
  *       if that differs. Release 0.3.0 also uses this for a value behind a prefix or before others,
  *       and then appends their descriptions within the field.
@@ -32,7 +32,11 @@ import org.jspecify.annotations.Nullable;
 final class MovedStates {
   /** A decoded header, and the state behind it. A replicated actor has a {@code replica}. */
   record Content(
-      byte @Nullable [] claim, StateTypes types, @Nullable ReplicaRecord replica, byte[] state) {}
+      byte @Nullable [] claim,
+      StateTypes types,
+      @Nullable ReplicaRecord replica,
+      byte[] sessions,
+      byte[] state) {}
 
   private static final byte[] NO_BYTES = {};
 
@@ -46,7 +50,7 @@ final class MovedStates {
     WireWriter header =
         new WireWriter(64).writeBytes(content.claim() == null ? NO_BYTES : content.claim());
     if (wireVersion >= WireVersions.V6) {
-      types.write(header.writeBytes(VERSION_6_MARKER));
+      types.write(header.writeBytes(VERSION_6_MARKER)).writeBytes(content.sessions());
       header.writeBoolean(content.replica() != null);
       if (content.replica() != null) {
         Layouts.write(content.replica(), header);
@@ -68,14 +72,15 @@ final class MovedStates {
     byte[] claim = reader.readBytes();
     byte[] firstField = reader.readBytes();
     StateTypes types = Arrays.equals(firstField, VERSION_6_MARKER) ? StateTypes.read(reader) : null;
+    byte[] secondField = reader.readBytes();
     ReplicaRecord replica =
         types != null && reader.readBoolean() ? Layouts.read(ReplicaRecord.class, reader) : null;
-    byte[] secondField = types == null ? reader.readBytes() : NO_BYTES;
     byte[] state = reader.readRawBytes(reader.getRemaining());
     return new Content(
         claim.length == 0 ? null : claim,
         types == null ? decodeVersion4(firstField, secondField, state) : types,
         replica,
+        types == null ? NO_BYTES : secondField,
         state);
   }
 

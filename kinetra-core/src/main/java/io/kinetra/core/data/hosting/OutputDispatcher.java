@@ -253,7 +253,12 @@ final class OutputDispatcher extends DataComponent {
         state == null
             ? null
             : MovedStates.encodeContent(
-                new MovedStates.Content(claim.encoded, types, replicas.tryStartMove(actor), state),
+                new MovedStates.Content(
+                    claim.encoded,
+                    types,
+                    replicas.tryStartMove(actor),
+                    export == null ? new byte[0] : export.getSessions(),
+                    state),
                 cluster.getView().getWireVersion()),
         stopped.cause() == null ? claim.loss : stopped.cause());
   }

@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamWatermarks extends DataComponent {
   static final Outcome.Refused<?> SUPERSEDED =
-      new Outcome.Refused<>(
-          Refusal.UNAVAILABLE, "a later connection of the client has overtaken it");
+      new Outcome.Refused<>(Refusal.UNAVAILABLE, StreamStamp.SUPERSEDED_DETAIL);
 
   /** Beyond this, the oldest is dropped. */
   private static final int MAX_COUNT = 100_000;

@@ -255,6 +255,11 @@ public final class Router extends DataComponent {
     }
   }
 
+  /** Before wire version 6 a stamp is dropped, which a numbered input must not be. */
+  private boolean canEncode(@Nullable StreamStamp stamp) {
+    return stamp == null || stamp.input() == null || isVersion6Active();
+  }
+
   /** Sends or holds one message; returns null, or the reason why it did neither. */
   private @Nullable Refusal submit(
       DataMessageType type,
@@ -263,7 +268,7 @@ public final class Router extends DataComponent {
       @Nullable StreamStamp stamp,
       @Nullable ActorKey source,
       @Nullable Call<?> request) {
-    if (!cluster.isLeased() || outputs.isLeaving()) {
+    if (!cluster.isLeased() || outputs.isLeaving() || !canEncode(stamp)) {
       return Refusal.UNAVAILABLE;
     }
     ActorKey key = target.key();

@@ -78,8 +78,12 @@ class MovedStatesTest {
     StateTypes.Type type = new StateTypes.Type("W", HEX.parseHex(WALLET), new byte[0]);
     MovedStates.Content content =
         new MovedStates.Content(
-            null, new StateTypes(List.of(type), true, new byte[0]), null, HEX.parseHex(VALUE));
-    String digits = "00" + "0100" + "01015716" + WALLET + "010000" + "00" + VALUE;
+            null,
+            new StateTypes(List.of(type), true, new byte[0]),
+            null,
+            /* sessions= */ new byte[] {7},
+            HEX.parseHex(VALUE));
+    String digits = "00" + "0100" + "01015716" + WALLET + "010000" + "0107" + "00" + VALUE;
 
     assertThat(HEX.formatHex(MovedStates.encodeContent(content, WireVersions.V6)))
         .isEqualTo(digits);

@@ -1,0 +1,47 @@
+package io.kinetra.core.actor;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import java.util.List;
+
+/**
+ * An actor's answer to one transmission that has an {@link InputHeader}.
+ *
+ * @param hostNanos a reading of the actor's clock from before the answer left
+ * @param sessionId set for {@code OPENED}
+ * @param outcome set for {@code DECIDED} and {@code FAILED}
+ */
+public record InputAck(Type type, long hostNanos, long sessionId, InputOutcome outcome) {
+  /** Recordings store the index. */
+  public enum Type {
+    OPENED,
+    /** The outcome is final, and durable if the actor is. */
+    DECIDED,
+    /** It had no effect, because an earlier input is missing or its expiry is on another clock. */
+    REPEAT,
+    /** The handler threw, and the actor fails without what that has changed. */
+    FAILED,
+    /** It had no effect, because the session no longer exists. */
+    ENDED
+  }
+
+  private static final List<Type> TYPES = List.of(Type.values());
+
+  public static InputAck decode(byte[] bytes) {
+    WireReader reader = new WireReader().wrap(bytes);
+    Type type = reader.readChoice(TYPES);
+    return new InputAck(
+        type,
+        reader.readSignedVarLong(),
+        type == Type.OPENED ? reader.readLong() : 0,
+        InputOutcome.read(reader));
+  }
+
+  byte[] encode() {
+    WireWriter writer =
+        new WireWriter(32 + outcome.body().length)
+            .writeByte(type.ordinal())
+            .writeSignedVarLong(hostNanos);
+    return outcome.write(type == Type.OPENED ? writer.writeLong(sessionId) : writer).toByteArray();
+  }
+}

@@ -1,0 +1,158 @@
+package io.kinetra.core.actor;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last sequence that an actor has applied for one stream, and the outcomes that its sender may
+ * ask for again.
+ */
+final class InputSession {
+  private static final int MAX_RETAINED_BYTES = 4 << 10;
+  private static final int RUN_OVERHEAD_BYTES = 16;
+
+  private static final InputOutcome FORGOTTEN =
+      InputOutcome.createUnknown("its outcome is no longer retained");
+
+  /** Consecutive inputs with one outcome. An applied input without a reply is in no run. */
+  private record Run(long first, long last, InputOutcome outcome) {
+    int getSize() {
+      return RUN_OVERHEAD_BYTES + outcome.reason().length() + outcome.body().length;
+    }
+  }
+
+  final long id;
+  final int callerId;
+  long lastSequence;
+  long lastUseSeconds;
+
+  /** Inputs up to this sequence may have had a refusal that is no longer retained. */
+  private long lastForgotten;
+
+  /** By first sequence. */
+  private final TreeMap<Long, Run> runs = new TreeMap<>();
+
+  /**
+   * The deadlines of the replies that handlers have deferred, by sequence. They end with the
+   * activation.
+   */
+  private final TreeMap<Long, Long> replyDeadlines = new TreeMap<>();
+
+  private int retainedBytes;
+
+  InputSession(long id, int callerId) {
+    this.id = id;
+    this.callerId = callerId;
+  }
+
+  int getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  void awaitReply(long sequence, long deadlineNanos) {
+    replyDeadlines.put(sequence, deadlineNanos);
+  }
+
+  /** Returns false if the input has got another outcome while its reply was deferred. */
+  boolean tryEndWait(long sequence) {
+    return replyDeadlines.remove(sequence) != null;
+  }
+
+  /**
+   * Returns the outcome of an input up to {@link #lastSequence}, or null while its reply may still
+   * come.
+   */
+  @Nullable InputOutcome findOutcome(long sequence, long nowNanos) {
+    Long deadlineNanos = replyDeadlines.get(sequence);
+    if (deadlineNanos != null && nowNanos < deadlineNanos) {
+      return null;
+    }
+    replyDeadlines.remove(sequence);
+    Map.Entry<Long, Run> entry = runs.floorEntry(sequence);
+    if (entry != null && sequence <= entry.getValue().last()) {
+      return entry.getValue().outcome();
+    }
+    return sequence <= lastForgotten ? FORGOTTEN : InputOutcome.APPLIED;
+  }
+
+  /**
+   * Retains {@code outcome}, and forgets the oldest ones beyond this session's limit or {@code
+   * maxBytes}.
+   */
+  void addOutcome(long sequence, InputOutcome outcome, int maxBytes) {
+    Run run = new Run(sequence, sequence, outcome);
+    if (outcome.type() == InputOutcome.Type.APPLIED
+        || (outcome.type() == InputOutcome.Type.REPLIED && run.getSize() > MAX_RETAINED_BYTES)) {
+      return;
+    }
+    Map.Entry<Long, Run> previous = runs.lowerEntry(sequence);
+    if (previous != null
+        && previous.getValue().last() == sequence - 1
+        && previous.getValue().outcome().isSameAs(outcome)) {
+      runs.put(previous.getKey(), new Run(previous.getKey(), sequence, outcome));
+    } else {
+      addRun(run);
+    }
+    while (!runs.isEmpty() && retainedBytes > Math.min(MAX_RETAINED_BYTES, maxBytes)) {
+      Run oldest = removeOldestRun();
+      lastForgotten =
+          oldest.outcome().type() == InputOutcome.Type.REPLIED
+              ? lastForgotten
+              : Math.max(lastForgotten, oldest.last());
+    }
+  }
+
+  /** Forgets the outcomes below {@code firstUnconfirmed}, which the client has. */
+  void confirmOutcomes(long firstUnconfirmed) {
+    while (!runs.isEmpty() && runs.firstEntry().getValue().last() < firstUnconfirmed) {
+      removeOldestRun();
+    }
+    while (!replyDeadlines.isEmpty() && replyDeadlines.firstKey() < firstUnconfirmed) {
+      replyDeadlines.pollFirstEntry();
+    }
+    lastForgotten = lastForgotten < firstUnconfirmed ? 0 : lastForgotten;
+  }
+
+  private void addRun(Run run) {
+    runs.put(run.first(), run);
+    retainedBytes += run.getSize();
+  }
+
+  private Run removeOldestRun() {
+    Run oldest = runs.pollFirstEntry().getValue();
+    retainedBytes -= oldest.getSize();
+    return oldest;
+  }
+
+  void write(WireWriter writer) {
+    writer
+        .writeLong(id)
+        .writeInt(callerId)
+        .writeVarLong(lastSequence)
+        .writeSignedVarLong(lastUseSeconds)
+        .writeVarLong(lastForgotten)
+        .writeVarLong(runs.size());
+    for (Run run : runs.values()) {
+      run.outcome()
+          .write(
+              writer
+                  .writeVarLong(lastSequence - run.last())
+                  .writeVarLong(run.last() - run.first()));
+    }
+  }
+
+  static InputSession read(WireReader reader) {
+    InputSession session = new InputSession(reader.readLong(), reader.readInt());
+    session.lastSequence = reader.readVarLong();
+    session.lastUseSeconds = reader.readSignedVarLong();
+    session.lastForgotten = reader.readVarLong();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      long last = session.lastSequence - reader.readVarLong();
+      session.addRun(new Run(last - reader.readVarLong(), last, InputOutcome.read(reader)));
+    }
+    return session;
+  }
+}

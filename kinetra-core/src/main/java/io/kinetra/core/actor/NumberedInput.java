@@ -1,0 +1,260 @@
+package io.kinetra.core.actor;
+
+import io.kinetra.api.Refusal;
+import io.kinetra.api.Reply;
+import io.kinetra.core.codec.InputHeader;
+import io.kinetra.core.codec.StreamStamp;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.random.SeededRandom;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transmission that has an {@link InputHeader}, in its actor's turn. Only here is the check of
+ * its sequence atomic with the actor's state. It is also the reply that the handler sees.
+ */
+public final class NumberedInput<M, R> implements Reply<R> {
+  /** The actor's side of an input. */
+  public interface Host<M, R> {
+    InputSessions getSessions();
+
+    /** Precedes each change of the sessions that an acknowledgement depends on. */
+    void markChanged();
+
+    void runHandler(M message, Reply<R> reply);
+
+    /**
+     * Runs {@code sender} once the sessions, as they are after this callback, survive whatever the
+     * actor's state survives.
+     *
+     * @param isUrgent whether somebody waits for it
+     */
+    void sendWhenSaved(Runnable sender, boolean isUrgent);
+  }
+
+  /** The sessions of an actor that is not durable end with its state, so nothing waits. */
+  private record MemoryHost<M, R>(Activation<M, R> activation) implements Host<M, R> {
+    @Override
+    public InputSessions getSessions() {
+      return activation.getLocal(InputSessions.class, InputSessions::new);
+    }
+
+    @Override
+    public void markChanged() {}
+
+    @Override
+    public void runHandler(M message, Reply<R> reply) {
+      Objects.requireNonNull(activation.getActor()).onMessage(activation, message, reply);
+    }
+
+    @Override
+    public void sendWhenSaved(Runnable sender, boolean isUrgent) {
+      sender.run();
+    }
+  }
+
+  private final Activation<M, R> activation;
+  private final ReplyChannel<R> channel;
+  private final byte[] payload;
+  private final long streamId;
+  private final InputHeader header;
+  private Host<M, R> host;
+
+  /** The first answer of the handler. */
+  private @Nullable InputOutcome outcome;
+
+  /** Set while the handler has returned and still owes its reply. */
+  private @Nullable InputSession waitingSession;
+
+  private NumberedInput(
+      Activation<M, R> activation,
+      ReplyChannel<R> channel,
+      byte[] payload,
+      long streamId,
+      InputHeader header) {
+    this.activation = activation;
+    this.channel = channel;
+    this.payload = payload;
+    this.streamId = streamId;
+    this.header = header;
+    host = new MemoryHost<>(activation);
+  }
+
+  @SuppressWarnings("unchecked") // An actor keeps the sessions of its own messages.
+  static <M, R> void deliver(
+      Activation<M, R> activation, ReplyChannel<R> channel, byte[] payload, StreamStamp stamp) {
+    NumberedInput<M, R> input =
+        new NumberedInput<>(
+            activation, channel, payload, stamp.streamId(), Objects.requireNonNull(stamp.input()));
+    if (activation.getActor() instanceof SessionKeeper<?, ?> keeper) {
+      ((SessionKeeper<M, R>) keeper).onNumberedInput(input);
+    } else {
+      input.run(input.host);
+    }
+  }
+
+  /** Refuses this transmission, which is no outcome of the input. */
+  public void refuseTransmission(Refusal reason, String detail) {
+    channel.refuse(reason, detail);
+  }
+
+  /**
+   * Applies the input if it is the next of its session, and answers it. Throws what the handler
+   * throws.
+   */
+  public void run(Host<M, R> actorHost) {
+    host = actorHost;
+    long nowSeconds = activation.getWallTime().getEpochSecond();
+    if (header.type() == InputHeader.Type.OPEN) {
+      openSession(nowSeconds);
+      return;
+    }
+    InputSession session = host.getSessions().findSession(streamId, header, nowSeconds);
+    // A probe beyond the next sequence shows that the store has lost confirmed inputs, which nobody
+    // can repeat.
+    if (session == null
+        || header.type() == InputHeader.Type.CLOSE
+        || (header.isProbe() && header.sequence() > session.lastSequence + 1)) {
+      host.markChanged(); // Only a write shows that no other activation has the session.
+      if (session != null) {
+        host.getSessions().removeSession(streamId);
+      }
+      sendWhenSaved(InputAck.Type.ENDED, InputOutcome.APPLIED);
+    } else if (header.sequence() <= session.lastSequence) {
+      repeatOutcome(session);
+    } else if (header.sequence() > session.lastSequence + 1
+        || (header.expiry() != null
+            && header.expiry().fencingToken() != activation.getFencingToken())) {
+      sendAck(InputAck.Type.REPEAT, 0, InputOutcome.APPLIED);
+    } else {
+      applyInput(session);
+    }
+  }
+
+  private void openSession(long nowSeconds) {
+    host.markChanged();
+    // No id repeats for a stream, so an input of an ended session never fits a later one.
+    long newId =
+        SeededRandom.deriveSeed(
+                SeededRandom.deriveSeed(activation.getClusterId(), activation.getFencingToken()),
+                activation.getNanoTime())
+            | 1;
+    InputSession session =
+        host.getSessions()
+            .openSession(streamId, (int) header.sessionId(), header.sequence(), newId, nowSeconds);
+    if (session == null) {
+      refuseTransmission(Refusal.OVERLOADED, "the actor has no room for another input session");
+    } else {
+      host.sendWhenSaved(
+          () -> sendAck(InputAck.Type.OPENED, session.id, InputOutcome.APPLIED), true);
+    }
+  }
+
+  private void repeatOutcome(InputSession session) {
+    InputOutcome recorded = session.findOutcome(header.sequence(), activation.getNanoTime());
+    if (recorded == null) {
+      refuseTransmission(Refusal.UNAVAILABLE, "the handler has yet to reply");
+    } else {
+      sendWhenSaved(InputAck.Type.DECIDED, recorded);
+    }
+  }
+
+  private void applyInput(InputSession session) {
+    host.markChanged();
+    session.lastSequence++;
+    if (header.type() == InputHeader.Type.SUBSTITUTE) {
+      outcome = InputOutcome.read(new WireReader().wrap(payload));
+    } else if (header.expiry() != null && activation.getNanoTime() > header.expiry().nanos()) {
+      outcome = InputOutcome.EXPIRED;
+    } else {
+      runHandler();
+    }
+    if (outcome == null && header.isReplyExpected()) {
+      waitingSession = session;
+      session.awaitReply(
+          header.sequence(),
+          activation.getNanoTime() + activation.executor.environment.requestTimeoutNanos());
+    } else {
+      decideOutcome(session, Objects.requireNonNullElse(outcome, InputOutcome.APPLIED));
+    }
+  }
+
+  private void runHandler() {
+    M message = activation.tryDecode(activation.getKind().messageCodec(), payload);
+    if (message == null) {
+      refuse(
+          Refusal.MALFORMED,
+          "the host cannot decode the message: " + activation.executor.codecFailure);
+      return;
+    }
+    try {
+      host.runHandler(message, this);
+    } catch (ThreadAbandonedError nodeFailure) {
+      throw nodeFailure;
+    } catch (Throwable failure) {
+      outcome = InputOutcome.createUnknown(Scope.truncateCause(FailureText.describe(failure)));
+      sendAck(InputAck.Type.FAILED, 0, outcome);
+      throw failure;
+    }
+  }
+
+  private void decideOutcome(InputSession session, InputOutcome decided) {
+    outcome = decided;
+    host.getSessions().addOutcome(streamId, session, header.sequence(), decided);
+    sendWhenSaved(InputAck.Type.DECIDED, decided);
+  }
+
+  private void sendWhenSaved(InputAck.Type type, InputOutcome sent) {
+    host.sendWhenSaved(() -> sendAck(type, 0, sent), header.isReplyExpected() || header.isProbe());
+  }
+
+  private void sendAck(InputAck.Type type, long sessionId, InputOutcome sent) {
+    channel.sendEncoded(new InputAck(type, activation.getNanoTime(), sessionId, sent).encode());
+  }
+
+  private void setOutcome(InputOutcome answer) {
+    InputSession session = waitingSession;
+    waitingSession = null;
+    if (session != null && !activation.isEnded() && session.tryEndWait(header.sequence())) {
+      host.markChanged();
+      decideOutcome(session, answer);
+    } else if (outcome == null) {
+      outcome = answer;
+    }
+  }
+
+  @Override
+  public void send(R value) {
+    activation.checkAccess();
+    if (!isRequest() || outcome != null) {
+      return;
+    }
+    Refusal refusal = activation.encode(activation.getKind().replyCodec(), value);
+    if (refusal == null) {
+      setOutcome(
+          new InputOutcome(InputOutcome.Type.REPLIED, "", activation.executor.takeEncoded()));
+    } else {
+      activation.reportFailure(
+          activation.toString(),
+          new IllegalArgumentException("the reply cannot be sent: " + refusal));
+      setOutcome(InputOutcome.APPLIED);
+    }
+  }
+
+  @Override
+  public void fail(String cause) {
+    activation.checkAccess();
+    setOutcome(InputOutcome.createUnknown(Scope.truncateCause(cause)));
+  }
+
+  @Override
+  public void refuse(Refusal reason, String detail) {
+    activation.checkAccess();
+    setOutcome(InputOutcome.createRefusal(reason.name(), Scope.truncateCause(detail)));
+  }
+
+  @Override
+  public boolean isRequest() {
+    return header.isReplyExpected();
+  }
+}

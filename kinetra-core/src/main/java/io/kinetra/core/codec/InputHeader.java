@@ -1,0 +1,78 @@
+package io.kinetra.core.codec;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a request part of an input session, in which an actor applies each sequence once and in
+ * order.
+ *
+ * @param sessionId for {@code OPEN}, which has no session yet, a hash of the caller
+ * @param sequence for {@code OPEN}, that of the first input
+ * @param firstUnconfirmed the lowest sequence whose outcome the sender may ask for again
+ * @param isProbe whether the sender has the outcomes of all earlier inputs, and sends no later one
+ *     until it has this one's
+ * @param expiry null if the input never expires
+ */
+public record InputHeader(
+    Type type,
+    long sessionId,
+    long sequence,
+    long firstUnconfirmed,
+    boolean isReplyExpected,
+    boolean isProbe,
+    @Nullable Expiry expiry) {
+  /** Recordings store the index. */
+  public enum Type {
+    OPEN,
+    /** The payload is a message for the handler. */
+    INPUT,
+    /** The payload is the outcome to record, unless the input has been applied. */
+    SUBSTITUTE,
+    CLOSE
+  }
+
+  /**
+   * A time on the monotonic clock of the activation with {@code fencingToken}, which is 0 if the
+   * sender knows none.
+   */
+  public record Expiry(long fencingToken, long nanos) {}
+
+  private static final List<Type> TYPES = List.of(Type.values());
+  private static final int REPLY_FLAG = 1;
+  private static final int PROBE_FLAG = 2;
+  private static final int EXPIRY_FLAG = 4;
+
+  static InputHeader read(WireReader reader) {
+    Type type = reader.readChoice(TYPES);
+    int flags = reader.readUnsignedByte();
+    long sessionId = reader.readLong();
+    long sequence = reader.readVarLong();
+    return new InputHeader(
+        type,
+        sessionId,
+        sequence,
+        sequence - reader.readVarLong(),
+        (flags & REPLY_FLAG) != 0,
+        (flags & PROBE_FLAG) != 0,
+        (flags & EXPIRY_FLAG) == 0
+            ? null
+            : new Expiry(reader.readVarLong(), reader.readSignedVarLong()));
+  }
+
+  void write(WireWriter writer) {
+    int flags =
+        (isReplyExpected ? REPLY_FLAG : 0)
+            | (isProbe ? PROBE_FLAG : 0)
+            | (expiry == null ? 0 : EXPIRY_FLAG);
+    writer
+        .writeByte(type.ordinal())
+        .writeByte(flags)
+        .writeLong(sessionId)
+        .writeVarLong(sequence)
+        .writeVarLong(sequence - firstUnconfirmed);
+    if (expiry != null) {
+      writer.writeVarLong(expiry.fencingToken()).writeSignedVarLong(expiry.nanos());
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The sender's side of numbered inputs. */
+package io.kinetra.core.data.stream;

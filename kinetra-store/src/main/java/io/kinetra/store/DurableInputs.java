@@ -1,0 +1,92 @@
+package io.kinetra.store;
+
+import io.kinetra.api.Refusal;
+import io.kinetra.api.Reply;
+import io.kinetra.core.actor.InputSessions;
+import io.kinetra.core.actor.NumberedInput;
+import io.kinetra.core.codec.IncompatibleSchemaException;
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+
+/**
+ * Confirms a durable actor's numbered inputs, each with the write that contains it. No other output
+ * waits for these writes.
+ */
+final class DurableInputs<M, R> implements NumberedInput.Host<M, R> {
+  /**
+   * Bounds the acknowledgements that wait for a failing store. An input whose acknowledgement is
+   * dropped is repeated.
+   */
+  private static final int MAX_WAITING_COUNT = 16_384;
+
+  private record Acknowledgement(long version, Runnable sender) {}
+
+  private final GatedContext<M, R> context;
+  private final DurableState<?> state;
+  private final StateWriter writer;
+  private final BiConsumer<M, Reply<R>> handler;
+  private final ArrayDeque<Acknowledgement> waitingAcks = new ArrayDeque<>(0);
+
+  DurableInputs(
+      GatedContext<M, R> context,
+      DurableState<?> state,
+      StateWriter writer,
+      BiConsumer<M, Reply<R>> handler) {
+    this.context = context;
+    this.state = state;
+    this.writer = writer;
+    this.handler = handler;
+  }
+
+  void handleInput(NumberedInput<M, R> input) {
+    try {
+      CheckpointSession.of(context.context).checkRewritable();
+    } catch (IncompatibleSchemaException e) {
+      input.refuseTransmission(Refusal.START_FAILED, String.valueOf(e.getMessage()));
+      return;
+    }
+    input.run(this);
+  }
+
+  @Override
+  public InputSessions getSessions() {
+    return state.sessions;
+  }
+
+  @Override
+  public void markChanged() {
+    context.beginChange();
+    state.markSessionsChanged();
+  }
+
+  @Override
+  public void runHandler(M message, Reply<R> reply) {
+    handler.accept(message, reply);
+  }
+
+  @Override
+  public void sendWhenSaved(Runnable sender, boolean isUrgent) {
+    long version = state.getSessionsVersion();
+    if (version <= writer.getDurableVersion()) {
+      sender.run();
+      return;
+    }
+    writer.requestVersion(version, isUrgent);
+    waitingAcks.add(new Acknowledgement(version, sender));
+    if (waitingAcks.size() > MAX_WAITING_COUNT) {
+      waitingAcks.remove();
+    }
+  }
+
+  void releaseAcks() {
+    while (!waitingAcks.isEmpty()
+        && waitingAcks.element().version() <= writer.getDurableVersion()) {
+      waitingAcks.remove().sender().run();
+    }
+  }
+
+  /** After an exception, only the successor can tell which inputs were written. */
+  void discardAcks() {
+    waitingAcks.clear();
+  }
+}
