@@ -3,6 +3,7 @@ package io.kinetra.benchmarks;
 import io.kinetra.benchmarks.worker.Load;
 import io.kinetra.benchmarks.worker.Measurement;
 import io.kinetra.benchmarks.worker.StateSettings;
+import io.kinetra.benchmarks.worker.StateSettings.Confirmation;
 import io.kinetra.benchmarks.worker.Step;
 import io.kinetra.benchmarks.worker.Worker;
 import io.kinetra.benchmarks.worker.WorkerSettings;
@@ -131,12 +132,13 @@ final class BenchmarkCluster implements AutoCloseable {
             config));
   }
 
-  /** Kinetra keeps its launcher's defaults; Pekko gets the options of its best run. */
+  /** Kinetra keeps its launcher's defaults; the peers get the options of Pekko's best run. */
   private List<String> getJvmOptions(boolean isSmall, int coreCount) {
     List<String> options =
         new ArrayList<>(
             List.of("-XX:ActiveProcessorCount=" + (isSmall || !system.isPekko() ? coreCount : 2)));
-    if (system.isPekko() && isSmall) {
+    boolean isHazelcast = state != null && state.confirmation() == Confirmation.HAZELCAST;
+    if (isHazelcast || (system.isPekko() && isSmall)) {
       options.addAll(
           List.of(
               "-XX:+UseParallelGC",

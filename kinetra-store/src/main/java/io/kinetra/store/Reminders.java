@@ -107,6 +107,9 @@ final class Reminders {
   }
 
   @Nullable Reminder findEarliest() {
+    if (remindersByName.isEmpty()) {
+      return null;
+    }
     return remindersByName.values().stream()
         .min(Comparator.comparing(Reminder::attemptTime))
         .orElse(null);

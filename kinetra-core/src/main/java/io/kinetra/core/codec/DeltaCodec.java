@@ -28,6 +28,9 @@ public final class DeltaCodec {
   /** The far search widens its step by one byte after this many bytes without a match. */
   private static final int STEP_GROWTH_LENGTH = 32;
 
+  /** Edits at equal offsets are good enough if they take at most this part of the length. */
+  private static final int ALIGNED_DIVISOR = 8;
+
   private final byte[] base;
   private final byte[] next;
   private int baseIndex;
@@ -48,7 +51,35 @@ public final class DeltaCodec {
 
   /** Returns the edits that turn {@code base} into {@code next}, or null if they are no shorter. */
   public static byte @Nullable [] encode(byte[] base, byte[] next) {
-    return new DeltaCodec(base, next).encodeEdits();
+    byte[] aligned = base.length == next.length ? new DeltaCodec(base, next).encodeAligned() : null;
+    return aligned != null ? aligned : new DeltaCodec(base, next).encodeEdits();
+  }
+
+  /** Like {@link #apply}, but it overwrites and returns {@code base} if no edit shifts it. */
+  public static byte[] applyInPlace(byte[] base, byte[] delta, int maxLength) {
+    WireReader reader = new WireReader().wrap(delta);
+    long length = 0;
+    while (reader.getRemaining() > 0) {
+      length += reader.readVarInt();
+      int token = reader.readUnsignedByte();
+      if ((token & MAX_NIBBLE) != 0) {
+        return apply(base, delta, maxLength);
+      }
+      int insertLength = (int) readNibble(token >>> 4, reader);
+      reader.skip(insertLength);
+      length += insertLength;
+    }
+    if (length > base.length) {
+      return apply(base, delta, maxLength);
+    }
+    reader.wrap(delta);
+    for (int position = 0; reader.getRemaining() > 0; ) {
+      position += reader.readVarInt();
+      int insertLength = (int) readNibble(reader.readUnsignedByte() >>> 4, reader);
+      System.arraycopy(delta, reader.skip(insertLength), base, position, insertLength);
+      position += insertLength;
+    }
+    return base;
   }
 
   /**
@@ -97,6 +128,31 @@ public final class DeltaCodec {
 
   private static long readNibble(int nibble, WireReader reader) {
     return nibble < MAX_NIBBLE ? nibble : (long) MAX_NIBBLE + reader.readVarInt();
+  }
+
+  /** A state of fixed layout needs no search, and its holder can then update it in place. */
+  private byte @Nullable [] encodeAligned() {
+    int maxLength = next.length / ALIGNED_DIVISOR;
+    WireWriter delta = new WireWriter(Math.min(maxLength, 512));
+    while (delta.getLength() < maxLength) {
+      int copyLength = Arrays.mismatch(base, nextIndex, base.length, next, nextIndex, next.length);
+      if (copyLength < 0) {
+        return delta.toByteArray();
+      }
+      nextIndex += copyLength;
+      int end = nextIndex + 1;
+      while (end <= next.length - Integer.BYTES
+          && (int) WireWriter.INT.get(next, end) != (int) WireWriter.INT.get(base, end)) {
+        if (++end - nextIndex > maxLength) {
+          return null;
+        }
+      }
+      insertLength = (end > next.length - Integer.BYTES ? next.length : end) - nextIndex;
+      skipLength = insertLength;
+      writeEdit(copyLength, delta);
+      nextIndex += insertLength;
+    }
+    return null;
   }
 
   private byte @Nullable [] encodeEdits() {

@@ -74,6 +74,7 @@ class DeltaCodecTest {
       if (delta != null) {
         deltaCount++;
         assertThat(delta.length).as("round=%d", round).isLessThan(next.length);
+        assertThat(DeltaCodec.applyInPlace(base.clone(), delta, next.length)).isEqualTo(next);
         assertThat(DeltaCodec.apply(base, delta, next.length))
             .as("round=%d", round)
             .isEqualTo(next);
@@ -94,6 +95,19 @@ class DeltaCodecTest {
       }
     }
     assertThat(rejectedCount).isBetween(10_000, 19_000);
+  }
+
+  @Test
+  void updatesAStateOfFixedLayoutInPlace() {
+    byte[] base = new byte[256];
+    byte[] next = base.clone();
+    next[0] = 1;
+    next[100] = 2;
+    next[254] = 3;
+
+    byte[] delta = DeltaCodec.encode(base, next);
+
+    assertThat(DeltaCodec.applyInPlace(base, delta, 256)).isSameAs(base).isEqualTo(next);
   }
 
   private byte[] applyRandomEdit(byte[] bytes, int alphabetSize) {

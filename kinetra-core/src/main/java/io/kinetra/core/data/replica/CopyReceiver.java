@@ -82,7 +82,7 @@ final class CopyReceiver extends DataComponent {
     }
     byte[] state =
         base != null && copy.isDelta()
-            ? DeltaCodec.apply(base.state(), copy.payload(), ReplicaRecord.MAX_STATE_LENGTH)
+            ? DeltaCodec.applyInPlace(base.state(), copy.payload(), ReplicaRecord.MAX_STATE_LENGTH)
             : copy.payload();
     ReplicaRecord record = new ReplicaRecord(copy.token(), copy.sequence(), metadata, state);
     // Metadata may grow beyond the budget, so that a host can always mark or close a record.
