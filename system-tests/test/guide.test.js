@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import {
+  editUpdates,
   findGuideCommand,
   GUIDE,
   openPage,
@@ -146,21 +147,16 @@ describe("while all nodes run", { concurrency: true }, () => {
           window.hasLabelOutside ||= x < 0 || x + this.measureText(text).width > 1000 || y < 24 || y > 995;
         };
       }`);
-      await page.routeWebSocket(/websocket/, (socket) => {
-        socket.connectToServer().onMessage((text) => {
-          const message = JSON.parse(String(text));
-          const { value } = message;
-          if (message.op === "update" && value.you) {
-            value.savedTick = value.arena.tick = 5430;
-            value.arena.result = [
-              { ...value.you, score: 4, x: 22, y: 22 },
-              { ...value.you, score: 1, name: "<b>".repeat(80), x: 978, y: 978 },
-              { ...value.you, score: 4, name: "bob" },
-            ];
-            value.arena.players = value.arena.result.slice(0, 2); // One of the winners has left.
-          }
-          socket.send(JSON.stringify(message));
-        });
+      await editUpdates(page, (value) => {
+        if (value.you) {
+          value.savedTick = value.arena.tick = 5430;
+          value.arena.result = [
+            { ...value.you, score: 4, x: 22, y: 22 },
+            { ...value.you, score: 1, name: "<b>".repeat(80), x: 978, y: 978 },
+            { ...value.you, score: 4, name: "bob" },
+          ];
+          value.arena.players = value.arena.result.slice(0, 2); // One of the winners has left.
+        }
       });
     });
     await waitForText(page, "#notice", "ada and bob tie with 4. New game in 9 s.");

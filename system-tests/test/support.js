@@ -9,6 +9,9 @@ import { after } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { chromium } from "playwright-core";
+import { encodeFrames } from "../../clients/conformance/lib/frames.js";
+import { decodeFrames } from "../../clients/javascript/src/frames.js";
+import { WatchChannel } from "../../clients/javascript/src/watch-channel.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -115,4 +118,41 @@ export async function waitForError(page, text) {
 export async function waitForFrame(page, condition = "true") {
   const test = `window.latest && (({frame, fencingToken}) => ${condition})(latest) && latest`;
   return (await page.waitForFunction(test)).jsonValue();
+}
+
+/**
+ * Lets `edit` change each update of the page's only watch. The page then gets it whole.
+ *
+ * @param {Page} page
+ * @param {(value: any) => void} edit
+ */
+export function editUpdates(page, edit) {
+  return page.routeWebSocket(/websocket/, (socket) => {
+    const watch = new WatchChannel(0, "", {
+      onUpdate({ value, fencingToken: fencing_token, sequence }) {
+        const json = JSON.parse(new TextDecoder().decode(value));
+        edit(json);
+        const body = JSON.stringify(json);
+        socket.send(
+          encodeFrames([{ type: "STATE", channel: watch.channel, fencing_token, sequence, body }]),
+        );
+      },
+      onDetached() {},
+      onRefused() {},
+    });
+    socket.connectToServer().onMessage((message) => {
+      for (const frame of decodeFrames(Buffer.from(message))) {
+        if (frame.type === "STATE" || frame.type === "DELTA") {
+          watch.channel = frame.channel;
+          watch.handleFrame(frame);
+        } else {
+          const fields = Object.entries(frame).map(([name, value]) => [
+            name.replace(/[A-Z]/g, "_$&").toLowerCase(),
+            value,
+          ]);
+          socket.send(encodeFrames([Object.fromEntries(fields)]));
+        }
+      }
+    });
+  });
 }

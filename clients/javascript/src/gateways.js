@@ -24,7 +24,13 @@ export class GatewayList {
     if (urls.length === 0) {
       throw new RangeError("options.urls must contain at least one gateway");
     }
-    this.#configuredUrls = urls.map(toWebSocketUrl);
+    this.#configuredUrls = urls.map((url) => {
+      const webSocketUrl = toWebSocketUrl(url);
+      if (webSocketUrl === undefined) {
+        throw new RangeError(`gateway "${url}" must be a URL such as https://game.example:7402`);
+      }
+      return webSocketUrl;
+    });
     this.#urls = this.#configuredUrls;
   }
 
@@ -36,12 +42,13 @@ export class GatewayList {
     return this.#urls[this.#index] ?? "";
   }
 
-  selectNext() {
+  /** @param {number} nowMillis */
+  selectNext(nowMillis) {
     if (this.#preferredUrl === undefined) {
       this.#index = (this.#index + 1) % this.#urls.length;
     } else {
       this.#setUrls([...this.#urls, this.#preferredUrl], this.#preferredUrl);
-      this.#attemptTimesByUrl.set(this.#preferredUrl, Date.now());
+      this.#attemptTimesByUrl.set(this.#preferredUrl, nowMillis);
       this.#preferredUrl = undefined;
     }
   }
@@ -49,11 +56,11 @@ export class GatewayList {
   /**
    * Notes that the current gateway has accepted the client.
    *
-   * @param {string | undefined} advertisedUrl
+   * @param {string} advertisedUrl Empty if it has none.
    */
-  handleHello(advertisedUrl) {
+  handleWelcome(advertisedUrl) {
     this.#attemptTimesByUrl.delete(this.currentUrl);
-    this.#advertisedUrl = advertisedUrl && toWebSocketUrl(advertisedUrl);
+    this.#advertisedUrl = toWebSocketUrl(advertisedUrl);
   }
 
   /**
@@ -63,7 +70,9 @@ export class GatewayList {
    */
   addNamedUrls(otherUrls) {
     const { currentUrl } = this;
-    const namedUrls = otherUrls.map(toWebSocketUrl).filter((url) => this.#isAsSecure(url));
+    const namedUrls = otherUrls
+      .flatMap((url) => toWebSocketUrl(url) ?? [])
+      .filter((url) => this.#isAsSecure(url));
     const urls = [...new Set([...this.#configuredUrls, ...namedUrls, currentUrl])];
     const formerUrls = this.#urls
       .filter((url) => !urls.includes(url) && this.#isAsSecure(url))
@@ -76,11 +85,15 @@ export class GatewayList {
    * Makes `gatewayUrl` the next one. Returns false if it is the current one or cannot be used.
    *
    * @param {string} gatewayUrl
+   * @param {number} nowMillis
    */
-  tryPrefer(gatewayUrl) {
+  tryPrefer(gatewayUrl, nowMillis) {
     const url = toWebSocketUrl(gatewayUrl);
+    if (url === undefined) {
+      return false;
+    }
     const isCurrent = url === this.#advertisedUrl || url === this.currentUrl;
-    const attemptAgeMillis = Date.now() - (this.#attemptTimesByUrl.get(url) ?? -Infinity);
+    const attemptAgeMillis = nowMillis - (this.#attemptTimesByUrl.get(url) ?? -Infinity);
     if (isCurrent || attemptAgeMillis < FAILURE_EXPIRY_MILLIS || !this.#isAsSecure(url)) {
       return false;
     }
@@ -107,13 +120,17 @@ export class GatewayList {
   }
 }
 
-/** @param {string} gatewayUrl */
+/**
+ * Returns undefined if `gatewayUrl` is no URL of a gateway.
+ *
+ * @param {string} gatewayUrl
+ */
 function toWebSocketUrl(gatewayUrl) {
   const baseUrl = gatewayUrl.trim().replace(/\/?$/, "/");
   if (!/^(http|ws)s?:\/\//i.test(baseUrl) || !isUrl(baseUrl)) {
-    throw new RangeError(`gateway "${gatewayUrl}" must be a URL such as https://game.example:7402`);
+    return undefined;
   }
-  return new URL("v1/websocket", baseUrl).href.replace(/^http/, "ws");
+  return new URL("v2/websocket", baseUrl).href.replace(/^http/, "ws");
 }
 
 /**

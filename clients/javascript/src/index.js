@@ -1,9 +1,11 @@
-import { Connection, toRefusal } from "./connection.js";
-import { addJsonForm, Fence, UpdateFilter } from "./fence.js";
-import { GatewayList } from "./gateways.js";
+import { ClientCore } from "./core.js";
+import { NO_BYTES } from "./frames.js";
 import { parseJson, stringifyJson } from "./json.js";
+import { createRefusal, createUnknown } from "./outcomes.js";
 
 export { Decimal } from "./json.js";
+
+/** @import { BodyFormat, Socket } from "./types.js" */
 
 /**
  * @template T
@@ -19,126 +21,158 @@ export { Decimal } from "./json.js";
  */
 /** @typedef {import("./types.js").Refused} Refused */
 /** @typedef {import("./types.js").ClientOptions} ClientOptions */
+/** @typedef {import("./types.js").InputOptions} InputOptions */
 
-const MIN_RECONNECT_DELAY_MILLIS = 20;
-const MAX_RECONNECT_DELAY_MILLIS = 2_000;
-const WATCH_RETRY_DELAY_MILLIS = 500;
-const MAX_WAITING_REQUEST_COUNT = 256;
-const TRANSIENT_REASONS = ["unavailable", "overloaded", "rate_limited"];
+const OPERATIONS = { call: 0, tell: 1, create: 2, lookup: 3 };
+const ENCODER = new TextEncoder();
+const DECODER = new TextDecoder();
 
 /**
  * Calls and watches actors, which are named `kind/name`. It connects to one gateway at a time,
- * moves to the next when that one fails, and renews its watches there. Once it has heard from an
- * activation, it accepts nothing from an earlier activation of that name.
+ * moves to the next when that one fails, and continues its watches and inputs there.
+ *
+ * A body is sent as JSON, unless it is a `Uint8Array`.
  */
 export class KinetraClient {
   #options;
-  #gateways;
-  #failureCount = 0;
+  #core;
   #isClosed = false;
-  /** Names this client among those of its player. It is no secret. */
-  #stream = Math.random().toString(36).slice(2) + Math.random().toString(36).slice(2);
-  /** The number of accepted connections. A host refuses an earlier one's message after a later one's. */
-  #epoch = 0;
-  #fence = new Fence();
-  /** @type {Connection | undefined} */
-  #connection;
-  /** @type {Connection | undefined} The same connection, once the gateway has accepted its hello. */
-  #readyConnection;
-  /**
-   * The connections that only complete ended activations' last updates, each with its watches.
-   *
-   * @type {Map<Connection, Set<UpdateFilter<unknown>>>}
-   */
-  #closingConnections = new Map();
+  /** @type {Socket | undefined} */
+  #socket;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
-  #reconnectTimer;
-  /** @type {Set<() => void>} */
-  #waitingRequests = new Set();
-  /** @type {Map<string, UpdateFilter<unknown>>} */
-  #filtersByActor = new Map();
+  #pollTimer;
+  #pollMillis = Infinity;
 
   /** @param {ClientOptions} options */
   constructor(options) {
-    this.#options = {
-      ...options,
-      WebSocket: options.WebSocket ?? globalThis.WebSocket,
-      discoversGateways: options.discoversGateways ?? true,
-      requestTimeoutMillis: options.requestTimeoutMillis ?? 5_000,
-      silenceTimeoutMillis: options.silenceTimeoutMillis ?? 3_000,
-    };
-    this.#gateways = new GatewayList(options.urls);
-    if (this.#options.WebSocket === undefined) {
+    const WebSocket = options.WebSocket ?? /** @type {any} */ (globalThis.WebSocket);
+    this.#options = { ...options };
+    this.#core = new ClientCore(
+      {
+        urls: options.urls,
+        player: options.player ?? "",
+        discoversGateways: options.discoversGateways ?? true,
+        requestTimeoutMillis: options.requestTimeoutMillis ?? 5_000,
+        silenceTimeoutMillis: options.silenceTimeoutMillis ?? 3_000,
+      },
+      {
+        getMillis,
+        getRandom: Math.random,
+        requestToken: (requestId) => queueMicrotask(() => this.#fetchToken(requestId)),
+        openSocket: (url) => this.#openSocket(WebSocket, url),
+        sendMessage: (message) => this.#socket?.send(message),
+        closeSocket: (lingerMillis) => this.#closeSocket(lingerMillis),
+        onConnectionChange: (isConnected) =>
+          queueMicrotask(() => this.#options.onConnectionChange?.(isConnected)),
+        onRefused: (refusal) => queueMicrotask(() => this.#options.onRefused?.(refusal)),
+      },
+    );
+    if (WebSocket === undefined) {
       throw new TypeError("this runtime has no WebSocket; set options.WebSocket to the ws package");
     }
-    void this.#connect();
+    this.#poll();
   }
 
   get isConnected() {
-    return this.#readyConnection !== undefined;
+    return this.#core.isConnected;
   }
 
   /**
-   * Calls a method of an actor. While the client is disconnected, the call waits for a connection.
+   * Calls a method of an actor, at most once. While the client is disconnected, the call waits for
+   * a connection.
    *
    * @template [T=unknown]
    * @param {string} actor
    * @param {string} method
    * @param {unknown} [body]
+   * @param {{ format?: BodyFormat }} [options]
    * @returns {Promise<Outcome<T>>}
    */
-  call(actor, method, body) {
-    return /** @type {Promise<Outcome<T>>} */ (this.#request({ op: "call", actor, method, body }));
+  call(actor, method, body, options) {
+    return this.#request(OPERATIONS.call, actor, method, body, options?.format);
   }
 
   /**
-   * Sends a one-way message. Returns false, and sends nothing, while the client is disconnected.
+   * Sends a one-way message, at most once. Returns false, and sends nothing, while the client is
+   * disconnected.
    *
    * @param {string} actor
    * @param {string} method
    * @param {unknown} [body]
    */
   tell(actor, method, body) {
-    this.#readyConnection?.sendTell({ op: "tell", actor, method, body });
+    if (this.isConnected) {
+      void this.#request(OPERATIONS.tell, actor, method, body).then((outcome) => {
+        if (outcome.outcome === "refused") {
+          // A later task, so that a listener which sends again does not starve the event loop.
+          setTimeout(() => this.#options.onRefused?.(outcome));
+        }
+      });
+    }
     return this.isConnected;
+  }
+
+  /**
+   * Sends a numbered input, and repeats it on each new connection until it has its outcome. The
+   * actor handles this client's inputs in order, and none twice.
+   *
+   * @template [T=unknown]
+   * @param {string} actor
+   * @param {string} method
+   * @param {unknown} [body]
+   * @param {InputOptions} [options]
+   * @returns {Promise<Outcome<T | undefined>>}
+   */
+  sendInput(actor, method, body, { lifetimeMillis, expectsReply = false, format } = {}) {
+    if (lifetimeMillis !== undefined && !(lifetimeMillis >= 0 && lifetimeMillis < 2 ** 31)) {
+      throw new RangeError(`lifetimeMillis=${lifetimeMillis} must be from 0 to below 2^31`);
+    }
+    const expiryMillis =
+      lifetimeMillis === undefined ? undefined : getMillis() + Math.floor(lifetimeMillis);
+    return sendBody(body, format, (bytes, onOutcome) =>
+      this.#core.sendInput(actor, {
+        method,
+        body: bytes,
+        expectsReply,
+        expiryMillis,
+        onOutcome: (outcome) =>
+          onOutcome(
+            outcome.outcome === "ok" && !expectsReply ? { ...outcome, value: undefined } : outcome,
+          ),
+      }),
+    );
   }
 
   /**
    * Starts an actor; the reason `already_exists` refuses all callers but one.
    *
    * @param {string} actor
+   * @returns {Promise<Outcome<unknown>>}
    */
   create(actor) {
-    return this.#request({ op: "create", actor });
+    return this.#request(OPERATIONS.create, actor, "");
   }
 
   /**
    * Finds the fencing token of an actor's current activation, without starting one.
    *
    * @param {string} actor
+   * @returns {Promise<Outcome<unknown>>}
    */
   lookup(actor) {
-    return this.#request({ op: "lookup", actor });
+    return this.#request(OPERATIONS.lookup, actor, "");
   }
 
   /**
    * Moves to the gateway on the actor's node or machine, if that is another one. Pending requests
-   * end first, and watches continue there. Returns whether a move has begun.
+   * end first, and watches and inputs continue there. Returns whether a move has begun.
    *
    * @param {string} actor
    */
   async moveNear(actor) {
     const owner = /** @type {Outcome<{ gateway?: string }>} */ (await this.lookup(actor));
-    const url = owner.outcome === "ok" ? owner.value.gateway : undefined;
-    const connection = this.#readyConnection;
-    if (url === undefined || connection === undefined || !this.#gateways.tryPrefer(url)) {
-      return false;
-    }
-    this.#leaveConnection();
-    // Its result shows that the next connection can overtake no one-way message.
-    connection.sendRequest({ op: "flush" }, this.#options.requestTimeoutMillis, () => {});
-    connection.closeWhenIdle();
-    return true;
+    const url = owner.outcome === "ok" ? owner.value?.gateway : undefined;
+    return url !== undefined && this.#core.moveTo(url);
   }
 
   /**
@@ -147,389 +181,197 @@ export class KinetraClient {
    * @template [T=unknown]
    * @param {string} actor
    * @param {WatchListener<T>} listener
+   * @param {{ format?: BodyFormat }} [options]
    * @returns {{ cancel(): void }}
    */
-  watch(actor, listener) {
-    if (this.#filtersByActor.has(actor)) {
-      throw new Error(`actor=${actor} is already watched by this client`);
-    }
-    const filter = new UpdateFilter(/** @type {WatchListener<unknown>} */ (listener));
-    this.#filtersByActor.set(actor, filter);
-    this.#sendWatch(actor, filter);
-    return {
-      cancel: () => {
-        if (this.#filtersByActor.get(actor) === filter) {
-          this.#filtersByActor.delete(actor);
-          const isRequired = () => !this.#filtersByActor.has(actor);
-          this.#sendUntilAccepted({ op: "unwatch", actor }, isRequired, { wasAccepted: false });
-        }
-      },
+  watch(actor, listener, options) {
+    let isActive = true;
+    /** @param {() => void} callback */
+    const defer = (callback) => queueMicrotask(() => isActive && !this.#isClosed && callback());
+    const cancel = () => {
+      isActive = false;
+      cancelChannel();
     };
+    /** @param {Refused} refusal */
+    const endWatch = (refusal) => {
+      cancel();
+      (listener.onRefused ?? this.#options.onRefused)?.(refusal);
+    };
+    const cancelChannel = this.#core.addWatch(actor, {
+      onUpdate: (update) =>
+        defer(() => {
+          const decoded = decodeValue(update, options?.format);
+          if (decoded === undefined) {
+            endWatch(createRefusal("malformed", 'the update is not JSON; set format to "bytes"'));
+          } else {
+            listener.onUpdate(decoded);
+          }
+        }),
+      onDetached: () => defer(() => listener.onDetached?.()),
+      onRefused: (refusal) => defer(() => endWatch(refusal)),
+    });
+    return { cancel };
   }
 
-  /** Ends the connection, every watch and every pending request. */
+  /** Ends the connection, every watch, and every pending request and input. */
   close() {
     this.#isClosed = true;
-    this.#filtersByActor.clear();
-    clearTimeout(this.#reconnectTimer);
-    this.#connection?.closeGracefully("the client was closed");
-    this.#closingConnections.forEach((_, connection) => connection.close("the client was closed"));
-    this.#releaseWaitingRequests();
+    this.#core.stop();
+    clearTimeout(this.#pollTimer);
   }
 
   /**
-   * @param {{ op: string, actor: string, method?: string, body?: unknown }} message
-   * @returns {Promise<Outcome<unknown>>}
-   */
-  #request(message) {
-    const timeoutMillis = this.#options.requestTimeoutMillis;
-    let request = message;
-    try {
-      // A copy, so that a waiting request sends the body as it was at the time of the call.
-      request = this.isConnected ? message : parseJson(stringifyJson(message));
-    } catch (error) {
-      return Promise.resolve(toRefusal(error));
-    }
-    return new Promise((resolve) => {
-      const send = () => {
-        if (this.#readyConnection === undefined) {
-          resolve({
-            outcome: "refused",
-            reason: "unavailable",
-            message: "no gateway is connected",
-          });
-        } else {
-          const { version } = this.#fence;
-          this.#readyConnection.sendRequest(request, timeoutMillis, (outcome) =>
-            resolve(this.#applyFence(message.actor, outcome, version)),
-          );
-        }
-      };
-      if (
-        this.isConnected ||
-        this.#isClosed ||
-        this.#waitingRequests.size >= MAX_WAITING_REQUEST_COUNT
-      ) {
-        send();
-      } else {
-        this.#waitForConnection(send, timeoutMillis);
-      }
-    });
-  }
-
-  /**
-   * @param {() => void} send
-   * @param {number} timeoutMillis
-   */
-  #waitForConnection(send, timeoutMillis) {
-    const release = () => {
-      clearTimeout(timer);
-      this.#waitingRequests.delete(release);
-      send();
-    };
-    const timer = setTimeout(release, timeoutMillis);
-    this.#waitingRequests.add(release);
-  }
-
-  #releaseWaitingRequests() {
-    [...this.#waitingRequests].forEach((release) => release());
-  }
-
-  /**
+   * @param {number} operation
    * @param {string} actor
-   * @param {Outcome<unknown>} outcome
-   * @param {number} requestVersion
-   * @returns {Outcome<unknown>}
+   * @param {string} method
+   * @param {unknown} [body]
+   * @param {BodyFormat} [format]
    */
-  #applyFence(actor, outcome, requestVersion) {
-    if (outcome.outcome !== "ok") {
-      return outcome;
-    }
-    const isLower = this.#fence.isBelowCurrent(actor, outcome.fencingToken);
-    if (!this.#fence.tryAccept(actor, outcome.fencingToken, requestVersion)) {
-      return {
-        outcome: "unknown",
-        message: "the reply came from an activation that has been replaced",
-      };
-    }
-    const filter = this.#filtersByActor.get(actor);
-    if (isLower && filter !== undefined) {
-      filter.resetOrder();
-      if (filter.fencedUpdate?.fencingToken === outcome.fencingToken) {
-        this.#handleUpdate(actor, filter.fencedUpdate);
-      }
-    }
-    return outcome;
-  }
-
-  /**
-   * @param {string} actor
-   * @param {UpdateFilter<unknown>} filter
-   */
-  #sendWatch(actor, filter) {
-    const isRequired = () => this.#filtersByActor.get(actor) === filter;
-    this.#sendUntilAccepted({ op: "watch", actor }, isRequired, filter, (refusal) =>
-      this.#endWatch(actor, refusal),
+  #request(operation, actor, method, body, format) {
+    return sendBody(body, format, (bytes, onOutcome) =>
+      this.#core.sendRequest({ operation, actor, method, body: bytes, onOutcome }),
     );
   }
 
-  /**
-   * @param {string} actor
-   * @param {Refused} refusal
-   */
-  #endWatch(actor, refusal) {
-    const filter = this.#filtersByActor.get(actor);
-    if (filter !== undefined) {
-      this.#filtersByActor.delete(actor);
-      (filter.listener.onRefused ?? this.#options.onRefused)?.(refusal);
+  #poll() {
+    this.#pollMillis = Infinity;
+    this.#core.poll();
+    this.#schedulePoll();
+  }
+
+  #schedulePoll() {
+    if (this.#core.nextPollMillis < this.#pollMillis) {
+      this.#pollMillis = this.#core.nextPollMillis;
+      clearTimeout(this.#pollTimer);
+      this.#pollTimer = setTimeout(() => this.#poll(), Math.max(1, this.#pollMillis - getMillis()));
     }
   }
 
-  /**
-   * Repeats an idempotent request after transient failures, for as long as this connection lasts.
-   * For a renewal, a failure of the authorization hook is transient too, as it is for a running watch.
-   *
-   * @param {object} message
-   * @param {() => boolean} isRequired
-   * @param {{ wasAccepted: boolean }} progress Whether any gateway has accepted the request.
-   * @param {(refusal: Refused) => void} [onRefused]
-   */
-  #sendUntilAccepted(message, isRequired, progress, onRefused) {
-    const connection = this.#readyConnection;
-    connection?.sendRequest(message, this.#options.requestTimeoutMillis, (outcome) => {
-      progress.wasAccepted ||= outcome.outcome === "ok";
-      if (outcome.outcome === "ok" || !isRequired()) {
-        return;
-      }
-      if (
-        outcome.outcome === "refused" &&
-        !TRANSIENT_REASONS.includes(outcome.reason) &&
-        !(progress.wasAccepted && outcome.reason === "internal_error")
-      ) {
-        onRefused?.(outcome);
-        return;
-      }
-      setTimeout(() => {
-        if (connection === this.#readyConnection && isRequired()) {
-          this.#sendUntilAccepted(message, isRequired, progress, onRefused);
-        }
-      }, WATCH_RETRY_DELAY_MILLIS);
-    });
-  }
-
-  /**
-   * The timeout grows with each failure, so that a slow token service succeeds at last.
-   *
-   * @param {() => string | Promise<string>} getToken
-   * @returns {Promise<string>}
-   */
-  #fetchToken(getToken) {
-    const timeoutMillis = this.#options.requestTimeoutMillis * (1 + this.#failureCount);
-    const token = Promise.resolve(getToken());
-    return new Promise((resolve, reject) => {
-      const timer = setTimeout(
-        () => reject(new Error(`no token within ${timeoutMillis} ms`)),
-        timeoutMillis,
-      );
-      void token.then(resolve, reject).finally(() => clearTimeout(timer));
-    });
-  }
-
-  async #connect() {
-    const { token, player, silenceTimeoutMillis, WebSocket } = this.#options;
+  /** @param {number} requestId */
+  async #fetchToken(requestId) {
+    const { token } = this.#options;
     try {
-      const hello = {
-        op: "hello",
-        player,
-        stream: this.#stream,
-        epoch: this.#epoch,
-        accept_parts: true,
-        count_tells: true,
-        watch_gateways: this.#options.discoversGateways,
-        token: typeof token === "function" ? await this.#fetchToken(token) : token,
-      };
-      if (this.#isClosed) {
-        return;
-      }
-      const socket = new WebSocket(this.#gateways.currentUrl);
-      const connection = new Connection(socket, silenceTimeoutMillis, {
-        onOpen: () =>
-          connection.sendRequest(hello, silenceTimeoutMillis, (outcome) =>
-            this.#handleHelloResult(connection, outcome),
-          ),
-        onWatchMessage: (message) => {
-          if (this.#admitWatchMessage(connection, message)) {
-            this.#handleWatchMessage(message);
-          }
-        },
-        onGateways: (otherUrls) => this.#gateways.addNamedUrls(otherUrls),
-        onRefused: (refusal) => this.#options.onRefused?.(refusal),
-        onClose: (doUpdatesFollow) => {
-          if (doUpdatesFollow) {
-            const filters = this.isConnected ? [...this.#filtersByActor.values()] : [];
-            this.#closingConnections.set(connection, new Set(filters));
-          }
-          this.#handleClose();
-        },
-        onSocketClose: () => {
-          const filters = this.#closingConnections.get(connection);
-          this.#closingConnections.delete(connection);
-          if (filters !== undefined) {
-            this.#detachFilters((filter) => filters.has(filter));
-          }
-        },
-      });
-      this.#connection = connection;
+      this.#core.handleToken(
+        requestId,
+        (typeof token === "function" ? await token() : token) ?? "",
+      );
     } catch (error) {
-      this.#handleClose();
-      const message = `cannot connect: ${error}`;
-      this.#options.onRefused?.({ outcome: "refused", reason: "unavailable", message });
+      this.#core.handleTokenFailure(requestId, String(error));
     }
+    this.#schedulePoll();
   }
 
   /**
-   * @param {Connection} connection
-   * @param {Outcome<unknown>} outcome
+   * @param {new (url: string) => Socket} WebSocket
+   * @param {string} url
    */
-  #handleHelloResult(connection, outcome) {
-    if (outcome.outcome === "ok") {
-      const hello = /** @type {import("./types.js").Hello | undefined} */ (outcome.value);
-      const otherUrls = this.#options.discoversGateways ? hello?.other_gateways : [];
-      this.#gateways.handleHello(hello?.gateway);
-      this.#gateways.addNamedUrls(otherUrls ?? []);
-      connection.maxRequestSize = hello?.max_request_size ?? Infinity;
-      this.#epoch++;
-      this.#readyConnection = connection;
-      this.#failureCount = 0;
-      this.#filtersByActor.forEach((filter, actor) => this.#sendWatch(actor, filter));
-      this.#releaseWaitingRequests();
-      this.#options.onConnectionChange?.(true);
+  #openSocket(WebSocket, url) {
+    /** @type {Socket} */
+    let socket;
+    try {
+      socket = new WebSocket(url);
+    } catch (error) {
+      queueMicrotask(() => {
+        this.#core.handleClose(String(error));
+        this.#options.onRefused?.(createRefusal("unavailable", `cannot connect: ${error}`));
+      });
+      return;
+    }
+    this.#socket = socket;
+    socket.binaryType = "arraybuffer";
+    /** @type {Socket["addEventListener"]} */
+    const listen = (type, listener) =>
+      socket.addEventListener(type, (event) => {
+        if (socket === this.#socket) {
+          listener(event);
+          this.#schedulePoll();
+        }
+      });
+    listen("open", () => this.#core.handleOpen());
+    listen("message", ({ data }) =>
+      typeof data === "string"
+        ? this.#core.handleClose("the gateway sent a text message")
+        : this.#core.handleMessage(new Uint8Array(/** @type {ArrayBuffer} */ (data))),
+    );
+    listen("close", ({ code }) => this.#core.handleClose(`close code ${code}`));
+    listen("error", () => this.#core.handleClose("a network error"));
+  }
+
+  /** @param {number} lingerMillis */
+  #closeSocket(lingerMillis) {
+    const socket = this.#socket;
+    this.#socket = undefined;
+    const close = () => (socket?.terminate ? socket.terminate() : socket?.close());
+    if (lingerMillis === 0) {
+      close();
     } else {
-      connection.close("the hello failed");
-      if (outcome.outcome === "refused") {
-        this.#options.onRefused?.(outcome);
-      }
+      const timer = setTimeout(close, lingerMillis);
+      socket?.addEventListener("close", () => clearTimeout(timer));
     }
   }
+}
 
-  /**
-   * Returns whether `message` applies. A watch stays with a closing connection until that closes or
-   * the current one has an update for it.
-   *
-   * @param {Connection} connection
-   * @param {import("./types.js").WatchMessage} message
-   */
-  #admitWatchMessage(connection, message) {
-    const filter = this.#filtersByActor.get(message.actor);
-    if (connection !== this.#readyConnection) {
-      return filter !== undefined && this.#closingConnections.get(connection)?.has(filter) === true;
-    }
-    if (filter === undefined || !this.#isAwaitingLastUpdate(filter)) {
-      return true;
-    }
-    if (message.op === "update") {
-      this.#closingConnections.forEach((filters) => filters.delete(filter));
-      filter.detach();
-    }
-    return message.op !== "detached";
-  }
+function getMillis() {
+  return Math.floor(performance.now());
+}
 
-  /** @param {import("./types.js").WatchMessage} message */
-  #handleWatchMessage(message) {
-    const filter = this.#filtersByActor.get(message.actor);
-    if (message.op === "detached") {
-      if (filter !== undefined) {
-        filter.fencedUpdate = undefined;
-        filter.detach();
-      }
-      return;
+/**
+ * Encodes `body` at once, so that a later change of it has no effect, and decodes the reply.
+ *
+ * @param {unknown} body
+ * @param {BodyFormat | undefined} format
+ * @param {(bytes: Uint8Array, onOutcome: (outcome: Outcome<Uint8Array | undefined>) => void) => void} send
+ * @returns {Promise<Outcome<any>>}
+ */
+function sendBody(body, format, send) {
+  /** @type {Uint8Array} */
+  let bytes = NO_BYTES;
+  try {
+    if (body !== undefined) {
+      bytes =
+        body instanceof Uint8Array ? new Uint8Array(body) : ENCODER.encode(stringifyJson(body));
     }
-    if (message.op === "ended") {
-      const { outcome, reason } = message;
-      this.#endWatch(message.actor, { outcome, reason, message: message.message });
-      return;
+  } catch (error) {
+    if (error instanceof RangeError) {
+      return Promise.resolve(createRefusal("malformed", error.message));
     }
-    const fencingToken = BigInt(message.fencing_token);
-    const { actor, value, sequence } = message;
-    this.#handleUpdate(actor, addJsonForm({ value, fencingToken, sequence }));
+    throw error;
   }
+  return new Promise((resolve) =>
+    send(bytes, (outcome) =>
+      resolve(
+        outcome.outcome === "ok"
+          ? (decodeValue(outcome, format) ??
+              createUnknown('the reply is not JSON; set format to "bytes"'))
+          : outcome,
+      ),
+    ),
+  );
+}
 
-  /**
-   * @param {string} actor
-   * @param {Update<unknown>} update
-   */
-  #handleUpdate(actor, update) {
-    const isAccepted = this.#fence.tryAccept(actor, update.fencingToken);
-    const filter = this.#filtersByActor.get(actor);
-    if (filter !== undefined) {
-      filter.fencedUpdate = isAccepted ? undefined : update;
-      if (isAccepted) {
-        filter.offerUpdate(update);
-      } else if (!filter.isLookupPending) {
-        void this.#verifyFencedUpdate(actor, filter);
-      }
+/**
+ * Returns a copy of `message` with its value decoded, or undefined if that is not JSON. The copy
+ * lets `JSON.stringify`, which throws on a bigint, write the fencing token as a decimal string.
+ *
+ * @template {{ value: Uint8Array | undefined, fencingToken: bigint }} M
+ * @param {M} message
+ * @param {BodyFormat | undefined} format
+ * @returns {Omit<M, "value"> & { value: any } | undefined}
+ */
+function decodeValue(message, format) {
+  const bytes = message.value;
+  let value;
+  try {
+    if (format === "bytes") {
+      value = bytes?.slice();
+    } else if (bytes !== undefined && bytes.length > 0) {
+      value = parseJson(DECODER.decode(bytes));
     }
+  } catch {
+    return undefined;
   }
-
-  /**
-   * Looks up the owner, whose token releases the fenced update if that came from the owner.
-   *
-   * @param {string} actor
-   * @param {UpdateFilter<unknown>} filter
-   */
-  async #verifyFencedUpdate(actor, filter) {
-    filter.isLookupPending = true;
-    while (filter.fencedUpdate !== undefined && this.#filtersByActor.get(actor) === filter) {
-      const update = filter.fencedUpdate;
-      if ((await this.lookup(actor)).outcome === "ok" && filter.fencedUpdate === update) {
-        filter.fencedUpdate = undefined;
-      }
-      await new Promise((resolve) => setTimeout(resolve, WATCH_RETRY_DELAY_MILLIS));
-    }
-    filter.isLookupPending = false;
-  }
-
-  #handleClose() {
-    this.#connection = undefined;
-    if (!this.#isClosed) {
-      // The delay doubles once every gateway has been tried; jitter spreads a reconnecting crowd.
-      const roundCount = Math.floor(this.#failureCount++ / this.#gateways.length);
-      const delayMillis = Math.min(
-        MAX_RECONNECT_DELAY_MILLIS,
-        MIN_RECONNECT_DELAY_MILLIS * 2 ** roundCount,
-      );
-      this.#gateways.selectNext();
-      this.#reconnectTimer = setTimeout(
-        () => this.#connect(),
-        delayMillis * (0.5 + Math.random() / 2),
-      );
-    }
-    this.#leaveConnection();
-  }
-
-  #leaveConnection() {
-    if (this.isConnected) {
-      this.#readyConnection = undefined;
-      this.#detachFilters(() => true);
-      this.#options.onConnectionChange?.(false);
-    }
-  }
-
-  /**
-   * Detaches the selected watches, except those whose last update may still arrive.
-   *
-   * @param {(filter: UpdateFilter<unknown>) => boolean} isSelected
-   */
-  #detachFilters(isSelected) {
-    for (const filter of this.#filtersByActor.values()) {
-      if (isSelected(filter) && !this.#isAwaitingLastUpdate(filter)) {
-        filter.detach();
-      }
-    }
-  }
-
-  /** @param {UpdateFilter<unknown>} filter */
-  #isAwaitingLastUpdate(filter) {
-    return [...this.#closingConnections.values()].some((filters) => filters.has(filter));
-  }
+  const decoded = { ...message, value };
+  return Object.defineProperty(decoded, "toJSON", {
+    value: () => ({ ...decoded, fencingToken: String(decoded.fencingToken) }),
+  });
 }

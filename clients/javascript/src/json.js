@@ -3,7 +3,7 @@
 // functions as strings that begin with a unique marker.
 
 /** Finds every number that may be inexact: it has over 15 digits, or a three-digit exponent. */
-const LONG_NUMBER = /[:,[\s](-?(?:[\d.]{16}[-+.\deE]*|\d[\d.]*[eE][-+]?\d{3,}))/g;
+const LONG_NUMBER = /(?:^|[:,[\s])(-?(?:[\d.]{16}[-+.\deE]*|\d[\d.]*[eE][-+]?\d{3,}))/g;
 const TOKEN = /\\.|"|-?\d[-+.\deE]*/g;
 const INTEGER = /^-?\d+$/;
 const NUMBER = /^-?(0|[1-9]\d*)(?:\.(\d+))?(?:[eE]([-+]?\d+))?$/;
@@ -116,7 +116,7 @@ function isPrintedAsOtherInteger(value) {
 }
 
 /**
- * @param {object} message
+ * @param {unknown} message
  * @throws {RangeError} If `message` has NaN or an infinity, which `JSON.stringify` writes as null.
  */
 export function stringifyJson(message) {

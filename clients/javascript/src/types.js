@@ -1,5 +1,6 @@
 /**
- * The request was handled. `fencingToken` is that of the activation, or 0 if none took part.
+ * The request was handled. `fencingToken` is that of the activation, or 0 if none took part
+ * or the message was a numbered input.
  *
  * @template T
  * @typedef {{ outcome: "ok", value: T, fencingToken: bigint }} Ok
@@ -8,7 +9,8 @@
 /**
  * @typedef {"unavailable" | "not_found" | "already_exists" | "overloaded" | "too_large"
  *   | "unknown_kind" | "malformed" | "start_failed" | "unauthenticated" | "forbidden"
- *   | "unknown_method" | "rate_limited" | "internal_error" | "quarantined"} RefusalReason
+ *   | "unknown_method" | "rate_limited" | "internal_error" | "quarantined" | "expired"
+ *   | "state_lost" | "superseded" | "other"} RefusalReason
  */
 
 /**
@@ -48,7 +50,7 @@
  * The part of the WebSocket standard that the client uses.
  *
  * @typedef {object} Socket
- * @property {(data: string) => void} send
+ * @property {(data: Uint8Array) => void} send
  * @property {() => void} close
  * @property {string} [binaryType]
  * @property {() => void} [terminate] Closes without a handshake; the `ws` package has it.
@@ -63,26 +65,34 @@
  * @property {boolean} [discoversGateways] Whether the client also fails over to the gateways that
  *   a gateway names. Default true.
  * @property {string | (() => string | Promise<string>)} [token] A function is called for every
- *   connection, so it can supply a new token after the previous one has expired.
+ *   connection, and again before its token expires.
  * @property {string} [player] The player id, for a gateway on loopback that requires no tokens.
  * @property {new (url: string) => Socket} [WebSocket] Needed before Node.js 22: pass `ws`.
  * @property {number} [requestTimeoutMillis] Default 5,000.
- * @property {number} [silenceTimeoutMillis] How long a gateway may leave a hello or a ping
- *   unanswered before the client tries the next one. Default 3,000.
+ * @property {number} [silenceTimeoutMillis] How long a gateway may be silent before the client
+ *   tries the next one. Default 3,000; once connected, at least three of the gateway's ping intervals.
  * @property {(isConnected: boolean) => void} [onConnectionChange]
- * @property {(refusal: Refused) => void} [onRefused] Refusals of a hello or a one-way message.
+ * @property {(refusal: Refused) => void} [onRefused] Refusals of a connection or a one-way message.
  */
 
 /**
- * @typedef {{ op: "result", id?: number }
- *   & ({ outcome: "ok", value?: unknown, fencing_token?: string } | Refused | Unknown)
- * } ResultMessage
- * @typedef {{ op: "update", actor: string, fencing_token: string, sequence: number, value: unknown }
- *   | { op: "detached", actor: string } | { op: "ended", actor: string } & Refused} WatchMessage
- * @typedef {{ op: "gateways", other_gateways: string[] }} GatewaysMessage
- * @typedef {{ op: "closing", tell_count: number, updates_follow?: boolean }} ClosingMessage
- * @typedef {{ caller: string, gateway?: string, other_gateways?: string[],
- *   max_request_size?: number }} Hello
+ * How a reply or an update is decoded: as JSON, which is the default, or not at all, which gives a
+ * `Uint8Array` and suits a route with `renderBytesWith`.
+ *
+ * @typedef {"json" | "bytes"} BodyFormat
+ */
+
+/**
+ * @typedef {object} InputOptions
+ * @property {number} [lifetimeMillis] After this time the input is refused as `expired` instead of
+ *   applied. By default it waits for as long as the client lives.
+ * @property {boolean} [expectsReply] Whether the outcome has the actor's reply. Its `value` is still
+ *   undefined if the actor sent none, or the input was repeated and the reply not retained.
+ * @property {BodyFormat} [format]
+ */
+
+/**
+ * @typedef {{ maxBodySize: number, maxChannelCount: number, windowCount: number, windowSize: number }} Limits
  */
 
 export {};

@@ -8,13 +8,14 @@ export declare class GatewayList {
     constructor(urls: string[]);
     get length(): number;
     get currentUrl(): string;
-    selectNext(): void;
+    /** @param {number} nowMillis */
+    selectNext(nowMillis: number): void;
     /**
      * Notes that the current gateway has accepted the client.
      *
-     * @param {string | undefined} advertisedUrl
+     * @param {string} advertisedUrl Empty if it has none.
      */
-    handleHello(advertisedUrl: string | undefined): void;
+    handleWelcome(advertisedUrl: string): void;
     /**
      * Notes the gateways that the current one names now.
      *
@@ -25,6 +26,7 @@ export declare class GatewayList {
      * Makes `gatewayUrl` the next one. Returns false if it is the current one or cannot be used.
      *
      * @param {string} gatewayUrl
+     * @param {number} nowMillis
      */
-    tryPrefer(gatewayUrl: string): boolean;
+    tryPrefer(gatewayUrl: string, nowMillis: number): boolean;
 }

@@ -10,7 +10,7 @@ export declare class Decimal {
 /** @param {string} text */
 export declare function parseJson(text: string): any;
 /**
- * @param {object} message
+ * @param {unknown} message
  * @throws {RangeError} If `message` has NaN or an infinity, which `JSON.stringify` writes as null.
  */
-export declare function stringifyJson(message: object): string;
+export declare function stringifyJson(message: unknown): string;

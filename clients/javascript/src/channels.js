@@ -1,0 +1,202 @@
+import { encodeClose } from "./frames.js";
+import { InputChannel } from "./input-channel.js";
+import { checkBodySize, checkNames, createRefusal, toRefusal } from "./outcomes.js";
+import { WatchChannel } from "./watch-channel.js";
+
+/** @import { GatewayFrame } from "./frames.js" */
+/** @import { Input } from "./input-channel.js" */
+/** @import { Limits, Refused, WatchListener } from "./types.js" */
+
+/** @type {Limits} What applies before the first `WELCOME`. */
+const INITIAL_LIMITS = {
+  maxBodySize: Infinity,
+  maxChannelCount: Infinity,
+  windowCount: 1_024,
+  windowSize: 256 * 1_024,
+};
+
+/** A client's watches and numbered inputs, which outlive its connections. */
+export class Channels {
+  /** @type {((frame: Uint8Array) => void) | undefined} Defined while a gateway reads frames. */
+  #send;
+  #limits = INITIAL_LIMITS;
+  #nextChannel = 1;
+  #inputCount = 0;
+  #inputSize = 0;
+  /** @type {Map<number, WatchChannel | InputChannel>} */
+  #channelsByNumber = new Map();
+  /** @type {Map<string, WatchChannel>} */
+  #watchesByActor = new Map();
+  /** @type {Map<string, InputChannel>} The least recently used one first. */
+  #inputChannelsByActor = new Map();
+
+  /**
+   * Returns the function that cancels the watch.
+   *
+   * @param {string} actor
+   * @param {Required<WatchListener<Uint8Array>>} listener
+   */
+  addWatch(actor, listener) {
+    if (this.#watchesByActor.has(actor)) {
+      throw new Error(`actor=${actor} is already watched by this client`);
+    }
+    const refusal = checkNames(actor);
+    if (refusal !== undefined) {
+      listener.onRefused(refusal);
+      return () => {};
+    }
+    const watch = new WatchChannel(this.#allocateChannel(), actor, listener);
+    this.#channelsByNumber.set(watch.channel, watch);
+    this.#watchesByActor.set(actor, watch);
+    this.#send?.(watch.encodeWatch());
+    return () => {
+      if (this.#removeWatch(watch)) {
+        this.#send?.(encodeClose(watch));
+      }
+    };
+  }
+
+  /**
+   * @param {string} actor
+   * @param {Input} input
+   */
+  addInput(actor, input) {
+    const { body, method, onOutcome } = input;
+    const refusal =
+      checkNames(actor, method) ??
+      checkBodySize(body, this.#limits.maxBodySize) ??
+      this.#checkWindow(body.length);
+    if (refusal !== undefined) {
+      onOutcome(refusal);
+      return;
+    }
+    const channel =
+      this.#inputChannelsByActor.get(actor) ?? new InputChannel(this.#allocateChannel(), actor);
+    this.#channelsByNumber.set(channel.channel, channel);
+    this.#inputChannelsByActor.delete(actor);
+    this.#inputChannelsByActor.set(actor, channel);
+    this.#inputCount++;
+    this.#inputSize += body.length;
+    channel.add({
+      ...input,
+      onOutcome: (outcome) => {
+        this.#inputCount--;
+        this.#inputSize -= body.length;
+        onOutcome(outcome);
+      },
+    });
+    this.#flush(channel);
+  }
+
+  /**
+   * Continues every channel on a new connection.
+   *
+   * @param {(frame: Uint8Array) => void} send
+   * @param {Limits} limits
+   */
+  resume(send, limits) {
+    this.#send = send;
+    this.#limits = limits;
+    this.#watchesByActor.forEach((watch) => send(watch.encodeWatch()));
+    this.#inputChannelsByActor.forEach((channel) => this.#flush(channel));
+  }
+
+  /** Sends nothing more on this connection, which may still deliver frames. */
+  suspend() {
+    this.#send = undefined;
+  }
+
+  detach() {
+    this.suspend();
+    this.#channelsByNumber.forEach((channel) => channel.detach());
+  }
+
+  /** @param {Extract<GatewayFrame, { channel: number }>} frame */
+  handleFrame(frame) {
+    const channel = this.#channelsByNumber.get(frame.channel);
+    if (frame.type === "PART") {
+      channel?.parts.add(frame.bytes);
+    } else if (channel instanceof InputChannel) {
+      channel.handleFrame(frame);
+      this.#flush(channel);
+    } else if (channel !== undefined && frame.type === "CLOSED") {
+      this.#removeWatch(channel);
+      channel.listener.onRefused(toRefusal(frame.status, frame.message));
+    } else {
+      channel?.handleFrame(frame);
+    }
+  }
+
+  /**
+   * @param {string} actor
+   * @param {bigint} fencingToken
+   */
+  handleReply(actor, fencingToken) {
+    this.#watchesByActor.get(actor)?.handleReply(fencingToken);
+  }
+
+  /** @param {number} nowMillis */
+  poll(nowMillis) {
+    this.#inputChannelsByActor.forEach((channel) => channel.refuseExpired(nowMillis));
+  }
+
+  /** @param {Refused} refusal The outcome of the watches, and of the inputs that were never sent. */
+  stop(refusal) {
+    for (const channel of this.#inputChannelsByActor.values()) {
+      if (channel.isIdle) {
+        this.#closeInputChannel(channel);
+      }
+      channel.endInputs(refusal);
+    }
+    this.#watchesByActor.forEach((watch) => watch.listener.onRefused(refusal));
+    this.suspend();
+    this.#channelsByNumber.clear();
+    this.#watchesByActor.clear();
+    this.#inputChannelsByActor.clear();
+  }
+
+  /** @param {number} bodySize */
+  #checkWindow(bodySize) {
+    const { windowCount, windowSize } = this.#limits;
+    const isFull =
+      this.#inputCount >= windowCount ||
+      (this.#inputCount > 0 && this.#inputSize + bodySize > windowSize);
+    return isFull
+      ? createRefusal("overloaded", `${this.#inputCount} inputs are still unconfirmed`)
+      : undefined;
+  }
+
+  /** At the gateway's limit, this closes the idle input channel that was used least recently. */
+  #allocateChannel() {
+    for (const channel of this.#inputChannelsByActor.values()) {
+      if (this.#channelsByNumber.size < this.#limits.maxChannelCount) {
+        break;
+      }
+      if (channel.isIdle) {
+        this.#closeInputChannel(channel);
+      }
+    }
+    return this.#nextChannel++;
+  }
+
+  /** @param {InputChannel} channel */
+  #closeInputChannel(channel) {
+    this.#channelsByNumber.delete(channel.channel);
+    this.#inputChannelsByActor.delete(channel.actor);
+    if (channel.state !== "CLOSED") {
+      this.#send?.(encodeClose(channel));
+    }
+  }
+
+  /** @param {WatchChannel} watch */
+  #removeWatch(watch) {
+    return this.#channelsByNumber.delete(watch.channel) && this.#watchesByActor.delete(watch.actor);
+  }
+
+  /** @param {InputChannel} channel */
+  #flush(channel) {
+    if (this.#send !== undefined) {
+      channel.flush(this.#send, Math.min(this.#limits.maxBodySize, this.#limits.windowSize));
+    }
+  }
+}

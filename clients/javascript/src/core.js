@@ -1,0 +1,439 @@
+import { Channels } from "./channels.js";
+import {
+  decodeFrames,
+  encodeHello,
+  encodeLeave,
+  encodePong,
+  encodeToken,
+  ProtocolError,
+} from "./frames.js";
+import { GatewayList } from "./gateways.js";
+import {
+  checkNames,
+  createRefusal,
+  createUnknown,
+  toOutcome,
+  toRefusal,
+  UNAVAILABLE_STATUS,
+} from "./outcomes.js";
+import { Parts } from "./parts.js";
+import { Requests } from "./requests.js";
+
+/** @import { GatewayFrame } from "./frames.js" */
+/** @import { Input } from "./input-channel.js" */
+/** @import { Request } from "./requests.js" */
+/** @import { Limits, Refused, Unknown, WatchListener } from "./types.js" */
+
+/**
+ * All that the core needs from outside. No function here, and no callback, may call the core
+ * before it returns.
+ *
+ * @typedef {object} Environment
+ * @property {() => number} getMillis A monotonic clock, in whole milliseconds from 0.
+ * @property {() => number} getRandom From 0 to below 1.
+ * @property {(requestId: number) => void} requestToken Leads to `handleToken`, or to `handleTokenFailure`.
+ * @property {(url: string) => void} openSocket Leads to `handleOpen`, `handleMessage` and `handleClose`.
+ * @property {(message: Uint8Array) => void} sendMessage
+ * @property {(lingerMillis: number) => void} closeSocket Passes on no further event of the socket,
+ *   and closes it unless the gateway does so within `lingerMillis`.
+ * @property {(isConnected: boolean) => void} onConnectionChange
+ * @property {(refusal: Refused) => void} onRefused
+ */
+
+/**
+ * @typedef {object} CoreOptions
+ * @property {string[]} urls
+ * @property {string} player
+ * @property {boolean} discoversGateways
+ * @property {number} requestTimeoutMillis
+ * @property {number} silenceTimeoutMillis
+ */
+
+const PROTOCOL_VERSION = 1;
+const STREAM_SIZE = 16;
+const STOP_ACTION = 0;
+const POLL_INTERVAL_MILLIS = 100;
+const MIN_RECONNECT_DELAY_MILLIS = 20;
+const MAX_RECONNECT_DELAY_MILLIS = 2_000;
+const MIN_RENEWAL_DELAY_MILLIS = 250;
+const MAX_RENEWAL_DELAY_MILLIS = 30_000;
+const PINGS_PER_SILENCE_TIMEOUT = 3;
+/** A longer time between two polls is a pause of this program, for which the gateway is not blamed. */
+const MAX_SILENCE_PER_POLL_MILLIS = 1_000;
+
+/**
+ * The client without I/O, timers or JSON.
+ *
+ * | State          | Event                                               | Next state     |
+ * | WAITING        | Its deadline                                        | AWAITING_TOKEN |
+ * | AWAITING_TOKEN | A token; a failure or its deadline                  | CONNECTING; WAITING |
+ * | CONNECTING     | `WELCOME` and `PING`                                | READY          |
+ * | READY          | `moveTo`                                            | LEAVING        |
+ * | The last three | `GOODBYE`, the socket's end, silence or a violation | WAITING        |
+ * | LEAVING        | Its deadline                                        | WAITING        |
+ * | Any            | `stop`, or a `GOODBYE` that says so                 | STOPPED        |
+ */
+export class ClientCore {
+  #options;
+  #environment;
+  #gateways;
+  #requests;
+  #stream;
+  #channels = new Channels();
+  #resultParts = new Parts();
+  /** @type {"WAITING" | "AWAITING_TOKEN" | "CONNECTING" | "READY" | "LEAVING" | "STOPPED"} */
+  #state = "WAITING";
+  /** Ends the state. In READY it is the time of the next request for a token. */
+  #deadlineMillis = 0;
+  #epoch = 0;
+  #failureCount = 0;
+  #token = "";
+  /** The only request for a token whose answer counts. */
+  #tokenRequestId = 0;
+  #renewalDelayMillis = 0;
+  /** @type {(Limits & { pingMillis: number }) | undefined} */
+  #welcome;
+  #silenceMillis = 0;
+  #lastPollMillis = 0;
+  #stopRefusal = createRefusal("unavailable", "the client was closed");
+
+  /**
+   * @param {CoreOptions} options
+   * @param {Environment} environment
+   */
+  constructor(options, environment) {
+    this.#options = options;
+    this.#environment = environment;
+    this.#gateways = new GatewayList(options.urls);
+    this.#requests = new Requests(options.requestTimeoutMillis);
+    this.#stream = new Uint8Array(STREAM_SIZE).map(() => environment.getRandom() * 256);
+    const refusal = checkNames(options.player);
+    if (refusal !== undefined) {
+      throw new RangeError(`options.player is invalid: ${refusal.message}`);
+    }
+  }
+
+  get isConnected() {
+    return this.#state === "READY";
+  }
+
+  /** The latest time for the next `poll`. */
+  get nextPollMillis() {
+    return this.#state === "STOPPED"
+      ? Infinity
+      : Math.min(this.#deadlineMillis, this.#lastPollMillis + POLL_INTERVAL_MILLIS);
+  }
+
+  get #hasSocket() {
+    return this.#state === "CONNECTING" || this.#state === "READY" || this.#state === "LEAVING";
+  }
+
+  /** @param {Request} request */
+  sendRequest(request) {
+    if (this.#state === "STOPPED") {
+      request.onOutcome(this.#stopRefusal);
+    } else {
+      this.#requests.add(request, this.#environment.getMillis());
+    }
+  }
+
+  /**
+   * @param {string} actor
+   * @param {Input} input
+   */
+  sendInput(actor, input) {
+    if (this.#state === "STOPPED") {
+      input.onOutcome(this.#stopRefusal);
+    } else {
+      this.#channels.addInput(actor, input);
+    }
+  }
+
+  /**
+   * Returns the function that cancels the watch.
+   *
+   * @param {string} actor
+   * @param {Required<WatchListener<Uint8Array>>} listener
+   */
+  addWatch(actor, listener) {
+    if (this.#state === "STOPPED") {
+      listener.onRefused(this.#stopRefusal);
+      return () => {};
+    }
+    return this.#channels.addWatch(actor, listener);
+  }
+
+  /**
+   * Returns whether a move to the gateway at `url` has begun.
+   *
+   * @param {string} url
+   */
+  moveTo(url) {
+    const nowMillis = this.#environment.getMillis();
+    if (this.#state !== "READY" || !this.#gateways.tryPrefer(url, nowMillis)) {
+      return false;
+    }
+    this.#state = "LEAVING";
+    this.#deadlineMillis = nowMillis + this.#options.requestTimeoutMillis;
+    this.#requests.suspend();
+    this.#channels.suspend();
+    this.#environment.sendMessage(encodeLeave());
+    this.#environment.onConnectionChange(false);
+    return true;
+  }
+
+  /** @param {Refused} [refusal] The outcome of the watches, and of what was never sent. */
+  stop(refusal = this.#stopRefusal) {
+    this.#stopRefusal = refusal;
+    const wasConnected = this.isConnected;
+    this.#requests.endPending(createUnknown(refusal.message));
+    this.#requests.refuseWaiting(refusal);
+    this.#channels.stop(refusal);
+    if (wasConnected) {
+      this.#environment.sendMessage(encodeLeave());
+      this.#environment.onConnectionChange(false);
+    }
+    if (this.#hasSocket) {
+      // A reset would discard the messages that the gateway has not read yet.
+      const isLeaving = this.#state !== "CONNECTING";
+      this.#environment.closeSocket(isLeaving ? this.#options.silenceTimeoutMillis : 0);
+    }
+    this.#state = "STOPPED";
+  }
+
+  /** Applies the timeouts. */
+  poll() {
+    const nowMillis = this.#environment.getMillis();
+    this.#silenceMillis += Math.min(nowMillis - this.#lastPollMillis, MAX_SILENCE_PER_POLL_MILLIS);
+    this.#lastPollMillis = nowMillis;
+    this.#requests.poll(nowMillis);
+    this.#channels.poll(nowMillis);
+    const pingsMillis = PINGS_PER_SILENCE_TIMEOUT * (this.#welcome?.pingMillis ?? 0);
+    const silenceTimeoutMillis = Math.max(this.#options.silenceTimeoutMillis, pingsMillis);
+    if (this.#hasSocket && this.#silenceMillis > silenceTimeoutMillis) {
+      this.handleClose("the gateway is silent");
+    } else if (nowMillis >= this.#deadlineMillis) {
+      this.#handleDeadline();
+    }
+  }
+
+  /**
+   * @param {number} requestId
+   * @param {string} token Empty for a gateway without tokens.
+   */
+  handleToken(requestId, token) {
+    if (requestId !== this.#tokenRequestId) {
+      return;
+    }
+    if (this.#state === "AWAITING_TOKEN") {
+      this.#token = token;
+      this.#state = "CONNECTING";
+      this.#deadlineMillis = Infinity;
+      this.#resetSilence();
+      this.#environment.openSocket(this.#gateways.currentUrl);
+    } else if (this.#state === "READY" && token !== this.#token) {
+      this.#token = token;
+      this.#deadlineMillis = Infinity;
+      this.#environment.sendMessage(encodeToken({ token }));
+    } else if (this.#state === "READY") {
+      this.#scheduleRenewal();
+    }
+  }
+
+  /**
+   * @param {number} requestId
+   * @param {string} cause
+   */
+  handleTokenFailure(requestId, cause) {
+    if (requestId === this.#tokenRequestId && this.#state === "AWAITING_TOKEN") {
+      this.#scheduleReconnect(0);
+      this.#environment.onRefused(createRefusal("unavailable", `cannot connect: ${cause}`));
+    } else if (requestId === this.#tokenRequestId && this.#state === "READY") {
+      this.#scheduleRenewal();
+    }
+  }
+
+  handleOpen() {
+    this.#resetSilence();
+    this.#environment.sendMessage(
+      encodeHello({
+        version: PROTOCOL_VERSION,
+        stream: this.#stream,
+        epoch: this.#epoch,
+        token: this.#token,
+        player: this.#options.player,
+      }),
+    );
+  }
+
+  /** @param {Uint8Array} message */
+  handleMessage(message) {
+    this.#resetSilence();
+    try {
+      for (const frame of decodeFrames(message)) {
+        if (this.#hasSocket) {
+          this.#handleFrame(frame);
+        }
+      }
+    } catch (error) {
+      if (!(error instanceof ProtocolError)) {
+        throw error;
+      }
+      const cause = `the gateway violated the protocol: ${error.message}`;
+      this.handleClose(cause);
+      this.#environment.onRefused(createRefusal("unavailable", cause));
+    }
+  }
+
+  /** @param {string} cause */
+  handleClose(cause) {
+    if (this.#hasSocket) {
+      this.#endConnection(createUnknown(`the connection ended: ${cause}`), 0);
+    }
+  }
+
+  /** @param {GatewayFrame} frame */
+  #handleFrame(frame) {
+    if (frame.type === "GOODBYE") {
+      this.#handleGoodbye(frame);
+    } else if ((frame.type === "WELCOME") !== (this.#welcome === undefined)) {
+      throw new ProtocolError(
+        `a connection must begin with its only WELCOME, but got ${frame.type}`,
+      );
+    } else if (frame.type === "WELCOME") {
+      this.#welcome = frame;
+      this.#epoch++;
+      this.#gateways.handleWelcome(frame.url);
+    } else if (frame.type === "PING") {
+      this.#handlePing(frame.pingId);
+    } else if (frame.type === "GATEWAYS") {
+      this.#gateways.addNamedUrls(this.#options.discoversGateways ? frame.urls : []);
+    } else if (this.#state === "CONNECTING") {
+      throw new ProtocolError(`a PING must follow WELCOME, but got ${frame.type}`);
+    } else if (frame.type === "RENEW") {
+      if (this.#state === "READY") {
+        this.#renewalDelayMillis = MIN_RENEWAL_DELAY_MILLIS;
+        this.#requestToken();
+      }
+    } else if (frame.type === "RESULT") {
+      this.#handleResult(frame);
+    } else if (frame.type === "PART" && frame.channel === 0) {
+      this.#resultParts.add(frame.bytes);
+    } else {
+      this.#channels.handleFrame(frame);
+    }
+  }
+
+  /** @param {number} pingId */
+  #handlePing(pingId) {
+    const clientMillis = this.#environment.getMillis();
+    const send = this.#environment.sendMessage;
+    if (this.#state !== "LEAVING") {
+      send(encodePong({ pingId, clientMillis }));
+    }
+    if (this.#state === "CONNECTING" && this.#welcome !== undefined) {
+      this.#state = "READY";
+      this.#failureCount = 0;
+      this.#channels.resume(send, this.#welcome);
+      this.#requests.resume(send, this.#welcome.maxBodySize, clientMillis);
+      this.#environment.onConnectionChange(true);
+    }
+  }
+
+  /** @param {Extract<GatewayFrame, { type: "RESULT" }>} frame */
+  #handleResult({ id, status, fencingToken, body }) {
+    const outcome = toOutcome(status, this.#resultParts.takeBody(body), fencingToken);
+    const request = this.#requests.takePending(id);
+    if (request !== undefined && outcome.outcome === "ok") {
+      this.#channels.handleReply(request.actor, fencingToken);
+    }
+    request?.onOutcome(outcome);
+  }
+
+  /** @param {Extract<GatewayFrame, { type: "GOODBYE" }>} frame */
+  #handleGoodbye({ status, action, delayMillis, message }) {
+    const refusal = toRefusal(status, message);
+    const isUnavailable = status === UNAVAILABLE_STATUS;
+    if (!isUnavailable || this.#state === "CONNECTING") {
+      this.#environment.onRefused(refusal);
+    }
+    const outcome = isUnavailable ? refusal : createUnknown(`the connection ended: ${message}`);
+    this.#endConnection(outcome, delayMillis);
+    if (action === STOP_ACTION) {
+      this.stop(refusal);
+    }
+  }
+
+  #handleDeadline() {
+    switch (this.#state) {
+      case "WAITING":
+        this.#state = "AWAITING_TOKEN";
+        this.#requestToken();
+        break;
+      case "AWAITING_TOKEN":
+        this.handleTokenFailure(this.#tokenRequestId, "the request for a token timed out");
+        break;
+      case "READY":
+        this.#requestToken();
+        break;
+      case "LEAVING":
+        this.handleClose("no GOODBYE has answered LEAVE");
+        break;
+    }
+  }
+
+  /** The timeout grows with each failure, so that a slow token service succeeds at last. */
+  #requestToken() {
+    const timeoutMillis = this.#options.requestTimeoutMillis * (1 + this.#failureCount);
+    this.#deadlineMillis = this.#environment.getMillis() + timeoutMillis;
+    this.#environment.requestToken(++this.#tokenRequestId);
+  }
+
+  #scheduleRenewal() {
+    this.#deadlineMillis = this.#environment.getMillis() + this.#renewalDelayMillis;
+    this.#renewalDelayMillis = Math.min(2 * this.#renewalDelayMillis, MAX_RENEWAL_DELAY_MILLIS);
+  }
+
+  #resetSilence() {
+    // The next poll adds the time since the last one, of which this part was not silent.
+    const elapsedMillis = this.#environment.getMillis() - this.#lastPollMillis;
+    this.#silenceMillis = -Math.min(elapsedMillis, MAX_SILENCE_PER_POLL_MILLIS);
+  }
+
+  /**
+   * @param {Refused | Unknown} outcome That of the pending requests.
+   * @param {number} minDelayMillis
+   */
+  #endConnection(outcome, minDelayMillis) {
+    const oldState = this.#state;
+    this.#environment.closeSocket(0);
+    this.#welcome = undefined;
+    this.#resultParts.clear();
+    this.#requests.endPending(outcome);
+    this.#scheduleReconnect(minDelayMillis);
+    if (oldState !== "CONNECTING") {
+      this.#channels.detach();
+    }
+    if (oldState === "READY") {
+      this.#environment.onConnectionChange(false);
+    }
+  }
+
+  /**
+   * The delay doubles once every gateway has been tried, and jitter spreads the clients.
+   *
+   * @param {number} minDelayMillis
+   */
+  #scheduleReconnect(minDelayMillis) {
+    const nowMillis = this.#environment.getMillis();
+    const roundCount = Math.floor(this.#failureCount++ / this.#gateways.length);
+    const backoffMillis = Math.min(
+      MAX_RECONNECT_DELAY_MILLIS,
+      MIN_RECONNECT_DELAY_MILLIS * 2 ** roundCount,
+    );
+    const jitterFactor = 0.5 + this.#environment.getRandom() / 2;
+    this.#gateways.selectNext(nowMillis);
+    this.#state = "WAITING";
+    this.#deadlineMillis = nowMillis + minDelayMillis + Math.ceil(backoffMillis * jitterFactor);
+  }
+}

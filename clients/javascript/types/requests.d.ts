@@ -1,0 +1,34 @@
+import type { Outcome, Refused, Unknown } from "./types.js";
+export type Request = {
+    operation: number;
+    actor: string;
+    method: string;
+    body: Uint8Array;
+    onOutcome: (outcome: Outcome<Uint8Array | undefined>) => void;
+};
+/** The messages that are sent at most once: those that wait for a connection, and those in flight. */
+export declare class Requests {
+    #private;
+    /** @param {number} timeoutMillis Applies to the wait for a connection, and again to the result. */
+    constructor(timeoutMillis: number);
+    /**
+     * @param {Request} request
+     * @param {number} nowMillis
+     */
+    add(request: Request, nowMillis: number): void;
+    /**
+     * @param {(frame: Uint8Array) => void} send
+     * @param {number} maxBodySize
+     * @param {number} nowMillis
+     */
+    resume(send: (frame: Uint8Array) => void, maxBodySize: number, nowMillis: number): void;
+    suspend(): void;
+    /** @param {number} id */
+    takePending(id: number): Request | undefined;
+    /** @param {Refused | Unknown} outcome */
+    endPending(outcome: Refused | Unknown): void;
+    /** @param {Refused} refusal */
+    refuseWaiting(refusal: Refused): void;
+    /** @param {number} nowMillis */
+    poll(nowMillis: number): void;
+}
