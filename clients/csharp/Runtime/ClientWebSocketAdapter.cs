@@ -1,0 +1,134 @@
+#nullable enable
+using System;
+using System.Collections.Concurrent;
+using System.IO;
+using System.Net.WebSockets;
+using System.Threading;
+using System.Threading.Tasks;
+using Kinetra.Protocol;
+
+namespace Kinetra
+{
+    /// <summary>An <see cref="ISocket"/> on <see cref="ClientWebSocket"/>, whose I/O runs on the thread pool.</summary>
+    [System.Diagnostics.CodeAnalysis.SuppressMessage("Design", "CA1001", Justification = "No field holds a handle.")]
+    public sealed class ClientWebSocketAdapter : ISocket
+    {
+        /// <summary>While the game does not pump, reading stops here, and the gateway skips updates.</summary>
+        private const int MaxQueuedMessageCount = 256;
+        private const int BufferSize = 16 * 1024;
+
+        private readonly ConcurrentQueue<(SocketEvent, Body)> _events = new ConcurrentQueue<(SocketEvent, Body)>();
+        private readonly ConcurrentQueue<byte[]> _outgoing = new ConcurrentQueue<byte[]>();
+        private readonly SemaphoreSlim _outgoingCount = new SemaphoreSlim(0);
+        private readonly SemaphoreSlim _freeEventCount = new SemaphoreSlim(MaxQueuedMessageCount);
+        private readonly CancellationTokenSource _cancellation = new CancellationTokenSource();
+        private readonly Task _completion;
+        private volatile bool _isClosing;
+
+        /// <summary>Begins to connect.</summary>
+        /// <param name="url">A <c>ws:</c> or <c>wss:</c> URL.</param>
+        /// <param name="configure">Sets a proxy or the validation of certificates, on the thread pool.</param>
+        public ClientWebSocketAdapter(Uri url, Action<ClientWebSocketOptions>? configure = null) =>
+            _completion = Task.Run(() => RunAsync(url, configure));
+
+        /// <inheritdoc/>
+        public SocketEvent Receive(out Body body)
+        {
+            _events.TryDequeue(out (SocketEvent Type, Body Body) next);
+            if (next.Type == SocketEvent.Message)
+            {
+                _freeEventCount.Release();
+            }
+            body = next.Body;
+            return next.Type;
+        }
+
+        /// <inheritdoc/>
+        public void Send(byte[] message)
+        {
+            _outgoing.Enqueue(message);
+            _outgoingCount.Release();
+        }
+
+        /// <inheritdoc/>
+        public Task CloseAsync(TimeSpan linger)
+        {
+            _isClosing = true;
+            _freeEventCount.Release();
+            _cancellation.CancelAfter(linger);
+            return _completion;
+        }
+
+        private async Task RunAsync(Uri url, Action<ClientWebSocketOptions>? configure)
+        {
+            string cause;
+            try
+            {
+                using var socket = new ClientWebSocket();
+                socket.Options.KeepAliveInterval = TimeSpan.Zero;
+                configure?.Invoke(socket.Options);
+                await socket.ConnectAsync(url, _cancellation.Token).ConfigureAwait(false);
+                _events.Enqueue((SocketEvent.Opened, default));
+                _ = SendMessagesAsync(socket);
+                cause = await ReceiveMessagesAsync(socket).ConfigureAwait(false);
+            }
+            catch (Exception exception)
+            {
+                // Each runtime reports network failures with its own types.
+                cause = exception.GetBaseException().Message;
+            }
+            _cancellation.Cancel();
+            _events.Enqueue((SocketEvent.Closed, System.Text.Encoding.UTF8.GetBytes(cause)));
+        }
+
+        private async Task SendMessagesAsync(ClientWebSocket socket)
+        {
+            CancellationToken token = _cancellation.Token;
+            try
+            {
+                while (true)
+                {
+                    await _outgoingCount.WaitAsync(token).ConfigureAwait(false);
+                    _outgoing.TryDequeue(out byte[] message);
+                    var segment = new ArraySegment<byte>(message);
+                    await socket.SendAsync(segment, WebSocketMessageType.Binary, true, token).ConfigureAwait(false);
+                }
+            }
+            catch (Exception)
+            {
+                // The receiver reports the end, after any frames that the gateway has still sent.
+            }
+        }
+
+        /// <summary>Returns the cause of the end.</summary>
+        private async Task<string> ReceiveMessagesAsync(ClientWebSocket socket)
+        {
+            var buffer = new ArraySegment<byte>(new byte[BufferSize]);
+            using var message = new MemoryStream();
+            while (true)
+            {
+                WebSocketReceiveResult result = await socket.ReceiveAsync(buffer, _cancellation.Token).ConfigureAwait(false);
+                if (result.MessageType != WebSocketMessageType.Binary)
+                {
+                    return result.MessageType == WebSocketMessageType.Text
+                        ? "the gateway sent a text message"
+                        : $"close code {(int?)result.CloseStatus}";
+                }
+                if (message.Length + result.Count > Parts.MaxBodySize)
+                {
+                    return $"a message exceeds {Parts.MaxBodySize} bytes";
+                }
+                message.Write(buffer.Array, 0, result.Count);
+                if (result.EndOfMessage)
+                {
+                    if (!_isClosing)
+                    {
+                        await _freeEventCount.WaitAsync(_cancellation.Token).ConfigureAwait(false);
+                        _events.Enqueue((SocketEvent.Message, message.ToArray()));
+                    }
+                    message.SetLength(0);
+                }
+            }
+        }
+    }
+}

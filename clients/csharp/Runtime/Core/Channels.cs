@@ -1,0 +1,198 @@
+#nullable enable
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using Kinetra.Protocol;
+
+namespace Kinetra.Core
+{
+    /// <summary>A client's watches and numbered inputs, which outlive its connections.</summary>
+    internal sealed class Channels
+    {
+        private const int InitialWindowCount = 1_024;
+        private const int InitialWindowSize = 256 * 1_024;
+
+        private readonly Dictionary<long, Channel> _channelsByNumber = new Dictionary<long, Channel>();
+        private readonly Dictionary<string, WatchChannel> _watchesByActor = new Dictionary<string, WatchChannel>();
+        private readonly Dictionary<string, InputChannel> _inputChannelsByActor = new Dictionary<string, InputChannel>();
+
+        /// <summary>Set while a gateway reads frames.</summary>
+        private ISocket? _socket;
+        private WelcomeFrame? _limits;
+        private long _nextNumber = 1;
+        private long _useCount;
+        private int _inputCount;
+        private long _inputSize;
+
+        private long MaxBodySize => _limits?.MaxBodySize ?? long.MaxValue;
+
+        private long WindowSize => _limits?.WindowSize ?? InitialWindowSize;
+
+        /// <summary>Returns the action that cancels the watch.</summary>
+        public Action? AddWatch(string actor, WatchListener listener)
+        {
+            if (_watchesByActor.ContainsKey(actor))
+            {
+                throw new InvalidOperationException($"actor={actor} is already watched by this client");
+            }
+            if (Outcomes.CheckName(actor) is Outcome refusal)
+            {
+                listener.OnRefused(refusal);
+                return null;
+            }
+            var watch = new WatchChannel(AllocateNumber(), actor, listener);
+            _channelsByNumber[watch.Number] = _watchesByActor[actor] = watch;
+            _socket?.Send(watch.EncodeWatch());
+            return () =>
+            {
+                if (RemoveWatch(watch))
+                {
+                    _socket?.Send(ClientFrames.EncodeClose(watch.Number));
+                }
+            };
+        }
+
+        public void AddInput(string actor, Input input)
+        {
+            Outcome? refusal = Outcomes.CheckName(actor) ?? Outcomes.CheckName(input.Method)
+                ?? Outcomes.CheckBodySize(input.Body, MaxBodySize) ?? CheckWindow(input.Body.Length);
+            if (refusal != null)
+            {
+                input.OnOutcome(refusal);
+                return;
+            }
+            if (!_inputChannelsByActor.TryGetValue(actor, out InputChannel channel))
+            {
+                channel = new InputChannel(AllocateNumber(), actor);
+                _channelsByNumber[channel.Number] = _inputChannelsByActor[actor] = channel;
+            }
+            channel.UseIndex = _useCount++;
+            _inputCount++;
+            _inputSize += input.Body.Length;
+            input.OnOutcome += _ =>
+            {
+                _inputCount--;
+                _inputSize -= input.Body.Length;
+            };
+            channel.Add(input);
+            Flush(channel);
+        }
+
+        /// <summary>Continues every channel on a new connection.</summary>
+        public void Resume(ISocket socket, WelcomeFrame limits)
+        {
+            (_socket, _limits) = (socket, limits);
+            foreach (WatchChannel watch in _watchesByActor.Values)
+            {
+                socket.Send(watch.EncodeWatch());
+            }
+            foreach (InputChannel channel in _inputChannelsByActor.Values)
+            {
+                Flush(channel);
+            }
+        }
+
+        /// <summary>Sends nothing more on this connection, which may still deliver frames.</summary>
+        public void Suspend() => _socket = null;
+
+        public void Detach()
+        {
+            Suspend();
+            foreach (Channel channel in _channelsByNumber.Values)
+            {
+                channel.Detach();
+            }
+        }
+
+        public void HandleFrame(ChannelFrame frame)
+        {
+            _channelsByNumber.TryGetValue(frame.Channel, out Channel? channel);
+            switch (channel, frame)
+            {
+                case (not null, PartFrame part):
+                    channel.Parts.Add(part.Bytes);
+                    break;
+                case (InputChannel inputs, _):
+                    inputs.HandleFrame(frame);
+                    Flush(inputs);
+                    break;
+                case (WatchChannel watch, ClosedFrame closed):
+                    RemoveWatch(watch);
+                    watch.Listener.OnRefused(Outcomes.ToRefusal(closed.Status, closed.Message));
+                    break;
+                case (WatchChannel watch, _):
+                    watch.HandleFrame(frame);
+                    break;
+            }
+        }
+
+        public void HandleReply(string actor, ulong fencingToken) => _watchesByActor.GetValueOrDefault(actor)?.HandleReply(fencingToken);
+
+        public void Poll(long nowMillis)
+        {
+            foreach (InputChannel channel in _inputChannelsByActor.Values)
+            {
+                channel.RefuseExpired(nowMillis);
+            }
+        }
+
+        /// <param name="refusal">The outcome of the watches, and of the inputs that were never sent.</param>
+        public void Stop(Outcome refusal)
+        {
+            foreach (InputChannel channel in _inputChannelsByActor.Values.ToList())
+            {
+                if (channel.IsIdle)
+                {
+                    CloseInputChannel(channel);
+                }
+                channel.EndInputs(refusal);
+            }
+            foreach (WatchChannel watch in _watchesByActor.Values)
+            {
+                watch.Listener.OnRefused(refusal);
+            }
+            Suspend();
+            _channelsByNumber.Clear();
+            _watchesByActor.Clear();
+            _inputChannelsByActor.Clear();
+        }
+
+        private Outcome? CheckWindow(int bodySize)
+        {
+            bool isFull = _inputCount >= (_limits?.WindowCount ?? InitialWindowCount)
+                || (_inputCount > 0 && _inputSize + bodySize > WindowSize);
+            return isFull ? new Outcome(Status.Overloaded, $"{_inputCount} inputs are still unconfirmed") : null;
+        }
+
+        /// <summary>At the gateway's limit, this closes the idle input channel that was used least recently.</summary>
+        private long AllocateNumber()
+        {
+            while (_channelsByNumber.Count >= _limits?.MaxChannelCount
+                && _inputChannelsByActor.Values.Where(c => c.IsIdle).OrderBy(c => c.UseIndex).FirstOrDefault() is InputChannel oldest)
+            {
+                CloseInputChannel(oldest);
+            }
+            return _nextNumber++;
+        }
+
+        private void CloseInputChannel(InputChannel channel)
+        {
+            _channelsByNumber.Remove(channel.Number);
+            _inputChannelsByActor.Remove(channel.Actor);
+            if (!channel.IsClosed)
+            {
+                _socket?.Send(ClientFrames.EncodeClose(channel.Number));
+            }
+        }
+
+        private bool RemoveWatch(WatchChannel watch) => _channelsByNumber.Remove(watch.Number) && _watchesByActor.Remove(watch.Actor);
+
+        private void Flush(InputChannel channel)
+        {
+            if (_socket != null)
+            {
+                channel.Flush(_socket, Math.Min(MaxBodySize, WindowSize));
+            }
+        }
+    }
+}
