@@ -34,6 +34,7 @@
     <module>kinetra-cli</module>
     <module>system-tests</module>
     <module>independent-check</module>
+    <module>clients/conformance</module>
   </modules>
 
   <properties>

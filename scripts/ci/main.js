@@ -17,7 +17,12 @@ const SEARCH_SEEDS_PER_CORE = 5;
 /** Their tests run in virtual time. Any other module is assumed to bind ports. */
 const MODULES_WITHOUT_PORTS = ["kinetra-core", "kinetra-sim", "kinetra-testkit"];
 /** @type {Record<string, number>} */
-const PACKAGE_CORE_COUNTS = { "system-tests": 6, "independent-check": 6 };
+const PACKAGE_CORE_COUNTS = {
+  "system-tests": 6,
+  "independent-check": 6,
+  "clients/conformance": 6,
+  "clients/csharp": 2,
+};
 
 /** @type {Record<string, number>} seconds by test class or part */
 const durations = JSON.parse(readFileSync(new URL("durations.json", import.meta.url), "utf8"));

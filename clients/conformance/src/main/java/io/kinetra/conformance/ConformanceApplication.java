@@ -1,0 +1,100 @@
+package io.kinetra.conformance;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Reply;
+import io.kinetra.conformance.Log.Append;
+import io.kinetra.gateway.GatewayApplication;
+import io.kinetra.gateway.Routes;
+import io.kinetra.store.DurableActor;
+import io.kinetra.store.DurableContext;
+import io.kinetra.store.DurableKind;
+import java.util.List;
+
+/**
+ * A {@link Log} in each class of actor, and an echo of bytes. The example game beside it adds the
+ * store.
+ */
+public final class ConformanceApplication implements GatewayApplication {
+  private static final Codec<Log> LOG_CODEC = Codecs.forType(Log.class);
+  private static final Codec<Append> APPEND_CODEC = Codecs.forType(Append.class);
+  private static final List<ActorKind<Append, Log>> LOG_KINDS =
+      List.of(
+          ActorKind.of("plain", APPEND_CODEC, LOG_CODEC, PlainLog::new).withActivationOnDemand(),
+          defineDurableKind("durable").toKind(),
+          defineDurableKind("replicated").withReplication().toKind());
+  private static final ActorKind<byte[], byte[]> ECHO =
+      ActorKind.of("echo", Codecs.BYTES, Codecs.BYTES, Echo::new);
+
+  @Override
+  public void configure(ApplicationBuilder builder) {
+    LOG_KINDS.forEach(builder::addKind);
+    builder.addKind(ECHO);
+  }
+
+  @Override
+  public void configureRoutes(Routes routes) {
+    for (ActorKind<Append, Log> kind : LOG_KINDS) {
+      routes
+          .expose(kind)
+          .addMethod("append", Integer.class, (caller, number) -> new Append(caller.id(), number))
+          .addMethod("read", caller -> new Append(caller.id(), 0))
+          .allowWatch();
+    }
+    routes
+        .expose(ECHO)
+        .addBinaryMethod("echo", (call, body) -> body)
+        .renderBytesWith(bytes -> bytes)
+        .allowCreate()
+        .allowWatch();
+  }
+
+  private static DurableKind<Log, Append, Log> defineDurableKind(String name) {
+    return DurableKind.of(
+        name, LOG_CODEC, () -> Log.EMPTY, APPEND_CODEC, LOG_CODEC, DurableLog::new);
+  }
+
+  private static final class PlainLog implements Actor<Append, Log> {
+    private Log log = Log.EMPTY;
+
+    @Override
+    public void onMessage(ActorContext<Append, Log> context, Append message, Reply<Log> reply) {
+      log = log.append(message, context.getRandom().nextInt());
+      context.publish(log);
+      reply.send(log);
+    }
+
+    @Override
+    public byte[] saveState() {
+      return Codecs.toBytes(LOG_CODEC, log);
+    }
+
+    @Override
+    public void restoreState(byte[] state) {
+      log = Codecs.fromBytes(LOG_CODEC, state);
+    }
+  }
+
+  /** It writes nothing itself, so only an input's confirmation protects a number from a crash. */
+  private static final class DurableLog implements DurableActor<Log, Append, Log> {
+    @Override
+    public void onMessage(
+        DurableContext<Log, Append, Log> context, Append message, Reply<Log> reply) {
+      context.setState(context.getState().append(message, context.getRandom().nextInt()));
+      context.publish(context.getState());
+      reply.send(context.getState());
+    }
+  }
+
+  private static final class Echo implements Actor<byte[], byte[]> {
+    @Override
+    public void onMessage(ActorContext<byte[], byte[]> context, byte[] bytes, Reply<byte[]> reply) {
+      context.publish(bytes);
+      reply.send(bytes);
+    }
+  }
+}

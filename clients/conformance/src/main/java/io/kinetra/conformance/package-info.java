@@ -1,0 +1,2 @@
+/** The actors that the clients' conformance suite calls. */
+package io.kinetra.conformance;

@@ -1,0 +1,327 @@
+// All clients at once against real nodes, each of which is a host and a gateway.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { randomBytes } from "node:crypto";
+import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { ADAPTERS, resolvePath } from "../lib/adapters.js";
+import { listNumbers, parseLog } from "../lib/checks.js";
+import { Cluster } from "../lib/cluster.js";
+import { Driver } from "../lib/driver.js";
+import { Link } from "../lib/link.js";
+import { Load } from "../lib/load.js";
+import { waitUntil } from "../lib/wait.js";
+
+/** @import { TestContext } from "node:test" */
+/** @import { Adapter } from "../lib/adapters.js" */
+/** @import { DriverOptions } from "../lib/driver.js" */
+
+const NODE_COUNT = 4;
+/** No test harms this node. */
+const HEALTHY_NODE = 0;
+const KINDS = ["plain", "durable", "replicated"];
+const SHORT_TOKEN_SECONDS = 4;
+
+const cluster = new Cluster();
+const healthyUrl = cluster.getGatewayUrl(HEALTHY_NODE);
+let nameCount = 0;
+
+before(() => cluster.start(NODE_COUNT));
+after(() => cluster.stop());
+
+/** @param {string} prefix */
+const createName = (prefix) => `${prefix}-${nameCount++}`;
+
+/**
+ * @param {TestContext} context
+ * @param {Adapter} adapter
+ * @param {Partial<DriverOptions> & { player?: string }} [options]
+ */
+function startClient(context, adapter, { player = createName(adapter.name), ...options } = {}) {
+  const getToken = () => cluster.issueToken(player);
+  const client = new Driver(adapter, { urls: [healthyUrl], getToken, ...options });
+  context.after(() => client.close());
+  return client;
+}
+
+/**
+ * @param {TestContext} context
+ * @param {Adapter} adapter
+ * @param {Partial<DriverOptions> & { player?: string }} options
+ */
+async function startLoad(
+  context,
+  adapter,
+  options,
+  actors = KINDS.map((kind) => createName(`${kind}/a`)),
+) {
+  const { player = createName(adapter.name) } = options;
+  const client = startClient(context, adapter, { ...options, player });
+  await client.waitUntilConnected();
+  const load = new Load(client, player, actors);
+  context.after(() => load.stop());
+  await load.waitForProgress(25);
+  return load;
+}
+
+/**
+ * @param {TestContext} context
+ * @param {Load[]} loads
+ * @param {(actor: string) => boolean} [hasLostState]
+ */
+async function finishLoads(context, loads, hasLostState = () => false) {
+  await Promise.all(loads.map((load) => load.waitForProgress()));
+  loads.forEach((load) => load.stop());
+  await Promise.all(loads.map((load) => load.waitForOutcomes()));
+  loads.forEach((load) => context.diagnostic(load.describeOutcomes()));
+  await Promise.all(loads.map((load) => load.checkRecord(hasLostState)));
+}
+
+/**
+ * Starts actors of `kind` until one has `node` as its host, or has another one.
+ *
+ * @param {Driver} client
+ * @param {string} kind
+ * @param {number} node
+ * @param {boolean} isOnNode
+ */
+function startActor(client, kind, node, isOnNode) {
+  return waitUntil(async () => {
+    const actor = createName(`${kind}/a`);
+    await client.call(actor, "read");
+    const url = await findGateway(client, actor);
+    return url && (url === cluster.getGatewayUrl(node)) === isOnNode ? actor : undefined;
+  });
+}
+
+/**
+ * @param {Driver} client
+ * @param {string} actor
+ * @returns {Promise<string | undefined>} The gateway on the actor's host.
+ */
+async function findGateway(client, actor) {
+  const { status, body } = await client.lookup(actor);
+  return status === "ok" ? JSON.parse(String(body)).gateway : undefined;
+}
+
+/**
+ * Runs a fault of `node`. Of each client, one player loses its gateway, one its actors' host, and one both.
+ *
+ * @param {TestContext} context
+ * @param {number} node
+ * @param {"freeze" | "drain" | "kill"} fault
+ */
+async function runFault(context, node, fault) {
+  const scout = startClient(context, /** @type {Adapter} */ (ADAPTERS[0]));
+  /** @param {boolean} isOnNode */
+  const startActors = (isOnNode) =>
+    Promise.all(KINDS.map((kind) => startActor(scout, kind, node, isOnNode)));
+  const [hostedActors, otherActors] = [await startActors(true), await startActors(false)];
+  // The client knows no other gateway than the one that fails, unless that one has named it.
+  const urls = [cluster.getGatewayUrl(node)];
+  const groups = await Promise.all(
+    ADAPTERS.map((adapter) =>
+      Promise.all([
+        startLoad(context, adapter, { urls }, otherActors),
+        startLoad(context, adapter, {}, hostedActors),
+        startLoad(context, adapter, { urls }, hostedActors),
+      ]),
+    ),
+  );
+  const loads = groups.flat();
+
+  await cluster.runCommand(fault, cluster.getAddress(node));
+  await Promise.all(loads.map((load) => load.waitForProgress()));
+  if (fault === "freeze") {
+    // The node wakes with the clients' old frames in its sockets, and with its old actors.
+    await cluster.runCommand("resume", cluster.getAddress(node));
+    await cluster.waitUntilReady(node);
+  }
+
+  const crashedActor = fault === "drain" ? undefined : hostedActors[KINDS.indexOf("plain")];
+  await finishLoads(context, loads, (actor) => actor === crashedActor);
+  for (const [gatewayLoad, hostLoad] of groups) {
+    assert.ok(gatewayLoad.client.countEvents("connected") > 1, "the fault has hit the gateway");
+    for (const actor of hostedActors) {
+      const tokens = new Set(
+        hostLoad.client.listUpdates(actor).map((update) => update.fencingToken),
+      );
+      assert.ok(tokens.size > 1, `the fault has hit the host of actor=${actor}`);
+    }
+  }
+}
+
+for (const adapter of ADAPTERS) {
+  describe(`${adapter.name} with healthy nodes`, { concurrency: true }, () => {
+    test("creates an actor, and gets its bytes back whole, in parts and as deltas", async (context) => {
+      const client = startClient(context, adapter);
+      const actor = createName("echo/é🎮");
+      assert.equal((await client.call(actor, "echo")).status, "not_found");
+      assert.equal((await client.create(actor)).status, "ok");
+      assert.equal((await client.create(actor)).status, "already_exists");
+      assert.equal((await client.call(actor, "missing")).status, "unknown_method");
+      assert.equal((await client.call(actor, "echo", Buffer.alloc(70_000))).status, "too_large");
+      client.watch(actor);
+      await waitUntil(
+        async () => (await client.call(actor, "echo", "x")) && client.listUpdates(actor).length,
+      );
+
+      const large = randomBytes(60_000);
+      const edited = Buffer.concat([
+        large.subarray(100, 30_000),
+        randomBytes(20_000),
+        large.subarray(50_000),
+      ]);
+      for (const [index, body] of [
+        large,
+        edited,
+        large.subarray(9),
+        Buffer.alloc(0),
+        large,
+      ].entries()) {
+        const { status, body: reply } = await (index % 2
+          ? client.call(actor, "echo", body)
+          : client.sendInput(actor, "echo", body, { expectsReply: true }));
+        assert.ok(status === "ok" && reply.equals(body), `status=${status} at index=${index}`);
+        await waitUntil(() => client.listUpdates(actor).at(-1)?.body.equals(body));
+      }
+    });
+
+    test("gets the refusals of a route and a token, and continues", async (context) => {
+      const player = createName(adapter.name);
+      const client = startClient(context, adapter, {
+        getToken: () => cluster.issueToken(player, { kinds: ["durable"] }),
+      });
+      const actor = createName("durable/a");
+      const outcomes = await Promise.all([
+        client.sendInput(actor, "append", "1"),
+        client.sendInput(actor, "append", "{"),
+        client.sendInput(actor, "missing"),
+        client.sendInput("plain/forbidden", "append", "1"),
+        client.sendInput(actor, "append", "2"),
+      ]);
+      assert.deepEqual(
+        outcomes.map(({ status }) => status),
+        ["ok", "malformed", "unknown_method", "forbidden", "ok"],
+      );
+      assert.deepEqual(
+        listNumbers(parseLog((await client.call(actor, "read")).body), player),
+        [1, 2],
+      );
+      client.watch("plain/forbidden");
+      await waitUntil(() =>
+        client.events.some(({ type, status }) => type === "ended" && status === "forbidden"),
+      );
+    });
+
+    test("keeps its one-way messages in order through a move and a close", async (context) => {
+      const player = createName(adapter.name);
+      const [client, reader] = [
+        startClient(context, adapter, { player }),
+        startClient(context, adapter),
+      ];
+      const actor = await startActor(client, "plain", HEALTHY_NODE, false);
+      const numbers = Array.from({ length: 40 }, (_, index) => index + 1);
+      const move = client.moveNear(actor);
+      for (const number of numbers.slice(0, 20)) {
+        await waitUntil(() => client.tell(actor, "append", `${number}`));
+      }
+      assert.equal(await move, true);
+      await waitUntil(() => client.countEvents("connected") === 2);
+      assert.equal(await client.moveNear(actor), false);
+      numbers.slice(20).forEach((number) => client.tell(actor, "append", `${number}`));
+      await client.close();
+
+      const readNumbers = async () =>
+        listNumbers(parseLog((await reader.call(actor, "read")).body), player);
+      await waitUntil(async () => (await readNumbers()).includes(40));
+      assert.deepEqual(await readNumbers(), numbers);
+    });
+
+    test("renews its token without a reconnect, and resumes after one has expired", async (context) => {
+      const player = createName(adapter.name);
+      let tokenCount = 0;
+      let lastToken = "";
+      let isLoginStale = false;
+      const getToken = () => {
+        if (!isLoginStale) {
+          tokenCount++;
+          lastToken = cluster.issueToken(player, {
+            exp: Math.ceil(Date.now() / 1000) + SHORT_TOKEN_SECONDS,
+          });
+        }
+        return lastToken;
+      };
+      const load = await startLoad(context, adapter, { player, getToken });
+      await waitUntil(() => tokenCount >= 3);
+      assert.equal(load.client.countEvents("disconnected"), 0);
+
+      isLoginStale = true;
+      // The first refusal ends the connection, and the second is that of a HELLO.
+      await waitUntil(
+        () => load.client.events.filter(({ status }) => status === "unauthenticated").length >= 2,
+      );
+      isLoginStale = false;
+      await finishLoads(context, [load]);
+    });
+
+    test("continues on a slow link whose connections are reset", async (context) => {
+      const link = await Link.start(context, healthyUrl);
+      Object.assign(link, { delayMs: 150, bytesPerSecond: 8_000 });
+      const load = await startLoad(context, adapter, {
+        urls: [link.url],
+        discoversGateways: false,
+      });
+      for (let index = 0; index < 2; index++) {
+        link.resetClients();
+        await load.waitForProgress();
+      }
+      await finishLoads(context, [load]);
+    });
+
+    test("applies no input twice or late that a link has held", async (context) => {
+      const link = await Link.start(context, healthyUrl);
+      const urls = [link.url, cluster.getGatewayUrl(1)];
+      const load = await startLoad(context, adapter, { urls, discoversGateways: false });
+      const actor = createName("durable/late");
+      assert.equal((await load.client.sendInput(actor, "append", "1")).status, "ok");
+
+      link.holdsClientBytes = true;
+      const lateInput = load.client.sendInput(actor, "append", "2", { lifetimeMillis: 300 });
+      await sleep(500);
+      link.holdsClientBytes = false;
+      assert.equal((await lateInput).status, "expired");
+
+      // These frames reach the first gateway after the second has handled their repetitions.
+      link.holdsClientBytes = true;
+      await sleep(500);
+      link.resetClients();
+      await load.waitForProgress();
+      link.holdsClientBytes = false;
+      await finishLoads(context, [load]);
+      assert.deepEqual(
+        listNumbers(parseLog((await load.client.call(actor, "read")).body), load.player),
+        [1],
+      );
+    });
+
+    if (adapter.name === "csharp") {
+      test("has an example that plays the example game", async () => {
+        const { stdout } = await promisify(execFile)(
+          resolvePath("../../scripts/dotnet"),
+          [resolvePath("target/csharp/Example.dll"), healthyUrl],
+          { env: { ...process.env, KINETRA_TOKEN: cluster.issueToken("bot") }, timeout: 60_000 },
+        );
+        assert.match(stdout, /^score=3$/m);
+      });
+    }
+  });
+}
+
+test("clients continue through a frozen gateway and host", (context) =>
+  runFault(context, 3, "freeze"));
+test("clients continue through a draining gateway and host", (context) =>
+  runFault(context, 2, "drain"));
+test("clients continue through a killed gateway and host", (context) =>
+  runFault(context, 1, "kill"));
