@@ -10,9 +10,10 @@ name was still refused after 60 s.
 began over 8 s ago, has written, and waits for its client. It looks once a second while batches meet locked rows. Polls look every 10 s,
 because they skip locked rows and so meet no timeout.
 
-**Still open.** A process that is frozen in a write to SQLite blocks all other writers. The file has one write lock, which only the end
-of its holder's transaction or process releases. A holder that resumes writes at the log positions that it chose before, and checks
-nothing first, so nobody can safely write to that file while it may resume.
+**A limit of SQLite.** A process that is frozen in a write blocks all other writers, and no code above SQLite can change that.
+The file has one write lock. Let the holder stop just before the system call that writes its commit's pages. In one run it resumes, and in the
+other never; until then, the other processes see the same. That call checks nothing, and goes to offsets that were chosen before. So whatever another
+process commits to the log meanwhile is overwritten in the first run, and it must wait in both. The only ways out end the holder or leave the file.
 
 | Option | Result |
 |---|---|
@@ -21,6 +22,6 @@ nothing first, so nobody can safely write to that file while it may resume.
 | Write through a helper process | Not built. A frozen container or process group freezes that too |
 | Continue on a copy of the file | Not built. The nodes must agree on one copy while the copier can freeze too, and backups and nodes of 0.2.0 would use the stale file |
 
-**Test.** `AbandonedLockTest`, with SQLite as an expected failure.
+**Test.** `AbandonedLockTest`, which for SQLite asserts that the save fails, and that saves continue after the holder's end.
 
 **Cost.** Each node with durable kinds reads `pg_stat_activity` every 10 s.

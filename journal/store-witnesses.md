@@ -50,3 +50,11 @@ the server then restarted. It is a write by the operator, like a purge.
 was still under way then created a store. The id now keeps forbidding that after the stop (`createsNoTableInAnOperationThatOutlastsItsNode`).
 
 **Tests.** `StoreRollbackTest`, `StoreBackupTest`, and `StandaloneStoreTest`, which has the deleted tests of 0.3.0.
+
+## A fenced cluster kept answering
+
+An independent model-run test founded a second cluster on a live store with `--accept-store`. The first was refused and not ready, but its running actors
+answered 150 of 150 reads with replaced states, because a read makes no call to the store. A node that finds its store taken over now starts the claim
+checks of a merge, which hold each durable actor's messages until the store answers. Stopping the actors would lose their unsaved changes if the operator
+hands the store back. The window is one renewal and one step of those checks, about 2 s; closing it would make the database a lease for every read.
+Replicated actors are not checked, since they run without the store. `StoreEpochTest` has the case.

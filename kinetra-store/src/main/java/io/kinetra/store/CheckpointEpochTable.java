@@ -60,6 +60,12 @@ final class CheckpointEpochTable implements EpochTable {
     return row != null && row.id() == activeId;
   }
 
+  /** The renewal writes nothing, but its check notices a takeover. */
+  @Override
+  public boolean isRenewalDue() {
+    return true;
+  }
+
   /** Throws if the store loads a name, but each time fails to transfer that name's claim. */
   void checkTransfer() {
     Exception cause = null;

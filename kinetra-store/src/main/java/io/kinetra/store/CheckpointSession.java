@@ -67,6 +67,9 @@ final class CheckpointSession implements ActorLocal {
   private boolean isWriting;
   private boolean isClaimConfirmed;
 
+  /** Whether the load was {@link Loaded#isNew}, and nothing has been written. */
+  private boolean isNameNew;
+
   private CheckpointSession(ActorContext<?, ?> context) {
     this.context = context;
     claim = context.getLocal(StoreClaim.class, StoreClaim::new);
@@ -101,6 +104,7 @@ final class CheckpointSession implements ActorLocal {
           if (!(outcome instanceof Outcome.Ok<Loaded> ok)) {
             onFailure.accept(describeFailure(outcome));
           } else if (checkOwner(ok.value())) {
+            isNameNew = ok.value().isNew() && sequence == 0;
             onLoaded.accept(ok.value().state(), inspectState(ok.value().state(), schema));
           }
         });
@@ -119,6 +123,13 @@ final class CheckpointSession implements ActorLocal {
 
   long getWriteCount() {
     return sequence;
+  }
+
+  /** Removes the row of a name that has only been read. No call may follow. */
+  void releaseUnusedClaim() {
+    if (isNameNew) {
+      context.runEffect(StoreEffects.RELEASE, writer, unused -> {});
+    }
   }
 
   /** Replaces {@link #checkClaim}. */
@@ -250,6 +261,7 @@ final class CheckpointSession implements ActorLocal {
       discardUnknownComponents();
     }
     checkRewritable();
+    isNameNew = false;
     waitingState = state;
     waitingWakeUp = wakeUp;
     waitingCallbacks = waitingCallbacks.isEmpty() ? new ArrayList<>(2) : waitingCallbacks;
@@ -270,8 +282,10 @@ final class CheckpointSession implements ActorLocal {
         new WireWriter()
             .writeVarLong(writer.claimId())
             .writeVarLong(sequence)
-            .writeBoolean(rewriter != null);
-    if (rewriter != null) {
+            .writeBoolean(rewriter != null && !isNameNew);
+    if (isNameNew) {
+      snapshot.writeBoolean(true); // Its rewriter is empty. A rewriter's fields must come last.
+    } else if (rewriter != null) {
       rewriter.writeSnapshot(snapshot);
     }
     return snapshot.toByteArray();
@@ -285,6 +299,8 @@ final class CheckpointSession implements ActorLocal {
     isClaimConfirmed = Arrays.equals(decodeTokens(), new long[] {writer.fencingToken()});
     restorerHash = decodeRestorerHash();
     rewriter = reader.readBoolean() ? StateRewriter.readSnapshot(reader, decision) : null;
+    isNameNew = rewriter == null && reader.getRemaining() > 0 && reader.readBoolean();
+    rewriter = isNameNew ? StateRewriter.createEmpty() : rewriter;
     waitingCallbacks = List.of();
     isWriting = false;
   }

@@ -127,8 +127,14 @@ public interface CheckpointStore extends Application, FencedStore {
    * @param isOwner false if another activation holds the claim
    * @param state null if there is no checkpoint or the caller is not the owner
    * @param fencingToken the token of the activation that holds the claim, or -1 if it is not named
+   * @param isNew whether nobody had claimed the name before. A store that has no {@link
+   *     #releaseAll} returns false
    */
-  record Loaded(boolean isOwner, byte @Nullable [] state, long fencingToken) {
+  record Loaded(boolean isOwner, byte @Nullable [] state, long fencingToken, boolean isNew) {
+    public Loaded(boolean isOwner, byte @Nullable [] state, long fencingToken) {
+      this(isOwner, state, fencingToken, false);
+    }
+
     /** Creates a result that does not name the claim's token, which the default transfer needs. */
     public Loaded(boolean isOwner, byte @Nullable [] state) {
       this(isOwner, state, -1);
@@ -190,6 +196,13 @@ public interface CheckpointStore extends Application, FencedStore {
     }
     return results;
   }
+
+  /**
+   * May forget each name that its writer still claims, and has never saved. A node calls it when an
+   * actor stops whose load was {@link Loaded#isNew}, so no earlier activation is left to fence.
+   * {@link #getHighestToken} must not fall to an earlier view.
+   */
+  default void releaseAll(List<Writer> writers) throws Exception {}
 
   /** Performs {@link #load} for each writer. After an exception, any of them may have happened. */
   default List<Loaded> loadAll(List<Writer> writers) throws Exception {

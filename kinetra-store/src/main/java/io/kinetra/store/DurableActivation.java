@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class DurableActivation<S, M, R>
     implements Actor<M, R>, SelfDescribingActor, SessionKeeper<M, R> {
-  /** Below the default {@code actor.max_mailbox_delay}, whose refusal would not name the store. */
-  private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
-
   /** How long a lost name is refused before its row and any returning host are asked again. */
   private static final long LOSS_REFUSAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -168,6 +165,9 @@ final class DurableActivation<S, M, R>
     }
     if (restored != null) {
       restored.handleStop(reason);
+      if (reason == StopReason.FINISHED) {
+        CheckpointSession.of(context).releaseUnusedClaim();
+      }
     } else if (reason == StopReason.SHUTDOWN && migratedState.length > 0) {
       writeMigratedState(context, failure -> {});
     } else if (reason == StopReason.LOST && migratedState.length > 0) {
@@ -204,7 +204,7 @@ final class DurableActivation<S, M, R>
       inputGate.setClosed(true);
       holdTimer =
           context.schedule(
-              MAX_HOLD_NANOS,
+              InputGate.MAX_HOLD_NANOS,
               () -> {
                 inputGate.setStoreOverdue(refusalDetail);
                 confirmRefusableStart();

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,8 @@ final class EpochGuard implements StoreEpochLink.Guard {
   private volatile @Nullable Activation activation;
   private volatile StoreEpochLink.@Nullable Refusal refusal;
   private volatile boolean wasVerified;
+  private final AtomicInteger takeoverCount = new AtomicInteger();
+  private boolean isTakenOver;
 
   /** Stands in for the view's epoch while that has none, as before wire version 6. */
   private StoreEpoch localEpoch = StoreEpoch.NONE;
@@ -124,6 +127,11 @@ final class EpochGuard implements StoreEpochLink.Guard {
   @Override
   public StoreEpochLink.@Nullable Refusal findRefusal() {
     return refusal;
+  }
+
+  @Override
+  public int getTakeoverCount() {
+    return takeoverCount.get();
   }
 
   @Override
@@ -268,6 +276,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
 
   private StoreEpoch confirmEpoch(StoreMembership membership, StoreEpoch epoch) {
     refusal = null;
+    isTakenOver = false;
     wasVerified = true;
     table.setRefused(false);
     if (!membership.hasViewEpochs()) {
@@ -296,6 +305,10 @@ final class EpochGuard implements StoreEpochLink.Guard {
                 + reason.getAdvice(),
             server.dataId() + "/" + server.instance());
     table.setRefused(true);
+    if (reason.isTakeover() && !isTakenOver) {
+      isTakenOver = true;
+      takeoverCount.incrementAndGet();
+    }
     return new StoreFailure(reason.getPredicate());
   }
 }

@@ -27,6 +27,11 @@ enum EpochRefusal {
     return predicate;
   }
 
+  /** Returns whether nodes outside this node's view may change the states. */
+  boolean isTakeover() {
+    return this == OTHER_CLUSTER || this == OTHER_RECOVERY;
+  }
+
   String getMessage() {
     return "the checkpoint store " + predicate;
   }
@@ -35,7 +40,7 @@ enum EpochRefusal {
     if (this == REPLACED) {
       return "stop the server that must not be used";
     }
-    return (this == OTHER_CLUSTER || this == OTHER_RECOVERY
+    return (isTakeover()
             ? "stop these nodes or give them their own store, or fence its present user with "
             : "bring back the server that has the saves, or use this one with ")
         + StoreEpochLink.ACCEPT_COMMAND;

@@ -14,9 +14,16 @@ public final class InMemoryCheckpointStore implements CheckpointStore {
 
   @Override
   public synchronized Loaded load(Writer writer) {
+    boolean isNew = !writes.containsKey(getKey(writer));
     Write stored = claim(writer);
     boolean isOwner = stored.writer().equals(writer);
-    return new Loaded(isOwner, isOwner ? stored.state() : null, stored.writer().fencingToken());
+    return new Loaded(
+        isOwner, isOwner ? stored.state() : null, stored.writer().fencingToken(), isNew);
+  }
+
+  @Override
+  public synchronized void releaseAll(List<Writer> writers) {
+    writers.forEach(writer -> writes.remove(getKey(writer), new Write(writer, 0, null)));
   }
 
   @Override

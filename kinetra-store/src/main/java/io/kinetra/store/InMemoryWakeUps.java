@@ -56,7 +56,7 @@ final class InMemoryWakeUps {
     List<Row> dueRows =
         rowsByTime.stream()
             .takeWhile(row -> row.getWakeMillis() <= poll.nowMillis())
-            .limit(WakeUps.MAX_TAKEN_COUNT)
+            .limit(WakeUps.getMaxTakenCount(poll))
             .toList();
     dueRows.forEach(row -> setWakeMillis(row, poll.getLeaseEndMillis()));
     return dueRows.stream().map(Row::name).toList();

@@ -2,7 +2,9 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Cancellable;
+import io.kinetra.core.actor.StoreClaim;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +17,16 @@ final class InputGate {
    */
   private static final long STORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** Below the default {@code actor.max_mailbox_delay}, whose refusal would not name the store. */
+  static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
   private final ActorContext<?, ?> context;
   private final Runnable timeoutListener;
   private @Nullable Cancellable hold;
   private @Nullable Cancellable storeTimer;
   private @Nullable String overdueCause;
   private boolean hasTimedOut;
+  private boolean isFailing;
 
   InputGate(ActorContext<?, ?> context, Runnable timeoutListener) {
     this.context = context;
@@ -44,6 +50,18 @@ final class InputGate {
       cancelHold();
     } else if (hold == null) {
       hold = context.holdMessages();
+    }
+  }
+
+  /**
+   * Holds all messages until the actor ends. Requests then get {@code cause} before their wait
+   * counts as an overload.
+   */
+  void closeUntilFailure(Supplier<String> cause) {
+    if (!isFailing) {
+      isFailing = true;
+      setClosed(true);
+      context.schedule(MAX_HOLD_NANOS, (StoreClaim.Task) () -> setStoreOverdue(cause.get()));
     }
   }
 

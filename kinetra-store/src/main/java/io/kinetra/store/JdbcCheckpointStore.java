@@ -162,6 +162,16 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
   }
 
   @Override
+  public void releaseAll(List<Writer> writers) throws SQLException {
+    List<Write> claims = writers.stream().map(writer -> new Write(writer, 0, null)).toList();
+    database.executeForCluster(
+        (dialect, connection) -> {
+          dialect.releaseAll(connection, claims);
+          return true;
+        });
+  }
+
+  @Override
   public long getWallMillis(long nodeMillis) throws SQLException {
     return database.executeForCluster(SqlDialect::getWallMillis);
   }

@@ -73,8 +73,24 @@ final class PostgresDialect implements SqlDialect {
         || set_config('lock_timeout', '200ms', true)) IS NOT NULL
       ORDER BY kind, name""";
 
+  /** Its result has the names that had no row before. */
   private static final String CLAIM_SQL =
-      INPUT_SQL + INSERT_SQL + DURABLE_ROWS_SQL + ON_CLAIM_CONFLICT_SQL;
+      INPUT_SQL
+          + ", claimed AS ("
+          + INSERT_SQL
+          + DURABLE_ROWS_SQL
+          + ON_CLAIM_CONFLICT_SQL
+          + ") SELECT number FROM input WHERE (SELECT true FROM kinetra_checkpoint_v1"
+          + " WHERE kind = input.kind AND name = input.name) IS NULL";
+
+  private static final String RELEASE_SQL =
+      INPUT_SQL
+          + """
+          DELETE FROM kinetra_checkpoint_v1 AS stored USING input, LATERAL (
+            SELECT FROM kinetra_checkpoint_v1 WHERE kind = input.kind AND name = input.name
+              AND fencing_token = input.fencing_token AND sequence = input.sequence AND state IS NULL
+            FOR UPDATE SKIP LOCKED) AS unused
+          WHERE stored.kind = input.kind AND stored.name = input.name RETURNING 1""";
 
   /** The lateral subquery keeps the plan an index lookup, whatever the table's statistics say. */
   private static final String READ_SQL =
@@ -275,12 +291,16 @@ final class PostgresDialect implements SqlDialect {
   @Override
   public List<Loaded> loadAll(Connection connection, List<Write> claims) throws SQLException {
     Object[] columns = listColumns(claims).toArray();
-    var unused = execute(connection, SETTINGS_SQL, CLAIM_SQL, row -> true, columns);
+    BitSet newNumbers = new BitSet();
+    execute(connection, SETTINGS_SQL, CLAIM_SQL, row -> row.getInt(1), columns)
+        .forEach(newNumbers::set);
     List<Loaded> results =
         query(
             connection,
             READ_SQL,
-            row -> SqlDialect.readLoaded(row, claims.get(row.getRow() - 1).writer()),
+            row ->
+                SqlDialect.readLoaded(
+                    row, claims.get(row.getRow() - 1).writer(), newNumbers.get(row.getRow())),
             columns);
     if (results.size() != claims.size()) {
       throw new SQLException("read " + results.size() + " of " + claims.size() + " claimed rows");
@@ -320,6 +340,15 @@ final class PostgresDialect implements SqlDialect {
     Stream<Object> tokenColumn =
         Stream.of((Object) claims.stream().mapToLong(sourceTokens).toArray());
     return listResults(claims, writeRows(connection, TRANSFER_SQL, claims, tokenColumn));
+  }
+
+  @Override
+  public void releaseAll(Connection connection, List<Write> claims) throws SQLException {
+    // Earlier releases did not ask for this privilege.
+    if (isTrue(connection, "has_table_privilege('kinetra_checkpoint_v1', 'DELETE')")) {
+      keepHighestToken(connection, claims);
+      queryNumber(connection, RELEASE_SQL, listColumns(claims).toArray());
+    }
   }
 
   @Override

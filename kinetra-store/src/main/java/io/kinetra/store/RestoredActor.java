@@ -524,6 +524,8 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     if (overdueCause != null) {
       gate.failReplies(Outcome.Unknown.STORE_FAILURE_PREFIX + overdueCause);
       inputGate.setStoreOverdue(overdueCause);
+    } else if (isFailing) {
+      inputGate.closeUntilFailure(writer::getFailure);
     } else {
       inputGate.setClosed(isEnding() || gate.isBacklogged() || claimChecks.isPending());
     }

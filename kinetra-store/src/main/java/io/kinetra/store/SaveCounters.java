@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
  * behind. A row's state names the timeline on which its writer has last found that.
  */
 final class SaveCounters {
-  /** The sum of the concurrency limits of the three effects that save, and one for renewals. */
-  static final int ROW_COUNT = 3 * CheckpointStore.SAVE.maxConcurrency() + 1;
+  /** The sum of the concurrency limits of the four effects that save, and one for renewals. */
+  static final int ROW_COUNT = 4 * CheckpointStore.SAVE.maxConcurrency() + 1;
 
   private static final String FROM_COUNTERS_SQL =
       " FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.counter'";
@@ -135,10 +135,14 @@ final class SaveCounters {
   }
 
   void deleteRows(PostgresDialect dialect, Connection connection) throws SQLException {
-    String rowsSql =
-        dialect.selectUnlockedRows("kinetra_checkpoint_v1", IS_COUNTER_SQL + "ANY (?::bytea[])");
-    dialect.executeDurably(
-        connection, "DELETE FROM kinetra_checkpoint_v1 WHERE " + rowsSql, listRowNames());
+    dialect.queryNumber(
+        connection,
+        "DELETE"
+            + FROM_COUNTERS_SQL
+            + " AND name IN (SELECT name"
+            + FROM_COUNTERS_SQL
+            + " AND name = ANY (?::bytea[]) FOR UPDATE SKIP LOCKED) RETURNING 1",
+        listRowNames());
   }
 
   /** Returns whether this writer is recent, or nobody has written. */

@@ -1,5 +1,6 @@
 package io.kinetra.store;
 
+import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
@@ -98,6 +99,21 @@ interface SqlDialect {
       Connection connection, List<Write> claims, ToLongFunction<Write> sourceTokens)
       throws SQLException;
 
+  /** See {@link CheckpointStore#releaseAll}. It need not be durable, and skips locked rows. */
+  void releaseAll(Connection connection, List<Write> claims) throws SQLException;
+
+  /** Keeps the highest view of {@code claims} in the id's row, which is so rarely written. */
+  default void keepHighestToken(Connection connection, List<Write> claims) throws SQLException {
+    long token = claims.stream().mapToLong(claim -> claim.writer().fencingToken()).max().orElse(0);
+    queryNumber(
+        connection,
+        "UPDATE kinetra_checkpoint_v1 SET fencing_token = ?"
+            + " WHERE kind = 'kinetra.store_id' AND fencing_token < ? RETURNING 1",
+        token,
+        ViewNumbers.toLowestToken(
+            ViewNumbers.toViewFloor(Math.min(token, ViewNumbers.MAX_TOKEN_FLOOR))));
+  }
+
   long getWallMillis(Connection connection) throws SQLException;
 
   /** Returns the indexes of the existing {@code rows} that another transaction has locked. */
@@ -154,11 +170,11 @@ interface SqlDialect {
   }
 
   /** Reads the columns {@code fencing_token}, {@code sequence} and {@code state} of a claim. */
-  static Loaded readLoaded(ResultSet row, Writer writer) throws SQLException {
+  static Loaded readLoaded(ResultSet row, Writer writer, boolean isNew) throws SQLException {
     long token = row.getLong(1);
     boolean isOwner =
         token == writer.fencingToken()
             && row.getLong(2) >>> Write.SEQUENCE_BITS == writer.claimId();
-    return new Loaded(isOwner, isOwner ? row.getBytes(3) : null, token);
+    return new Loaded(isOwner, isOwner ? row.getBytes(3) : null, token, isOwner && isNew);
   }
 }

@@ -19,6 +19,10 @@ final class SqliteDialect implements SqlDialect {
   private static final String READ_SQL =
       "SELECT fencing_token, sequence, state FROM kinetra_checkpoint_v1 WHERE kind = ? AND name = ?";
 
+  private static final String RELEASE_SQL =
+      "DELETE FROM kinetra_checkpoint_v1"
+          + " WHERE kind = ? AND name = ? AND fencing_token = ? AND sequence = ? AND state IS NULL";
+
   private interface Transaction<T> {
     T run() throws SQLException;
   }
@@ -87,13 +91,20 @@ final class SqliteDialect implements SqlDialect {
     return runTransaction(
         connection,
         () -> {
-          upsertRows(connection, ON_CLAIM_CONFLICT_SQL, claims);
           List<Loaded> results = new ArrayList<>();
           try (PreparedStatement statement = connection.prepareStatement(READ_SQL)) {
+            BitSet newIndexes = new BitSet();
+            for (int index = 0; index < claims.size(); index++) {
+              try (ResultSet rows = bindKey(statement, claims.get(index)).executeQuery()) {
+                newIndexes.set(index, !rows.next());
+              }
+            }
+            upsertRows(connection, ON_CLAIM_CONFLICT_SQL, claims);
             for (Write claim : claims) {
               try (ResultSet rows = bindKey(statement, claim).executeQuery()) {
                 rows.next();
-                results.add(SqlDialect.readLoaded(rows, claim.writer()));
+                results.add(
+                    SqlDialect.readLoaded(rows, claim.writer(), newIndexes.get(results.size())));
               }
             }
           }
@@ -159,6 +170,23 @@ final class SqliteDialect implements SqlDialect {
                 upsertRows(connection, ON_CLAIM_CONFLICT_SQL + condition, List.of(claim)));
           }
           return results;
+        });
+  }
+
+  @Override
+  public void releaseAll(Connection connection, List<Write> claims) throws SQLException {
+    runTransaction(
+        connection,
+        () -> {
+          keepHighestToken(connection, claims);
+          try (PreparedStatement statement = connection.prepareStatement(RELEASE_SQL)) {
+            for (Write claim : claims) {
+              bindKey(statement, claim).setLong(3, claim.writer().fencingToken());
+              statement.setLong(4, SqlDialect.getSequenceColumn(claim));
+              statement.executeUpdate();
+            }
+          }
+          return true;
         });
   }
 

@@ -108,6 +108,10 @@ final class StateWriter {
     return isReplicated && !needsStore() && failure.equals(NO_ANSWER) ? NO_COPY : failure;
   }
 
+  String getFailure() {
+    return failure;
+  }
+
   boolean hasPendingVersion() {
     return pending != null;
   }

@@ -9,6 +9,7 @@ import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.Write;
+import java.util.Collections;
 import java.util.List;
 
 /** Connects a {@link CheckpointStore} to a node. */
@@ -50,6 +51,15 @@ final class StoreEffects {
           LOAD_AND_SAVE.maxConcurrency(),
           LOAD_AND_SAVE.timeout());
 
+  /** Nothing waits for it, so it takes only one of the store's connections. */
+  static final Effect<CheckpointStore.Writer, Boolean> RELEASE =
+      new Effect<>(
+          Call.RELEASE_EFFECT_NAME,
+          CheckpointStore.LOAD.inputCodec(),
+          Codecs.BOOLEAN,
+          1,
+          LOAD_AND_SAVE.timeout());
+
   record TakenWakeUps(List<String> names, long leaseEndMillis) {}
 
   static final Effect<CheckpointStore.Poll, TakenWakeUps> TAKE_WAKE_UPS =
@@ -89,6 +99,14 @@ final class StoreEffects {
         .addBatchEffect(
             ReplicaEffects.WRITE_ROW,
             guardBatches(guard, ReplicaRows.createWriter(store, hasWakeUps)))
+        .addBatchEffect(
+            RELEASE,
+            guardBatches(
+                guard,
+                writers -> {
+                  store.releaseAll(writers);
+                  return Collections.nCopies(writers.size(), true);
+                }))
         .addEffect(
             TAKE_WAKE_UPS,
             poll ->

@@ -31,6 +31,8 @@ final class WakeUpPoller {
   private static final List<Duration> STOP_REPORT_DELAYS =
       List.of(Duration.ZERO, Duration.ofSeconds(3), Duration.ofSeconds(30));
 
+  private static final Duration START_CHECK_INTERVAL = Duration.ofMillis(5);
+
   private final ActorKind<?, ?> kind;
   private final boolean isRestarted;
 
@@ -38,6 +40,7 @@ final class WakeUpPoller {
   private List<Poll.Running> runningActors = new ArrayList<>();
 
   private final NavigableSet<String> stoppedNames = new TreeSet<>();
+  private int unansweredCount;
   private long lastPollNanos;
   private boolean hasPolled;
 
@@ -88,8 +91,31 @@ final class WakeUpPoller {
           List<String> names = ok.value().names();
           boolean hasBacklog =
               Math.max(names.size(), stoppedNames.size()) >= WakeUps.MAX_TAKEN_COUNT;
-          schedulePoll(system, hasBacklog ? BACKLOG_INTERVAL_MILLIS : WakeUps.POLL_INTERVAL_MILLIS);
+          if (isRestarted && names.size() >= WakeUps.MAX_TAKEN_COUNT) {
+            pollAfterStarts(system, startNanos);
+          } else {
+            schedulePoll(
+                system, hasBacklog ? BACKLOG_INTERVAL_MILLIS : WakeUps.POLL_INTERVAL_MILLIS);
+          }
           names.forEach(name -> wakeActor(system, kind.getRef(name), ok.value().leaseEndMillis()));
+        });
+  }
+
+  /**
+   * Takes further restarts once at most one poll's are unanswered, so that the store and the hosts
+   * always have work, but no queue grows. The regular poll still renews this host.
+   */
+  private void pollAfterStarts(ActorSystem system, long previousNanos) {
+    system.schedule(
+        START_CHECK_INTERVAL,
+        () -> {
+          long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(system.getNanoTime() - previousNanos);
+          if (unansweredCount <= WakeUps.MAX_RESTART_COUNT
+              || elapsedMillis >= WakeUps.POLL_INTERVAL_MILLIS) {
+            poll(system);
+          } else {
+            pollAfterStarts(system, previousNanos);
+          }
         });
   }
 
@@ -103,9 +129,11 @@ final class WakeUpPoller {
       return;
     }
     // Only the host answers a lookup, whereas a refused creation may name a host that has died.
+    unansweredCount++;
     system.lookup(
         ref,
         outcome -> {
+          unansweredCount--;
           if (outcome instanceof Outcome.Ok<Owner> ok) {
             Owner owner = ok.value();
             runningActors.add(
@@ -113,7 +141,8 @@ final class WakeUpPoller {
                     ref.getName(), leaseEndMillis, owner.host(), owner.fencingToken()));
           } else if (outcome instanceof Outcome.Refused<?> refused
               && refused.reason() == Refusal.NOT_FOUND) {
-            system.create(ref, Placement.PRIMARY, unused -> {});
+            unansweredCount++;
+            system.create(ref, Placement.PRIMARY, unused -> unansweredCount--);
           }
         });
   }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  */
 final class WakeUpTable {
   private static final String PENDING_SQL = "wake_millis < " + WakeUp.NEVER;
+  private static final String OF_HOST_SQL = "kind = ? AND host = ? AND host <> ''";
 
   static final List<String> CREATE_SQL =
       List.of(
@@ -41,6 +42,9 @@ final class WakeUpTable {
   /** A poll skips locked rows, so no timeout reveals those that a lost node's poll holds. */
   private static final Duration ABANDONMENT_CHECK_INTERVAL = Duration.ofSeconds(10);
 
+  /** Each has five of a statement's at most 32,766 parameters. */
+  private static final int MAX_POSTPONED_COUNT = 1_024;
+
   private final SqlDialect dialect;
   private final Connection connection;
   private final Poll poll;
@@ -64,7 +68,11 @@ final class WakeUpTable {
           poll.getLeaseEndMillis());
     }
     if (!poll.host().isEmpty()) {
-      postponeRunningActors();
+      List<Poll.Running> actors = poll.runningActors();
+      for (int start = 0; start < actors.size(); start += MAX_POSTPONED_COUNT) {
+        postponeRunningActors(
+            actors.subList(start, Math.min(start + MAX_POSTPONED_COUNT, actors.size())));
+      }
       wakeStoppedActors();
       renewHost();
       wakeActorsOfExpiredHosts();
@@ -76,19 +84,15 @@ final class WakeUpTable {
                 "kind = ? AND wake_millis <= ? AND "
                     + PENDING_SQL
                     + " ORDER BY wake_millis LIMIT "
-                    + WakeUps.MAX_TAKEN_COUNT)
+                    + WakeUps.getMaxTakenCount(poll))
             + " RETURNING name",
         poll.getLeaseEndMillis(),
         poll.kind(),
         poll.nowMillis());
   }
 
-  /** One statement for all, because a poll that outlasts its leases would postpone nothing. */
-  private void postponeRunningActors() throws SQLException {
-    List<Poll.Running> actors = poll.runningActors();
-    if (actors.isEmpty()) {
-      return;
-    }
+  /** One statement for many, because a poll that outlasts its leases would postpone nothing. */
+  private void postponeRunningActors(List<Poll.Running> actors) throws SQLException {
     long checkMillis = poll.nowMillis() + WakeUps.CHECK_INTERVAL_MILLIS;
     List<Object> parameters = new ArrayList<>(List.of(checkMillis, checkMillis, poll.kind()));
     actors.forEach(actor -> parameters.add(actor.name().getBytes(StandardCharsets.UTF_8)));
@@ -138,7 +142,7 @@ final class WakeUpTable {
         poll.host(),
         poll.nowMillis() + WakeUps.HOST_TIMEOUT_MILLIS);
     if (poll.isHostNew()) {
-      wakeActorsOf(poll.host());
+      wakeActorsOf(poll.host(), -1);
     }
   }
 
@@ -157,7 +161,10 @@ final class WakeUpTable {
             poll.kind(),
             poll.nowMillis(),
             WakeUps.getMaxExpiryMillis(poll.nowMillis()))) {
-      if (wakeActorsOf(host) == 0) {
+      // A row that is due or leased is taken anyway, and its lock would stop a restart's write.
+      wakeActorsOf(host, poll.getLeaseEndMillis());
+      String existsSql = "SELECT 1 FROM kinetra_wake_up_v1 WHERE " + OF_HOST_SQL + " LIMIT 1";
+      if (dialect.queryNumber(connection, existsSql, poll.kind(), host) == 0) {
         executeUpdate(
             "DELETE FROM kinetra_host_v1 WHERE kind = ? AND host = ? AND expiry_millis = ?",
             poll.kind(),
@@ -167,12 +174,12 @@ final class WakeUpTable {
     }
   }
 
-  private int wakeActorsOf(String host) throws SQLException {
-    return executeUpdate(
-        createUpdate(
-            "kinetra_wake_up_v1", "wake_millis = 0", "kind = ? AND host = ? AND host <> ''"),
+  private void wakeActorsOf(String host, long afterMillis) throws SQLException {
+    executeUpdate(
+        createUpdate("kinetra_wake_up_v1", "wake_millis = 0", OF_HOST_SQL + " AND wake_millis > ?"),
         poll.kind(),
-        host);
+        host,
+        afterMillis);
   }
 
   private String createUpdate(String table, String assignment, String condition) {
@@ -184,8 +191,8 @@ final class WakeUpTable {
         + dialect.selectUnlockedRows(table, condition);
   }
 
-  private int executeUpdate(String sql, Object... parameters) throws SQLException {
-    return dialect.query(connection, sql + " RETURNING 1", row -> true, parameters).size();
+  private void executeUpdate(String sql, Object... parameters) throws SQLException {
+    dialect.queryNumber(connection, sql + " RETURNING 1", parameters);
   }
 
   private List<String> queryNames(String sql, Object... parameters) throws SQLException {

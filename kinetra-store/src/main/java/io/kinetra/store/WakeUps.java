@@ -11,6 +11,11 @@ final class WakeUps {
   static final long POLL_INTERVAL_MILLIS = 1_000;
   static final int MAX_TAKEN_COUNT = 256;
 
+  /**
+   * The limit for a kind that restarts, whose poller waits for the starts: one full batch of loads.
+   */
+  static final int MAX_RESTART_COUNT = 1_024;
+
   /** How long a taken wake-up is left to its poller, before any poller takes it again. */
   static final long LEASE_MILLIS = 2_000;
 
@@ -24,6 +29,10 @@ final class WakeUps {
   private static final long LEAD_MILLIS = POLL_INTERVAL_MILLIS + LEASE_MILLIS;
 
   private WakeUps() {}
+
+  static int getMaxTakenCount(CheckpointStore.Poll poll) {
+    return poll.host().isEmpty() ? MAX_TAKEN_COUNT : MAX_RESTART_COUNT;
+  }
 
   static WakeUp create(ActorSystem system, Reminders reminders, boolean isRestarted) {
     return createWithLead(system, reminders, isRestarted, LEAD_MILLIS);

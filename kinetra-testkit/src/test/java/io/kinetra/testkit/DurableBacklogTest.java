@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes and drains do not wait for all the messages in an actor's mailbox. */
 class DurableBacklogTest {
@@ -135,9 +134,6 @@ class DurableBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Held requests count as an overload after 1 s, but the store as overdue after 1.5 s",
-      withExceptions = AssertionError.class)
   void namesTheStoreWhileAFailingActorWaitsForIt(@TempDir Path directory) {
     startActor(new SimulationRun(1, directory, false));
     List<Outcome<Long>> outcomes = new ArrayList<>();

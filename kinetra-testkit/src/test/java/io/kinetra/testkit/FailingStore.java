@@ -48,6 +48,11 @@ final class FailingStore implements CheckpointStore {
   }
 
   @Override
+  public void releaseAll(List<Writer> writers) throws IOException {
+    getRows().releaseAll(writers);
+  }
+
+  @Override
   public long getHighestToken() throws IOException {
     return getRows().getHighestToken();
   }

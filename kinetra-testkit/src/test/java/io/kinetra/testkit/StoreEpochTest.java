@@ -28,7 +28,9 @@ class StoreEpochTest {
               Codecs.LONG,
               () ->
                   (context, addend, reply) -> {
-                    context.persist(context.getState() + addend);
+                    if (addend != 0) {
+                      context.persist(context.getState() + addend);
+                    }
                     reply.send(context.getState());
                   })
           .toKind();
@@ -63,6 +65,11 @@ class StoreEpochTest {
       cluster.perform(new TimelineEvent.Recover(cluster.getNowNanos(), 2, 0, false));
       cluster.runFor(Duration.ofSeconds(20));
 
+      assertThat(
+              IntStream.range(0, NAME_COUNT)
+                  .mapToObj(name -> cluster.ask(0, SUM.getRef("n" + name), 0L)))
+          .as("the reads of the hidden majority")
+          .noneMatch(Outcome.Ok.class::isInstance);
       assertThat(countConfirmedSaves(cluster, 0)).as("the hidden majority").isZero();
       assertThat(countConfirmedSaves(cluster, 2)).as("the recovery").isEqualTo(NAME_COUNT);
       cluster.crash(0, 1).restart(0, 1).runFor(Duration.ofSeconds(20));

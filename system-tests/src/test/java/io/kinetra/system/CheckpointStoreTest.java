@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -85,6 +86,36 @@ class CheckpointStoreTest {
     assertThat(loadText(store, successor)).isEqualTo("confirmed");
     assertThat(save(store, successor, 1, "next")).isTrue();
     assertThat(loadText(store, successor)).isEqualTo("next");
+  }
+
+  @ParameterizedTest
+  @MethodSource("openStores")
+  void releasesOnlyItsOwnClaimOfANameThatWasNeverSaved(CheckpointStore store) throws Exception {
+    long token = 1L << 50;
+    List<String> names = List.of("only-read", "read-and-saved", "read-and-deleted", "read-twice");
+    List<Writer> readers = names.stream().map(name -> new Writer("match", name, token, 7)).toList();
+    assertThat(store.loadAll(readers)).allMatch(CheckpointStore.Loaded::isNew);
+    save(store, readers.get(1), 1, "saved");
+    save(store, readers.get(2), 1, null);
+    assertThat(store.load(createWriter("read-twice", token + 1)).isNew()).isFalse();
+
+    store.releaseAll(readers);
+
+    assertThat(store.loadAll(names.stream().map(name -> createWriter(name, 1)).toList()))
+        .extracting(CheckpointStore.Loaded::isOwner)
+        .containsExactly(true, false, false, false);
+  }
+
+  @Test
+  void keepsTheHighestTokenOfAReleasedName() throws Exception {
+    try (JdbcCheckpointStore store = JdbcCheckpointStore.openEmbedded(directory.resolve("r.db"))) {
+      Writer reader = createWriter("a", 1L << 50);
+      store.load(reader);
+
+      store.releaseAll(List.of(reader));
+
+      assertThat(store.getHighestToken()).isEqualTo(reader.fencingToken());
+    }
   }
 
   @ParameterizedTest

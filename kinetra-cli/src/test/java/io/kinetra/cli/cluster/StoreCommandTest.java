@@ -9,7 +9,9 @@ import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
 import io.kinetra.store.JdbcCheckpointStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.ArrayList;
@@ -89,6 +91,41 @@ class StoreCommandTest {
           .contains("Accepted, although the checkpoint store is a copy");
 
       waitUntil(() -> node.getStatus().isReady());
+    }
+  }
+
+  @Test
+  void startsALocalClusterOnACopyOnlyWithTheOption() throws Exception {
+    String target = "--dir=" + directory;
+    String app =
+        "--app="
+            + WalletReleases.writeRelease(directory, DiscardNewComponentsTest.OldRelease.class);
+    Path file = directory.resolve("kinetra-checkpoints.db");
+    try {
+      runCommand(ExitStatus.SUCCESS, "cluster", "up", "--nodes=1", "--base-port=0", app, target);
+      runCommand(ExitStatus.SUCCESS, "cluster", "down", target);
+      Files.move(
+          Files.copy(file, directory.resolve("copy.db")),
+          file,
+          StandardCopyOption.REPLACE_EXISTING);
+
+      assertThat(
+              runCommand(
+                  ExitStatus.FAILURE, "cluster", "up", "--nodes=1", "--base-port=0", app, target))
+          .contains("is a copy", "the option --accept-store");
+      assertThat(
+              runCommand(
+                  ExitStatus.SUCCESS,
+                  "cluster",
+                  "up",
+                  "--accept-store",
+                  "--nodes=1",
+                  "--base-port=0",
+                  app,
+                  target))
+          .contains("Accepted, although the checkpoint store is a copy");
+    } finally {
+      runCommand(ExitStatus.SUCCESS, "cluster", "down", target);
     }
   }
 

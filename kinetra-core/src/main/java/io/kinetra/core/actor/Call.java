@@ -31,6 +31,9 @@ public final class Call<T> extends Input implements Output {
   /** Names the first save of a moved state. */
   public static final String TRANSFER_EFFECT_NAME = STORE_EFFECT_PREFIX + "transfer_and_save";
 
+  /** Names the removal of a claim under which nothing was saved. Its failure loses nothing. */
+  public static final String RELEASE_EFFECT_NAME = STORE_EFFECT_PREFIX + "release";
+
   /** Room for the predecessors' tokens, so that every state that can be saved can also move. */
   private static final int TRANSFER_EXTRA_BYTES = 64 << 10;
 

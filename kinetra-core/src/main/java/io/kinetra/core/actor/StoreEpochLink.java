@@ -33,6 +33,9 @@ public final class StoreEpochLink {
     /** Returns why the latest comparison refused the store, or null. */
     @Nullable Refusal findRefusal();
 
+    /** Returns how often the node has begun to refuse the store because another one uses it. */
+    int getTakeoverCount();
+
     /** Returns whether any comparison has succeeded. */
     boolean wasVerified();
   }

@@ -18,7 +18,7 @@ public final class ViewNumbers {
   private static final int RECOVERY_GAP = 4 * BLOCK_SIZE;
 
   /** The limit on a floor, which leaves a million views. */
-  private static final long MAX_TOKEN_FLOOR =
+  public static final long MAX_TOKEN_FLOOR =
       ((long) (View.MAX_NUMBER + 1 - (1 << 20)) << TOKEN_COUNTER_BITS) - 1;
 
   private ViewNumbers() {}

@@ -48,7 +48,7 @@ public final class StateStore implements ProposalLog {
   private View view = View.EMPTY;
   private long viewStartNanos;
 
-  /** The last view of several members that has lasted {@link #STABLE_VIEW_NANOS}, or 0. */
+  /** The last view of several voters that has lasted {@link #STABLE_VIEW_NANOS}, or 0. */
   private int stableViewNumber;
 
   /** The first of the latest views in which every member drains, or 0 if a member stays. */
@@ -191,14 +191,15 @@ public final class StateStore implements ProposalLog {
     return members;
   }
 
-  /** Returns the members removed since the last stable view, if the last view has one member. */
+  /** Returns the voters removed since the last stable view, if the last view has one voter. */
   List<MemberRecord> listFormerMembers() {
     if (!hasJoined()) {
       return initial.formerMembers();
     }
-    return IntStream.range(0, view.getMemberCount() == 1 ? view.getSlotCount() : 0)
+    return IntStream.range(0, view.getVoters().getCount() == 1 ? view.getSlotCount() : 0)
         .filter(slot -> !view.isOccupied(slot) && !view.getLastAddress(slot).isNone())
         .filter(slot -> view.getRemovalViewNumber(slot) > stableViewNumber)
+        .filter(slot -> view.getVoters().accepts(view.getProfile(slot)))
         .mapToObj(
             slot ->
                 new MemberRecord(
@@ -282,7 +283,7 @@ public final class StateStore implements ProposalLog {
     } else if (fullStopViewNumber == 0) {
       fullStopViewNumber = installed.getNumber();
     }
-    if (view.getMemberCount() > 1 && nowNanos - viewStartNanos >= STABLE_VIEW_NANOS) {
+    if (view.getVoters().getCount() > 1 && nowNanos - viewStartNanos >= STABLE_VIEW_NANOS) {
       stableViewNumber = view.getNumber();
     }
     view = installed;

@@ -110,7 +110,7 @@ public final class ActorRuntime extends DataComponent {
     quarantine = new Quarantine(context);
     admission = new Admission(context, mailboxes, quarantine);
     prefetcher = new ActorPrefetcher(cluster, router, registrar);
-    effects = new Effects(context, catalog, driver, environment.nodeAddress());
+    effects = new Effects(context, catalog, driver, environment.nodeAddress(), mailboxes);
     watches = new Watches(context, router, mailboxes, admission);
     subscriptions = new Subscriptions(context, router.getResponder());
     streamWatermarks = new StreamWatermarks(context);

@@ -3,6 +3,7 @@ package io.kinetra.core.data.hosting;
 import io.kinetra.api.Cancellable;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * stopped since, so only the store knows.
  *
  * <p>Such a side may also never return, so rounds of checks run in the background.
+ *
+ * <p>Under either policy, a takeover of the store counts as a merge. Its checks end only once this
+ * node may use the store again, so no actor answers from a state that may have been replaced.
  */
 final class ClaimChecks extends DataComponent {
   /** A forgotten address costs one needless check. */
@@ -63,6 +67,7 @@ final class ClaimChecks extends DataComponent {
   /** Whether that round follows a merge, so that each name's check precedes its next message. */
   private boolean isMergeRound;
 
+  private int takeoverCount;
   private long nextRoundNanos;
   private @Nullable Cancellable stepTimer;
 
@@ -83,11 +88,18 @@ final class ClaimChecks extends DataComponent {
     mailboxes.messageListener = isEnabled ? this::checkBeforeMessage : null;
   }
 
+  private boolean tryObserveTakeover() {
+    StoreEpochLink link = stores.findEpochLink();
+    int previousCount = takeoverCount;
+    takeoverCount = link == null ? 0 : link.guard.getTakeoverCount();
+    return takeoverCount != previousCount;
+  }
+
   void handleView(ShardTable previous) {
-    if (!isEnabled) {
+    if (!stores.hasCheckpoints()) {
       return;
     }
-    boolean mayHaveMerged = observeMembers(previous);
+    boolean mayHaveMerged = isEnabled && observeMembers(previous);
     if (mayHaveMerged) {
       mailboxes.spillBatches();
       startRound(/* isMerge= */ true);
@@ -136,7 +148,10 @@ final class ClaimChecks extends DataComponent {
   }
 
   private boolean isRoundDue() {
-    return uncheckedKeys.isEmpty() && !scanTask.isRunning() && time.getNowNanos() >= nextRoundNanos;
+    return isEnabled
+        && uncheckedKeys.isEmpty()
+        && !scanTask.isRunning()
+        && time.getNowNanos() >= nextRoundNanos;
   }
 
   private void runStep() {
@@ -144,6 +159,11 @@ final class ClaimChecks extends DataComponent {
       stepTimer.cancel();
     }
     stepTimer = time.scheduleAfter(STEP_INTERVAL_NANOS, this::runStep);
+    if (tryObserveTakeover()) {
+      mailboxes.messageListener = this::checkBeforeMessage;
+      mailboxes.spillBatches();
+      startRound(/* isMerge= */ true);
+    }
     if (!cluster.isLeased() || cluster.isDraining()) {
       return;
     }
@@ -162,6 +182,7 @@ final class ClaimChecks extends DataComponent {
     }
     if (uncheckedKeys.isEmpty() && !scanTask.isRunning()) {
       isCheckedByName.clear();
+      mailboxes.messageListener = isEnabled ? mailboxes.messageListener : null;
     }
   }
 

@@ -8,6 +8,7 @@ import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.EffectResult;
+import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
@@ -21,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The effects that have no result yet. Each effect has its own queue, concurrency and memory, so a
@@ -66,6 +68,7 @@ public final class Effects extends DataComponent {
     /** Actors' calls that have left {@link #waiting} while the lease was lapsed. */
     final ObjectLinkedOpenHashSet<Invocation> suspended = new ObjectLinkedOpenHashSet<>(0);
 
+    @Nullable RestorePacer pacer;
     int runningCount;
     int unfinishedCount;
     int pendingCount;
@@ -198,7 +201,11 @@ public final class Effects extends DataComponent {
   private long storeRecoveryEndNanos = Long.MIN_VALUE;
 
   Effects(
-      DataContext context, ApplicationCatalog catalog, ExecutorDriver driver, String nodeAddress) {
+      DataContext context,
+      ApplicationCatalog catalog,
+      ExecutorDriver driver,
+      String nodeAddress,
+      Mailboxes mailboxes) {
     super(context);
     this.driver = driver;
     maxRestoreBytes = driver.getMaxHeapBytes() / RESTORE_HEAP_DIVISOR;
@@ -209,7 +216,16 @@ public final class Effects extends DataComponent {
     maxBytes = config.get(ExecutorConfig.MAX_EFFECT_SIZE);
     int threadCount = config.get(ExecutorConfig.EFFECT_THREAD_COUNT);
     for (Effect<?, ?> effect : catalog.getEffects()) {
-      queues.put(effect.name(), new EffectQueue(effect, catalog, threadCount));
+      EffectQueue queue = new EffectQueue(effect, catalog, threadCount);
+      queues.put(effect.name(), queue);
+      if (queue.isRestore || effect.equals(ReplicaEffects.LOAD_ROW)) {
+        queue.pacer =
+            new RestorePacer(
+                context,
+                maxRestoreBytes,
+                () -> mailboxes.storeResultBytes + countStoreInputBytes(),
+                () -> startWaiting(queue));
+      }
     }
   }
 
@@ -237,6 +253,14 @@ public final class Effects extends DataComponent {
       isAwaitingHeapCheck = false;
       startWaiting(Objects.requireNonNull(queues.get(STORE_LOAD_PREFIX)));
     }
+  }
+
+  private long countStoreInputBytes() {
+    long byteCount = 0;
+    for (EffectQueue queue : queues.values()) {
+      byteCount += queue.isOwn || queue.pacer != null ? 0 : queue.byteCount;
+    }
+    return byteCount;
   }
 
   /** Sets whether further calls are refused, other than those to the checkpoint store. */
@@ -274,9 +298,10 @@ public final class Effects extends DataComponent {
 
   /** Fails a drain if the actor that made the refused {@code call} can no longer learn of that. */
   private void reportIfFinal(Call<?> call) {
-    boolean isLoad = call.getEffect().name().equals(STORE_LOAD_PREFIX);
+    String name = call.getEffect().name();
+    boolean isHarmless = name.equals(STORE_LOAD_PREFIX) || name.equals(Call.RELEASE_EFFECT_NAME);
     if (cluster.isDraining()
-        && !isLoad
+        && !isHarmless
         && call.caller instanceof HostedActor actor
         && actor.isEnded()) {
       events.onMoveFailure(
@@ -453,9 +478,10 @@ public final class Effects extends DataComponent {
     // A call whose deadline has come is about to be refused, which is better than an unknown
     // outcome.
     while (queue.runningCount < queue.maxRunningCount
-        && !(queue.isRestore && isAwaitingHeapCheck)
         && !queue.waiting.isEmpty()
-        && queue.waiting.first().deadlineNanos > time.getNowNanos()) {
+        && queue.waiting.first().deadlineNanos > time.getNowNanos()
+        && !(queue.isRestore && isAwaitingHeapCheck)
+        && (queue.pacer == null || queue.pacer.tryStartBatch())) {
       List<Invocation> batch = new ArrayList<>(1);
       List<byte[]> inputs = new ArrayList<>(1);
       long byteCount = 0;

@@ -15,6 +15,9 @@ final class Mailboxes extends DataComponent {
   /** Inputs in the batch escape the limits of a mailbox, so they may fill only this share. */
   private static final int BATCH_SHARE_DIVISOR = 16;
 
+  /** A smaller state is less than its actor, and most messages then need no further check. */
+  private static final int MIN_COUNTED_RESULT_BYTES = 2_048;
+
   final Mailbox nodeMailbox = new Mailbox();
   final RunQueues runQueues;
   private final long maxBatchBytes;
@@ -27,6 +30,9 @@ final class Mailboxes extends DataComponent {
 
   /** The size of all the actors' inputs that were ever released. */
   long releasedBytes;
+
+  /** The part of {@link #byteCount} that is restored states. */
+  long storeResultBytes;
 
   /** The size of the actors' inputs that wait or are in a turn. */
   private long byteCount;
@@ -89,6 +95,7 @@ final class Mailboxes extends DataComponent {
   private void accept(HostedActor actor, Input input, long queuedNanos) {
     input.queuedNanos = queuedNanos;
     byteCount += input.size;
+    storeResultBytes += countStoreResultBytes(input);
     actor.hostedKind.queuedCount++;
   }
 
@@ -103,8 +110,13 @@ final class Mailboxes extends DataComponent {
   /** Stops counting an input that was taken from the mailbox of {@code actor} for good. */
   void release(HostedActor actor, Input input) {
     byteCount -= input.size;
+    storeResultBytes -= countStoreResultBytes(input);
     releasedBytes += input.size;
     actor.hostedKind.queuedCount--;
+  }
+
+  private static int countStoreResultBytes(Input input) {
+    return input.size >= MIN_COUNTED_RESULT_BYTES && input.isForStore() ? input.size : 0;
   }
 
   ActorMailbox getMailbox(HostedActor actor) {

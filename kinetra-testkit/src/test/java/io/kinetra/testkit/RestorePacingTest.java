@@ -1,0 +1,99 @@
+package io.kinetra.testkit;
+
+import static io.kinetra.testkit.ScriptedCluster.CREDIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.AsyncEffectHandler;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Placement;
+import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.CheckpointStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restarts are as fast as the store and the heap allow, and a read leaves nothing in the store. */
+class RestorePacingTest {
+  private final ScriptedCluster actors = new ScriptedCluster();
+  private int startCount;
+  private int createdCount;
+  private boolean areSavesHanging;
+
+  private void restartNodeUntilFirstStart() {
+    actors.startScript = context -> startCount++;
+    actors.cluster.crash(0).restart(0);
+    actors.cluster.runUntil("the first start", Duration.ofSeconds(30), () -> startCount > 0);
+  }
+
+  @Test
+  void restartsTenThousandActorsWithinASecond(@TempDir Path directory) {
+    actors.definition = actors.definition.withRestartAfterHostLoss();
+    try (SimulatedCluster cluster =
+        actors.start(new SimulationRun(1, directory, false).buildCluster(1))) {
+      cluster.execute(
+          0,
+          system -> {
+            for (int index = 0; index < 10_000; index++) {
+              system.create(
+                  actors.kind.getRef("a" + index),
+                  Placement.LOCAL,
+                  outcome -> createdCount += outcome instanceof Outcome.Ok ? 1 : 0);
+            }
+          });
+      cluster.runUntil("the creations", Duration.ofSeconds(5), () -> createdCount == 10_000);
+
+      restartNodeUntilFirstStart();
+      actors.runSeconds(1);
+
+      assertThat(startCount).isEqualTo(10_000);
+    }
+  }
+
+  /** A simulated node has a heap of 4 GiB, so copies of states may take 32 MiB. */
+  @Test
+  void restoresFewLargeStatesWhileTheWritesOfEarlierOnesWait(@TempDir Path directory) {
+    actors.definition = actors.definition.withRestartAfterHostLoss();
+    AsyncEffectHandler<CheckpointStore.Write, Boolean> saver =
+        write ->
+            areSavesHanging
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(actors.store.rows.save(write));
+    actors.overrides = builder -> builder.addEffect(CheckpointStore.SAVE, saver);
+    long[] state = new Random(1).longs(80_000).toArray();
+    try (SimulatedCluster cluster =
+        actors.start(new SimulationRun(1, directory, false).buildCluster(1))) {
+      for (int index = 0; index < 120; index++) {
+        actors.ask("a" + index, context -> context.persist(state));
+      }
+      areSavesHanging = true;
+
+      restartNodeUntilFirstStart();
+      cluster.runFor(Duration.ofMillis(400));
+
+      assertThat(startCount).isBetween(30, 80);
+      cluster.runUntil("all starts", Duration.ofSeconds(10), () -> startCount == 120);
+    }
+  }
+
+  @SimulationTest(seedCount = 2)
+  void leavesNoRowOfANameThatWasOnlyRead(SimulationRun run) {
+    actors.definition = actors.definition.withIdleTimeout(Duration.ofSeconds(1));
+    actors.start(run.buildCluster(2));
+    actors.readBalance("read");
+    actors.ask("saved", CREDIT);
+    actors.ask("set", context -> context.setState(new long[] {7}));
+
+    actors.runSeconds(3);
+
+    assertThat(hasRow("read")).isFalse();
+    assertThat(actors.readBalance("saved")).isOne();
+    assertThat(actors.readBalance("set")).isEqualTo(7);
+  }
+
+  private boolean hasRow(String name) {
+    return !actors.store.rows.load(new CheckpointStore.Writer("scripted", name, 1)).isOwner();
+  }
+}
