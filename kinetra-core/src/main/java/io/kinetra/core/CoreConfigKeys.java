@@ -1,6 +1,7 @@
 package io.kinetra.core;
 
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.core.config.TimeoutConfig;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.membership.MembershipConfig;
 import io.kinetra.core.data.DataConfig;
@@ -16,6 +17,7 @@ public final class CoreConfigKeys {
       ConfigKey.listConstants(
           MembershipConfig.class,
           ControlConfig.class,
+          TimeoutConfig.class,
           LinkConfig.class,
           DataConfig.class,
           ExecutorConfig.class,

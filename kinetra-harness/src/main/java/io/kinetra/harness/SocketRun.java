@@ -105,6 +105,7 @@ public final class SocketRun {
     for (Fault fault : scenario.faults()) {
       FaultEffect effect = fault.effect();
       if (effect instanceof FaultEffect.Wire
+          || effect instanceof FaultEffect.MaxPause
           || effect instanceof FaultEffect.StoreStall
           || effect instanceof FaultEffect.ReadOnlyDisk
           || effect instanceof FaultEffect.SlowHandler) {

@@ -1,5 +1,6 @@
 package io.kinetra.node;
 
+import io.kinetra.core.config.TimeoutConfig;
 import io.kinetra.core.control.recovery.MissingMembers;
 import io.kinetra.core.data.hosting.ActorLoad;
 import io.kinetra.core.model.ControlCommand;
@@ -44,6 +45,9 @@ public final class AdminCommands {
 
   /** Asks for a view whose active wire version is the argument. */
   public static final String UPGRADE = "upgrade";
+
+  /** Asks for a view whose {@code cluster.max_pause} is the argument. */
+  public static final String SET_MAX_PAUSE = "set-max-pause";
 
   /**
    * Responds when the node has left the cluster, and fails if it keeps running. The argument is
@@ -118,6 +122,11 @@ public final class AdminCommands {
         UPGRADE,
         (argument, response) ->
             runtime.submitCommand(new ControlCommand.RaiseWireVersion(Integer.parseInt(argument))));
+    handlers.put(
+        SET_MAX_PAUSE,
+        (argument, response) ->
+            runtime.submitCommand(
+                new ControlCommand.SetMaxPause(TimeoutConfig.MAX_PAUSE.parser().apply(argument))));
     handlers.put(
         CHECK_STORE,
         (argument, response) ->

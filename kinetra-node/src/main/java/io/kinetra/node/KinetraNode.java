@@ -7,6 +7,7 @@ import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Service;
+import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
@@ -183,6 +184,11 @@ public final class KinetraNode implements AutoCloseable {
   /** Returns the time on the clock of both loops. */
   public long getNanoTime() {
     return runtime.clock.getAsLong();
+  }
+
+  /** Returns the timeouts under the {@code cluster.max_pause} of this node's latest view. */
+  public Timeouts getTimeouts() {
+    return runtime.firstCore.clusterState.view().getPauseSetting().deriveTimeouts(runtime.config);
   }
 
   /**

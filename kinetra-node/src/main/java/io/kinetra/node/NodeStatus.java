@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param isIncompatible whether the blocker is a conflict with a member's types, values or settings
  * @param release the version of Kinetra
  * @param wireVersion the active wire version of its view
+ * @param maxPauseMillis the {@code cluster.max_pause} of its view
  * @param profile what it advertises
  * @param isDrainPending whether the node drains, or {@code cluster restart} has reserved it
  * @param drainFailure why its latest drain has left it running, or an empty string
@@ -47,6 +48,7 @@ public record NodeStatus(
     int viewNumber,
     int highestViewNumber,
     int wireVersion,
+    long maxPauseMillis,
     ProfileInfo profile,
     int generation,
     int refutation,

@@ -86,6 +86,7 @@ final class StatusCollector {
         state.view().getNumber(),
         control.highestViewNumber(),
         state.view().getWireVersion(),
+        TimeUnit.NANOSECONDS.toMillis(state.view().getPauseSetting().getEffectivePauseNanos()),
         NodeStatus.ProfileInfo.of(control.profile()),
         state.generation(),
         state.refutation(),

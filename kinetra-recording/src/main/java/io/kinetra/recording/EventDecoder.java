@@ -10,7 +10,7 @@ import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.event.ViewOrigin;
-import io.kinetra.core.event.ViewRoles;
+import io.kinetra.core.event.ViewRules;
 import io.kinetra.core.model.NodeAddress;
 import java.util.List;
 
@@ -94,7 +94,7 @@ public final class EventDecoder {
   /** Reports {@code view} with the fields that end its entry. */
   private void reportView(long nowNanos, RecordedView view, WireReader reader) {
     ViewOrigin origin = ViewOrigin.read(reader);
-    events.onRecordedView(nowNanos, view.withRoles(ViewRoles.read(reader)), origin);
+    events.onRecordedView(nowNanos, view.withRules(ViewRules.read(reader)), origin);
   }
 
   private void decodeBaseline(long nowNanos, WireReader reader) {

@@ -11,7 +11,7 @@ import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.event.ViewOrigin;
-import io.kinetra.core.event.ViewRoles;
+import io.kinetra.core.event.ViewRules;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.recording.actor.StackTraces;
@@ -62,7 +62,7 @@ public class EventEncoder implements EventSink {
     payload.clear().writeBoolean(previous.getNumber() == 0);
     sink.append(
         EntryType.VIEW,
-        ViewRoles.of(view).write(origin.write(RecordedView.write(payload, previous, view))));
+        ViewRules.of(view).write(origin.write(RecordedView.write(payload, previous, view))));
   }
 
   @Override
@@ -152,6 +152,6 @@ public class EventEncoder implements EventSink {
           .writeString(entry.status().name());
     }
     sink.append(
-        EntryType.BASELINE, ViewRoles.of(status.state().view()).write(latestOrigin.write(payload)));
+        EntryType.BASELINE, ViewRules.of(status.state().view()).write(latestOrigin.write(payload)));
   }
 }

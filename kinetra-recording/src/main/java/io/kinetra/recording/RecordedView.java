@@ -2,7 +2,7 @@ package io.kinetra.recording;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.event.ViewRoles;
+import io.kinetra.core.event.ViewRules;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
@@ -27,9 +27,9 @@ public record RecordedView(
     long previousId,
     List<Occupant> added,
     List<Occupant> removed,
-    ViewRoles roles) {
-  RecordedView withRoles(ViewRoles newRoles) {
-    return new RecordedView(id, number, memberCount, isFirst, previousId, added, removed, newRoles);
+    ViewRules rules) {
+  RecordedView withRules(ViewRules newRules) {
+    return new RecordedView(id, number, memberCount, isFirst, previousId, added, removed, newRules);
   }
 
   /** The member in one slot. */
@@ -106,7 +106,7 @@ public record RecordedView(
           previousId,
           added,
           List.copyOf(replaced.values()),
-          ViewRoles.ALL_VOTING);
+          ViewRules.DEFAULT);
     }
   }
 }

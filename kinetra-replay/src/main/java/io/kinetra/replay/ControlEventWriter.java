@@ -56,7 +56,7 @@ final class ControlEventWriter implements PeriodFilter {
               0,
               List.copyOf(heldOccupants),
               List.of(),
-              view.roles()),
+              view.rules()),
           heldOrigin,
           /* wasInstalled= */ true);
       if (heldExpiryNanos > nowNanos) {
@@ -176,7 +176,7 @@ final class ControlEventWriter implements PeriodFilter {
             IntArrayList.toList(view.added().stream().mapToInt(RecordedView.Occupant::slot)),
             origin,
             wasInstalled,
-            view.roles()));
+            view.rules()));
   }
 
   private IntArrayList listMembers(List<RecordedView.Occupant> occupants) {

@@ -251,6 +251,24 @@ public sealed interface FaultEffect {
     }
   }
 
+  /** Gives the nodes the command to change {@code cluster.max_pause}. */
+  record MaxPause(Selection nodes, long valueNanos) implements OnNodes {
+    @Override
+    public MaxPause withNodes(Selection newNodes) {
+      return new MaxPause(newNodes, valueNanos);
+    }
+
+    @Override
+    public String getType() {
+      return "max_pause";
+    }
+
+    @Override
+    public boolean isCondition() {
+      return false;
+    }
+  }
+
   /**
    * Deploys a build that supports wire versions up to {@code version} for the nodes' later starts,
    * or, with {@code isActivation}, gives them the command to activate it.

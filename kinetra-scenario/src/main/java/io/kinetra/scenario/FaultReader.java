@@ -7,6 +7,7 @@ import static io.kinetra.scenario.ValueParsers.TIME;
 import static io.kinetra.scenario.ValueParsers.createNumberParser;
 
 import io.kinetra.config.YamlValue;
+import io.kinetra.core.config.TimeoutConfig;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.core.transport.Channel;
@@ -42,6 +43,7 @@ final class FaultReader {
     CRASH("nodes restart_after disk"),
     LEAVE("nodes restart_after force"),
     RECOVER("nodes token_floor"),
+    MAX_PAUSE("nodes value"),
     WIRE("nodes max_version activate"),
     CLOCK("nodes wall_step drift_ppm");
 
@@ -162,6 +164,9 @@ final class FaultReader {
       case STORE_STALL -> new FaultEffect.StoreStall();
       case SLOW_HANDLER -> readSlowHandler(value);
       case CLOCK -> readClock(value);
+      case MAX_PAUSE ->
+          new FaultEffect.MaxPause(
+              readNodes(value), value.getRequired("value").parse(TimeoutConfig.MAX_PAUSE.parser()));
       case WIRE -> readWire(value);
     };
   }

@@ -169,6 +169,8 @@ public final class ScenarioWriter {
       mapping.addIf(leave.isForced(), "force", true);
     } else if (effect instanceof FaultEffect.Recover recover) {
       mapping.addIf(recover.tokenFloor() > 0, "token_floor", recover.tokenFloor());
+    } else if (effect instanceof FaultEffect.MaxPause change) {
+      mapping.add("value", formatTime(change.valueNanos()));
     } else if (effect instanceof FaultEffect.Wire wire) {
       mapping.add(wire.isActivation() ? "activate" : "max_version", wire.version());
     } else if (effect instanceof FaultEffect.ClockStep step) {

@@ -49,6 +49,9 @@ public sealed interface TimelineEvent {
   record SetWireVersion(long timeNanos, int node, int version, boolean isActivation)
       implements OnNode {}
 
+  /** Gives the node the command to change {@code cluster.max_pause}. */
+  record SetMaxPause(long timeNanos, int node, long valueNanos) implements OnNode {}
+
   /** Adds {@code stepNanos} to the wall clock, which outlasts a restart. */
   record StepWallClock(long timeNanos, int node, long stepNanos, boolean isExternal)
       implements OnNode {}

@@ -100,6 +100,11 @@ final class TimelineResolver {
           nowNanos,
           nodes.stream().map(scenario.cluster()::getFirstNodeOfProcess).distinct().toArray(),
           recover.tokenFloor());
+    } else if (effect instanceof FaultEffect.MaxPause change) {
+      nodes.stream()
+          .forEach(
+              node ->
+                  steps.emit(new TimelineEvent.SetMaxPause(nowNanos, node, change.valueNanos())));
     } else if (effect instanceof FaultEffect.Wire wire) {
       nodes.stream()
           .forEach(

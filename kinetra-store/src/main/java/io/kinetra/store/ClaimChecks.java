@@ -2,6 +2,7 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Cancellable;
+import io.kinetra.core.actor.StoreClaim;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ final class ClaimChecks {
       lastFailure = StateWriter.NO_ANSWER;
       timer =
           context.schedule(
-              StateWriter.MAX_WAIT_NANOS,
+              StoreClaim.getTimeouts(context).getWriteNanos(),
               () -> {
                 timer = null;
                 listener.run();

@@ -204,7 +204,7 @@ final class DurableActivation<S, M, R>
       inputGate.setClosed(true);
       holdTimer =
           context.schedule(
-              InputGate.MAX_HOLD_NANOS,
+              StoreClaim.getTimeouts(context).getRestoreNanos(),
               () -> {
                 inputGate.setStoreOverdue(refusalDetail);
                 confirmRefusableStart();

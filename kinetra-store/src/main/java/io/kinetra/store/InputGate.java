@@ -17,9 +17,6 @@ final class InputGate {
    */
   private static final long STORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** Below the default {@code actor.max_mailbox_delay}, whose refusal would not name the store. */
-  static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
-
   private final ActorContext<?, ?> context;
   private final Runnable timeoutListener;
   private @Nullable Cancellable hold;
@@ -61,7 +58,9 @@ final class InputGate {
     if (!isFailing) {
       isFailing = true;
       setClosed(true);
-      context.schedule(MAX_HOLD_NANOS, (StoreClaim.Task) () -> setStoreOverdue(cause.get()));
+      context.schedule(
+          StoreClaim.getTimeouts(context).getRestoreNanos(),
+          (StoreClaim.Task) () -> setStoreOverdue(cause.get()));
     }
   }
 

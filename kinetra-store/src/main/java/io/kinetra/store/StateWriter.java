@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * all changes made meanwhile. The actor does not move while a required version is not durable.
  */
 final class StateWriter {
-  /** Shorter than the default request timeout, so that a caller learns of the store's fault. */
-  static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
-
   static final String NO_ANSWER = "the checkpoint store does not answer";
 
   private static final String NO_COPY = "neither a backup nor the checkpoint store answers";
@@ -326,7 +323,8 @@ final class StateWriter {
   private void armTimer() {
     if (!isTimerArmed) {
       isTimerArmed = true;
-      long delayNanos = waitStartNanos + MAX_WAIT_NANOS - context.getNanoTime();
+      long delayNanos =
+          waitStartNanos + StoreClaim.getTimeouts(context).getWriteNanos() - context.getNanoTime();
       // The timer outlasts its write, and must not keep the actor from moving.
       context.runAsStart(() -> context.schedule(delayNanos, (StoreClaim.Task) this::checkOverdue));
     }
@@ -337,7 +335,7 @@ final class StateWriter {
     if (migrationHold == null) {
       return;
     }
-    if (context.getNanoTime() - waitStartNanos < MAX_WAIT_NANOS) {
+    if (context.getNanoTime() - waitStartNanos < StoreClaim.getTimeouts(context).getWriteNanos()) {
       armTimer();
     } else {
       isOverdue = true;

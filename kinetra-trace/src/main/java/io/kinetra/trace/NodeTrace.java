@@ -16,7 +16,7 @@ import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.event.ViewOrigin;
-import io.kinetra.core.event.ViewRoles;
+import io.kinetra.core.event.ViewRules;
 import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
@@ -263,7 +263,7 @@ public final class NodeTrace implements EventSink {
             addedSlots,
             origin,
             /* wasInstalled= */ false,
-            ViewRoles.of(view)));
+            ViewRules.of(view)));
   }
 
   /** Records an installed view. */
@@ -280,7 +280,7 @@ public final class NodeTrace implements EventSink {
     for (int i = 0; i < view.addedSlots().size(); i++) {
       body.writeVarLong(view.addedSlots().getInt(i));
     }
-    view.roles().write(view.origin().write(body).writeBoolean(view.wasInstalled()));
+    view.rules().write(view.origin().write(body).writeBoolean(view.wasInstalled()));
     writer.commit();
   }
 

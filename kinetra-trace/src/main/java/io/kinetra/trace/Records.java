@@ -9,7 +9,7 @@ import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.event.ViewOrigin;
-import io.kinetra.core.event.ViewRoles;
+import io.kinetra.core.event.ViewRules;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.scenario.DiskState;
 import io.kinetra.trace.datagram.DatagramDescriber;
@@ -175,7 +175,7 @@ public final class Records {
       IntArrayList addedSlots,
       ViewOrigin origin,
       boolean wasInstalled,
-      ViewRoles roles) {
+      ViewRules rules) {
     public static ViewChange read(TraceEvent event) {
       WireReader body = event.openBody();
       long id = body.readLong();
@@ -195,7 +195,7 @@ public final class Records {
           readSlots(body, added.size() / 2),
           ViewOrigin.read(body),
           body.getRemaining() > 0 && body.readBoolean(),
-          ViewRoles.read(body));
+          ViewRules.read(body));
     }
 
     private static IntArrayList readSlots(WireReader body, int count) {

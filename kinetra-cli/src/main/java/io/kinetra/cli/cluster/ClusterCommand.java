@@ -28,6 +28,7 @@ import picocli.CommandLine.Spec;
       RecoverCommand.class,
       RestartCommand.class,
       UpgradeCommand.class,
+      MaxPauseCommand.class,
       TopCommand.class,
       LostCommand.class,
       FaultCommands.Kill.class,

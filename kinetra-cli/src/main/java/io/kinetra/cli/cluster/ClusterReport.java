@@ -172,6 +172,9 @@ record ClusterReport(
     printKinds(out);
     CopySummary.of(nodes).describe().ifPresent(out::println);
     out.println("Active wire version: " + contact.path("wire_version").asInt());
+    if (contact.has("max_pause_millis")) {
+      out.println("cluster.max_pause: " + contact.path("max_pause_millis").asLong() + "ms");
+    }
     listWarnings().forEach(warning -> out.println("Warning: " + LogText.escapeInvisible(warning)));
     if (!blocker.isEmpty()) {
       out.println("Waiting: " + blocker);

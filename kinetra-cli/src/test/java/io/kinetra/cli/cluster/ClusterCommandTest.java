@@ -214,6 +214,21 @@ class ClusterCommandTest {
   }
 
   @Test
+  void changesMaxPauseOnARunningCluster() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, builder -> {})) {
+      String target =
+          "--seeds=" + cluster.startAll(builder -> builder).get(0).getStatus().address();
+
+      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "set-max-pause", "3s", target))
+          .contains("is 3000ms");
+      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "status", target))
+          .contains("cluster.max_pause: 3000ms");
+      assertThat(runCommand(ExitStatus.BAD_INPUT, "cluster", "set-max-pause", "100ms", target))
+          .contains("between 250ms and 5s");
+    }
+  }
+
+  @Test
   void exitsWithARestartableStatusWhileItsPortOrDirectoryIsInUse() throws Exception {
     try (EmbeddedCluster cluster = new EmbeddedCluster(1, builder -> {})) {
       String address =

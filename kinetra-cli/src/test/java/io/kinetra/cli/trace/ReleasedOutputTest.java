@@ -57,6 +57,7 @@ class ReleasedOutputTest {
               + "|,\"zone\":\"\"|,\"zone_change\":null|,\"(zone_changes|(resumed|commanded)_slots)\":\\[]"
               + "|,\"pair_change\":null|,\"pair_changes\":\\[]"
               + "|,\"(cannot_vote|is_non_voter)\":false"
+              + "|,\"pause_setting\":\\{[^}]*}|,\"(max_pause|longest_lease)_nanos\":0"
               + "|,\"core\":\\{\"index\":0,\"count\":1}"
               + "|,\"store_epoch\":\\{[^}]*\"number\":0,[^}]*}");
 

@@ -5,6 +5,9 @@ import io.kinetra.api.ActorLocal;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.codec.UnknownComponents;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.config.StoreTimeouts;
+import io.kinetra.core.config.Timeouts;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -130,6 +133,14 @@ public final class StoreClaim implements ActorLocal {
   /** Returns whether a call that {@code context} made now would be restartable. */
   public static boolean isInRestartableChain(ActorContext<?, ?> context) {
     return context instanceof Scope scope && scope.equals(scope.executor.restartableScope);
+  }
+
+  /** Returns the timeouts of the node that runs {@code context}, or else the defaults. */
+  public static StoreTimeouts getTimeouts(ActorContext<?, ?> context) {
+    return new StoreTimeouts(
+        context instanceof Activation<?, ?> activation
+            ? activation.executor.environment.requestTimeoutNanos()
+            : Config.DEFAULT.get(Timeouts.REQUEST_TIMEOUT));
   }
 
   /** Throws unless the calling thread may use {@code context}. */

@@ -51,6 +51,11 @@ public final class Config {
     return key.parser().apply(overrides.getOrDefault(key.name(), key.defaultText()));
   }
 
+  /** Returns the value of {@code key} if it was set, and otherwise {@code derivedValue}. */
+  public <T> T getOrElse(ConfigKey<T> key, T derivedValue) {
+    return overrides.containsKey(key.name()) ? get(key) : derivedValue;
+  }
+
   /** Returns the keys that were set, with their text. */
   public SortedMap<String, String> getOverrides() {
     return Collections.unmodifiableSortedMap(overrides);

@@ -48,7 +48,7 @@ public final class Broadcast {
     pendingAddresses = new ObjectLinkedOpenHashSet<>(addresses);
     remainingRoundCount = roundCount;
     roundLimit = UNLIMITED;
-    retryNanos = FIRST_RETRY_NANOS;
+    retryNanos = messenger.shortenRetry(FIRST_RETRY_NANOS);
     deadlineNanos = addresses.isEmpty() ? Durations.NEVER : 0;
   }
 
@@ -95,7 +95,7 @@ public final class Broadcast {
       }
     }
     deadlineNanos = nowNanos + retryNanos;
-    retryNanos = Math.min(retryNanos * 5 / 4, MAX_RETRY_NANOS);
+    retryNanos = Math.min(retryNanos * 5 / 4, messenger.shortenRetry(MAX_RETRY_NANOS));
     if (--remainingRoundCount == 0 || pendingAddresses.isEmpty()) {
       stop();
     }

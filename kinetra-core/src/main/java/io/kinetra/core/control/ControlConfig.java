@@ -3,15 +3,16 @@ package io.kinetra.core.control;
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.core.config.TimeoutConfig;
+import io.kinetra.core.config.Timeouts;
+import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.random.SeededRandom;
 
-/** The settings of views and leases, and the clock arithmetic that depends on them. */
-public record ControlConfig(
-    OwnershipPolicy policy,
-    long leaseNanos,
-    int maxDriftPpm,
-    long evictionTimeoutNanos,
-    long sendBytesPerSecond) {
+/**
+ * One control loop's settings of views and leases, and the clock arithmetic that depends on them.
+ * The timeouts are those of the last installed view, so no component may keep a copy.
+ */
+public final class ControlConfig {
 
   public static final ConfigKey<OwnershipPolicy> POLICY =
       ConfigKey.ofEnum(
@@ -19,14 +20,6 @@ public record ControlConfig(
           OwnershipPolicy.EXCLUSIVE,
           "What a side without a quorum does: exclusive suspends its actors; available keeps serving"
               + " and can duplicate them. All members must use the same value.");
-  public static final ConfigKey<Long> LEASE_DURATION =
-      ConfigKey.ofDuration(
-          "lease.duration",
-          "4s",
-          "400ms",
-          "60s",
-          "How long a lease lasts, and so how long a failed member's names stay blocked. Members"
-              + " renew eight times per duration. All members must use the same value.");
   public static final ConfigKey<Integer> MAX_DRIFT_PPM =
       ConfigKey.ofInt(
           "lease.max_drift_ppm",
@@ -35,14 +28,6 @@ public record ControlConfig(
           100_000,
           "The largest rate error of any monotonic clock under which leases stay exclusive. All"
               + " members must use the same value.");
-  public static final ConfigKey<Long> EVICTION_TIMEOUT =
-      ConfigKey.ofDuration(
-          "view.eviction_timeout",
-          "2500ms",
-          "200ms",
-          "60s",
-          "How long the proposer's direct and indirect polls must go unanswered before it evicts a"
-              + " member. Keep it above the longest pause that a healthy process makes.");
   public static final ConfigKey<Long> SEND_RATE =
       ConfigKey.ofSize(
           "view.send_rate",
@@ -69,23 +54,61 @@ public record ControlConfig(
               "The newest wire version that the node supports. With 4, it founds a cluster that release 0.3.0 can join. 2 and 3 mean 4 and 5.")
           .mapValue(version -> version < WireVersions.OLDEST ? version + 2 : version);
 
+  private final Config config;
+  private final OwnershipPolicy policy;
+  private final int maxDriftPpm;
+  private Timeouts timeouts;
+
+  private ControlConfig(Config config) {
+    this.config = config;
+    policy = config.get(POLICY);
+    maxDriftPpm = config.get(MAX_DRIFT_PPM);
+    timeouts = PauseSetting.NONE.deriveTimeouts(config);
+  }
+
   public static ControlConfig from(Config config) {
-    return new ControlConfig(
-        config.get(POLICY),
-        config.get(LEASE_DURATION),
-        config.get(MAX_DRIFT_PPM),
-        config.get(EVICTION_TIMEOUT),
-        config.get(SEND_RATE));
+    return new ControlConfig(config);
   }
 
-  /** Returns for how long an issuer leads after its last contact with a quorum: above a pause. */
+  /** Returns all keys. */
+  public Config getKeys() {
+    return config;
+  }
+
+  public OwnershipPolicy policy() {
+    return policy;
+  }
+
+  public Timeouts getTimeouts() {
+    return timeouts;
+  }
+
+  /** Derives the timeouts from {@code setting}, and returns whether they have changed. */
+  public boolean applySetting(PauseSetting setting) {
+    Timeouts previous = timeouts;
+    timeouts = setting.deriveTimeouts(config);
+    return !timeouts.equals(previous);
+  }
+
+  public long leaseNanos() {
+    return timeouts.leaseNanos();
+  }
+
+  /** Returns the lease duration of a view without a setting, on which all members agree. */
+  public long getBaseLeaseNanos() {
+    return config.get(TimeoutConfig.LEASE_DURATION);
+  }
+
+  public long evictionTimeoutNanos() {
+    return timeouts.evictionNanos();
+  }
+
   public long getLeaderTimeoutNanos() {
-    return 6 * getRenewNanos();
+    return timeouts.getLeaderNanos();
   }
 
-  /** Returns the longest round trip of a good path. */
   public long getMaxRoundTripNanos() {
-    return evictionTimeoutNanos * 2 / 5;
+    return timeouts.maxRoundTripNanos();
   }
 
   /**
@@ -96,16 +119,15 @@ public record ControlConfig(
     return !policy.hasOneHistory() && roundTripNanos > getMaxRoundTripNanos() * 9 / 8;
   }
 
-  /** Returns the interval between a member's lease renewals. */
   public long getRenewNanos() {
-    return leaseNanos / 8;
+    return timeouts.getRenewNanos();
   }
 
   /** Returns a hash of the settings on which all members must agree. */
   public int getFingerprint() {
     return (int)
         SeededRandom.deriveSeed(
-            leaseNanos, maxDriftPpm * 2L + (policy == OwnershipPolicy.AVAILABLE ? 1 : 0));
+            getBaseLeaseNanos(), maxDriftPpm * 2L + (policy == OwnershipPolicy.AVAILABLE ? 1 : 0));
   }
 
   /** Returns the least that any clock advances while one advances by the signed {@code nanos}. */

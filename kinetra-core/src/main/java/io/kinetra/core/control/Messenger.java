@@ -28,6 +28,7 @@ public final class Messenger {
 
   private final Transport transport;
   private final Membership membership;
+  private final ControlConfig config;
   private final long sendBytesPerSecond;
   private final WireWriter writer = new WireWriter();
   private long clusterId;
@@ -41,7 +42,8 @@ public final class Messenger {
   public Messenger(Transport transport, Membership membership, ControlConfig config) {
     this.transport = transport;
     this.membership = membership;
-    sendBytesPerSecond = config.sendBytesPerSecond();
+    sendBytesPerSecond = config.getKeys().get(ControlConfig.SEND_RATE);
+    this.config = config;
   }
 
   /** Sets the cluster that this process belongs to or is joining. */
@@ -117,6 +119,10 @@ public final class Messenger {
           (datagram.length + DATAGRAM_OVERHEAD_BYTES) * Durations.SECOND / sendBytesPerSecond;
     }
     return true;
+  }
+
+  long shortenRetry(long defaultNanos) {
+    return config.getTimeouts().shortenRetry(defaultNanos);
   }
 
   /** Returns when a refused paced send should be repeated. */

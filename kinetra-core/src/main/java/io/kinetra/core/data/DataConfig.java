@@ -1,16 +1,11 @@
 package io.kinetra.core.data;
 
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.core.config.Timeouts;
 
 /** The settings of actors, routing and the registry. */
 public final class DataConfig {
-  public static final ConfigKey<Long> REQUEST_TIMEOUT =
-      ConfigKey.ofDuration(
-          "actor.request_timeout",
-          "2s",
-          "1ms",
-          "1h",
-          "Default deadline of ask, create, lookup and watch.");
+  public static final ConfigKey<Long> REQUEST_TIMEOUT = Timeouts.REQUEST_TIMEOUT;
   public static final ConfigKey<Long> MAX_MESSAGE_SIZE =
       ConfigKey.ofSize(
           "actor.max_message_size",

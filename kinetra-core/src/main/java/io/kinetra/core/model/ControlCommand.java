@@ -65,6 +65,9 @@ public sealed interface ControlCommand {
    */
   record SetStoreId(int generation, long storeId, StoreEpoch epoch) implements ControlCommand {}
 
+  /** Asks for a view with another {@code cluster.max_pause}. It needs wire version 6. */
+  record SetMaxPause(long maxPauseNanos) implements ControlCommand {}
+
   /** Asks for a view in which {@code version} is active; every member must support it. */
   record RaiseWireVersion(int version) implements ControlCommand {}
 

@@ -13,6 +13,7 @@ public final class SnapshotAssembler {
   private final long storeId;
   private final int discardViewNumber;
   private final StoreEpoch storeEpoch;
+  private final PauseSetting pauseSetting;
   private final SlotTable slots;
   private final @Nullable MemberProfile[] profilesBySlot;
   private List<MemberProfile> dictionary = List.of();
@@ -24,8 +25,10 @@ public final class SnapshotAssembler {
       int wireVersion,
       long storeId,
       int discardViewNumber,
-      StoreEpoch storeEpoch) {
+      StoreEpoch storeEpoch,
+      PauseSetting pauseSetting) {
     this.storeEpoch = storeEpoch;
+    this.pauseSetting = pauseSetting;
     this.discardViewNumber = discardViewNumber;
     this.storeId = storeId;
     this.wireVersion = wireVersion;
@@ -71,6 +74,7 @@ public final class SnapshotAssembler {
         wireVersion,
         storeId,
         discardViewNumber,
-        storeEpoch);
+        storeEpoch,
+        pauseSetting);
   }
 }

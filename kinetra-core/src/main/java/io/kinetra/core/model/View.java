@@ -38,6 +38,7 @@ public final class View {
   private final long storeId;
   private final int discardViewNumber;
   private final StoreEpoch storeEpoch;
+  private final PauseSetting pauseSetting;
   private final boolean isAwaitingFloor;
 
   /** Open addressing from an address to its slot plus one; vacant slots are included. */
@@ -67,7 +68,8 @@ public final class View {
         WireVersions.OLDEST,
         StoreIds.UNIDENTIFIED,
         0,
-        StoreEpoch.NONE);
+        StoreEpoch.NONE,
+        PauseSetting.NONE);
   }
 
   View(
@@ -77,7 +79,9 @@ public final class View {
       int wireVersion,
       long storeId,
       int discardViewNumber,
-      StoreEpoch storeEpoch) {
+      StoreEpoch storeEpoch,
+      PauseSetting pauseSetting) {
+    this.pauseSetting = pauseSetting;
     this.storeEpoch = storeEpoch;
     this.discardViewNumber = discardViewNumber;
     this.wireVersion = wireVersion;
@@ -165,6 +169,10 @@ public final class View {
   /** Returns the epoch in which members may use that store. */
   public StoreEpoch getStoreEpoch() {
     return storeEpoch;
+  }
+
+  public PauseSetting getPauseSetting() {
+    return pauseSetting;
   }
 
   /** Returns whether a member's store may hold tokens above this view's. */
@@ -338,7 +346,8 @@ public final class View {
   public View withoutMember(int slot) {
     SlotTable copy = new SlotTable(slots, slots.size());
     copy.vacate(slot, getNumber(), /* hasLeft= */ false);
-    return new View(ref, copy, profiles, wireVersion, storeId, discardViewNumber, storeEpoch);
+    return new View(
+        ref, copy, profiles, wireVersion, storeId, discardViewNumber, storeEpoch, pauseSetting);
   }
 
   /** Encodes up to {@code maxCount} slots from {@code firstSlot} for {@link SnapshotAssembler}. */

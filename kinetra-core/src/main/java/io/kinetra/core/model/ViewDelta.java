@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  * @param resumedSlots members that no longer drain; it is empty before wire version 6
  * @param commandedSlots members that begin a drain that may fail; it is empty before wire version 6
  * @param pairChanges new pairs of members that stay; it is empty before wire version 6
+ * @param pauseSetting the successor's, or {@code NONE} for its parent's, as before wire version 6
  */
 public record ViewDelta(
     int number,
@@ -48,7 +49,8 @@ public record ViewDelta(
     StoreEpoch storeEpoch,
     IntList resumedSlots,
     IntList commandedSlots,
-    List<PairChange> pairChanges) {
+    List<PairChange> pairChanges,
+    PauseSetting pauseSetting) {
 
   /** Set in the encoded wire version if {@code storeId} follows it. */
   private static final int STORE_ID_FLAG = 0x80;
@@ -64,6 +66,9 @@ public record ViewDelta(
 
   /** Set in the same count if {@code pairChanges} follows that. */
   private static final int PAIR_FLAG = 2 * DRAIN_CHANGE_FLAG;
+
+  /** Set in the same count if {@code pauseSetting} ends the delta. */
+  private static final int PAUSE_FLAG = 2 * PAIR_FLAG;
 
   /** Creates a delta that changes no zone or pair, and resumes no member. */
   public ViewDelta(
@@ -94,7 +99,8 @@ public record ViewDelta(
         StoreEpoch.NONE,
         IntList.of(),
         IntList.of(),
-        List.of());
+        List.of(),
+        PauseSetting.NONE);
   }
 
   /**
@@ -158,7 +164,8 @@ public record ViewDelta(
             : StoreEpoch.NONE,
         (flaggedCount & DRAIN_CHANGE_FLAG) == 0 ? IntList.of() : SlotLists.read(reader),
         (flaggedCount & DRAIN_CHANGE_FLAG) == 0 ? IntList.of() : SlotLists.read(reader),
-        (flaggedCount & PAIR_FLAG) == 0 ? List.of() : reader.readList(PairChange::read));
+        (flaggedCount & PAIR_FLAG) == 0 ? List.of() : reader.readList(PairChange::read),
+        (flaggedCount & PAUSE_FLAG) == 0 ? PauseSetting.NONE : PauseSetting.read(reader));
   }
 
   public WireWriter write(WireWriter writer) {
@@ -175,6 +182,7 @@ public record ViewDelta(
         newProfiles.size()
             | (hasSlowStart ? SLOW_START_FLAG : 0)
             | (hasDrainChange ? DRAIN_CHANGE_FLAG : 0)
+            | (pauseSetting.equals(PauseSetting.NONE) ? 0 : PAUSE_FLAG)
             | (pairChanges.isEmpty() ? 0 : PAIR_FLAG));
     newProfiles.forEach(profile -> profile.write(writer));
     if (hasSlowStart) {
@@ -197,7 +205,7 @@ public record ViewDelta(
     if (!pairChanges.isEmpty()) {
       writer.writeList(pairChanges, PairChange::write);
     }
-    return writer;
+    return pauseSetting.equals(PauseSetting.NONE) ? writer : pauseSetting.write(writer);
   }
 
   public byte[] encode() {
@@ -235,7 +243,13 @@ public record ViewDelta(
         storeEpoch,
         resumedSlots,
         commandedSlots,
-        pairChanges);
+        pairChanges,
+        pauseSetting);
+  }
+
+  /** Returns whether a recovery must know of this delta, so that a quorum syncs it first. */
+  public boolean needsSync(View parent) {
+    return pauseSetting.isSet() || !listNewVoters(parent).isEmpty();
   }
 
   /**
@@ -332,7 +346,8 @@ public record ViewDelta(
             wireVersion,
             storeId == 0 ? parent.getStoreId() : storeId,
             discardViewNumber,
-            storeEpoch.equals(StoreEpoch.NONE) ? parent.getStoreEpoch() : storeEpoch);
+            storeEpoch.equals(StoreEpoch.NONE) ? parent.getStoreEpoch() : storeEpoch,
+            pauseSetting.equals(PauseSetting.NONE) ? parent.getPauseSetting() : pauseSetting);
     require(view.getMemberCount() > 0, "memberCount", view.getMemberCount());
     return view;
   }

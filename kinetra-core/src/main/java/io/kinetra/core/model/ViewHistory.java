@@ -38,7 +38,8 @@ public final class ViewHistory {
       int wireVersion,
       long storeId,
       int discardViewNumber,
-      StoreEpoch storeEpoch) {}
+      StoreEpoch storeEpoch,
+      PauseSetting pauseSetting) {}
 
   /** Newest first. */
   private final ArrayDeque<Step> steps = new ArrayDeque<>();
@@ -121,7 +122,8 @@ public final class ViewHistory {
             parent.getWireVersion(),
             parent.getStoreId(),
             parent.getDiscardViewNumber(),
-            parent.getStoreEpoch());
+            parent.getStoreEpoch(),
+            parent.getPauseSetting());
     steps.addFirst(new Step(parent.getRef(), delta.encode(), undoLog));
     byteCount += steps.getFirst().countBytes();
     current = next;
@@ -191,7 +193,8 @@ public final class ViewHistory {
             log.wireVersion(),
             log.storeId(),
             log.discardViewNumber(),
-            log.storeEpoch());
+            log.storeEpoch(),
+            log.pauseSetting());
     return new FencedView(view, log.fenceNanos());
   }
 

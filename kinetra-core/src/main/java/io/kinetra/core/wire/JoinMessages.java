@@ -12,6 +12,7 @@ import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewRef;
@@ -149,6 +150,7 @@ public final class JoinMessages {
       @Encoded(SIGNED) long fenceRemainingNanos,
       byte[] slots,
       byte[] earlierSteps,
-      @Since(WireVersions.V6) @Encoded(VIEW_NUMBER) int discardViewNumber)
+      @Since(WireVersions.V6) @Encoded(VIEW_NUMBER) int discardViewNumber,
+      @Since(V6) PauseSetting pauseSetting)
       implements ControlMessage {}
 }

@@ -8,6 +8,7 @@ import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.PairChange;
+import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.SlotLists;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.ViewCompletion;
@@ -58,6 +59,7 @@ public final class Layouts {
     addLayout(String.class, WireReader::readString, (value, writer) -> writer.writeString(value));
     addLayout(byte[].class, WireReader::readBytes, (value, writer) -> writer.writeBytes(value));
     addLayout(IntList.class, SlotLists::read, SlotLists::write);
+    addLayout(PauseSetting.class, PauseSetting::read, PauseSetting::write);
     addLayout(StoreEpoch.class, StoreEpoch::read, StoreEpoch::write);
     addLayout(ActorKey.class, ActorKey::read, ActorKey::write);
     addLayout(

@@ -101,6 +101,7 @@ public final class RecoveryMessages {
    * @param storeEpoch that of its last view
    * @param cannotVote the negation of its {@link MemberProfile#canVote}
    * @param isNonVoter whether it is a member, and no voter of its view
+   * @param longestLeaseNanos the longest that a view or a proposal on its disk has set, or 0
    * @param profile empty unless it may be a founder
    */
   public record StateReport(
@@ -119,6 +120,7 @@ public final class RecoveryMessages {
       @Since(V6) StoreEpoch storeEpoch,
       @Since(V6) boolean cannotVote,
       @Since(V6) boolean isNonVoter,
+      @Since(V6) long longestLeaseNanos,
       MemberProfile profile)
       implements EpochMessage {}
 

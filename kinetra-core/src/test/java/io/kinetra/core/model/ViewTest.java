@@ -100,7 +100,8 @@ class ViewTest {
               expected.getWireVersion(),
               expected.getStoreId(),
               expected.getDiscardViewNumber(),
-              expected.getStoreEpoch());
+              expected.getStoreEpoch(),
+              expected.getPauseSetting());
       while (!assembler.isComplete()) {
         assembler.append(actual.view().encodeSlots(assembler.getNextSlot(), 16));
       }

@@ -13,6 +13,7 @@ import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewRef;
@@ -139,7 +140,18 @@ class ControlMessageTest {
         new Golden(new JoinMessages.SnapshotRequest(VIEW, 1), "50 VIEW 01"),
         new Golden(
             new JoinMessages.SnapshotPage(
-                VIEW, 2, 9, NONE, 3, 1, true, -4, new byte[] {0x55}, new byte[] {0x66}, 0),
+                VIEW,
+                2,
+                9,
+                NONE,
+                3,
+                1,
+                true,
+                -4,
+                new byte[] {0x55},
+                new byte[] {0x66},
+                0,
+                PauseSetting.NONE),
             "51 VIEW 02090301010701550166"),
         new Golden(
             new RecoveryMessages.DiscoveryRequest(PEER),
@@ -154,7 +166,7 @@ class ControlMessageTest {
                 + "0000000000e8b9848080c00202"),
         new Golden(
             new RecoveryMessages.StateReport(
-                1, PEER, 2, RECORDS, 3, 4, true, false, true, false, 5, 6, NONE, false, false,
+                1, PEER, 2, RECORDS, 3, 4, true, false, true, false, 5, 6, NONE, false, false, 0,
                 profile),
             "55 0100000000000000016301000000000000000200000000000000030202"
                 + "02010100000000000000e8b9848080c00202030401000100050000000600000006040600000000"),
@@ -169,7 +181,7 @@ class ControlMessageTest {
             new ContractMessages.ContractPage(
                 1, 3, 2, List.of(new Contract("c", true, new byte[] {0x55}))),
             "65 0100000000000000 030201 0163 01 0155"),
-        new Golden(new ViewRequest(9, 2, 3, 0, null, NONE, null), "56 090203"));
+        new Golden(new ViewRequest(9, 2, 3, 0, null, NONE, null, 0), "56 090203"));
   }
 
   private static byte[] encode(ControlMessage message) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -183,7 +184,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
         new GatewayFrame.Welcome(
             caller.id(),
             gateway.node.getGatewayUrls().findOwn().orElse(""),
-            TimeUnit.NANOSECONDS.toMillis(CHECK_INTERVAL_NANOS),
+            TimeUnit.NANOSECONDS.toMillis(startPings()),
             gateway.limits.maxRequestSize(),
             MAX_CHANNEL_COUNT,
             InputWindow.MAX_COUNT,
@@ -191,6 +192,23 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     namedGatewayUrls = gateway.otherGateways.chooseUrls();
     sendGateways(namedGatewayUrls);
     sendFrame(gateway.createPing());
+  }
+
+  /** Returns the promised interval of pings, and adds those that the periodic tasks do not send. */
+  private long startPings() {
+    long intervalNanos = gateway.node.getTimeouts().getClientPingNanos();
+    if (intervalNanos < CHECK_INTERVAL_NANOS) {
+      Future<?> pings =
+          channel
+              .eventLoop()
+              .scheduleWithFixedDelay(
+                  () -> sendFrame(gateway.createPing()),
+                  intervalNanos,
+                  intervalNanos,
+                  TimeUnit.NANOSECONDS);
+      var unused = channel.closeFuture().addListener(closed -> pings.cancel(false));
+    }
+    return intervalNanos;
   }
 
   /** Ends the connection of the lower epoch, which its client has abandoned. */

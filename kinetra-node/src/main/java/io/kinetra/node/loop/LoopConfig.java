@@ -1,6 +1,7 @@
 package io.kinetra.node.loop;
 
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.model.Core;
 
 /** The tuning keys of the loops and their threads. */
@@ -15,13 +16,7 @@ public final class LoopConfig {
           "0ms",
           "2ms",
           "Longest time for which a data loop with steady traffic lets datagrams and timers accumulate, to save CPU time.");
-  public static final ConfigKey<Long> DRAIN_TIMEOUT =
-      ConfigKey.ofDuration(
-          "node.drain_timeout",
-          "30s",
-          "100ms",
-          "10m",
-          "Time after which a commanded drain fails, and a forced one stops the node.");
+  public static final ConfigKey<Long> DRAIN_TIMEOUT = Timeouts.DRAIN_TIMEOUT;
   public static final ConfigKey<Long> BLOCKED_LOOP_THRESHOLD =
       ConfigKey.ofDuration(
           "node.blocked_loop_threshold",

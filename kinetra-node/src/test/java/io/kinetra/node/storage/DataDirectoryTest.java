@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.core.control.recovery.StoredState;
+import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.process.JvmLauncher;
@@ -97,7 +98,8 @@ class DataDirectoryTest {
                   List.of(),
                   0,
                   StoreEpoch.NONE,
-                  List.of())
+                  List.of(),
+                  PauseSetting.NONE)
               .encode(),
           () -> {});
     }

@@ -1,8 +1,12 @@
 package io.kinetra.sim.fabric;
 
+import io.kinetra.core.codec.WireVersions;
+import io.kinetra.core.config.TimeoutConfig;
+import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.Core;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.scenario.BandwidthQueue;
 import io.kinetra.scenario.ClusterSpec;
@@ -170,6 +174,7 @@ public final class Fabric {
       if (!process.isLeased()
           || state.view().getId() != viewId
           || state.view().getMemberCount() != processes.size()
+          || isAwaitingMaxPause(state.view())
           || state.view().isStarting(state.selfSlot())
           || state.settledViewNumber() != state.view().getNumber()
           || process.getClock().toRunNanos(state.fenceNanos()) > process.getNode().getNowNanos()) {
@@ -177,6 +182,12 @@ public final class Fabric {
       }
     }
     return true;
+  }
+
+  private boolean isAwaitingMaxPause(View view) {
+    return view.getWireVersion() >= WireVersions.V6
+        && !view.getPauseSetting().isSet()
+        && getScenario().config().get(TimeoutConfig.MAX_PAUSE) != Timeouts.DEFAULT_MAX_PAUSE_NANOS;
   }
 
   /** Groups the processes by their view and lease, to explain why a cluster has not converged. */

@@ -118,7 +118,9 @@ public final class SimulatedNode {
   }
 
   private void setCondition(TimelineEvent.OnNode step) {
-    if (step instanceof TimelineEvent.SetDiskReadOnly condition) {
+    if (step instanceof TimelineEvent.SetMaxPause change && process != null) {
+      process.sendCommand(new ControlCommand.SetMaxPause(change.valueNanos()));
+    } else if (step instanceof TimelineEvent.SetDiskReadOnly condition) {
       disk.setReadOnly(condition.isReadOnly());
     } else if (step instanceof TimelineEvent.SetCpuFactor slow) {
       setCpuFactor(Math.min(MAX_CPU_FACTOR, slow.factor()));

@@ -65,6 +65,9 @@ public final class SeedExplorer {
     if (space.nodeCounts() != null) {
       scenario =
           NonHostGenerator.addNonHosts(scenario, faultPeriodNanos, new Draws(Long.reverse(seed)));
+      scenario =
+          MaxPauseGenerator.varyMaxPause(
+              scenario, faultPeriodNanos, new Draws(Long.reverseBytes(seed)));
     }
     if (space.base().workload().isReplicated()) {
       return RelayGenerator.addStalls(scenario, faultPeriodNanos, new Draws(~seed));

@@ -164,6 +164,7 @@ final class ClusterStage {
       convergence.onLease(node, lease.expiryNanos());
     } else if (event instanceof ClusterEvent.View view) {
       convergence.onView(node, view.change().id());
+      truth.noteMaxPause(node, view.change().rules().maxPauseNanos());
       hasNewInstallation = true;
       if (!measurement.hasEnded(nowNanos)) {
         failures.onView(nowNanos, node, view.change(), isExclusive);
@@ -333,6 +334,7 @@ final class ClusterStage {
   }
 
   private void endObserver(long nowNanos, int node) {
+    truth.noteMaxPause(node, 0);
     detection.onObserverEnd(nowNanos, node);
     tables.clear(node);
   }

@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.verify.model.FailureHistory;
 import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.HostChanges.Loss;
+import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Situation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,17 +28,17 @@ final class FailoverChecker {
 
   private final GroundTruth truth;
   private final FailureHistory failures;
-  private final long limitNanos;
+  private final Limits limits;
   private final Map<Loss, Cause> lateCauses = new HashMap<>();
 
   FailoverChecker(CheckContext context, ClusterStage cluster) {
-    limitNanos = OverloadChecker.getFailoverLimitNanos(context.getLimits());
+    limits = context.getLimits();
     truth = cluster.getTruth();
     failures = cluster.getFailures();
   }
 
   void noteUnanswered(Loss loss, long timeNanos, Cause cause) {
-    if (timeNanos - loss.timeNanos > limitNanos) {
+    if (timeNanos - loss.timeNanos > OverloadChecker.getFailoverLimitNanos(limits, truth)) {
       lateCauses.merge(loss, cause, Cause::combine);
     }
   }
@@ -54,7 +55,7 @@ final class FailoverChecker {
    * backups.
    */
   Cause findCause(Loss loss, long hostKey, NameEvent.Call call) {
-    long dueNanos = loss.timeNanos + limitNanos;
+    long dueNanos = loss.timeNanos + OverloadChecker.getFailoverLimitNanos(limits, truth);
     if (call.startNanos() <= dueNanos || failures.findFirstRemovalNanos(hostKey) > dueNanos) {
       return Cause.LOSS;
     }

@@ -1,7 +1,7 @@
 package io.kinetra.verify.model;
 
 import io.kinetra.core.codec.WireVersions;
-import io.kinetra.core.event.ViewRoles;
+import io.kinetra.core.event.ViewRules;
 import io.kinetra.trace.Records;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -21,22 +21,22 @@ record Electorate(
 
   /** Returns the electorate of the view that {@code change} installs after this one. */
   Electorate createSuccessor(Records.ViewChange change, int[] newGenerations) {
-    ViewRoles roles = change.roles();
+    ViewRules rules = change.rules();
     BitSet nonVoting = (BitSet) nonVotingNodes.clone();
     BitSet nonHosts = (BitSet) nonHostNodes.clone();
     for (int index = 0; index < change.addedSlots().size(); index++) {
       int node = change.added().getInt(2 * index);
       if (node >= 0) {
-        nonVoting.set(node, roles.nonVotingSlots().get(change.addedSlots().getInt(index)));
-        nonHosts.set(node, roles.nonHostSlots().get(change.addedSlots().getInt(index)));
+        nonVoting.set(node, rules.nonVotingSlots().get(change.addedSlots().getInt(index)));
+        nonHosts.set(node, rules.nonHostSlots().get(change.addedSlots().getInt(index)));
       }
     }
-    boolean hasVotingHost = roles.nonVotingSlots().cardinality() < change.memberCount();
+    boolean hasVotingHost = rules.nonVotingSlots().cardinality() < change.memberCount();
     return new Electorate(
         newGenerations,
         nonVoting,
         nonHosts,
-        hasVotingHost && roles.wireVersion() >= WireVersions.V6);
+        hasVotingHost && rules.wireVersion() >= WireVersions.V6);
   }
 
   /** Returns whether {@code node} has a vote if it is a member. */

@@ -46,6 +46,10 @@ public final class Network {
   private final BitSet parallelActorHosts;
   private final BitSet delayedNodes = new BitSet();
   private final List<Impairment> cpuImpairments = new ArrayList<>();
+
+  /** The one-way delay of a good link, which a round trip adds to a pause twice. */
+  private final double maxDelayNanos;
+
   private final int[] groupByNode;
   private final Quality[][] qualities;
   private final float[][] timeoutProbabilities;
@@ -62,7 +66,9 @@ public final class Network {
       List<Impairment> impairments,
       boolean isCongested,
       BitSet slowActorHosts,
-      BitSet parallelActorHosts) {
+      BitSet parallelActorHosts,
+      long maxPauseNanos) {
+    maxDelayNanos = Math.min(MAX_DELAY_NANOS, maxPauseNanos / 4.0);
     this.parallelActorHosts = parallelActorHosts;
     this.slowActorHosts = slowActorHosts;
     isPerfect =
@@ -270,7 +276,7 @@ public final class Network {
         burstLength = Math.max(burstLength, impairment.burstLength());
       }
     }
-    boolean isGood = 1 - deliveryRate <= MAX_LOSS_RATE && delayNanos <= MAX_DELAY_NANOS;
+    boolean isGood = 1 - deliveryRate <= MAX_LOSS_RATE && delayNanos <= maxDelayNanos;
     return isGood && burstLength <= MAX_BURST_LENGTH && !isSaturated
         ? new Direction(
             Quality.GOOD,

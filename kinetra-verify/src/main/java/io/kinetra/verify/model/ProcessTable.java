@@ -7,7 +7,7 @@ import java.util.function.IntConsumer;
 /** The present state of each node's process, as the cluster stage knows it. */
 public final class ProcessTable {
 
-  private final long maxPauseNanos;
+  private long maxPauseNanos;
   private final BitSet running = new BitSet();
   private final BitSet unobserved = new BitSet();
   private final BitSet departed = new BitSet();
@@ -73,6 +73,12 @@ public final class ProcessTable {
   }
 
   /** Returns a lower bound on the time at which a present pause exceeds the bound. */
+  /** Adds {@code changeNanos} to the longest pause of a healthy node, for present pauses too. */
+  void changeMaxPause(long nowNanos, long changeNanos) {
+    maxPauseNanos += changeNanos;
+    nextFreezeNanos = Math.min(nextFreezeNanos, nowNanos);
+  }
+
   long getNextFreezeNanos() {
     return nextFreezeNanos;
   }

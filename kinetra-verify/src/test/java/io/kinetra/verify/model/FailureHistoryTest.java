@@ -3,7 +3,7 @@ package io.kinetra.verify.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.event.ViewOrigin;
-import io.kinetra.core.event.ViewRoles;
+import io.kinetra.core.event.ViewRules;
 import io.kinetra.trace.Records;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.junit.jupiter.api.Test;
@@ -28,7 +28,7 @@ class FailureHistoryTest {
             IntArrayList.of(0),
             ViewOrigin.UNKNOWN,
             false,
-            ViewRoles.ALL_VOTING),
+            ViewRules.DEFAULT),
         /* isExclusive= */ true);
 
     assertThat(history.listFailures()).extracting(failure -> failure.endNanos).containsExactly(20L);

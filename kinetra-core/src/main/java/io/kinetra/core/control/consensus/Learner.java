@@ -78,10 +78,10 @@ public final class Learner {
     NodeAddress member = view.getAddress(context.random().nextInt(view.getSlotCount()));
     boolean asksSource = member.isNone() || nextRequestNanos != 0;
     context.send(asksSource ? source : member, new CatchUpRequest(view.getRef()));
+    long intervalNanos = context.config().getTimeouts().shortenRetry(REQUEST_INTERVAL_NANOS);
     lagNanos +=
-        Math.min(
-            nowNanos - nextRequestNanos + REQUEST_INTERVAL_NANOS, context.config().getRenewNanos());
-    nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
+        Math.min(nowNanos - nextRequestNanos + intervalNanos, context.config().getRenewNanos());
+    nextRequestNanos = nowNanos + intervalNanos;
   }
 
   /** Returns the delta that follows the current view, if {@code decision} determines it. */

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * promises; to ACCEPTING on {@link #propose}; to DECIDED on a quorum of accepts; and any state but
  * DECIDED to PREEMPTED on a higher ballot.
  *
- * <p>A value that makes another disk a voter is SYNCING before it is ACCEPTING, until a quorum has
- * stored it. An accepted value must be completed, so a failed disk would block every later view if
- * it were found only then.
+ * <p>A value that makes another disk a voter, or changes the lease duration, is SYNCING before it
+ * is ACCEPTING, until a quorum has stored it. An accepted value must be completed, so a failed disk
+ * would block every later view if it were found only then.
  */
 public final class Proposer {
   /** The progress of a ballot. */
@@ -116,7 +116,7 @@ public final class Proposer {
   /** Begins phase 2 with the value that phase 1 found, or else with {@code preferredValue}. */
   public void propose(long nowNanos, ViewDelta preferredValue) {
     SyncMode syncMode = value != null && isValueSynced ? SyncMode.NO_WAIT : SyncMode.BEFORE_ACCEPT;
-    if (value == null && !preferredValue.listNewVoters(view).isEmpty()) {
+    if (value == null && preferredValue.needsSync(view)) {
       syncMode = SyncMode.SYNC_ONLY;
     }
     sendValue(nowNanos, value == null ? preferredValue : value, syncMode);
@@ -124,7 +124,7 @@ public final class Proposer {
 
   /** Lets the acceptors skip a sync that would store only the value's number. */
   public void skipNumberSync() {
-    if (state == State.ACCEPTING && value != null && value.listNewVoters(view).isEmpty()) {
+    if (state == State.ACCEPTING && value != null && !value.needsSync(view)) {
       Accept accept = new Accept(view.getRef(), ballot, value, SyncMode.NO_WAIT);
       broadcast.replaceMessage(accept);
       ownAccept = ownAccept == null ? null : accept;

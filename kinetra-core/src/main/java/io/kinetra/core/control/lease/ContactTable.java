@@ -32,7 +32,7 @@ final class ContactTable {
   final Int2ObjectLinkedOpenHashMap<Impairment> impairments = new Int2ObjectLinkedOpenHashMap<>(0);
 
   private final ControlConfig config;
-  private final long roundNanos;
+  private long roundNanos;
   private long[] echoNanos = new long[0];
 
   /** Bit i is set if the member echoed the round {@code maskRounds[slot] - i}. */
@@ -45,6 +45,13 @@ final class ContactTable {
     this.config = config;
     roundNanos = SilenceDetector.getRoundNanos(config);
     enterView(0, view);
+  }
+
+  /** Adopts the present length of a round, and discards the echoes of the earlier ones. */
+  void restartRounds() {
+    roundNanos = SilenceDetector.getRoundNanos(config);
+    Arrays.fill(roundMasks, 0);
+    Arrays.fill(maskRounds, 0);
   }
 
   /** Starts entries for the new members, which count as in contact at {@code admissionNanos}. */
@@ -62,7 +69,7 @@ final class ContactTable {
       if (next.getGeneration(slot) != view.getGeneration(slot)) {
         directNanos[slot] = 0;
         // A joiner first downloads its view.
-        servingNanos[slot] = admissionNanos == 0 ? 0 : admissionNanos + 2 * config.getRenewNanos();
+        servingNanos[slot] = admissionNanos == 0 ? 0 : admissionNanos + getDownloadNanos();
         leaseStartNanos[slot] = 0;
         arrivalNanos[slot] = admissionNanos;
         echoNanos[slot] = 0;
@@ -71,6 +78,13 @@ final class ContactTable {
       }
     }
     view = next;
+  }
+
+  /** A joiner's requests are not repeated faster under a shorter eviction timeout. */
+  private long getDownloadNanos() {
+    return 2 * config.getRenewNanos()
+        + config.getTimeouts().getSlowEvictionNanos()
+        - config.evictionTimeoutNanos();
   }
 
   /** Returns the time until which {@code renewal} proves a contact, or 0. */

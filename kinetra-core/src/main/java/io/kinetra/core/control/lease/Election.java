@@ -1,5 +1,6 @@
 package io.kinetra.core.control.lease;
 
+import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.Ranking;
 import io.kinetra.core.model.View;
@@ -29,14 +30,14 @@ final class Election {
   private static final int STANDBY_COUNT = 3;
 
   private final LeaseSender sender;
-  private final long renewNanos;
+  private final ControlConfig config;
   private IntList rankedSlots = IntList.of();
   private int selfRank;
   private long nextCampaignNanos = Durations.NEVER;
 
   Election(LeaseSender sender) {
     this.sender = sender;
-    renewNanos = sender.context.config().getRenewNanos();
+    config = sender.context.config();
     enterView();
   }
 
@@ -79,7 +80,7 @@ final class Election {
       if (order < bestOrder
           && sender.getView().isVoter(issuer.slot)
           && issuer.contactCount > 0
-          && nowNanos - issuer.ackDueNanos < renewNanos * 3 / 5) {
+          && nowNanos - issuer.ackDueNanos < config.getRenewNanos() * 3 / 5) {
         bestSlot = issuer.slot;
         bestOrder = order;
       }
@@ -106,8 +107,9 @@ final class Election {
     boolean outranksLeader = selfRank >= 0 && (leaderRank < 0 || selfRank < leaderRank);
     // The first comparison spares a healthy member the count.
     return (outranksLeader && (!isYielding || sender.getView().isDraining(leaderSlot)))
-        || (stalenessNanos > renewNanos * 3 / 2
-            && stalenessNanos > renewNanos * (15 + 3L * countBetterCandidates(leaderSlot)) / 10);
+        || (stalenessNanos > config.getRenewNanos() * 3 / 2
+            && stalenessNanos
+                > config.getRenewNanos() * (15 + 3L * countBetterCandidates(leaderSlot)) / 10);
   }
 
   /** Returns whether a candidate polls the members now. Without hope of a quorum it never does. */
@@ -118,7 +120,7 @@ final class Election {
         isRanked
             ? Math.min(1 + countBetterCandidates(leaderSlot), MAX_RANKED_INTERVAL_COUNT)
             : Math.max(voters.getCount() / UNRANKED_CAMPAIGN_COUNT, MAX_RANKED_INTERVAL_COUNT);
-    long intervalNanos = intervalCount * renewNanos;
+    long intervalNanos = intervalCount * config.getRenewNanos();
     if (nextCampaignNanos == Durations.NEVER) {
       nextCampaignNanos =
           nowNanos + (isRanked ? 0 : sender.context.random().nextLong(intervalNanos));
@@ -140,7 +142,7 @@ final class Election {
 
   private int getOrder(int slot, long quorumAgeNanos, boolean isYielding) {
     int rank = rankedSlots.indexOf(slot);
-    boolean hasQuorum = quorumAgeNanos < sender.context.config().getLeaderTimeoutNanos();
+    boolean hasQuorum = quorumAgeNanos < config.getLeaderTimeoutNanos();
     return ((hasQuorum ? 0 : 4) + (isYielding ? 2 : 0)) * View.MAX_SLOT_COUNT
         + (rank < 0 ? Ranking.MAX_RANK_COUNT + slot : rank);
   }

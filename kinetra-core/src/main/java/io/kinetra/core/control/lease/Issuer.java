@@ -31,7 +31,6 @@ final class Issuer {
   private final ControlConfig config;
   private final Lease lease;
   private final int selfSlot;
-  private final long renewNanos;
   private final Broadcast polls;
 
   /** The members that were last answered without a quorum or a fresh lease. */
@@ -77,7 +76,6 @@ final class Issuer {
     this.lease = lease;
     config = sender.context.config();
     selfSlot = sender.selfSlot;
-    renewNanos = config.getRenewNanos();
     contacts = new ContactTable(config, sender.getView());
     detector = new SilenceDetector(sender, contacts);
     polls = new Broadcast(sender.context.messenger());
@@ -158,7 +156,9 @@ final class Issuer {
     }
     long leaseStartNanos = isCurrent ? issueLease(nowNanos, slot, contactNanos) : 0;
     waitingSlots.set(
-        slot, nowNanos - Math.min(quorumNanos, contacts.leaseStartNanos[slot]) > 3 * renewNanos);
+        slot,
+        nowNanos - Math.min(quorumNanos, contacts.leaseStartNanos[slot])
+            > 3 * config.getRenewNanos());
     sender.send(
         slot,
         relaySlot,
@@ -188,7 +188,7 @@ final class Issuer {
         && contacts.impairments.size() == 1) {
       firstImpairmentNanos = nowNanos;
       // Until the next tally the report counts as a serving contact, which would restart a count.
-      if (slot != selfSlot && nowNanos - contacts.servingNanos[slot] > 2 * renewNanos) {
+      if (slot != selfSlot && nowNanos - contacts.servingNanos[slot] > 2 * config.getRenewNanos()) {
         excludesImpaired = canOthersServe(nowNanos);
       }
     }
@@ -261,7 +261,7 @@ final class Issuer {
     // Under `available`, an issuer without a quorum backs its side's leases alone.
     boolean needsVouches =
         config.policy().hasOneHistory()
-            || (quorumNanos != 0 && nowNanos - quorumNanos < 3 * renewNanos);
+            || (quorumNanos != 0 && nowNanos - quorumNanos < 3 * config.getRenewNanos());
     long backedNanos = needsVouches ? getVouchedLeaseStartNanos() : nowNanos;
     long startNanos =
         isExcluded(slot) || withheldSlots.get(slot) ? 0 : Math.min(backedNanos, contactNanos);
@@ -275,7 +275,7 @@ final class Issuer {
         vouchedByQuorumNanos == 0
             && (voucherCount + 1) * 2 >= sender.getView().getVoters().getCount();
     return hasUntalliedRenewals
-        ? lastTallyNanos + (isFirstQuorumNear ? Durations.MILLISECOND : renewNanos / 5)
+        ? lastTallyNanos + (isFirstQuorumNear ? Durations.MILLISECOND : config.getRenewNanos() / 5)
         : Durations.NEVER;
   }
 
@@ -299,7 +299,7 @@ final class Issuer {
     long previousBackedNanos = getVouchedLeaseStartNanos();
     // An idle issuer does not vouch for itself, which would delay another proposer's fence.
     if (!isOwnVouchFrozen
-        && (quorumNanos == nowNanos || nowNanos - lastRenewalNanos < renewNanos)) {
+        && (quorumNanos == nowNanos || nowNanos - lastRenewalNanos < config.getRenewNanos())) {
       vouchedNanos[selfSlot] = nowNanos;
       ownVouchedNanos = nowNanos;
     }
@@ -321,7 +321,7 @@ final class Issuer {
     long gainNanos =
         Math.max(
             getVouchedLeaseStartNanos() - previousBackedNanos, quorumNanos - previousQuorumNanos);
-    if (gainNanos > 2 * renewNanos && !waitingSlots.isEmpty()) {
+    if (gainNanos > 2 * config.getRenewNanos() && !waitingSlots.isEmpty()) {
       pollWaitingMembers(nowNanos);
     }
   }

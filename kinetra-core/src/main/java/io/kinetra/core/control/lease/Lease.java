@@ -12,6 +12,7 @@ import java.util.Locale;
 public final class Lease {
   private final ControlConfig config;
   private long startNanos = Durations.DISTANT_PAST;
+  private long expiryNanos;
   private long quorumNanos = Durations.DISTANT_PAST;
   private int contactCount;
   private int viewNumber;
@@ -23,7 +24,7 @@ public final class Lease {
 
   /** Returns the local time at which the lease ends, or 0 if there never was one. */
   public long getExpiryNanos() {
-    return Math.max(0, startNanos + config.getLowerBound(config.leaseNanos()));
+    return expiryNanos;
   }
 
   /** Returns the number of the view in which the lease was issued. */
@@ -56,7 +57,10 @@ public final class Lease {
     return startNanos;
   }
 
-  /** Adds a lease that runs from the local time {@code newStartNanos}. */
+  /**
+   * Adds a lease that runs from the local time {@code newStartNanos}, for the present view's
+   * duration.
+   */
   void extend(long nowNanos, long newStartNanos, int issuingViewNumber) {
     if (newStartNanos > nowNanos || issuingViewNumber < viewNumber) {
       throw new IllegalStateException(
@@ -70,6 +74,7 @@ public final class Lease {
     }
     if (newStartNanos > startNanos) {
       startNanos = newStartNanos;
+      expiryNanos = Math.max(expiryNanos, startNanos + config.getLowerBound(config.leaseNanos()));
       viewNumber = issuingViewNumber;
     }
   }

@@ -226,12 +226,17 @@ public final class LeaseManager {
    * Follows {@code history} to its current view.
    *
    * @param isOwnDecision whether this member's proposal decided it
+   * @param hasOtherTimeouts whether its timeouts differ from those of its parent
    */
-  public void enterView(long nowNanos, boolean isOwnDecision) {
+  public void enterView(long nowNanos, boolean isOwnDecision, boolean hasOtherTimeouts) {
     View previous = sender.getView();
     View view = history.getView();
     int leaderSlot = getLeaderSlot();
-    fence.enterView(nowNanos, isOwnDecision);
+    // An issuer may pass on, with a longer duration, a lease that this member has forgotten.
+    fence.enterView(nowNanos, isOwnDecision && !hasOtherTimeouts);
+    if (hasOtherTimeouts) {
+      restartTimers(nowNanos);
+    }
     viewStartNanos = nowNanos;
     parentViewNumber = previous.getNumber();
 
@@ -251,6 +256,22 @@ public final class LeaseManager {
     if (previous.getGeneration(leaderSlot) != view.getGeneration(leaderSlot)
         || !view.isVoter(leaderSlot)) {
       followFirstRank(nowNanos);
+    }
+  }
+
+  private void restartTimers(long nowNanos) {
+    nextCycleNanos = nowNanos + sender.context.random().nextLong(config.getRenewNanos());
+    election.endCandidacy();
+    for (RemoteIssuer remote : renewer.getIssuers()) {
+      // Ages that were normal under longer timeouts would start campaigns.
+      if (remote.slot == getLeaderSlot()) {
+        remote.quorumAgeNanos = 0;
+        remote.ackDueNanos = nowNanos + config.getRenewNanos();
+      }
+    }
+    if (issuer != null) {
+      issuer.contacts.restartRounds();
+      issuer.detector.restartRounds();
     }
   }
 

@@ -20,7 +20,6 @@ final class Renewer {
   private final LeaseSender sender;
   private final ControlConfig config;
   private final Lease lease;
-  private final long renewNanos;
   private final long startNanos;
   private final List<RemoteIssuer> issuers = new ArrayList<>(1);
 
@@ -34,7 +33,6 @@ final class Renewer {
     this.sender = sender;
     this.lease = lease;
     config = sender.context.config();
-    renewNanos = config.getRenewNanos();
     startNanos = nowNanos;
   }
 
@@ -92,7 +90,8 @@ final class Renewer {
       return;
     }
 
-    issuer.recordEcho(nowNanos, poll.issuerNanos(), relaySlot == LeaseSender.DIRECT, renewNanos);
+    issuer.recordEcho(
+        nowNanos, poll.issuerNanos(), relaySlot == LeaseSender.DIRECT, config.getRenewNanos());
     if (relaySlot != LeaseSender.DIRECT) {
       issuer.relaySlot = relaySlot;
       issuer.relayNanos = nowNanos;
@@ -107,8 +106,8 @@ final class Renewer {
     }
     RemoteIssuer issuer = findOrAdd(slot);
     boolean isDirect = relaySlot == LeaseSender.DIRECT;
-    boolean wasEchoStale = nowNanos - issuer.echoArrivalNanos > renewNanos * 3 / 2;
-    issuer.recordEcho(nowNanos, ack.issuerNanos(), isDirect, renewNanos);
+    boolean wasEchoStale = nowNanos - issuer.echoArrivalNanos > config.getRenewNanos() * 3 / 2;
+    issuer.recordEcho(nowNanos, ack.issuerNanos(), isDirect, config.getRenewNanos());
     boolean isTimely = nowNanos - ack.echoNanos() <= config.getMaxRoundTripNanos();
     issuer.relaySlot = isDirect && isTimely ? LeaseSender.DIRECT : issuer.relaySlot;
     if (relaySlot == issuer.relaySlot
@@ -122,12 +121,12 @@ final class Renewer {
         nowNanos
             + (config.separatesSides(nowNanos - ack.echoNanos())
                 ? config.getLeaderTimeoutNanos()
-                : renewNanos);
+                : config.getRenewNanos());
     issuer.isYielding = ack.isYielding();
     issuer.contactCount = ack.contactCount();
     issuer.isAwaitingAck = false;
     // A pause of either end must not pass for a slow path.
-    issuer.roundTripNanos = Math.min(nowNanos - ack.echoNanos(), renewNanos / 2);
+    issuer.roundTripNanos = Math.min(nowNanos - ack.echoNanos(), config.getRenewNanos() / 2);
     boolean isCurrent = ack.view().equals(sender.getView().getRef());
     if (isCurrent && ack.leaseStartNanos() != 0) {
       lease.extend(nowNanos, convertToLocal(ack, ack.leaseStartNanos()), ack.view().number());
@@ -175,7 +174,9 @@ final class Renewer {
     boolean isLapsed =
         nowNanos > Math.max(lease.getExpiryNanos(), startNanos + config.leaseNanos());
     retryNanos =
-        isLapsed ? Durations.NEVER : nowNanos + Math.max(renewNanos / 5, 2 * leader.roundTripNanos);
+        isLapsed
+            ? Durations.NEVER
+            : nowNanos + Math.max(config.getRenewNanos() / 5, 2 * leader.roundTripNanos);
   }
 
   /** Brings the next renewal forward, and with it the time at which a silent leader is noticed. */
@@ -200,7 +201,7 @@ final class Renewer {
   }
 
   private void sendRenewal(long nowNanos, RemoteIssuer issuer, int relaySlot, Report report) {
-    long heldNanos = Math.min(nowNanos - issuer.echoArrivalNanos, renewNanos);
+    long heldNanos = Math.min(nowNanos - issuer.echoArrivalNanos, config.getRenewNanos());
     if (!report.hasAccepted()) {
       issuer.vouchedNanos = Math.max(issuer.vouchedNanos, issuer.echoArrivalNanos + heldNanos);
     }

@@ -33,13 +33,13 @@ public final class SilenceDetector {
   private final ControlConfig config;
   private final ContactTable contacts;
   private final PollSender polls;
-  private final long roundNanos;
+  private long roundNanos;
 
   /** The time after a contact from which the next one is overdue. */
-  private final long overdueNanos;
+  private long overdueNanos;
 
   /** Members that fail together miss their first round within this many rounds. */
-  private final long spreadRoundCount;
+  private long spreadRoundCount;
 
   private long round;
 
@@ -60,6 +60,14 @@ public final class SilenceDetector {
     this.contacts = contacts;
     config = sender.context.config();
     polls = new PollSender(sender);
+    restartRounds();
+  }
+
+  /** Adopts the present timeouts, and discards the rounds of the earlier ones. */
+  void restartRounds() {
+    round = 0;
+    polledRounds = 0;
+    inheritedRounds = 0;
     roundNanos = getRoundNanos(config);
     overdueNanos = config.getRenewNanos() * 7 / 5;
     spreadRoundCount = Math.min(config.getRenewNanos() / roundNanos + 1, ROUNDS_PER_TIMEOUT / 4);

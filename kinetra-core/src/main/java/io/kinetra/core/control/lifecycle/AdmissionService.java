@@ -95,7 +95,8 @@ final class AdmissionService {
               hasFence ? snapshot.fenceNanos() - nowNanos : 0,
               slots,
               isLast ? history.encodeStepsBefore(request.view().number()) : new byte[0],
-              snapshot.view().getDiscardViewNumber()));
+              snapshot.view().getDiscardViewNumber(),
+              snapshot.view().getPauseSetting()));
     }
   }
 

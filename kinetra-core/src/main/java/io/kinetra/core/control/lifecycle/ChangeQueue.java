@@ -1,10 +1,13 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.codec.WireVersions;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.recovery.ContractExchange;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
@@ -55,6 +58,7 @@ final class ChangeQueue {
 
   private record PendingJoin(JoinRequest request, long receivedNanos, boolean isSlowStart) {}
 
+  private final Config config;
   private final int selfSlot;
   private final Object2ObjectLinkedOpenHashMap<NodeAddress, PendingJoin> joins =
       new Object2ObjectLinkedOpenHashMap<>();
@@ -76,9 +80,11 @@ final class ChangeQueue {
   private int wireVersion;
   private long storeId;
   private boolean isDiscardRequested;
+  private PauseSetting pauseSetting = PauseSetting.NONE;
   private StoreEpoch storeEpoch = StoreEpoch.NONE;
 
-  ChangeQueue(View view, int selfSlot) {
+  ChangeQueue(Config config, View view, int selfSlot) {
+    this.config = config;
     this.view = view;
     this.selfSlot = selfSlot;
   }
@@ -110,6 +116,7 @@ final class ChangeQueue {
     wireVersion = 0;
     storeId = 0;
     isDiscardRequested = false;
+    pauseSetting = PauseSetting.NONE;
     storeEpoch = StoreEpoch.NONE;
     drainingSlots.clear();
     resumedSlots.clear();
@@ -130,7 +137,7 @@ final class ChangeQueue {
     firstChangeNanos = joins.isEmpty() ? Durations.NEVER : firstChangeNanos;
   }
 
-  /** Leaves the joins that a quorum would have to sync out of the next view. */
+  /** Leaves the changes that a quorum would have to sync out of the next view. */
   void deferNewDisks() {
     defersNewDisks = true;
   }
@@ -241,6 +248,17 @@ final class ChangeQueue {
     }
   }
 
+  /** Queues {@code maxPauseNanos} unless it is invalid, the view has it, or another is queued. */
+  void addMaxPause(long nowNanos, long maxPauseNanos) {
+    if (view.getWireVersion() >= WireVersions.V6
+        && !pauseSetting.isSet()
+        && maxPauseNanos != view.getPauseSetting().maxPauseNanos()
+        && Timeouts.isValid(maxPauseNanos, Timeouts.MAX_LEASE_NANOS)) {
+      noteChange(nowNanos, true);
+      pauseSetting = view.getPauseSetting().createSuccessor(config, maxPauseNanos);
+    }
+  }
+
   /** The founders' stores may differ, and the view must take its id and its epoch from one. */
   private boolean isNextEpoch(StoreEpoch epoch) {
     return view.getWireVersion() >= WireVersions.V6
@@ -256,6 +274,7 @@ final class ChangeQueue {
         || wireVersion != 0
         || storeId != 0
         || isDiscardRequested
+        || delta.pauseSetting().isSet()
         || storeEpoch.number() != 0;
   }
 
@@ -316,7 +335,8 @@ final class ChangeQueue {
         storeEpoch,
         new IntArrayList(resumedSlots),
         new IntArrayList(commandedSlots),
-        pairChanges.selectChanges(evictedSlots, leftSlots));
+        pairChanges.selectChanges(evictedSlots, leftSlots),
+        defersNewDisks ? PauseSetting.NONE : pauseSetting);
   }
 
   private int getNextWireVersion() {

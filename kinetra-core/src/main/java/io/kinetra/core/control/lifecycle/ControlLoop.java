@@ -130,7 +130,9 @@ public final class ControlLoop implements Loop {
   }
 
   private void handleMemberCommand(long nowNanos, ControlCommand command, MemberSession session) {
-    if (command instanceof ControlCommand.ProbePeer probe) {
+    if (command instanceof ControlCommand.SetMaxPause request) {
+      requester.setMaxPause(nowNanos, request.maxPauseNanos());
+    } else if (command instanceof ControlCommand.ProbePeer probe) {
       int slot = session.getView().findSlot(probe.address());
       if (slot >= 0) {
         membership.probePeer(nowNanos, slot);

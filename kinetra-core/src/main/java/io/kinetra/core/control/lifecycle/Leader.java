@@ -95,7 +95,7 @@ final class Leader implements LeaseManager.ReportListener {
     this.leases = leases;
     this.detector = detector;
     policy = context.config().policy();
-    changes = new ChangeQueue(view, selfSlot);
+    changes = new ChangeQueue(context.config().getKeys(), view, selfSlot);
     duplicateDisks = new DuplicateDiskCheck(detector);
   }
 
@@ -155,7 +155,8 @@ final class Leader implements LeaseManager.ReportListener {
     if (!deferralEndNanosBySlot.containsKey(slot) || !changes.endsSlowStarts(request)) {
       return false;
     }
-    long timeoutNanos = 2 * context.config().evictionTimeoutNanos() + DEFERRAL_MARGIN_NANOS;
+    long timeoutNanos =
+        2 * context.config().getTimeouts().getSlowEvictionNanos() + DEFERRAL_MARGIN_NANOS;
     return nowNanos < deferralEndNanosBySlot.mergeLong(slot, nowNanos + timeoutNanos, Math::min);
   }
 
@@ -163,7 +164,12 @@ final class Leader implements LeaseManager.ReportListener {
     if (!context.storeIds().isOtherStore(request.storeId())
         && !context.storeIds().isOtherStore(request.storeEpoch().storeId())) {
       changes.addViewRequest(nowNanos, request);
+      changes.addMaxPause(nowNanos, request.maxPauseNanos());
     }
+  }
+
+  void requestInitialMaxPause(long nowNanos, long maxPauseNanos) {
+    changes.addMaxPause(nowNanos, maxPauseNanos);
   }
 
   /** Advances the ballot, and returns its value once that is decided. */
@@ -245,7 +251,10 @@ final class Leader implements LeaseManager.ReportListener {
   /** Holds a decision back for a moment while more accepts can bring its fence forward. */
   private @Nullable ViewDelta takeDecision(long nowNanos, Proposer ballot) {
     ViewDelta value = ballot.getValue();
-    deadlineNanos = Math.min(deadlineNanos, nowNanos + EXTRA_ACCEPTS_TIMEOUT_NANOS);
+    deadlineNanos =
+        Math.min(
+            deadlineNanos,
+            nowNanos + context.config().getTimeouts().shortenRetry(EXTRA_ACCEPTS_TIMEOUT_NANOS));
     return value != null
             && nowNanos < deadlineNanos
             && leases.needsAccepts(nowNanos, value.evictedSlots())
@@ -313,7 +322,8 @@ final class Leader implements LeaseManager.ReportListener {
   }
 
   private long getRivalTimeoutNanos() {
-    return RIVAL_TIMEOUT_NANOS << Math.min(Math.max(preemptionCount - 1, 0), MAX_TIMEOUT_SHIFT);
+    return context.config().getTimeouts().shortenRetry(RIVAL_TIMEOUT_NANOS)
+        << Math.min(Math.max(preemptionCount - 1, 0), MAX_TIMEOUT_SHIFT);
   }
 
   private void startBallot(long nowNanos) {

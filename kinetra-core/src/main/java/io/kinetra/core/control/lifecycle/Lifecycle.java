@@ -13,6 +13,7 @@ import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodePhase;
+import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
@@ -141,6 +142,10 @@ final class Lifecycle implements RecoveryHost {
               report.joinId(),
               profiles.size()));
     }
+    long longestLeaseNanos =
+        needsFence && wireVersion >= WireVersions.V6
+            ? reports.values().stream().mapToLong(StateReport::longestLeaseNanos).max().orElse(0)
+            : 0;
     IntList none = IntList.of();
     long nonce = context.random().nextLong();
     View view =
@@ -163,9 +168,14 @@ final class Lifecycle implements RecoveryHost {
                         .withFounding(founders.get(0).viewNumber(), nonce, isCommanded),
                 none,
                 none,
-                List.of())
+                List.of(),
+                PauseSetting.NONE.withLongestLease(longestLeaseNanos))
             .applyTo(new View(0, nonce, 0, List.of()));
-    long fenceNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
+    long fenceNanos =
+        nowNanos
+            + context
+                .config()
+                .getUpperBound(Math.max(context.config().getBaseLeaseNanos(), longestLeaseNanos));
     becomeMember(
         nowNanos,
         new ViewHistory(

@@ -1,6 +1,8 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.codec.WireVersions;
+import io.kinetra.core.config.TimeoutConfig;
+import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.OwnershipPolicy;
@@ -73,6 +75,10 @@ final class MemberSession {
   private final ViewHistory history;
   private final int selfSlot;
   private final long startNanos;
+
+  /** What this member proposes for a founded, recovered or upgraded cluster if it leads. */
+  private final long initialMaxPauseNanos;
+
   private final Lease lease;
   private final LeaseManager leases;
   private final OwnershipPolicy policy;
@@ -110,8 +116,14 @@ final class MemberSession {
     this.publisher = publisher;
     this.history = history;
     startNanos = nowNanos;
+    initialMaxPauseNanos =
+        context
+            .config()
+            .getKeys()
+            .getOrElse(TimeoutConfig.MAX_PAUSE, memory.getStore().getLastMaxPauseNanos());
     formationEndNanos = nowNanos + FORMATION_NANOS;
     selfSlot = getView().findSlot(context.selfAddress());
+    boolean unused = applyPauseSetting(getView());
     acceptor = new Acceptor(getView(), memory.getStore());
     policy = context.config().policy();
     leases = new LeaseManager(nowNanos, context, history, selfSlot);
@@ -458,6 +470,11 @@ final class MemberSession {
 
   private void lead(long nowNanos, Leader role) {
     notices.inviteLostNodes(nowNanos);
+    if (!getView().getPauseSetting().isSet()
+        && (initialMaxPauseNanos != Timeouts.DEFAULT_MAX_PAUSE_NANOS
+            || initialMaxPauseNanos != memory.getStore().getLastMaxPauseNanos())) {
+      role.requestInitialMaxPause(nowNanos, initialMaxPauseNanos);
+    }
 
     ViewDelta decided = role.poll(nowNanos, lease.getSettledViewNumber());
     if (decided != null) {
@@ -490,6 +507,14 @@ final class MemberSession {
         delta.evictedSlots().isEmpty()
             ? history.getFenceNanos()
             : Math.max(history.getFenceNanos(), leaseEndNanos);
+    long previousLeaseNanos = context.config().leaseNanos();
+    boolean hasOtherTimeouts =
+        !view.getPauseSetting().equals(previous.getPauseSetting()) && applyPauseSetting(view);
+    if (context.config().leaseNanos() < previousLeaseNanos) {
+      // Later evictions assume the shorter duration, so the fence covers the longer leases now.
+      fenceNanos =
+          Math.max(fenceNanos, nowNanos + context.config().getUpperBound(previousLeaseNanos));
+    }
     if (nowNanos < formationEndNanos && view.getSlotCount() > previous.getSlotCount()) {
       formationEndNanos = nowNanos + FORMATION_NANOS;
     }
@@ -507,12 +532,21 @@ final class MemberSession {
     }
     announceView(nowNanos, leftAddresses);
     learner.enterView();
-    leases.enterView(nowNanos, isOwnDecision);
+    leases.enterView(nowNanos, isOwnDecision, hasOtherTimeouts);
     leader = view.isVoter(selfSlot) ? leader : null;
     if (leader != null) {
       leader.enterView(nowNanos, view, acceptor);
     }
     admissions.welcomeJoiners(previous, delta);
+  }
+
+  /** Adopts the timeouts of {@code view}, and returns whether they have changed. */
+  private boolean applyPauseSetting(View view) {
+    boolean hasChanged = context.config().applySetting(view.getPauseSetting());
+    if (hasChanged) {
+      context.membership().setTimeouts(context.config().getTimeouts());
+    }
+    return hasChanged;
   }
 
   private void announceView(long nowNanos, ObjectSet<NodeAddress> leftAddresses) {

@@ -28,6 +28,8 @@ final class ViewRequester {
   private long wireVersionEndNanos;
   private int minDiscardViewNumber;
   private long discardEndNanos;
+  private long maxPauseNanos;
+  private long maxPauseEndNanos;
   private int storeIdGeneration;
   private long storeId;
   private StoreEpoch storeEpoch = StoreEpoch.NONE;
@@ -48,6 +50,12 @@ final class ViewRequester {
   void raiseWireVersion(long nowNanos, int version) {
     wireVersion = version;
     wireVersionEndNanos = nowNanos + COMMAND_TIMEOUT_NANOS;
+    deadlineNanos = nowNanos;
+  }
+
+  void setMaxPause(long nowNanos, long newMaxPauseNanos) {
+    maxPauseNanos = newMaxPauseNanos;
+    maxPauseEndNanos = nowNanos + COMMAND_TIMEOUT_NANOS;
     deadlineNanos = nowNanos;
   }
 
@@ -79,6 +87,7 @@ final class ViewRequester {
   }
 
   void poll(long nowNanos, @Nullable MemberSession session) {
+    finishMaxPauseRequest(nowNanos, session);
     if (session != null && session.getView().getNumber() != checkedViewNumber) {
       checkedViewNumber = session.getView().getNumber();
       deadlineNanos = findZoneChange(session.getView()) == null ? deadlineNanos : nowNanos;
@@ -100,6 +109,7 @@ final class ViewRequester {
               && view.getStoreEpoch().canBeReplacedBy(storeEpoch);
       dropGrantedPairChange(view);
       if (!proposesId
+          && maxPauseNanos == 0
           && pairChange == null
           && !proposesEpoch
           && zoneChange == null
@@ -117,13 +127,23 @@ final class ViewRequester {
                 minDiscardViewNumber,
                 zoneChange,
                 proposesEpoch ? storeEpoch : StoreEpoch.NONE,
-                pairChange));
+                pairChange,
+                maxPauseNanos));
       }
     }
   }
 
   private void dropGrantedPairChange(View view) {
     pairChange = pairChange != null && pairChange.isNeededIn(view) ? pairChange : null;
+  }
+
+  /** A request ends with the first view that grants it, so that it undoes no later one. */
+  private void finishMaxPauseRequest(long nowNanos, @Nullable MemberSession session) {
+    if (nowNanos >= maxPauseEndNanos
+        || (session != null
+            && session.getView().getPauseSetting().maxPauseNanos() == maxPauseNanos)) {
+      maxPauseNanos = 0;
+    }
   }
 
   private @Nullable ZoneChange findZoneChange(View view) {

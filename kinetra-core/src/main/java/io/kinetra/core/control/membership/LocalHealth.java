@@ -1,6 +1,8 @@
 package io.kinetra.core.control.membership;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.config.Timeouts;
+import io.kinetra.core.model.PauseSetting;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,7 +36,7 @@ public final class LocalHealth {
   private static final int MAX_MEMBER_BACKLOG_COUNT = 64;
 
   private final boolean isEnabled;
-  private final long isolationTimeoutNanos;
+  private long isolationTimeoutNanos;
   private int score;
   private long lastReceiveNanos;
   private long backlogBytes;
@@ -43,9 +45,13 @@ public final class LocalHealth {
 
   LocalHealth(Config config) {
     isEnabled = config.get(MembershipConfig.LOCAL_HEALTH);
+    setTimeouts(PauseSetting.NONE.deriveTimeouts(config));
+  }
+
+  void setTimeouts(Timeouts timeouts) {
     // Below the probe timeout, so that isolation is known before the first suspicion that it
     // causes.
-    isolationTimeoutNanos = config.get(MembershipConfig.PROBE_TIMEOUT) * 3 / 4;
+    isolationTimeoutNanos = timeouts.probeNanos() * 3 / 4;
   }
 
   /** Returns whether {@code symptom} has occurred since the last call for it. */

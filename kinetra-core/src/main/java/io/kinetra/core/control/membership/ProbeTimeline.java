@@ -1,6 +1,6 @@
 package io.kinetra.core.control.membership;
 
-import io.kinetra.core.config.Config;
+import io.kinetra.core.config.Timeouts;
 
 /**
  * The ages, in ticks, at which a probe acts. With the defaults (125 ms per tick):
@@ -26,16 +26,15 @@ final class ProbeTimeline {
   private final int minVerdictAge;
   private final int maxVerdictAge;
 
-  ProbeTimeline(Config config) {
-    timeoutAge = MembershipConfig.getTickCount(config, MembershipConfig.PROBE_TIMEOUT);
+  ProbeTimeline(Timeouts timeouts, long tickNanos) {
+    timeoutAge = MembershipConfig.getTickCount(timeouts.probeNanos(), tickNanos);
     minVerdictAge =
         Math.max(
             timeoutAge + MIN_SUSPICION_TICKS,
-            MembershipConfig.getTickCount(config, MembershipConfig.MIN_VERDICT_TIMEOUT));
+            MembershipConfig.getTickCount(timeouts.minVerdictNanos(), tickNanos));
     maxVerdictAge =
         Math.max(
-            minVerdictAge,
-            MembershipConfig.getTickCount(config, MembershipConfig.MAX_VERDICT_TIMEOUT));
+            minVerdictAge, MembershipConfig.getTickCount(timeouts.maxVerdictNanos(), tickNanos));
   }
 
   /** A busy or unhealthy node makes only the first and the final attempts. */

@@ -1,11 +1,13 @@
 package io.kinetra.core.control.membership;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.membership.LocalHealth.Symptom;
 import io.kinetra.core.control.membership.Probe.Trigger;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.MemberEntry;
 import io.kinetra.core.wire.MembershipMessages.Ping;
@@ -62,7 +64,7 @@ final class Prober {
   private final LocalHealth health;
   private final EventSink events;
   private final SeededRandom random;
-  private final ProbeTimeline timeline;
+  private ProbeTimeline timeline;
   private final SlotCycle sweepOrder;
   private final SweepPacer sweepPacer;
   private final long tickNanos;
@@ -95,12 +97,13 @@ final class Prober {
     this.health = health;
     this.events = events;
     this.random = random;
-    timeline = new ProbeTimeline(config);
     sweepOrder = new SlotCycle(random);
     tickNanos = config.get(MembershipConfig.RETRY_INTERVAL);
+    timeline = new ProbeTimeline(PauseSetting.NONE.deriveTimeouts(config), tickNanos);
     helperCount = config.get(MembershipConfig.INDIRECT_PROBE_COUNT);
     sweepFactor = config.get(MembershipConfig.SWEEP_FACTOR);
-    passTickCount = MembershipConfig.getTickCount(config, MembershipConfig.RECONTACT_DURATION);
+    passTickCount =
+        MembershipConfig.getTickCount(config.get(MembershipConfig.RECONTACT_DURATION), tickNanos);
     sweepPacer = new SweepPacer(passTickCount);
     isVerifying = config.get(MembershipConfig.VERIFY_SUSPICIONS);
   }
@@ -115,6 +118,12 @@ final class Prober {
       probes.putAndMoveToFirst(slot, probe);
     }
     return probe;
+  }
+
+  /** Adopts {@code timeouts}; no outstanding probe skips its final attempts. */
+  void setTimeouts(Timeouts timeouts) {
+    timeline = new ProbeTimeline(timeouts, tickNanos);
+    probes.values().forEach(probe -> probe.rewind(timeline.getFinalAttemptsAge()));
   }
 
   void cancelProbe(int slot) {

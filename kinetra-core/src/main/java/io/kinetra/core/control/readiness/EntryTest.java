@@ -179,6 +179,6 @@ public final class EntryTest {
   }
 
   private boolean hasExpired(long nowNanos, long contactNanos) {
-    return nowNanos - contactNanos > context.config().evictionTimeoutNanos();
+    return nowNanos - contactNanos > context.config().getTimeouts().getSlowEvictionNanos();
   }
 }

@@ -1,6 +1,7 @@
 package io.kinetra.core.control.readiness;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.membership.MembershipConfig;
 import io.kinetra.core.model.NodeAddress;
@@ -44,7 +45,6 @@ final class PathTest {
   private final long checkPeriodNanos;
   private final long roundNanos;
   private final long tickNanos;
-  private final long timeoutNanos;
   private final Int2ObjectLinkedOpenHashMap<Trial> trials = new Int2ObjectLinkedOpenHashMap<>(2);
 
   /** There is no evidence against a new process, so its first pass suffices. */
@@ -66,12 +66,15 @@ final class PathTest {
     checkPeriodNanos = config.get(MembershipConfig.PATH_CHECK_PERIOD);
     roundNanos = config.get(MembershipConfig.PROBE_PERIOD);
     tickNanos = config.get(MembershipConfig.RETRY_INTERVAL);
-    timeoutNanos = config.get(MembershipConfig.PROBE_TIMEOUT) / 2;
   }
 
   /** Starts over. A member passes until it is shown to fail, and a joiner the other way round. */
   void start(long nowNanos, SeededRandom random) {
-    sum = isMember ? new FailureSum(MEMBER_LIMIT, 0) : new FailureSum(JOINER_LIMIT, JOINER_LIMIT);
+    // The limit must outlast a pause of the peers.
+    long pauseNanos =
+        Math.max(peers.getTimeouts().maxPauseNanos(), Timeouts.DEFAULT_MAX_PAUSE_NANOS);
+    long memberLimit = MEMBER_LIMIT * pauseNanos / Timeouts.DEFAULT_MAX_PAUSE_NANOS;
+    sum = isMember ? new FailureSum(memberLimit, 0) : new FailureSum(JOINER_LIMIT, JOINER_LIMIT);
     trials.clear();
     deadlineNanos = nowNanos + (isMember ? random.nextLong(checkPeriodNanos) : 0);
   }
@@ -96,7 +99,7 @@ final class PathTest {
   }
 
   boolean isTimely(long nowNanos, PathProbeAck ack) {
-    return nowNanos - ack.echoNanos() <= timeoutNanos;
+    return nowNanos - ack.echoNanos() <= getTimeoutNanos();
   }
 
   void handleAck(long nowNanos, PathProbeAck ack) {
@@ -124,7 +127,7 @@ final class PathTest {
     if (nowNanos < getNextDeadlineNanos()) {
       return;
     }
-    trials.values().removeIf(trial -> nowNanos - trial.startNanos() > timeoutNanos);
+    trials.values().removeIf(trial -> nowNanos - trial.startNanos() > getTimeoutNanos());
     for (int count = sum.getValue() == 0 || isSaturated() ? 1 : TRIALS_PER_TICK;
         count > 0;
         count--) {
@@ -143,9 +146,13 @@ final class PathTest {
     return peers.countPeers() == 0 ? Durations.NEVER : deadlineNanos;
   }
 
+  private long getTimeoutNanos() {
+    return peers.getTimeouts().trialNanos();
+  }
+
   /** Without a recent pass, one trial per round is enough to notice a recovery. */
   private boolean isSaturated() {
-    return sum.isAtLimit() && lastTrialNanos - lastPassNanos > timeoutNanos;
+    return sum.isAtLimit() && lastTrialNanos - lastPassNanos > getTimeoutNanos();
   }
 
   private void scheduleTrials(long nowNanos) {

@@ -1,5 +1,6 @@
 package io.kinetra.core.control.readiness;
 
+import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.membership.SlotCycle;
 import io.kinetra.core.model.NodeAddress;
@@ -65,15 +66,22 @@ final class PeerCycle {
     }
   }
 
+  Timeouts getTimeouts() {
+    return context.config().getTimeouts();
+  }
+
   boolean isMember() {
     return view.getMemberCount() > 0;
   }
 
   /**
-   * Returns whether this node is a member, and {@code next} selects its voters as this view does.
+   * Returns whether this node is a member, and {@code next} has the same timeouts and selection of
+   * voters.
    */
   boolean hasSameRule(View next) {
-    return isMember() && view.getVoters().isRestricted() == next.getVoters().isRestricted();
+    return isMember()
+        && view.getVoters().isRestricted() == next.getVoters().isRestricted()
+        && view.getPauseSetting().equals(next.getPauseSetting());
   }
 
   int countPeers() {

@@ -43,7 +43,7 @@ public final class Readiness {
   private final Census census;
   private final EntryTest entryTest;
   private final FailureSum stall;
-  private final long stallReportNanos;
+  private final long stuckNanos;
 
   /** For how long the data port has had no answers although the control port has. */
   private long dataSilenceNanos;
@@ -74,10 +74,8 @@ public final class Readiness {
     entryTest = new EntryTest(context, config);
     paths = new PathTest(config, peers, /* isMember= */ true);
     census = new Census(config, peers);
-    long stuckNanos = config.get(ControlConfig.STUCK_TIMEOUT);
+    stuckNanos = config.get(ControlConfig.STUCK_TIMEOUT);
     stall = new FailureSum(stuckNanos, 0);
-    stallReportNanos =
-        Math.max(stuckNanos / 2, stuckNanos - context.config().evictionTimeoutNanos());
     lastPollNanos = nowNanos;
   }
 
@@ -148,9 +146,9 @@ public final class Readiness {
     Voters voters = view.getVoters();
     int joinerCount =
         voters.countAmong(view.listSlots(slot -> view.getGeneration(slot) == view.getNumber()));
-    boolean hasOtherPeers = !peers.hasSameRule(view);
+    boolean hasOtherRules = !peers.hasSameRule(view);
     peers.setView(view);
-    if (hasOtherPeers || 2 * joinerCount >= peers.countPeers()) {
+    if (hasOtherRules || 2 * joinerCount >= peers.countPeers()) {
       paths.start(nowNanos, context.random());
       census.finish(/* hasFailed= */ false);
     }
@@ -239,7 +237,9 @@ public final class Readiness {
     census.poll(nowNanos);
     // An impaired member loses its lease, without which it cannot probe.
     dataSilenceNanos =
-        nowNanos - dataReportNanos > context.config().evictionTimeoutNanos() ? 0 : dataSilenceNanos;
+        nowNanos - dataReportNanos > context.config().getTimeouts().getSlowEvictionNanos()
+            ? 0
+            : dataSilenceNanos;
     Impairment verdict = findImpairment(nowNanos);
     if (isStuck()
         || verdict == Impairment.LATE_DATA_LOOP
@@ -267,6 +267,8 @@ public final class Readiness {
     }
     // The early report lets the eviction timeout overlap the end of the stuck timeout.
     // One good interval does not withdraw it, which would restart that timeout.
+    long stallReportNanos =
+        Math.max(stuckNanos / 2, stuckNanos - context.config().evictionTimeoutNanos());
     boolean isUnproven =
         impairment == Impairment.LATE_DATA_LOOP && progressCreditNanos == PROGRESS_NANOS;
     if (stall.getValue() > stallReportNanos || isUnproven) {
@@ -274,7 +276,8 @@ public final class Readiness {
     }
     if (peers.countPeers() == 0 || !(paths.isFailing() || census.isFailing())) {
       // The eviction timeout exceeds a pause of the peers, and the rest is for their queues.
-      return dataSilenceNanos > context.config().evictionTimeoutNanos() + PROGRESS_NANOS
+      return dataSilenceNanos
+              > context.config().getTimeouts().getSlowEvictionNanos() + PROGRESS_NANOS
           ? Impairment.DATA_PATHS
           : Impairment.NONE;
     }

@@ -7,6 +7,7 @@ import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.ViewRef;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ final class HintFormats {
       writeAddresses(state.lostAddresses(), writer);
       state.storeEpoch().write(writer.writeVarLong(state.recoveryEpoch()));
       writeMembers(state.formerMembers(), writer);
-      writeHash(writer);
+      writeHash(state.pauseSetting().write(writer));
     } else {
       writeHash(writer);
       writeMembers(state.formerMembers(), writer);
@@ -85,7 +86,8 @@ final class HintFormats {
         List.of(),
         0,
         StoreEpoch.NONE,
-        List.of());
+        List.of(),
+        PauseSetting.NONE);
   }
 
   private static StoredState readLaterFormat(int format, WireReader reader) {
@@ -104,6 +106,7 @@ final class HintFormats {
     StoreEpoch storeEpoch = format == 3 ? StoreEpoch.read(reader) : StoreEpoch.NONE;
     List<MemberRecord> formerMembers =
         new ArrayList<>(format == 3 ? reader.readList(MemberRecord::read) : List.of());
+    PauseSetting pauseSetting = format == 3 ? PauseSetting.read(reader) : PauseSetting.NONE;
     checkHash(reader);
     if (format == 2) {
       lostAddresses = readExtension(reader, viewNumber, members, formerMembers);
@@ -122,7 +125,8 @@ final class HintFormats {
         lostAddresses,
         recoveryEpoch,
         storeEpoch,
-        members.size() == 1 ? formerMembers : List.of());
+        members.size() == 1 ? formerMembers : List.of(),
+        pauseSetting);
   }
 
   /**

@@ -224,7 +224,8 @@ public final class Joiner {
               page.wireVersion(),
               page.storeId(),
               page.discardViewNumber(),
-              page.storeEpoch());
+              page.storeEpoch(),
+              page.pauseSetting());
     }
     if (page.firstSlot() != assembler.getNextSlot()) {
       return null;

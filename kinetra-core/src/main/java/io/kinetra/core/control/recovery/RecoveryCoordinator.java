@@ -103,7 +103,7 @@ final class RecoveryCoordinator {
   void recover(long nowNanos, int floorNumber, List<NodeAddress> declaredAddresses) {
     deadAddresses = declaredAddresses;
     floorViewNumber = Math.max(floorViewNumber, floorNumber);
-    earlierLeaseEndNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
+    earlierLeaseEndNanos = nowNanos + memory.getStore().getLeaseBoundNanos();
     retryNanos = nowNanos;
   }
 

@@ -179,6 +179,7 @@ final class StateResponder {
         store.getStoreEpoch(),
         !profile.canVote(),
         state.isMember() && !state.view().isVoter(state.selfSlot()),
+        store.getLongestSetLeaseNanos(),
         mayBeFounder ? profile : MemberProfile.EMPTY);
   }
 }

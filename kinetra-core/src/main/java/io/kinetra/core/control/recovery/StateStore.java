@@ -7,6 +7,7 @@ import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.consensus.ProposalLog;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
@@ -62,6 +63,11 @@ public final class StateStore implements ProposalLog {
   /** The steps that led to the last installed view. */
   private ViewHistory history;
 
+  private PauseSetting pauseSetting;
+
+  /** The setting of the last proposal in the present view that has been written for its sake. */
+  private PauseSetting proposedSetting = PauseSetting.NONE;
+
   private long memberId;
   private long clusterId;
   private int highestViewNumber;
@@ -80,6 +86,7 @@ public final class StateStore implements ProposalLog {
     history = restoreHistory(initial.lastSteps());
     candidates = new ObjectLinkedOpenHashSet<>(initial.candidates());
     memberId = initial.memberId();
+    pauseSetting = initial.pauseSetting();
     clusterId = initial.clusterId();
     highestViewNumber = initial.highestViewNumber();
     if (memberId == 0) {
@@ -165,6 +172,23 @@ public final class StateStore implements ProposalLog {
         : StoreEpoch.NONE;
   }
 
+  /** Returns the last {@code cluster.max_pause} that a view has set, or the default. */
+  public long getLastMaxPauseNanos() {
+    return pauseSetting.getEffectivePauseNanos();
+  }
+
+  /** Returns the longest lease of any setting that this disk has seen, or 0. */
+  long getLongestSetLeaseNanos() {
+    return pauseSetting.longestLeaseNanos();
+  }
+
+  /** Returns how long any lease that this disk knows of can last on this clock. */
+  long getLeaseBoundNanos() {
+    return context
+        .config()
+        .getUpperBound(Math.max(context.config().getBaseLeaseNanos(), getLongestSetLeaseNanos()));
+  }
+
   /** Returns the join id of an earlier process that has provably ended, or 0. */
   public int getEndedJoinId() {
     long lockId = context.identity().lockId();
@@ -246,7 +270,7 @@ public final class StateStore implements ProposalLog {
    */
   public @Nullable Decision findDecision(ViewRef parent) {
     ViewDelta delta = history.findDelta(parent);
-    long fenceRemainingNanos = context.config().getUpperBound(context.config().leaseNanos());
+    long fenceRemainingNanos = getLeaseBoundNanos();
     return delta == null
         ? null
         : new Decision(parent, delta.deriveRef(parent), delta.number(), fenceRemainingNanos, delta);
@@ -286,6 +310,12 @@ public final class StateStore implements ProposalLog {
     if (view.getVoters().getCount() > 1 && nowNanos - viewStartNanos >= STABLE_VIEW_NANOS) {
       stableViewNumber = view.getNumber();
     }
+    PauseSetting installedSetting = installed.getPauseSetting();
+    pauseSetting =
+        (installedSetting.isSet() ? installedSetting : pauseSetting)
+            .withLongestLease(
+                Math.max(installedSetting.longestLeaseNanos(), getLongestSetLeaseNanos()));
+    proposedSetting = PauseSetting.NONE;
     view = installed;
     viewStartNanos = nowNanos;
     isViewSuperseded = false;
@@ -305,6 +335,7 @@ public final class StateStore implements ProposalLog {
     setRecoveryEpoch(0);
     if (clusterId != 0) {
       initial = StoredState.EMPTY;
+      pauseSetting = PauseSetting.NONE;
       unlistedAddresses = List.of();
       history = restoreHistory(initial.lastSteps());
       clusterId = 0;
@@ -323,7 +354,16 @@ public final class StateStore implements ProposalLog {
   @Override
   public boolean trySync(View parent, ViewDelta proposal) {
     List<MemberRecord> admitted = proposal.listNewVoters(parent);
-    return (admitted.isEmpty() && ViewNumbers.isInSameBlock(parent.getNumber(), proposal.number()))
+    PauseSetting setting = proposal.pauseSetting();
+    if (setting.isSet() && !setting.equals(proposedSetting)) {
+      proposedSetting = setting;
+      pauseSetting = pauseSetting.withLongestLease(setting.longestLeaseNanos());
+      isDirty = true;
+      awaitedWriteCount = writeCount + 1;
+    }
+    return (admitted.isEmpty()
+            && !setting.isSet()
+            && ViewNumbers.isInSameBlock(parent.getNumber(), proposal.number()))
         || trySync(clusterId, proposal.number(), admitted);
   }
 
@@ -366,7 +406,8 @@ public final class StateStore implements ProposalLog {
                 listLostAddresses(),
                 recoveryEpoch,
                 getStoreEpoch(),
-                listFormerMembers())
+                listFormerMembers(),
+                pauseSetting)
             .encode());
   }
 

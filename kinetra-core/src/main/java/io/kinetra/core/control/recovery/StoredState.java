@@ -2,6 +2,7 @@ package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.StoreEpoch;
 import java.util.List;
 
@@ -25,6 +26,7 @@ import java.util.List;
  * @param storeEpoch that of the last installed view
  * @param formerMembers if {@code members} has one, those from which the view has lately shrunk to
  *     it
+ * @param pauseSetting the last one that a view has set, with the longest lease of any proposal
  */
 public record StoredState(
     long clusterId,
@@ -40,7 +42,8 @@ public record StoredState(
     List<NodeAddress> lostAddresses,
     int recoveryEpoch,
     StoreEpoch storeEpoch,
-    List<MemberRecord> formerMembers) {
+    List<MemberRecord> formerMembers,
+    PauseSetting pauseSetting) {
   public static final StoredState EMPTY =
       new StoredState(
           0,
@@ -56,7 +59,8 @@ public record StoredState(
           List.of(),
           0,
           StoreEpoch.NONE,
-          List.of());
+          List.of(),
+          PauseSetting.NONE);
 
   /** Reads a hint of any release; any other content counts as {@link #EMPTY}. */
   public static StoredState decode(byte[] bytes) {
@@ -89,7 +93,8 @@ public record StoredState(
         lostAddresses,
         recoveryEpoch,
         storeEpoch,
-        formerMembers);
+        formerMembers,
+        pauseSetting);
   }
 
   public byte[] encode() {

@@ -1,6 +1,7 @@
 package io.kinetra.core.data.migration;
 
 import io.kinetra.api.Cancellable;
+import io.kinetra.core.config.DrainTimeouts;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;

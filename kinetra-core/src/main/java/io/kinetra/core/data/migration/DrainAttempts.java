@@ -5,6 +5,7 @@ import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.HandOverRequest.Mode;
 import io.kinetra.core.actor.HandOverRequest.Urgency;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.config.DrainTimeouts;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;

@@ -5,7 +5,7 @@ import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.config.Config;
-import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.config.TimeoutConfig;
 import io.kinetra.core.control.lifecycle.ControlCluster.NetworkRule;
 import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.ClusterState;
@@ -63,7 +63,7 @@ class EvictionTest {
 
   @Test
   void evictsPausedNodesWithATimeoutBelowThePause() {
-    Config config = Config.DEFAULT.with(ControlConfig.EVICTION_TIMEOUT, "600ms");
+    Config config = Config.DEFAULT.with(TimeoutConfig.EVICTION_TIMEOUT, "600ms");
     ControlCluster cluster = new ControlCluster(1, 20, config).form();
     cluster.pauseContinuously(SECOND, 10 * SECOND);
     cluster.runFor(10 * SECOND);

@@ -5,7 +5,7 @@ import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.config.Config;
-import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.config.TimeoutConfig;
 import io.kinetra.core.control.lifecycle.ControlCluster.NetworkRule;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
@@ -212,7 +212,7 @@ class JoinTest {
   @Test
   void refusesANodeWithAnotherLeaseDuration() {
     ControlCluster cluster = ControlCluster.startFormed(1, 3);
-    cluster.config = Config.DEFAULT.with(ControlConfig.LEASE_DURATION, "8s");
+    cluster.config = Config.DEFAULT.with(TimeoutConfig.LEASE_DURATION, "8s");
     cluster.start(2, NO_HINT);
     cluster.runFor(10 * SECOND);
     assertThat(cluster.get(2).getState().isMember()).isFalse();

@@ -4,6 +4,7 @@ import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.config.TimeoutConfig;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.model.Contract;
@@ -24,7 +25,7 @@ class RefusedNodeTest {
     cluster.config =
         Config.DEFAULT
             .with(ControlConfig.POLICY, "available")
-            .with(ControlConfig.LEASE_DURATION, "5s");
+            .with(TimeoutConfig.LEASE_DURATION, "5s");
     cluster.start(2, cluster.get(2).hint);
     return cluster;
   }
@@ -89,7 +90,7 @@ class RefusedNodeTest {
 
     IntStream.range(1, 5).forEach(index -> cluster.start(index, cluster.get(index).hint));
     cluster.config =
-        Config.DEFAULT.with(ControlConfig.POLICY, policy).with(ControlConfig.LEASE_DURATION, "5s");
+        Config.DEFAULT.with(ControlConfig.POLICY, policy).with(TimeoutConfig.LEASE_DURATION, "5s");
     cluster.start(0, cluster.get(0).hint);
 
     cluster.waitUntilConverged(8 * SECOND, index -> index > 0);
@@ -138,7 +139,7 @@ class RefusedNodeTest {
     cluster.runFor(SECOND);
     cluster.get(4).crash();
     IntStream.range(1, 4).forEach(index -> cluster.start(index, cluster.get(index).hint));
-    cluster.config = Config.DEFAULT.with(ControlConfig.LEASE_DURATION, "5s");
+    cluster.config = Config.DEFAULT.with(TimeoutConfig.LEASE_DURATION, "5s");
     cluster.start(0, cluster.get(0).hint);
     cluster.runFor(5 * SECOND);
 

@@ -1,4 +1,4 @@
-package io.kinetra.core.data.migration;
+package io.kinetra.core.config;
 
 /**
  * The stages of a drain. Each is a fraction of {@code node.drain_timeout}. Only {@link
@@ -7,11 +7,11 @@ package io.kinetra.core.data.migration;
  *
  * @param totalNanos the value of {@code node.drain_timeout}
  */
-record DrainTimeouts(long totalNanos) {
+public record DrainTimeouts(long totalNanos) {
   private static final long MIN_TOTAL_NANOS = 100_000_000;
   private static final long DEFAULT_TOTAL_NANOS = 30_000_000_000L;
 
-  DrainTimeouts {
+  public DrainTimeouts {
     if (totalNanos < MIN_TOTAL_NANOS) {
       throw new IllegalArgumentException(
           "totalNanos=" + totalNanos + " must be >= " + MIN_TOTAL_NANOS);
@@ -19,42 +19,42 @@ record DrainTimeouts(long totalNanos) {
   }
 
   /** Returns how long an actor is busy before its timers and updates wait for each attempt. */
-  long getUrgentDelayNanos() {
+  public long getUrgentDelayNanos() {
     return getScaleNanos() / 10;
   }
 
   /** Returns how long it is busy before they, and its restartable calls, stop altogether. */
-  long getQuiesceDelayNanos() {
+  public long getQuiesceDelayNanos() {
     return getScaleNanos() / 4;
   }
 
   /** Returns how long it is busy before its final attempt. */
-  long getFinalDelayNanos() {
+  public long getFinalDelayNanos() {
     return totalNanos / 2;
   }
 
   /** Returns the length of the final attempt. */
-  long getFinalWaitNanos() {
+  public long getFinalWaitNanos() {
     return getScaleNanos() * 2 / 15;
   }
 
   /** Returns how long the drain waits for a member to accept an actor, or to come back. */
-  long getHostWaitNanos() {
+  public long getHostWaitNanos() {
     return getScaleNanos() / 2;
   }
 
   /** Returns the total wait of a forced drain for room in the effects' queues. */
-  long getEffectWaitNanos() {
+  public long getEffectWaitNanos() {
     return getScaleNanos() / 2;
   }
 
   /** Returns how long a node without actors may start effects, which a loop would do for ever. */
-  long getNodeEffectNanos() {
+  public long getNodeEffectNanos() {
     return getScaleNanos() / 30;
   }
 
   /** Returns the interval at which an attempt checks whether it has to become the final one. */
-  long getCheckIntervalNanos() {
+  public long getCheckIntervalNanos() {
     return getScaleNanos() / 30;
   }
 
@@ -62,7 +62,7 @@ record DrainTimeouts(long totalNanos) {
    * Returns the time into the drain from which every busy actor gets its final attempt. That and
    * the move must fit into the rest; without a move, only the last write and the exit must.
    */
-  long getLatestFinalNanos(boolean isMoving) {
+  public long getLatestFinalNanos(boolean isMoving) {
     long marginNanos = isMoving ? getFinalWaitNanos() * 3 / 2 : getScaleNanos() / 20;
     return totalNanos - marginNanos - getCheckIntervalNanos();
   }

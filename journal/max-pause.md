@@ -1,0 +1,55 @@
+# One setting for the failure timeouts
+
+**Problem.** A failover in 0.9 s needed seven keys, and a full restart, because a node with another `lease.duration` is refused.
+
+## What derives from `cluster.max_pause` (P)
+
+| Timeout | Rule | At 2 s | At 300 ms |
+|---|---|---|---|
+| Lease; renewal; a leader without a quorum | 2 P; P / 4; 1.5 P | 4 s; 500 ms; 3 s | 600, 75, 450 ms |
+| Eviction | 1.25 P | 2.5 s | 375 ms |
+| A good round trip | P / 2, at most 1 s | 1 s | 150 ms |
+| Gossip's suspicion and verdicts | P + 250, 1,125 and 1,500 ms | 2.25, 3.125, 3.5 s | 0.55, 1.425, 1.8 s |
+| Retries of a ballot | In proportion, down to a quarter | 60 ms | 15 ms |
+| The gateway's ping; a client's silence | P / 2; 1.5 P | 1 s; 3 s | 150, 450 ms |
+
+Gossip keeps its tick of 125 ms. Scaling it would multiply the probes by 6.7, and only the leader's count decides a failover.
+`cluster.stuck_timeout` does not derive: it bounds one slow handler, not a pause of the process. A joiner's download, its entry test and the
+data port's probes keep at least 2.5 s, since their attempts are 400 to 500 ms apart; with 375 ms the last two would expire between any two attempts.
+Each member now renews 13 times a second at 300 ms, so the leader of 1,200 members gets 16,000 renewals a second.
+
+## Changing it
+
+The view holds P *and* the lease duration. A node that sets `lease.duration=4s` has the same fingerprint as one that sets nothing, so
+deriving the lease on each node would let them disagree.
+
+`models/pause.pml` holds in 11,892 states. Each of its five rules has a mutation that fails:
+
+| Rule | Without it |
+|---|---|
+| A view that shortens the lease sets a fence of the former duration | The next eviction frees names under a longer lease |
+| A joiner gets that fence | The same, once the joiner leads |
+| After any change, the proposer assumes that a lease has just begun | A rival passes on an expired, forgotten lease, which a longer duration revives |
+| A lease counts only in the view that issued it | A lagging holder applies its longer duration |
+| A quorum syncs the change before it accepts it | A recovery waits for the former duration |
+
+The first rule reuses the fence of evictions, which decisions and snapshots already carry. A list of outstanding durations would have needed both anew.
+For recoveries the view keeps the longest duration *ever*. The remaining time of the fence was considered instead, but each recovery would add its
+drift margin to it again. The cost: a cluster that once had 5 s waits 10 s in every later recovery.
+
+A founded, recovered or upgraded view has the default, and its leader then proposes the key's value, or the stored one. So there is one way in which the
+value changes, a seal need not sync it, and cold JVMs start under 2 s.
+
+## The search
+
+A quarter of the seeds draw P from 250 ms to 5 s, change it up to three times near other faults, and add pauses of exactly P. The checkers take the
+lowest value in the running nodes' views as the pause of a healthy node, and a quarter of it as the delay of a good link.
+
+Of the first 126 seeds that all varied P, three failed, each with a value above 2 s:
+
+- **38400002018 (S7), a wrong guess.** The good round trip grew with P, so at 3 s a side kept members behind 1.3 s of delay, whose requests
+  missed their 2 s deadline. It no longer grows beyond 1 s.
+- **38400002044 (S7), 38400002057 (P2).** With 5 s, a lease alone lasts 10 s, and a member without a quorum begins its sweep only then. The promised times
+  now grow with the highest P above 2 s. They are unchanged at and below it. This is a choice, not a proof that 15 s cannot be kept at 5 s.
+
+P is limited to 5 s, because the data loop's buffers hold a message for 8 to 10 s.
