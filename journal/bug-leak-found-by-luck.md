@@ -38,7 +38,11 @@ Its first version failed one of three runs under contention: the node exited at 
 The live objects are now read from the collector's own figure, because the garbage of a few milliseconds is as large as the tolerance, and on a low heap an
 actor waits for the next check after a 32nd of the heap.
 
-**Cost.** Up to three innocent actors wait for up to four phases of 0.1 to 2 s, and there are up to five more full collections. It happens only on a heap that
+It still failed 2 of 17 runs. A log of each measurement showed steps of +256 KiB and then -650 KiB: the serial collector keeps the dead frames of the actor that makes
+garbage, and compacts them in every fourth collection. That could hide a leak, or fake one. An experiment now takes the least of four collections, with its candidate paused: when that ran on, 4 of 19 runs failed. The same log showed a trial that missed its
+threshold by 1% because the load had fallen, so an undecided one is now extended.
+
+**Cost.** Up to three innocent actors wait for up to six phases of 0.1 to 2 s, and there are up to five more measurements. It happens only on a heap that
 still grows while the node refuses new actors.
 
 **Open.** A trial must show 1/64 of the space within 2 s of running and 2 s of backlog. A slower leak, which takes over four minutes to fill a heap, still drains

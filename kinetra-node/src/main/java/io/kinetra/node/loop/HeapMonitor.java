@@ -4,9 +4,11 @@ import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ActorExecutor;
 import io.kinetra.core.actor.Turn;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,12 @@ final class HeapMonitor {
   // The part of the heap that an actor may allocate between two checks, and the same on a low heap.
   private static final int UNCHECKED_DIVISOR = 12;
   private static final int LOW_UNCHECKED_DIVISOR = 32;
+
+  /**
+   * The serial collector leaves dead objects of up to 5% of the space, which is more than a trial's
+   * growth, except in one of this many collections ({@code MarkSweepAlwaysCompactCount}).
+   */
+  private static final int COMPACTION_PERIOD = 4;
 
   // The length of an experiment's phase. A pause of up to 2 s drops no message.
   private static final long MIN_PHASE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -115,9 +123,13 @@ final class HeapMonitor {
     if (current == null) {
       executor.run(turn, nowNanos);
     } else if (current.runTurn(executor, turn, nowNanos) >= maxUncheckedBytes) {
-      listener.setPaused(turn.getActivation(), true);
-      throttled.add(turn.getActivation());
+      pauseUntilChecked(turn.getActivation());
     }
+  }
+
+  private void pauseUntilChecked(Activation<?, ?> activation) {
+    listener.setPaused(activation, true);
+    throttled.add(activation);
   }
 
   /** Returns the used long-lived space, or 0 if most of the heap is free. */
@@ -225,6 +237,12 @@ final class HeapMonitor {
   }
 
   private void collect(long maxBytes) {
+    AllocationTracker allocations = tracker;
+    if (experiment != null) {
+      // What a candidate still allocates from here on may show only in the next measurement.
+      Optional.ofNullable(experiment.findRunningCandidate()).ifPresent(this::pauseUntilChecked);
+      tracker = new AllocationTracker(0);
+    }
     long startNanos = System.nanoTime();
     System.gc();
     long endNanos = System.nanoTime();
@@ -235,6 +253,13 @@ final class HeapMonitor {
     // A full collection leaves live objects that did not fit in the young space.
     long previousLiveBytes = liveBytes;
     liveBytes = LongLivedSpace.readCollectedHeapBytes();
+    if (experiment != null && maxBytes < Runtime.getRuntime().maxMemory()) {
+      for (int count = 1; count < COMPACTION_PERIOD; count++) {
+        LockSupport.parkNanos((endNanos - startNanos) / 2); // The pauses must not add up to one.
+        System.gc();
+        liveBytes = Math.min(liveBytes, LongLivedSpace.readCollectedHeapBytes());
+      }
+    }
     long oldBytes = LongLivedSpace.readUsedBytes();
     estimator.recordCollection(
         oldBytes, Math.max(0, liveBytes - oldBytes), liveBytes - previousLiveBytes);
@@ -261,7 +286,7 @@ final class HeapMonitor {
             + " MiB that the heap has for them";
     long growthBytes = liveBytes - trackedSinceBytes;
     boolean wasExperimenting = experiment != null;
-    Activation<?, ?> suspect = findSuspect(growthBytes, maxBytes);
+    Activation<?, ?> suspect = findSuspect(allocations, growthBytes, maxBytes);
     if (suspect != null) {
       String cause =
           wasExperimenting
@@ -279,15 +304,20 @@ final class HeapMonitor {
     exhaustedCheckCount =
         isExhausted && !isExhaustionLasting ? Math.max(0, exhaustedCheckCount) : -1;
     isExhaustionLasting = false;
-    // Until the first measurement, the growth is only known with garbage and untracked allocations.
-    if (suspect != null || lowCollectionCount <= 1 || wasExperimenting || experiment != null) {
+    if (wasExperimenting && experiment != null) {
+      trackedSinceBytes = liveBytes;
+    } else if (suspect != null
+        || lowCollectionCount <= 1
+        || wasExperimenting
+        || experiment != null) {
+      // Before the first measurement, the growth includes garbage and untracked allocations.
       restartTracking(liveBytes, 0);
     }
   }
 
   /** Returns the actor that is proven to cause the growth, or null. It may start an experiment. */
-  private @Nullable Activation<?, ?> findSuspect(long growthBytes, long maxBytes) {
-    AllocationTracker allocations = tracker;
+  private @Nullable Activation<?, ?> findSuspect(
+      @Nullable AllocationTracker allocations, long growthBytes, long maxBytes) {
     if (allocations == null) {
       return null;
     }

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * with growth, and otherwise to the next candidate's TRIAL; any phase to ENDED.
  */
 final class LeakExperiment {
-  /** The candidates wait for at most this many phases, and one more. */
-  static final int MAX_CANDIDATE_COUNT = 3;
+  // A candidate waits for at most the sum of these in phases.
+  private static final int MAX_CANDIDATE_COUNT = 3;
+  private static final int MAX_EXTENSION_COUNT = 3;
 
   /** A phase without a candidate may show one part in this many of a trial's least growth. */
   private static final int TOLERANCE_DIVISOR = 2;
@@ -45,6 +46,11 @@ final class LeakExperiment {
   /** What the paused candidates have allocated in it, in turns that had already been scheduled. */
   private long lateBytes;
 
+  /** What the first candidate has allocated in it. */
+  private long firstBytes;
+
+  private int extensionCount;
+
   LeakExperiment(
       long nowNanos,
       List<Activation<?, ?>> allCandidates,
@@ -63,6 +69,11 @@ final class LeakExperiment {
     return phase == Phase.ENDED;
   }
 
+  /** Returns the candidate on trial, or null. */
+  @Nullable Activation<?, ?> findRunningCandidate() {
+    return phase == Phase.TRIAL ? candidates.getFirst() : null;
+  }
+
   boolean isMeasurementDue(long nowNanos) {
     return nowNanos - deadlineNanos >= 0;
   }
@@ -76,11 +87,16 @@ final class LeakExperiment {
     lateBytes +=
         candidates.stream().skip(phase == Phase.TRIAL ? 1 : 0).mapToLong(allocatedBytes).sum();
     Activation<?, ?> first = candidates.getFirst();
+    firstBytes += allocatedBytes.applyAsLong(first);
     long toleranceBytes = minGrowthBytes / TOLERANCE_DIVISOR;
     if (phase == Phase.TRIAL) {
       if (phaseGrowthBytes - lateBytes >= minGrowthBytes) {
         pauseSetter.accept(first, true);
         enterPhase(nowNanos, Phase.CONFIRMATION);
+      } else if (isMeasurementDue(nowNanos)
+          && isTrialTooShort()
+          && extensionCount++ < MAX_EXTENSION_COUNT) {
+        deadlineNanos = nowNanos + phaseNanos;
       } else if (isMeasurementDue(nowNanos)) {
         candidates.removeFirst();
         enterPhase(nowNanos, candidates.isEmpty() ? Phase.ENDED : Phase.TRIAL);
@@ -95,11 +111,17 @@ final class LeakExperiment {
     return null;
   }
 
+  /** Returns whether the candidate has had too little input to be cleared. */
+  private boolean isTrialTooShort() {
+    return firstBytes < minGrowthBytes || phaseGrowthBytes > minGrowthBytes / TOLERANCE_DIVISOR;
+  }
+
   private void enterPhase(long nowNanos, Phase next) {
     phase = next;
     deadlineNanos = nowNanos + phaseNanos;
     phaseGrowthBytes = 0;
     lateBytes = 0;
+    firstBytes = 0;
     if (next == Phase.TRIAL) {
       pauseSetter.accept(candidates.getFirst(), false);
     } else if (next == Phase.ENDED) {
