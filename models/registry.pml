@@ -384,7 +384,13 @@ end:
 #ifdef MUTATE_SETTLE_ACROSS_VIEWS
            flag = flag && (generation[AT(next, i)] == 0 || COVERS_SELF(nodes[i].report))
 #else
-           flag = flag && (generation[AT(next, i)] == 0 || COVERS_SELF(reports[AT(next, i)]))
+           /* A member's report lasts for its generation. */
+           extra = generation[AT(next, i)] == 0;
+           for (number : SELF.acquiredView .. next) {
+             extra = extra ||
+               (generation[AT(number, i)] == generation[AT(next, i)] && COVERS_SELF(reports[AT(number, i)]))
+           }
+           flag = flag && extra
 #endif
          }
 #endif

@@ -7,12 +7,14 @@ import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.wire.LeaseMessages.ViewSettled;
 import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the highest view that all members of one view report as completed, and announces it to each
- * member that no report lists as pending.
+ * Finds the highest view that all members have reported as completed, and announces it to each
+ * member that no report lists as pending. A report lasts for its generation, so a series of
+ * failures delays a view only until the members that failed before reporting it are evicted.
  */
 final class SettlementTracker {
   private static final int NO_REPORT = -1;
@@ -31,26 +33,37 @@ final class SettlementTracker {
   /** The number of members whose last report has each view number. */
   private final Int2IntSortedMap memberCounts = new Int2IntAVLTreeMap();
 
-  private boolean isAnnouncementDue;
+  /** The members that have reported in this view. */
+  private final BitSet reporterSlots = new BitSet();
 
-  SettlementTracker(LeaseSender sender, Lease lease, int[] settledViewNumbers) {
+  private boolean isAnnouncementDue = true;
+
+  SettlementTracker(LeaseSender sender, Lease lease, @Nullable SettlementTracker previous) {
     this.sender = sender;
     this.lease = lease;
     view = sender.getView();
     announcement = new Broadcast(sender.context.messenger());
     completions = new ViewCompletion[view.getSlotCount()];
-    Arrays.fill(completions, new ViewCompletion(NO_REPORT));
     pendingCounts = new int[view.getSlotCount()];
-    this.settledViewNumbers = Arrays.copyOf(settledViewNumbers, view.getSlotCount());
-    memberCounts.put(NO_REPORT, view.getMemberCount());
+    settledViewNumbers = new int[view.getSlotCount()];
+    for (int slot : view.listSlots(view::isOccupied)) {
+      completions[slot] = new ViewCompletion(NO_REPORT);
+      if (previous != null && previous.view.getGeneration(slot) == view.getGeneration(slot)) {
+        completions[slot] = previous.completions[slot];
+        settledViewNumbers[slot] = previous.settledViewNumbers[slot];
+      }
+      addToPendingCounts(completions[slot], 1);
+      memberCounts.mergeInt(completions[slot].viewNumber(), 1, Math::addExact);
+    }
   }
 
-  /** Returns the tracker for the next view, in which all members must report again. */
+  /** Returns the tracker for the next view. */
   SettlementTracker createSuccessor() {
-    return new SettlementTracker(sender, lease, settledViewNumbers);
+    return new SettlementTracker(sender, lease, this);
   }
 
   void recordCompletion(int slot, ViewCompletion completion) {
+    reporterSlots.set(slot);
     ViewCompletion previous = completions[slot];
     if (!completion.isAfter(previous) || completion.viewNumber() > view.getNumber()) {
       return;
@@ -68,7 +81,7 @@ final class SettlementTracker {
   }
 
   boolean hasReported(int slot) {
-    return completions[slot].viewNumber() != NO_REPORT;
+    return reporterSlots.get(slot);
   }
 
   int getSettledViewNumber(int slot) {
