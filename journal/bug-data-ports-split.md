@@ -1,4 +1,4 @@
-# A minority whose data ports reach only each other stays in the view (open)
+# A minority whose data ports reach only each other stays in the view
 
 **Found by** an independent model-run test of the core on real processes.
 
@@ -23,4 +23,4 @@ It also failed `keepsAMemberWhoseDataPortReachesOneOther` and one case of `gives
 A node cannot tell its own blocked port from its peers' stalled loops. The control port's census counts only while an issuer reports a quorum. The data port needs
 the same evidence, that some other member's data port reaches a quorum, and no message carries it.
 
-**Test.** `NodeImpairmentTest.evictsAMinorityWhoseDataPortsReachOnlyEachOther` is expected to fail.
+**Fix.** [The leader compares the members](comparing-members.md).

@@ -11,7 +11,7 @@ inspection of the store has failed delegates starts and rejects moves. It accept
 Keeping such a node out of the cluster was rejected: in an outage of the database, no restarted node could then serve as a gateway or vote.
 Withholding its shards was built and removed: a rolling restart during an outage then never settled, which `DurableStopTest` showed.
 
-**Still open.** A member that alone loses the store after it has used it keeps its actors. It cannot tell that from an outage
+**Fixed later, by [forwarding its calls](comparing-members.md).** A member that alone loses the store after it has used it keeps its actors. It cannot tell that from an outage
 of the database, in which moves would only add risk, so a fix needs members to exchange their stores' health. A drain, a `LOCAL` creation, a
 start that another member delegates, or one before the first inspection has failed can also put an actor on a node that never reached the store.
 

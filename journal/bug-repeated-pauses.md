@@ -17,18 +17,18 @@ that are less than 100 ms apart still add up.
 
 **Cost.** A process that pauses most of the time can stay a member, and calls to it are refused during each pause.
 
-## Open: a node that runs for 5 to 10% of the time
+## A node that runs for 5 to 10% of the time
 
 **Found by** the seed search (86000000027): nine nodes pause for 545 ms in every 580 ms, and four are evicted for a late data loop (S2).
 
 **Cause.** `ProgressReporter` excuses pauses only if the loop has run for 100 ms in the interval, which lasts a second and ends after a pause. The checkers call a node healthy if it
 runs for a twentieth of each pause. The two agree only at pauses of 2 s. An idle node is spared, because the time for which its loop would have slept is no long turn.
 
-**Tests.** `frequent-pauses` and `seed-86000000027` in [open-failures](open-failures/README.md).
+**Tests.** `frequent-short-pauses` and `seed-86000000027` in `scenarios/regressions`.
 
-**Experiment.** Requiring the lesser of 100 ms and a twentieth of the long turns confirmed the cause. It moves a threshold of the eviction of starved nodes, and was not adopted.
+**Experiment.** Requiring the lesser of 100 ms and a twentieth of the long turns confirmed the cause. It moves a threshold of the eviction of starved nodes, and was [adopted later](comparing-members.md#frequent-short-pauses).
 
 | Schedule | Seeds | Failing, before and after | Failed requests, before and after |
 |---|---|---|---|
 | `seed-86000000027` | 40 | 25, 0 | 10.6%, 8.9% |
-| `frequent-pauses` | 20 | 20, 0 | 2.5%, 0.0% |
+| `frequent-short-pauses` | 20 | 20, 0 | 2.5%, 0.0% |

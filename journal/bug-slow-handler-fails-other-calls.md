@@ -28,7 +28,7 @@ The fixes were measured together, except that the first two alone ended the fail
 **Cost.** Serial handlers of 25 ms or more get at most eight ninths of the loop's time. When a primary crashes, the calls to a shard for which their node has an unanswered
 request there wait for up to 1.2 s in place of 0.2 s before they use the backup. Through routers, requests to a crashed node end as `unknown` for 0.6 s longer before they are refused.
 
-**Open.** A callback cannot run while a serial handler has its thread, so a request of the blocked node itself can end up to one turn after its deadline (S3). The checkers excuse that
+**Left then, and [fixed later](request-deadlines.md) as far as possible.** A callback cannot run while a serial handler has its thread, so a request of the blocked node itself can end up to one turn after its deadline (S3). The checkers excuse that
 during the fault. In `seed-76000101797` a blocked port delays two requests to the slow actor until 11 s after the fault, and 35 of 40 seeds still fail. The host cannot tell that their callers have given up,
 because a message does not carry its time in the link. `seed-80000020196` has the same cause, with two turns of 343 ms.
 

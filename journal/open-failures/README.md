@@ -14,10 +14,6 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | `idle-minority-behind-size-filter` | S7 | 56 of 140 members receive only small datagrams. Each notices that only once it is called, so a name can move to another of them. 4 of 4 seeds fail |
 | 73000003611 | S7 | Five faults within 14 s, two of them at leaders, each delay the view that the last one needs. 5 of 30 seeds fail |
 | 80000010401 | S7 | Two callers with a blocked data port are evicted just before that fault ends. Their probation keeps them out for 13 s more, and the name's host is cut off within 1.4 s of their first leases. 1 of 20 seeds fails |
-| 80000010779 | S7 | Five of 12 members have a blocked data port, and random members pause for 1.6 s. [Each pause restarts a member's detection](../bug-unreachable-names.md#pauses-beside-blocked-data-ports), so three of the five stay. 8 of 20 seeds fail |
-| `frequent-pauses`, 86000000027 | S2 | A busy node that [runs for under 100 ms between its pauses](../bug-repeated-pauses.md#open-a-node-that-runs-for-5-to-10-of-the-time) is evicted, although it counts as healthy. 20 of 20 and 25 of 40 seeds fail |
-| `slow-handler-large-requests`, 80000010407 | S9 | During a [slow handler's](../bug-slow-handler-fails-other-calls.md) turn, a caller that has queued 16 KiB for its host refuses the requests to that host's other actors. 16 and 1 of 20 seeds fail |
-| 76000101797, 80000020196 | S3 | A [slow handler](../bug-slow-handler-fails-other-calls.md) runs 11 s or 22 s after its fault, behind a blocked port, and delays its node's timeouts. 35 of 40 and 16 of 20 seeds fail |
 | 74000004448 | S6 | At 162 ms of jitter on each of three routed hops, with a router or host leaving every second, one transit takes up to 1.5 s. A redirected request then times out on its way. 22 of 40 seeds fail |
 | `starved-machines` | S6 | Requests that were admitted in the first second of an overload time out while rebalancing moves their actors. Without rebalancing nearly as many do (316 against 319), so the missing mechanism is an earlier refusal at the senders |
 | 83000000217 | S7 | The faults of `available-deaf-leader-of-two`. The healthy member needs 7 s to evict the deaf one, and the names 6.7 s more. 1 of 300 seeds fails |

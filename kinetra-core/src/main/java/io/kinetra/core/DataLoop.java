@@ -40,6 +40,7 @@ import io.kinetra.core.transport.Transport;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.QueueTime;
 import io.kinetra.core.wire.RegistryMessages;
 import io.kinetra.core.wire.RoutingMessages;
 import io.kinetra.core.wire.WatchMessages;
@@ -119,7 +120,7 @@ public final class DataLoop implements Loop {
   /** Accepts the result of an effect that {@link DataOutput#startEffect} started. */
   public void handleEffectResult(long nowNanos, long effectId, EffectResult result) {
     advanceTime(nowNanos);
-    actors.effects.handleResult(effectId, result);
+    actors.storeForwarder.handleResult(effectId, result);
   }
 
   /** Takes back a turn that {@link ExecutorDriver#startTurn} passed to another thread. */
@@ -193,6 +194,7 @@ public final class DataLoop implements Loop {
     progress.recordInput(links.getReceivedDatagramCount(), links.isAdmissionClosed());
     if (progress.recordPoll(nowNanos, links.getInputDelayNanos(), hasNothingToServe)) {
       output.sendCommand(new ControlCommand.ReportProgress());
+      actors.reportCapacity();
     }
     ControlCommand longTurns = progress.takeLongTurnReport();
     if (longTurns != null) {
@@ -335,7 +337,8 @@ public final class DataLoop implements Loop {
       try {
         DataMessageType type = DataMessageType.read(message);
         switch (type) {
-          case TELL, ASK, CREATE, LOOKUP, WATCH ->
+          case ASK -> addRequest(slot, senderRefutation, message);
+          case TELL, CREATE, LOOKUP, WATCH ->
               inbound.add(slot, senderRefutation, Envelope.read(type, message));
           case REPLY -> inbound.add(slot, senderRefutation, RoutingMessages.Reply.read(message));
           case REFUSED, FAILED, BOUNCE, FLUSH, FLUSHED, SYNC, SYNCED -> {
@@ -388,6 +391,15 @@ public final class DataLoop implements Loop {
     @Override
     public void onRoundTrip(int slot) {
       prober.recordAnswer(slot);
+    }
+
+    private void addRequest(int slot, int senderRefutation, WireReader message) {
+      int queueTime = QueueTime.read(message);
+      Envelope request = Envelope.read(DataMessageType.ASK, message);
+      request = router.getResponder().ageRequest(slot, request, queueTime);
+      if (request != null) {
+        inbound.add(slot, senderRefutation, request);
+      }
     }
 
     private void rejectMalformed(int slot) {

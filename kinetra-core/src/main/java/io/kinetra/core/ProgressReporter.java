@@ -28,6 +28,9 @@ final class ProgressReporter {
    */
   private static final long MIN_RUN_NANOS = 100_000_000;
 
+  /** Shorter pauses need less in proportion, down from the longest that a healthy node has. */
+  private static final long PAUSE_TO_RUN_RATIO = 20;
+
   /** A member that serves no name only has to install each view in time. */
   private static final long LONG_STARTING_TURN_NANOS = 1_000_000_000;
 
@@ -99,7 +102,9 @@ final class ProgressReporter {
     long maxDelayNanos = isStarved ? MAX_STARVED_DELAY_NANOS : MAX_INPUT_DELAY_NANOS;
     boolean isInputTimely =
         hasNothingToServe || inputDelayNanos - excusedDelayNanos <= maxDelayNanos;
-    boolean hasRun = nowNanos - intervalStartNanos - longTurnNanos >= MIN_RUN_NANOS;
+    boolean hasRun =
+        nowNanos - intervalStartNanos - longTurnNanos
+            >= Math.min(MIN_RUN_NANOS, longTurnNanos / PAUSE_TO_RUN_RATIO);
     longTurnReport =
         isInputTimely && hasRun && excessNanos >= 0
             ? new ControlCommand.ReportLongTurns(excessNanos)

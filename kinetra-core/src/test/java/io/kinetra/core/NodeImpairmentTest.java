@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The verdicts that need both loops of a node, in an idle cluster with default settings. */
 class NodeImpairmentTest {
@@ -101,17 +100,60 @@ class NodeImpairmentTest {
     evictsOnlyTheMachineWithABlockedDataPort(nodeCount, nodeCount / 2, true);
   }
 
+  @ParameterizedTest(name = "nodeCount={0} keptCount={1}")
+  @CsvSource({"5,3", "4,2", "41,21", "81,54"})
+  void evictsAMinorityWhoseDataPortsReachOnlyEachOther(int nodeCount, int keptCount) {
+    startCluster(nodeCount, 1);
+    isDataDropped = (from, to) -> from < keptCount && to >= keptCount;
+    runFor(12 * SECOND);
+    assertThat(nodes.get(0).state.view().getMemberCount()).isEqualTo(keptCount);
+    assertThat(nodes.subList(0, keptCount)).allMatch(Node::hasShards);
+    assertThat(nodes.subList(keptCount, nodeCount))
+        .allMatch(node -> node.impairments.contains(Impairment.DATA_PATHS));
+  }
+
+  @ParameterizedTest(name = "groupSize={0}")
+  @ValueSource(ints = {1, 2})
+  void evictsNobodyIfNoDataPortReachesAQuorum(int groupSize) {
+    startCluster(6, 1);
+    isDataDropped = (from, to) -> from / groupSize != to / groupSize;
+    assertViewStaysFor(20 * SECOND);
+    isDataDropped = (from, to) -> false;
+    assertViewStaysFor(10 * SECOND);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "S7: the answer of any one peer passes the test of the data port",
-      withExceptions = AssertionError.class)
-  void evictsAMinorityWhoseDataPortsReachOnlyEachOther() {
+  void keepsTheHealthyMembersBesideTwoStalledLoopsAndACrash() {
     startCluster(5, 1);
-    isDataDropped = (from, to) -> from < 3 && to >= 3;
+    int firstGeneration = nodes.get(0).state.generation();
+    int secondGeneration = nodes.get(1).state.generation();
+    nodes.subList(2, 5).forEach(node -> node.dataResumeNanos = Long.MAX_VALUE);
+    nodes.get(4).controlResumeNanos = Long.MAX_VALUE;
+    runFor(30 * SECOND);
+    assertThat(nodes.subList(0, 2))
+        .extracting(node -> node.state.generation())
+        .containsExactly(firstGeneration, secondGeneration);
+  }
 
-    runFor(15 * SECOND);
+  @Test
+  void keepsAMemberWhoseDataPortIsBlockedForThreeSeconds() {
+    startCluster(5, 1);
+    for (int index = 0; index < 8; index++) {
+      isDataDropped = (from, to) -> to == 4;
+      assertViewStaysFor(3 * SECOND);
+      isDataDropped = (from, to) -> false;
+      assertViewStaysFor(2_100 * MILLISECOND);
+    }
+  }
 
-    assertThat(nodes.get(0).state.view().getMemberCount()).isEqualTo(3);
+  private void assertViewStaysFor(long durationNanos) {
+    int viewNumber = nodes.get(0).state.view().getNumber();
+    for (long nanos = 0; nanos < durationNanos; nanos += 100 * MILLISECOND) {
+      runFor(100 * MILLISECOND);
+      assertThat(nodes)
+          .allMatch(node -> node.state.isLeased(nowNanos))
+          .allMatch(node -> node.state.view().getNumber() == viewNumber);
+    }
   }
 
   @Test
@@ -139,13 +181,13 @@ class NodeImpairmentTest {
     startCluster(5, 1);
     isDataDropped = (from, to) -> to == 4 && from != 2;
 
-    runFor(60 * SECOND);
+    assertViewStaysFor(60 * SECOND);
 
     assertThat(nodes).allMatch(node -> node.impairments.isEmpty());
   }
 
   @ParameterizedTest(name = "pauseMillis={0} runMillis={1}")
-  @CsvSource({"500,200", "700,500", "1500,500", "1500,1000", "1950,300"})
+  @CsvSource({"545,35", "500,200", "700,500", "1500,500", "1500,1000", "1950,300"})
   void keepsAProcessThatPausesRepeatedly(int pauseMillis, int runMillis) {
     startCluster(5, 1);
     Node node = nodes.get(3);

@@ -3,6 +3,7 @@ package io.kinetra.node;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.DataReach;
 
 /**
  * Remembers a failure of the data port across memberships, until a probe is answered. Both loops
@@ -23,7 +24,7 @@ final class DataPortMonitor implements EventSink {
 
   synchronized void handleCommand(ControlCommand command) {
     if (command instanceof ControlCommand.ReportDataPaths report) {
-      isUnanswered = !report.isAnswered();
+      isUnanswered = report.reach() != DataReach.QUORUM;
       isBlocked = isBlocked && isUnanswered;
     }
   }

@@ -14,6 +14,8 @@ import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.LeaseMessages.Renewal;
 import io.kinetra.core.wire.LeaseMessages.RenewalAck;
 import io.kinetra.core.wire.Report;
+import io.kinetra.core.wire.ServiceEvidence;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -98,7 +100,12 @@ class BlockPackerTest {
     long tallyNanos = receivedNanos / 100_000_000 * 100_000_000;
     Report report =
         new Report(
-            new ViewCompletion(VIEW.number()), 0, Report.Intent.STAY, false, Impairment.NONE);
+            new ViewCompletion(VIEW.number()),
+            0,
+            Report.Intent.STAY,
+            false,
+            Impairment.NONE,
+            ServiceEvidence.NONE);
 
     appendEntry(
         EntryType.DATAGRAM,
@@ -113,7 +120,16 @@ class BlockPackerTest {
         encodeDatagram(
             member,
             1,
-            new RenewalAck(VIEW, sentNanos, nowNanos, tallyNanos, tallyNanos, false, 1_200, 200)));
+            new RenewalAck(
+                VIEW,
+                sentNanos,
+                nowNanos,
+                tallyNanos,
+                tallyNanos,
+                false,
+                1_200,
+                200,
+                IntList.of())));
     appendEntry(EntryType.POLL, random.nextInt(16_000), new WireWriter());
     appendEntry(
         EntryType.DEADLINE,

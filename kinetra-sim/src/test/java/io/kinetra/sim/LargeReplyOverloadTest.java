@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small requests ask one host for three times the replies that its network carries. */
 class LargeReplyOverloadTest {
@@ -158,9 +157,6 @@ class LargeReplyOverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A full link drops the replies that were deferred beyond their requests' turns",
-      withExceptions = AssertionError.class)
   void dropsNoDeferredReply() {
     ActorKind<Long, byte[]> kind =
         ActorKind.of(

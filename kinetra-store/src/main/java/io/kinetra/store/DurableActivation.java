@@ -206,7 +206,7 @@ final class DurableActivation<S, M, R>
           context.schedule(
               StoreClaim.getTimeouts(context).getRestoreNanos(),
               () -> {
-                inputGate.setStoreOverdue(refusalDetail);
+                context.runAsStart(() -> inputGate.setStoreOverdue(refusalDetail));
                 confirmRefusableStart();
               });
     }
@@ -268,7 +268,8 @@ final class DurableActivation<S, M, R>
       if (inputGate.isStoreOverdue()) {
         inputGate.setStoreOverdue(failure);
       }
-      context.schedule(retryNanos, this::attempt);
+      // A successor would restore too, so these timers keep the actor from no move.
+      context.runAsStart(() -> context.schedule(retryNanos, this::attempt));
       retryNanos = Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS);
     }
 

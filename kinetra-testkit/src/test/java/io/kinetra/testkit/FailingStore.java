@@ -12,6 +12,7 @@ final class FailingStore implements CheckpointStore {
   long clockErrorMillis;
   long storeId;
   int transferCount;
+  int saveCount;
 
   FailingStore() {
     this(new InMemoryCheckpointStore());
@@ -38,6 +39,7 @@ final class FailingStore implements CheckpointStore {
 
   @Override
   public boolean save(Write write) throws IOException {
+    saveCount++;
     return getRows().save(write);
   }
 

@@ -4,14 +4,15 @@ import static io.kinetra.testkit.ScriptedCluster.CREDIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
+import io.kinetra.api.Refusal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Durable actors that a node has admitted, and whose restores then find its heap low. */
 class LowHeapRestoreTest {
@@ -133,9 +134,6 @@ class LowHeapRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An admitted actor stays on a low heap although another member has room",
-      withExceptions = AssertionError.class)
   void passesAWaitingActorToAMemberWithRoom(@TempDir Path directory) {
     SimulationRun run = new SimulationRun(1, directory, false);
     actors.definition = actors.definition.withRestartAfterHostLoss();
@@ -150,5 +148,38 @@ class LowHeapRestoreTest {
     } finally {
       actors.cluster.close();
     }
+  }
+
+  @SimulationTest(seedCount = 2)
+  void passesNewNamesToTheOnlyMemberWithRoom(SimulationRun run) {
+    actors.start(run.buildCluster(5));
+    IntStream.range(0, 4).forEach(node -> setHeapLow(node, true));
+    actors.runSeconds(3);
+    for (String name : NAMES) {
+      assertThat(actors.tryAsk(name, CREDIT))
+          .isInstanceOfSatisfying(
+              Outcome.Ok.class, ok -> assertThat(actors.cluster.findNode(ok.host())).isEqualTo(4));
+    }
+    setHeapLow(4, true);
+    assertThat(actors.tryAsk("late", CREDIT)).isEqualTo(new Outcome.Refused<>(Refusal.OVERLOADED));
+  }
+
+  @SimulationTest(seedCount = 2)
+  void movesNothingWhileEveryHeapIsLow(SimulationRun run) {
+    actors.definition = actors.definition.withRestartAfterHostLoss();
+    createActorsOnSource(run, CREDIT);
+    drainBeforeHeapIsLow();
+    actors.cluster.restart(SOURCE);
+    setHeapLow(SOURCE, true);
+    actors.runSeconds(10);
+    List<Outcome<Owner>> owners = lookUpOwners();
+    actors.runSeconds(10);
+    assertThat(lookUpOwners()).isEqualTo(owners).allMatch(Outcome.Ok.class::isInstance);
+  }
+
+  private List<Outcome<Owner>> lookUpOwners() {
+    return NAMES.stream()
+        .map(name -> actors.cluster.lookup(TARGET, actors.kind.getRef(name)))
+        .toList();
   }
 }

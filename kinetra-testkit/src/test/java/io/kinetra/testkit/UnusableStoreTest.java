@@ -3,17 +3,18 @@ package io.kinetra.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.DurableKind;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node has another store than the cluster's, or cannot reach it. */
 class UnusableStoreTest {
@@ -86,9 +87,6 @@ class UnusableStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F55: a member that alone loses its store after it has used it keeps its actors",
-      withExceptions = AssertionError.class)
   void routesAroundAMemberThatAloneLosesItsStore() {
     try (SimulatedCluster cluster = startCluster(1)) {
       countFailedCalls(cluster, 40);
@@ -96,6 +94,72 @@ class UnusableStoreTest {
 
       assertThat(countFailedCalls(cluster.runFor(Duration.ofSeconds(15)), 40)).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keepsEachActivationAndItsWritesWhileOneMemberLacksTheStore(long seed) {
+    try (SimulatedCluster cluster = startCluster(seed)) {
+      List<Outcome.Ok<Long>> before = addToCounters(cluster, 1);
+      assertThat(before).anyMatch(ok -> cluster.findNode(ok.host()) == 3);
+      storeOfNode3.isDown = true;
+      for (int index = 0; index < before.size(); index++) {
+        ActorRef<Long, Long> counter = COUNTER.getRef("c" + index);
+        cluster.execute(0, system -> system.tell(counter, 1L));
+      }
+      List<Outcome.Ok<Long>> after = addToCounters(cluster.runFor(Duration.ofSeconds(8)), 1);
+      assertThat(after).allMatch(ok -> ok.value() == 3);
+      assertThat(after.stream().map(Outcome.Ok::fencingToken))
+          .containsExactlyElementsOf(before.stream().map(Outcome.Ok::fencingToken).toList());
+
+      cluster.crash(3).runFor(TIMEOUT);
+      assertThat(addToCounters(cluster, 0)).allMatch(ok -> ok.value() == 3);
+    }
+  }
+
+  @ParameterizedTest(name = "crashedNode={0}")
+  @ValueSource(ints = {1, 2})
+  void findsAnotherMemberWithTheStoreAndThenReturnsToItsOwn(int crashedNode) {
+    try (SimulatedCluster cluster = startCluster(1)) {
+      addToCounters(cluster, 1);
+      storeOfNode3.isDown = true;
+      addToCounters(cluster.runFor(Duration.ofSeconds(8)), 1);
+      addToCounters(cluster.crash(crashedNode).runFor(Duration.ofSeconds(12)), 1);
+
+      storeOfNode3.isDown = false;
+      cluster.runFor(Duration.ofSeconds(1));
+      int saveCount = storeOfNode3.saveCount;
+      long hostedCount =
+          addToCounters(cluster, 1).stream()
+              .filter(ok -> ok.value() == 4 && cluster.findNode(ok.host()) == 3)
+              .count();
+      assertThat((long) storeOfNode3.saveCount - saveCount).isPositive().isEqualTo(hostedCount);
+    }
+  }
+
+  @Test
+  void movesAndEvictsNothingInAnOutageOfAllMembers() {
+    try (SimulatedCluster cluster = startCluster(1)) {
+      List<Long> tokens = addToCounters(cluster, 1).stream().map(Outcome.Ok::fencingToken).toList();
+      int viewNumber = cluster.getProcess(0).getClusterState().view().getNumber();
+      store.isDown = true;
+      storeOfNode3.isDown = true;
+      cluster.runFor(Duration.ofSeconds(25));
+      store.isDown = false;
+      storeOfNode3.isDown = false;
+      assertThat(addToCounters(cluster, 1).stream().map(Outcome.Ok::fencingToken))
+          .containsExactlyElementsOf(tokens);
+      assertThat(cluster.getProcess(0).getClusterState().view().getNumber()).isEqualTo(viewNumber);
+    }
+  }
+
+  private static List<Outcome.Ok<Long>> addToCounters(SimulatedCluster cluster, long amount) {
+    List<Outcome<Long>> outcomes =
+        IntStream.range(0, 40)
+            .mapToObj(index -> cluster.ask(0, COUNTER.getRef("c" + index), amount))
+            .toList();
+    assertThat(outcomes).allMatch(Outcome.Ok.class::isInstance);
+    return outcomes.stream().map(outcome -> (Outcome.Ok<Long>) outcome).toList();
   }
 
   @SimulationTest(seedCount = 2)

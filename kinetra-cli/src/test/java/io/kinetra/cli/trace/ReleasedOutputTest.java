@@ -58,6 +58,8 @@ class ReleasedOutputTest {
               + "|,\"pair_change\":null|,\"pair_changes\":\\[]"
               + "|,\"(cannot_vote|is_non_voter)\":false"
               + "|,\"pause_setting\":\\{[^}]*}|,\"(max_pause|longest_lease)_nanos\":0"
+              + "|,\"evidence\":\\{\"data_reach\":\"unknown\",\"reached_slot\":-1,\"is_full\":false}"
+              + "|,\"full_slots\":\\[]"
               + "|,\"core\":\\{\"index\":0,\"count\":1}"
               + "|,\"store_epoch\":\\{[^}]*\"number\":0,[^}]*}");
 

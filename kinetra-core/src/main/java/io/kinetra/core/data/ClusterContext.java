@@ -89,6 +89,11 @@ public final class ClusterContext {
     lacksStore = newLacksStore;
   }
 
+  /** Returns whether the leader lists the member in {@code slot} as unable to start an actor. */
+  public boolean isFull(int slot) {
+    return state.fullSlots().contains(slot);
+  }
+
   public boolean isMarkedDead(int slot) {
     return !state.deadSlots().isEmpty() && state.deadSlots().contains(slot);
   }

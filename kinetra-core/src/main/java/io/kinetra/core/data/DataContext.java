@@ -18,6 +18,6 @@ public record DataContext(
     LoopTime time = new LoopTime(nowNanos);
     ClusterContext cluster = new ClusterContext(time, links);
     return new DataContext(
-        config, time, cluster, links, new DataSender(cluster, links), events, output);
+        config, time, cluster, links, new DataSender(cluster, links, time), events, output);
   }
 }

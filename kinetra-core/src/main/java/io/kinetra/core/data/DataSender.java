@@ -5,15 +5,18 @@ import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.QueueTime;
 
 /** Encodes the data loop's messages and queues them on their links. */
 public final class DataSender {
 
   private final ClusterContext cluster;
   private final LinkLayer links;
+  private final LoopTime time;
   private final WireWriter writer = new WireWriter();
 
-  public DataSender(ClusterContext cluster, LinkLayer links) {
+  public DataSender(ClusterContext cluster, LinkLayer links, LoopTime time) {
+    this.time = time;
     this.cluster = cluster;
     this.links = links;
   }
@@ -51,7 +54,12 @@ public final class DataSender {
 
   private int encode(DataMessage message) {
     DataMessageType type = message.type();
-    type.write(writer.clear().setWireVersion(cluster.getView().getWireVersion()));
+    writer.clear().setWireVersion(cluster.getView().getWireVersion());
+    if (type == DataMessageType.ASK) {
+      QueueTime.writeWithType(writer, time.getNowNanos());
+    } else {
+      type.write(writer);
+    }
     message.write(
         type.isViewStamped() ? writer.writeVarLong(cluster.getView().getNumber()) : writer);
     return writer.getLength();

@@ -1,6 +1,6 @@
 package io.kinetra.core.event;
 
-/** Why a node cannot serve, by its own verdict. */
+/** Why a node cannot serve, by its own verdict or the leader's comparison. */
 public enum Impairment {
   NONE("it can serve"),
   DATA_LOOP("its data loop makes no progress"),
@@ -9,7 +9,7 @@ public enum Impairment {
   CONTROL_LOOP("its control loop cannot keep up"),
   LATE_DATA_LOOP("its data loop has made no progress for several seconds"),
   DATA_PATHS(
-      "no member answers on its data port, which is the UDP port after the one in bind; check the firewall");
+      "too few members answer on its data port, which is the UDP port after the one in bind; check the firewall");
 
   private final String description;
 

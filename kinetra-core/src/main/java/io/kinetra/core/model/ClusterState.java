@@ -15,14 +15,15 @@ import it.unimi.dsi.fastutil.ints.IntSets;
  * @param generation this node's generation, or 0 while it is not a member
  * @param leaseExpiryNanos the local time until which this generation may run actors; 0 if none
  * @param settledViewNumber the highest number n for which every member of one view w, where n &le;
- *     w &le; {@code view}, reported in w a {@link ViewCompletion} of at least n that did not list
- *     this node as pending
+ *     w &le; {@code view}, reported in w or earlier a {@link ViewCompletion} of at least n that did
+ *     not list this node as pending
  * @param fenceNanos the local time after which no lease remains of any generation that was evicted
  *     up to {@code view}, before this node's admission too; {@link #NO_FENCE} if none was evicted
  * @param evictionViewNumber the number of the view that evicted this process's previous generation,
  *     or a lower bound on it; 0 if unknown or there is none
  * @param deadRefutations for each slot that has been marked dead, the highest dead refutation
  * @param deadSlots the slots whose latest incarnation is marked dead
+ * @param fullSlots the members that, as far as the leader knows, can start no actor
  */
 public record ClusterState(
     long clusterId,
@@ -35,14 +36,26 @@ public record ClusterState(
     long fenceNanos,
     int evictionViewNumber,
     Int2IntMap deadRefutations,
-    IntSet deadSlots) {
+    IntSet deadSlots,
+    IntSet fullSlots) {
   /** A fence so far in the past that adding any configured duration leaves it negative. */
   public static final long NO_FENCE = Long.MIN_VALUE / 2;
 
   /** The state of a process that has not joined. */
   public static final ClusterState INITIAL =
       new ClusterState(
-          0, View.EMPTY, -1, 0, 0, 0, 0, NO_FENCE, 0, Int2IntMaps.EMPTY_MAP, IntSets.EMPTY_SET);
+          0,
+          View.EMPTY,
+          -1,
+          0,
+          0,
+          0,
+          0,
+          NO_FENCE,
+          0,
+          Int2IntMaps.EMPTY_MAP,
+          IntSets.EMPTY_SET,
+          IntSets.EMPTY_SET);
 
   public boolean isMember() {
     return generation != 0;

@@ -123,10 +123,16 @@ public sealed interface ControlCommand {
   record ReportLongTurns(long excessNanos) implements ControlCommand {}
 
   /**
-   * From the data loop: whether any member has answered the last round of probes on the data port.
+   * From the data loop: a round of probes on the data port has ended without the answers of a
+   * quorum, or those have arrived after such a round.
+   *
+   * @param reachedSlot with {@link DataReach#MINORITY}, a member that still answers, or -1
    */
-  record ReportDataPaths(boolean isAnswered) implements ControlCommand {
-    /** How long a round waits for an answer. */
-    public static final long ROUND_NANOS = 500_000_000;
+  record ReportDataPaths(DataReach reach, int reachedSlot) implements ControlCommand {
+    /** How long a round waits for its answers. */
+    public static final long ROUND_NANOS = 250_000_000;
   }
+
+  /** From the data loop: whether it can start no actor, for lack of memory or of its store. */
+  record ReportCapacity(boolean isFull) implements ControlCommand {}
 }

@@ -63,7 +63,9 @@ public enum DataMessageType {
   COPIES_SENT(80, true, InheritanceMessages.CopiesSent.class),
   TAKEOVER(81, true, InheritanceMessages.Takeover.class),
   RELEASE_MOVED(82, false, InheritanceMessages.ReleaseMoved.class),
-  MOVED_RELEASED(83, false, InheritanceMessages.MovedReleased.class);
+  MOVED_RELEASED(83, false, InheritanceMessages.MovedReleased.class),
+  STORE_CALL(86, false, StoreMessages.StoreCall.class),
+  STORE_RESULT(87, false, StoreMessages.StoreResult.class);
 
   private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[TypeCode.V6_FLAG];
   private static final Map<Class<?>, DataMessageType> BY_CLASS = new LinkedHashMap<>();
@@ -129,7 +131,11 @@ public enum DataMessageType {
   /** Reads what {@link DataMessage#write} wrote. */
   public DataMessage readBody(WireReader reader) {
     return switch (this) {
-      case TELL, ASK, CREATE, LOOKUP, WATCH -> Envelope.read(this, reader);
+      case TELL, CREATE, LOOKUP, WATCH -> Envelope.read(this, reader);
+      case ASK -> {
+        int unusedTime = QueueTime.read(reader);
+        yield Envelope.read(this, reader);
+      }
       case REPLY -> RoutingMessages.Reply.read(reader);
       case BOUNCE -> RoutingMessages.Bounce.read(reader);
       case UPDATE -> WatchMessages.Update.read(reader);

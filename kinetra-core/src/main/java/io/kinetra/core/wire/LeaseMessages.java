@@ -6,6 +6,7 @@ import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.SlotLists;
 import io.kinetra.core.model.ViewRef;
@@ -56,6 +57,7 @@ public final class LeaseMessages {
    *     lead
    * @param contactCount the number of members that answer the issuer, on any path; 0 if it is too
    *     impaired to lead
+   * @param fullSlots the members that report {@link ServiceEvidence#isFull}
    */
   public record RenewalAck(
       ViewRef view,
@@ -65,7 +67,8 @@ public final class LeaseMessages {
       @Encoded(TIME) long quorumNanos,
       boolean isYielding,
       @Encoded(SLOT) int contactCount,
-      @Encoded(VIEW_NUMBER) int settledViewNumber)
+      @Encoded(VIEW_NUMBER) int settledViewNumber,
+      @Since(WireVersions.V6) IntList fullSlots)
       implements Relayable {}
 
   /**

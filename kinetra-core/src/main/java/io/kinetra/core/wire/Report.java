@@ -2,6 +2,7 @@ package io.kinetra.core.wire;
 
 import static io.kinetra.core.wire.Encoded.Form.BYTE;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.ViewCompletion;
 
@@ -18,9 +19,11 @@ public record Report(
     @Encoded(BYTE) int shardStep,
     Intent intent,
     boolean hasAccepted,
-    Impairment impairment) {
+    Impairment impairment,
+    @Since(WireVersions.V6) ServiceEvidence evidence) {
   public static final Report INITIAL =
-      new Report(new ViewCompletion(0), 0, Intent.STAY, false, Impairment.NONE);
+      new Report(
+          new ViewCompletion(0), 0, Intent.STAY, false, Impairment.NONE, ServiceEvidence.NONE);
 
   /** The change of its own entry that a member asks for. */
   public enum Intent {
@@ -32,6 +35,6 @@ public record Report(
   }
 
   public Report withAccepted(boolean isAccepted) {
-    return new Report(completion, shardStep, intent, isAccepted, impairment);
+    return new Report(completion, shardStep, intent, isAccepted, impairment, evidence);
   }
 }

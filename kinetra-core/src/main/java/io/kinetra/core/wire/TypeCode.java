@@ -51,6 +51,10 @@ record TypeCode(int code, int minWireVersion, boolean hasV6Layout) {
     if (type instanceof ParameterizedType list) {
       return hasAddedComponent(list.getActualTypeArguments()[0]);
     }
+    if (type == LeaseMessages.Relayable.class) {
+      return Stream.of(LeaseMessages.Relayable.class.getPermittedSubclasses())
+          .anyMatch(TypeCode::hasAddedComponent);
+    }
     return type instanceof Class<?> record
         && record.isRecord()
         && Stream.of(record.getRecordComponents())

@@ -122,6 +122,7 @@ public final class LoopFixture {
               fenceNanos,
               0,
               Int2IntMaps.EMPTY_MAP,
+              IntSets.EMPTY_SET,
               IntSets.EMPTY_SET);
       if (member.slot() == 0) {
         cluster.installState(state);

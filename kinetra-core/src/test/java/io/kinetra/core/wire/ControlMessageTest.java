@@ -84,7 +84,12 @@ class ControlMessageTest {
   private static List<Golden> listLeaseAndConsensusMessages() {
     Report report =
         new Report(
-            new ViewCompletion(6, IntList.of(2, 7)), 1, Report.Intent.LEAVE, true, Impairment.NONE);
+            new ViewCompletion(6, IntList.of(2, 7)),
+            1,
+            Report.Intent.LEAVE,
+            true,
+            Impairment.NONE,
+            ServiceEvidence.NONE);
 
     return List.of(
         new Golden(new Fragment(1, 2, 3, new byte[] {0x55}), "40 010000000000000002030155"),
@@ -92,7 +97,8 @@ class ControlMessageTest {
             new LeaseMessages.Renewal(VIEW, UNIT, 2 * UNIT, 3 * UNIT, true, report),
             "41 VIEW 010203010602020401020100"),
         new Golden(
-            new LeaseMessages.RenewalAck(VIEW, UNIT, 2 * UNIT, 3 * UNIT, 4 * UNIT, true, 6, 5),
+            new LeaseMessages.RenewalAck(
+                VIEW, UNIT, 2 * UNIT, 3 * UNIT, 4 * UNIT, true, 6, 5, IntList.of()),
             "42 VIEW 01020304010605"),
         new Golden(
             new LeaseMessages.Evidence(VIEW, UNIT, 6, IntList.of(2, 5), IntList.of(9, 0)),

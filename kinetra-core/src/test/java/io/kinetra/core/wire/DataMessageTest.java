@@ -11,6 +11,7 @@ import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.MemberRef;
+import io.kinetra.core.model.StoreEpoch;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -138,6 +139,11 @@ class DataMessageTest {
             new HostingMessages.StreamEpochs(KEY, List.of(new StreamStamp(-2, 3, 300))),
             false,
             "3c KEY feffffffffffffff 06 ac02"),
+        new Golden(
+            new StoreMessages.StoreCall(5, StoreEpoch.NONE, "e", PAYLOAD),
+            false,
+            "56 05 0000000000000000 00 0000000000000000 00 0000000000000000 00 0165 5566"),
+        new Golden(new StoreMessages.StoreResult(5, true, PAYLOAD), false, "57 05 01 5566"),
         new Golden(createEnvelope(DataMessageType.CREATE), false, "02 ac02 00 00 KEY 5566"),
         new Golden(createEnvelope(DataMessageType.LOOKUP), false, "03 ac02 00 00 KEY 5566"),
         new Golden(createEnvelope(DataMessageType.WATCH), false, "04 ac02 00 00 KEY 5566"),

@@ -42,7 +42,8 @@ final class SharedViews {
         state.fenceNanos(),
         state.evictionViewNumber(),
         state.deadRefutations(),
-        state.deadSlots());
+        state.deadSlots(),
+        state.fullSlots());
   }
 
   /** Equal ids are not enough: sharing must not hide a bug that gives two views the same id. */

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One-way messages are dropped if their backlog keeps growing, and not because they have waited.
@@ -135,9 +134,6 @@ class BacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S9: a request cannot overtake a backlog of one-way messages",
-      withExceptions = AssertionError.class)
   void answersWithin5SecondsAfterAPauseAt95PercentLoad() {
     assertAnswersAfterPause(950, /* periodMillis= */ 100);
   }

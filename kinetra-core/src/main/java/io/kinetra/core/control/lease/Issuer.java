@@ -27,6 +27,7 @@ final class Issuer {
 
   final ContactTable contacts;
   final SilenceDetector detector;
+  final MemberComparison comparison;
   private final LeaseSender sender;
   private final ControlConfig config;
   private final Lease lease;
@@ -78,8 +79,9 @@ final class Issuer {
     selfSlot = sender.selfSlot;
     contacts = new ContactTable(config, sender.getView());
     detector = new SilenceDetector(sender, contacts);
+    comparison = new MemberComparison(config, sender.getView());
     polls = new Broadcast(sender.context.messenger());
-    settlement = new SettlementTracker(sender, lease, new int[0]);
+    settlement = new SettlementTracker(sender, lease, null);
     vouchedNanos = new long[sender.getView().getSlotCount()];
     lastRenewalNanos = nowNanos;
   }
@@ -87,6 +89,7 @@ final class Issuer {
   void enterView(long nowNanos) {
     contacts.enterView(nowNanos, sender.getView());
     detector.enterView();
+    comparison.enterView(sender.getView());
     polls.stop();
     withheldSlots.clear();
     settlement = settlement.createSuccessor();
@@ -170,7 +173,8 @@ final class Issuer {
             getQuorumNanos(),
             isYielding(nowNanos),
             isExcluded(selfSlot) ? 0 : contactCount,
-            settlement.getSettledViewNumber(slot)));
+            settlement.getSettledViewNumber(slot),
+            comparison.getFullSlots()));
   }
 
   /** Counts this member's own report, which is all that a quorum of one needs. */
@@ -182,9 +186,10 @@ final class Issuer {
   }
 
   private void recordImpairment(long nowNanos, int slot, Report report) {
-    if (report.impairment() == Impairment.NONE) {
+    Impairment impairment = comparison.compareReport(nowNanos, slot, report);
+    if (impairment == Impairment.NONE) {
       contacts.impairments.remove(slot);
-    } else if (contacts.impairments.put(slot, report.impairment()) == null
+    } else if (contacts.impairments.put(slot, impairment) == null
         && contacts.impairments.size() == 1) {
       firstImpairmentNanos = nowNanos;
       // Until the next tally the report counts as a serving contact, which would restart a count.

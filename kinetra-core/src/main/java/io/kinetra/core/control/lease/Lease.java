@@ -2,6 +2,10 @@ package io.kinetra.core.control.lease;
 
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.Durations;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.Locale;
 
 /**
@@ -17,6 +21,7 @@ public final class Lease {
   private int contactCount;
   private int viewNumber;
   private int settledViewNumber;
+  private IntSet fullSlots = IntSets.EMPTY_SET;
 
   Lease(ControlConfig config) {
     this.config = config;
@@ -51,6 +56,17 @@ public final class Lease {
 
   public int getSettledViewNumber() {
     return settledViewNumber;
+  }
+
+  /** Returns the members that can start no actor; the instance changes only with its content. */
+  public IntSet getFullSlots() {
+    return fullSlots;
+  }
+
+  void recordFullSlots(IntList slots) {
+    if (slots.size() != fullSlots.size() || !fullSlots.containsAll(slots)) {
+      fullSlots = new IntOpenHashSet(slots);
+    }
   }
 
   long getStartNanos() {

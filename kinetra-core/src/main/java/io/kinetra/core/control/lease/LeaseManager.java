@@ -411,6 +411,7 @@ public final class LeaseManager {
         && !isImpaired
         && (hasQuorum(nowNanos) || !config.policy().hasOneHistory())) {
       detector = getIssuer(nowNanos).detector;
+      lease.recordFullSlots(getIssuer(nowNanos).comparison.getFullSlots());
       election.endCandidacy();
       return;
     }

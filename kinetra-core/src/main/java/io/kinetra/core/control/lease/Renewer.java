@@ -138,6 +138,7 @@ final class Renewer {
     lease.recordSettledView(isCurrent ? Math.min(ack.settledViewNumber(), ack.view().number()) : 0);
     if (slot == getLeaderSlot() && isCurrent) {
       retryNanos = Durations.NEVER;
+      lease.recordFullSlots(ack.fullSlots());
       if (wasEchoStale && issuer.echoArrivalNanos == nowNanos) {
         // The answered renewal proved only an old contact, and so earned a short lease.
         renew(nowNanos, report);

@@ -94,6 +94,8 @@ public final class ControlLoop implements Loop {
       if (pauses.takePausedNanos() > report.excessNanos()) {
         readiness.recordProgress(nowNanos);
       }
+    } else if (command instanceof ControlCommand.ReportCapacity report) {
+      readiness.observations.setFull(report.isFull());
     } else if (command instanceof ControlCommand.UpdateSeeds update) {
       memory.setSeeds(update.seeds());
     } else if (command instanceof ControlCommand.Drain) {
@@ -138,7 +140,7 @@ public final class ControlLoop implements Loop {
         membership.probePeer(nowNanos, slot);
       }
     } else if (command instanceof ControlCommand.ReportDataPaths report) {
-      readiness.recordDataPaths(nowNanos, !report.isAnswered() && session.hasQuorum(nowNanos));
+      readiness.observations.recordDataPaths(report, session.hasQuorum(nowNanos));
     } else if (command instanceof ControlCommand.CompleteView completion
         && completion.generation() == session.getGeneration()) {
       session.setCompletion(completion.completion());

@@ -462,10 +462,8 @@ final class MemberSession {
                 ? Intent.DRAIN
                 : intent,
             acceptor.getAcceptedValue() != null,
-            // Wire version 4 has no code for the data port.
-            readiness.getImpairment() == Impairment.DATA_PATHS
-                ? Impairment.PATHS
-                : readiness.getImpairment()));
+            readiness.getReportedImpairment(getView()),
+            readiness.getEvidence(nowNanos, getView())));
   }
 
   private void lead(long nowNanos, Leader role) {
@@ -560,6 +558,7 @@ final class MemberSession {
   }
 
   private void end(long nowNanos, int viewNumber) {
+    readiness.acceptEviction(nowNanos);
     // A member that leaves, or that merges into another side, has not failed.
     if ((!hasQuorum(nowNanos) || readiness.getImpairment() != Impairment.NONE)
         && !readiness.mayJoin(nowNanos)) {

@@ -49,6 +49,7 @@ final class StatePublisher {
     if (!extendsLease
         && view == state.view()
         && lease.getSettledViewNumber() == state.settledViewNumber()
+        && lease.getFullSlots() == state.fullSlots()
         && membership.getTable().getOwnRefutation() == state.refutation()
         && membership.getTable().getDeadRefutations() == state.deadRefutations()
         && membership.getTable().getDeadSlots() == state.deadSlots()) {
@@ -70,7 +71,8 @@ final class StatePublisher {
             history.getFenceNanos(),
             memory.getEvictionViewNumber(),
             membership.getTable().getDeadRefutations(),
-            membership.getTable().getDeadSlots()));
+            membership.getTable().getDeadSlots(),
+            lease.getFullSlots()));
   }
 
   void publishNonMember() {
@@ -86,6 +88,7 @@ final class StatePublisher {
             state.fenceNanos(),
             memory.getEvictionViewNumber(),
             Int2IntMaps.EMPTY_MAP,
+            IntSets.EMPTY_SET,
             IntSets.EMPTY_SET));
   }
 

@@ -1,5 +1,6 @@
 package io.kinetra.core.control.readiness;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.ControlContext;
@@ -7,13 +8,13 @@ import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.membership.LocalHealth;
 import io.kinetra.core.control.membership.LocalHealth.Symptom;
 import io.kinetra.core.event.Impairment;
-import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.Voters;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.PathMessages.PathProbe;
 import io.kinetra.core.wire.PathMessages.PathProbeAck;
+import io.kinetra.core.wire.ServiceEvidence;
 import it.unimi.dsi.fastutil.objects.ObjectSet;
 import java.util.List;
 
@@ -37,6 +38,8 @@ public final class Readiness {
   /** A node that fails again within this time of its return has not recovered. */
   private static final long RELAPSE_NANOS = 30 * Durations.SECOND;
 
+  public final DataLoopObservations observations;
+
   private final ControlContext context;
   private final PeerCycle peers;
   private final PathTest paths;
@@ -45,10 +48,6 @@ public final class Readiness {
   private final FailureSum stall;
   private final long stuckNanos;
 
-  /** For how long the data port has had no answers although the control port has. */
-  private long dataSilenceNanos;
-
-  private long dataReportNanos;
   private Impairment impairment = Impairment.NONE;
   private long lastPollNanos;
 
@@ -70,6 +69,7 @@ public final class Readiness {
 
   public Readiness(long nowNanos, ControlContext context, Config config) {
     this.context = context;
+    observations = new DataLoopObservations(context.config());
     peers = new PeerCycle(context);
     entryTest = new EntryTest(context, config);
     paths = new PathTest(config, peers, /* isMember= */ true);
@@ -84,6 +84,23 @@ public final class Readiness {
    */
   public Impairment getImpairment() {
     return impairment;
+  }
+
+  /**
+   * Returns the verdict that renewals carry. The leader judges the data port by {@link
+   * #getEvidence}, except under wire version 4, which has neither that nor a code for the port.
+   */
+  public Impairment getReportedImpairment(View view) {
+    if (impairment != Impairment.DATA_PATHS) {
+      return impairment;
+    }
+    return view.getWireVersion() < WireVersions.V6 ? Impairment.PATHS : Impairment.NONE;
+  }
+
+  public ServiceEvidence getEvidence(long nowNanos, View view) {
+    return view.getWireVersion() < WireVersions.V6
+        ? ServiceEvidence.NONE
+        : observations.getEvidence(nowNanos);
   }
 
   /** Returns the start of the last trial that has made up for all failed ones. */
@@ -120,19 +137,11 @@ public final class Readiness {
   /** Credits the nth report in a row with n intervals, so only lasting progress lowers the sum. */
   public void recordProgress(long nowNanos) {
     countRunningTime(nowNanos);
+    observations.recordProgress(nowNanos);
     progressCreditNanos = (streakTimeoutNanos > 0 ? progressCreditNanos : 0) + PROGRESS_NANOS;
     streakTimeoutNanos = 2 * PROGRESS_NANOS;
     isPauseExcused = false;
     stall.add(-progressCreditNanos);
-  }
-
-  /**
-   * Records one round of the data loop's probes; {@code hasFailed} if only the control port works.
-   */
-  public void recordDataPaths(long nowNanos, boolean hasFailed) {
-    dataSilenceNanos =
-        hasFailed ? dataSilenceNanos + ControlCommand.ReportDataPaths.ROUND_NANOS : 0;
-    dataReportNanos = nowNanos;
   }
 
   /** Follows this member into {@code view}. */
@@ -169,8 +178,16 @@ public final class Readiness {
     hasFailedBefore = true;
   }
 
+  /** Adopts the leader's verdict on the data port of a member that it evicts, for the log. */
+  public void acceptEviction(long nowNanos) {
+    if (impairment == Impairment.NONE && observations.isDataPortFailing()) {
+      impairment = Impairment.DATA_PATHS;
+      context.events().onImpairment(nowNanos, impairment);
+    }
+  }
+
   public void leaveView() {
-    dataSilenceNanos = 0;
+    observations.leaveView();
     peers.setView(View.EMPTY);
     census.finish(/* hasFailed= */ false);
   }
@@ -235,16 +252,11 @@ public final class Readiness {
     }
     paths.poll(nowNanos);
     census.poll(nowNanos);
-    // An impaired member loses its lease, without which it cannot probe.
-    dataSilenceNanos =
-        nowNanos - dataReportNanos > context.config().getTimeouts().getSlowEvictionNanos()
-            ? 0
-            : dataSilenceNanos;
     Impairment verdict = findImpairment(nowNanos);
     if (isStuck()
         || verdict == Impairment.LATE_DATA_LOOP
         || verdict == Impairment.CONTROL_LOOP
-        || verdict == Impairment.DATA_PATHS) {
+        || observations.isDataPortFailing()) {
       lastStarvedNanos = nowNanos;
     }
     if (verdict != impairment) {
@@ -276,8 +288,8 @@ public final class Readiness {
     }
     if (peers.countPeers() == 0 || !(paths.isFailing() || census.isFailing())) {
       // The eviction timeout exceeds a pause of the peers, and the rest is for their queues.
-      return dataSilenceNanos
-              > context.config().getTimeouts().getSlowEvictionNanos() + PROGRESS_NANOS
+      return observations.isDataPortSilent(
+              context.config().getTimeouts().getSlowEvictionNanos() + PROGRESS_NANOS / 2)
           ? Impairment.DATA_PATHS
           : Impairment.NONE;
     }

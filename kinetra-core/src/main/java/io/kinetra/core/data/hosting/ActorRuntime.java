@@ -6,6 +6,7 @@ import io.kinetra.api.DeadLetter;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.Input;
@@ -72,6 +73,8 @@ public final class ActorRuntime extends DataComponent {
   public final Deliveries deliveries;
   final OutputDispatcher outputs;
   final HostSelector hosts;
+  final StartDelegator starts;
+  public final StoreForwarder storeForwarder;
   private final StateReceiver stateReceiver;
   final InboundMigrations inbound;
   final MigrationBuffers buffers;
@@ -110,7 +113,17 @@ public final class ActorRuntime extends DataComponent {
     quarantine = new Quarantine(context);
     admission = new Admission(context, mailboxes, quarantine);
     prefetcher = new ActorPrefetcher(cluster, router, registrar);
-    effects = new Effects(context, catalog, driver, environment.nodeAddress(), mailboxes);
+    starts = new StartDelegator(context, this);
+    storeForwarder = new StoreForwarder(context, catalog, this::handleEffectResult);
+    effects =
+        new Effects(
+            context,
+            catalog,
+            driver,
+            environment.nodeAddress(),
+            mailboxes,
+            storeForwarder,
+            starts::handleRejectedRestore);
     watches = new Watches(context, router, mailboxes, admission);
     subscriptions = new Subscriptions(context, router.getResponder());
     streamWatermarks = new StreamWatermarks(context);
@@ -153,6 +166,10 @@ public final class ActorRuntime extends DataComponent {
     leaseTerms = new LeaseTerms(context, this);
     router.setLocalReceiver(deliveries::receiveLocally);
     router.getDeadLetters().setListener(this::scheduleDeadLetterHandlers);
+  }
+
+  private void handleEffectResult(long effectId, EffectResult result) {
+    effects.handleResult(effectId, result);
   }
 
   private void scheduleDeadLetterHandlers(DeadLetter letter) {
@@ -208,6 +225,7 @@ public final class ActorRuntime extends DataComponent {
       case MOVED_RELEASED ->
           replicas.handleSourceRelease((InheritanceMessages.MovedReleased) message);
       case STREAM_EPOCHS -> streamWatermarks.handleMessage((HostingMessages.StreamEpochs) message);
+      case STORE_CALL, STORE_RESULT -> storeForwarder.handleMessage(slot, message);
       case QUARANTINE -> quarantine.handleMessage((HostingMessages.Quarantine) message);
       default ->
           throw new IllegalArgumentException("type=" + message.type() + " is not a host's message");
@@ -253,6 +271,11 @@ public final class ActorRuntime extends DataComponent {
     drain.setHeapLow(isHeapLow);
   }
 
+  /** Tells the control loop if this node has become full, or has room again. */
+  public void reportCapacity() {
+    starts.reportCapacity();
+  }
+
   /** Suspends or resumes all actors if the lease has lapsed or returned. */
   public void checkLease() {
     leaseTerms.checkLease();
@@ -268,6 +291,7 @@ public final class ActorRuntime extends DataComponent {
     subscriptions.handleView(previous);
     watches.handleView(previous);
     stateReceiver.handleView(previous);
+    storeForwarder.handleView();
     if (cluster.getState().isMember()) {
       activations.setGeneration(cluster.getState().generation());
       discardDecision =

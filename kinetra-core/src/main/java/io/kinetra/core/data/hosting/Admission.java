@@ -55,9 +55,12 @@ final class Admission extends DataComponent {
     if (quarantine.contains(key)) {
       return Refusal.QUARANTINED;
     }
-    return actorCount >= maxActorCount || isHeapLow || mailboxes.getByteCount() >= maxBytes
-        ? Refusal.OVERLOADED
-        : null;
+    return isFull(actorCount) || mailboxes.getByteCount() >= maxBytes ? Refusal.OVERLOADED : null;
+  }
+
+  /** Returns whether a node with {@code actorCount} actors has no memory for another. */
+  boolean isFull(int actorCount) {
+    return actorCount >= maxActorCount || isHeapLow;
   }
 
   /** Returns whether {@code message} may join the mailbox of {@code actor}. */
@@ -98,6 +101,9 @@ final class Admission extends DataComponent {
   private boolean isExpired(Delivery request) {
     long waitNanos = time.getNowNanos() - request.queuedNanos;
     long timeoutNanos = request.getTimeoutNanos();
+    if (timeoutNanos > 0 && waitNanos >= timeoutNanos) {
+      return true;
+    }
     return waitNanos > maxDelayNanos
         && waitNanos
             > (request.isBehindBacklog ? getMaxBacklogWaitNanos(request) : timeoutNanos / 2);
@@ -167,11 +173,14 @@ final class Admission extends DataComponent {
         && Math.max(delayNanos, mailbox.estimateWorkNanos()) <= getMaxBacklogWaitNanos(request);
   }
 
-  /** Leaves the rest of the timeout to the network. */
+  /** Leaves the request's way here and its reply's way back what the link has measured. */
   private long getMaxBacklogWaitNanos(Delivery request) {
     long timeoutNanos =
         request.getTimeoutNanos() > 0 ? request.getTimeoutNanos() : requestTimeoutNanos;
-    return timeoutNanos - timeoutNanos / REPLY_WAIT_DIVISOR;
+    long networkNanos = Math.min(timeoutNanos, links.estimateRoundTripNanos(request.callerSlot));
+    return timeoutNanos
+        - Math.min(
+            timeoutNanos / REPLY_WAIT_DIVISOR, timeoutNanos / SHEDDING_DIVISOR + 2 * networkNanos);
   }
 
   /**

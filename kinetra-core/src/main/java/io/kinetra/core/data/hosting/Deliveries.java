@@ -53,6 +53,7 @@ public final class Deliveries extends DataComponent {
   private final Responder responder;
   private final HostedKinds kinds;
   private final HostSelector hosts;
+  private final StartDelegator starts;
   private final InboundMigrations inbound;
   private final MigrationBuffers buffers;
   private final Activations activations;
@@ -68,6 +69,7 @@ public final class Deliveries extends DataComponent {
     responder = runtime.router.getResponder();
     kinds = runtime.kinds;
     hosts = runtime.hosts;
+    starts = runtime.starts;
     inbound = runtime.inbound;
     buffers = runtime.buffers;
     activations = runtime.activations;
@@ -172,25 +174,19 @@ public final class Deliveries extends DataComponent {
   }
 
   /**
-   * Has a name that starts on demand start elsewhere if this node sheds load and another does not,
-   * or if this node has never reached its store. Routers that are behind are no reason: every later
-   * redirect would pass through them.
+   * Has a name start elsewhere if this node is full, or if it starts on demand and this node sheds
+   * load. Routers that are behind are no reason: every later redirect would pass through them.
    */
   private boolean tryShedStart(Delivery message) {
     Envelope envelope = message.envelope;
-    boolean lacksStore = cluster.lacksStore();
-    if (!(lacksStore || (links.isOverloaded() && envelope.type() != DataMessageType.CREATE))
-        || checkStart(envelope) != null) {
+    if (!(starts.isFull() || (links.isOverloaded() && envelope.type() != DataMessageType.CREATE))) {
       return false;
     }
+    Refusal refusal = checkStart(envelope);
     int host =
-        hosts.selectHost(
-            envelope.key(),
-            slot ->
-                !cluster.isShedding(slot)
-                    && !(lacksStore && slot == cluster.getSelfSlot())
-                    && !cluster.isUnresponsive(slot)
-                    && !cluster.getView().isStarting(slot));
+        refusal == null || (refusal == Refusal.OVERLOADED && starts.isFull())
+            ? starts.selectHost(envelope.key())
+            : -1;
     if (host >= 0) {
       responder.delegateStart(message.callerSlot, envelope, host);
     }
@@ -217,7 +213,11 @@ public final class Deliveries extends DataComponent {
   /** Handles a free name whose kind this node does not run. */
   private @Nullable Refusal delegateStart(Delivery message, boolean mustWait) {
     Envelope envelope = message.envelope;
-    int host = hosts.selectHost(envelope.key(), candidate -> !cluster.isUnresponsive(candidate));
+    int host =
+        hosts.selectHost(
+            envelope.key(), slot -> !cluster.isUnresponsive(slot) && !cluster.isFull(slot));
+    host =
+        host >= 0 ? host : hosts.selectHost(envelope.key(), slot -> !cluster.isUnresponsive(slot));
     if (!hosts.hasHost(envelope.key().getKindId())) {
       return Refusal.UNKNOWN_KIND;
     }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -162,6 +163,7 @@ public final class Effects extends DataComponent {
       boolean isRejected = isHeapLow && isFirstRestore();
       if (isRejected) {
         finishCall(new Outcome.Unknown<>(HEAP_LOW_CAUSE, true));
+        rejectedRestoreListener.accept((HostedActor) Objects.requireNonNull(call.caller));
       }
       return isRejected;
     }
@@ -184,6 +186,8 @@ public final class Effects extends DataComponent {
 
   final FinalWrites finalWrites;
   private final ExecutorDriver driver;
+  private final StoreForwarder forwarder;
+  private final Consumer<HostedActor> rejectedRestoreListener;
   private final long maxRestoreBytes;
   private final String nodeAddress;
   private final int maxPendingCount;
@@ -205,8 +209,12 @@ public final class Effects extends DataComponent {
       ApplicationCatalog catalog,
       ExecutorDriver driver,
       String nodeAddress,
-      Mailboxes mailboxes) {
+      Mailboxes mailboxes,
+      StoreForwarder forwarder,
+      Consumer<HostedActor> rejectedRestoreListener) {
     super(context);
+    this.forwarder = forwarder;
+    this.rejectedRestoreListener = rejectedRestoreListener;
     this.driver = driver;
     maxRestoreBytes = driver.getMaxHeapBytes() / RESTORE_HEAP_DIVISOR;
     this.nodeAddress = nodeAddress;
@@ -507,7 +515,7 @@ public final class Effects extends DataComponent {
       queue.startedCount += batch.size();
       long effectId = batch.get(0).id;
       running.put(effectId, batch);
-      output.startEffect(
+      forwarder.startEffect(
           effectId,
           queue.name,
           queue.isBatched ? Codecs.toBytes(ApplicationCatalog.BATCH_CODEC, inputs) : inputs.get(0));

@@ -21,8 +21,11 @@ final class AdmissionGate {
   /** The wait in a link from which a dominant flow gives way. */
   private static final long FAIR_DELAY_NANOS = 25_000_000;
 
-  /** How long beyond its round trip a busy link may be silent and still take requests. */
-  private static final long MAX_SILENCE_NANOS = 250_000_000;
+  /**
+   * How long beyond its round trips a busy link may be silent and still take requests. As through
+   * routers, a peer whose loop is blocked for a second loses none.
+   */
+  private static final long MAX_SILENCE_NANOS = 1_200_000_000;
 
   private static final long TOLERATED_TURN_NANOS = 120_000_000;
   private static final long TURN_NANOS_PER_LEVEL = 3_000_000;
@@ -112,6 +115,15 @@ final class AdmissionGate {
     return queuedBytes > EMPTY_QUEUE_BYTES
         && (queuedBytes > PEER_BACKLOG_FACTOR * table.config.peerQueueBytes()
             || isNodeBacklogged());
+  }
+
+  /**
+   * The size of a reply is unknown when its request is admitted. So admission ends at a backlog,
+   * and the rest, up to half of the node's limit, is reserved for the replies that are still owed.
+   */
+  boolean hasReplyReserve(int slot) {
+    return !isNodeBacklogged()
+        && getQueuedBytes(slot) <= TOTAL_BACKLOG_FACTOR * table.config.totalQueueBytes() / 2;
   }
 
   long estimateWaitNanos(int slot) {

@@ -90,7 +90,11 @@ final class DatagramReceiver {
       return reason;
     }
     DatagramKind kind = DatagramKind.read(reader);
-    if (!table.getState().isLeased(nowNanos)) {
+    // A test of the data port must be able to show that a member deserves a lease again.
+    boolean isPortTest =
+        (kind == DatagramKind.PATH_PROBE || kind == DatagramKind.PATH_CONFIRM)
+            && datagramLength < Transport.BASE_DATAGRAM_LENGTH;
+    if (!table.getState().isLeased(nowNanos) && !isPortTest) {
       if (kind == DatagramKind.STREAM) {
         scheduleAckForNextLease(nowNanos, slot);
       }

@@ -2,6 +2,7 @@ package io.kinetra.core.data.link;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.wire.QueueTime;
 import io.kinetra.core.wire.link.AckMode;
 import io.kinetra.core.wire.link.Records;
 import io.kinetra.core.wire.link.StreamHeader;
@@ -21,6 +22,13 @@ final class IncomingStreams {
   private final MachineRouter router;
   private final WireReader segmentReader = new WireReader();
   private final WireReader messageReader = new WireReader();
+
+  /** Whether the listener is handling a message that has come on its sender's own link. */
+  private boolean isDelivering;
+
+  /** The timestamp of the latest datagram, on its sender's clock. */
+  private int senderTicks;
+
   private long bufferedBytes;
   private long partialMessageBytes;
 
@@ -61,6 +69,7 @@ final class IncomingStreams {
     if (isEndAdvanced) {
       link.peerEndSequence = header.endSequence;
     }
+    senderTicks = header.timestamp;
     link.echoOffsetTicks = header.timestamp - StreamHeader.toTicks(nowNanos);
     int previousSequence = link.nextReceiveSequence;
     for (int length = Records.readSegmentLength(reader);
@@ -215,7 +224,13 @@ final class IncomingStreams {
 
   private void deliverMessage(Link link, byte[] buffer, int offset, int length) {
     table.counters.receivedMessageCount++;
+    isDelivering = true;
     table.listener.onMessage(
         link.slot, link.peerRefutation, messageReader.wrap(buffer, offset, length));
+    isDelivering = false;
+  }
+
+  long computeAgeNanos(int queueTime) {
+    return isDelivering ? QueueTime.computeAgeNanos(queueTime, senderTicks) : 0;
   }
 }

@@ -11,6 +11,7 @@ import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
 import io.kinetra.core.wire.link.Records;
+import io.kinetra.core.wire.link.StreamHeader;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
@@ -183,12 +184,35 @@ public final class LinkLayer implements Loop {
     return table.backlog.node.getDelayNanos();
   }
 
+  /**
+   * Returns a lower bound on how long the message that the listener is handling has waited in its
+   * link, or 0 if it has come through routers.
+   */
+  public long computeAgeNanos(int queueTime) {
+    return incoming.computeAgeNanos(queueTime);
+  }
+
+  /** Returns whether the reply to an admitted request may be queued for {@code slot}. */
+  public boolean hasReplyCapacity(int slot) {
+    return !isBacklogged(slot) || (gate.hasReplyReserve(slot) && !isStalled(slot));
+  }
+
+  /** Returns the round trip to {@code slot} with its queue, or {@code MAX_VALUE} without a link. */
+  public long estimateRoundTripNanos(int slot) {
+    Link link = table.findLink(slot);
+    if (link == null) {
+      return slot == table.getState().selfSlot() ? 0 : Long.MAX_VALUE;
+    }
+    return link.estimateWaitNanos(table.nowNanos)
+        + StreamHeader.toNanos(link.path.getSmoothedRttTicks());
+  }
+
   /** Returns how long a new message to {@code slot} would wait behind earlier ones. */
   public long estimateWaitNanos(int slot) {
     return gate.estimateWaitNanos(slot);
   }
 
-  /** Returns whether the queue is so long that even replies and updates should be dropped. */
+  /** Returns whether the queue is so long that requests are refused and updates dropped. */
   public boolean isBacklogged(int slot) {
     return gate.isBacklogged(slot);
   }

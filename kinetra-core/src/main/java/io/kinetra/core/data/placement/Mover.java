@@ -96,6 +96,7 @@ final class Mover extends DataComponent {
         && isKindMovable(actor)
         && slot != cluster.getSelfSlot()
         && hosts.canHost(slot, kindId)
+        && !cluster.isFull(slot)
         && !cluster.isUnresponsive(slot);
   }
 

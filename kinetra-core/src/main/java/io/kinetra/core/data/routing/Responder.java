@@ -4,6 +4,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.Registration;
@@ -13,9 +14,13 @@ import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The receiver's side of routing: it answers, refuses and bounces envelopes. */
 public final class Responder extends DataComponent {
+  private static final Outcome.Refused<?> EXPIRED =
+      new Outcome.Refused<>(Refusal.UNAVAILABLE, "the request's timeout ended in its link");
+
   /**
    * For each caller, the names that bounce until it flushes, so that no message overtakes, with the
    * id of their last bounce.
@@ -26,6 +31,7 @@ public final class Responder extends DataComponent {
   private final PendingRequests requests;
   private final OutputLog outputs;
   private final DeadLetters deadLetters;
+  private final long defaultTimeoutNanos;
 
   Responder(
       DataContext context, PendingRequests requests, OutputLog outputs, DeadLetters deadLetters) {
@@ -33,6 +39,7 @@ public final class Responder extends DataComponent {
     this.deadLetters = deadLetters;
     this.outputs = outputs;
     this.requests = requests;
+    defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
   }
 
   public boolean isBlocked(int slot, ActorKey key) {
@@ -43,14 +50,32 @@ public final class Responder extends DataComponent {
     return names != null && names.containsKey(key);
   }
 
-  /** Sends the reply of the activation {@code source}, unless the link is backlogged. */
+  /** Sends the reply of the activation {@code source}, unless the link has no room. */
   public void reply(Registration source, int slot, long id, byte[] payload) {
     if (sender.canDeliverDirectly(slot)) {
       requests.handleReply(
           id, slot, cluster.getState().refutation(), source.getFencingToken(), payload);
-    } else if (!links.isBacklogged(slot)) {
+    } else if (links.hasReplyCapacity(slot)) {
       sendAnswer(source, slot, new RoutingMessages.Reply(id, source.getFencingToken(), payload));
     }
+  }
+
+  /**
+   * Returns {@code request} with the timeout that its wait in the link has left, or refuses it and
+   * returns null if none is left. It must be the message that the link is delivering.
+   */
+  public @Nullable Envelope ageRequest(int slot, Envelope request, int queueTime) {
+    long ageNanos = links.computeAgeNanos(queueTime);
+    if (ageNanos == 0) {
+      return request;
+    }
+    long timeoutNanos =
+        request.timeoutMillis() == 0 ? defaultTimeoutNanos : request.timeoutMillis() * 1_000_000L;
+    if (ageNanos >= timeoutNanos) {
+      reject(slot, request, EXPIRED);
+      return null;
+    }
+    return request.withRemainingTimeout(timeoutNanos - ageNanos);
   }
 
   /** Answers a creation, lookup or watch with the token of {@code owner}. */

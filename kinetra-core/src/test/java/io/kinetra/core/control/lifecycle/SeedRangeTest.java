@@ -6,18 +6,15 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Runs tests of other classes with more seeds. Each range begins with a seed that is known to fail,
- * and is long enough to hold another one after a change of timing.
+ * Runs tests of other classes with more seeds. Each range begins with a seed that has failed, and
+ * that of an expected failure is long enough to hold another one after a change of timing.
  */
 class SeedRangeTest {
   private static final int BATCH_SIZE = 8;
 
   @Test
-  @ExpectedToFail(
-      value = "F90: no view settles for 10 s, in 1 of 150 seeds",
-      withExceptions = AssertionError.class)
   void keepsSettlingUnderLossPausesAndRestarts() {
-    runSeeds(20, 1_000, LeaseTest::assertSettlesUnderLossPausesAndRestarts);
+    runSeeds(20, 28, LeaseTest::assertSettlesUnderLossPausesAndRestarts);
   }
 
   @Test

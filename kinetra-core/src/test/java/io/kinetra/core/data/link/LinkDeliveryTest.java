@@ -158,16 +158,17 @@ class LinkDeliveryTest {
   @Test
   void queuesASoleFlowThroughAShortPauseAndRefusesItDuringALongOne() {
     LinkNetwork network = new LinkNetwork(1, 2);
-    network.getNode(1).pause(SECOND);
+    network.getNode(1).pause(2 * SECOND);
     Node sender = network.getNode(0);
     long startNanos = network.nowNanos;
 
-    while (sender.links.tryAdmitRequest(1, 1_000, 7)) {
+    while (sender.links.tryAdmitRequest(1, 1_000, 7)
+        && network.nowNanos < startNanos + 2 * SECOND) {
       sender.sendMessage(1, new byte[1_000]);
       network.runFor(MILLISECOND);
     }
 
-    assertThat(network.nowNanos - startNanos).isBetween(250 * MILLISECOND, 300 * MILLISECOND);
+    assertThat(network.nowNanos - startNanos).isBetween(1_200 * MILLISECOND, 1_250 * MILLISECOND);
   }
 
   /** Returns a queue for each pair whose head the receiver compares with each message. */

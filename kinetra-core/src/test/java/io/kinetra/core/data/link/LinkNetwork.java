@@ -13,6 +13,7 @@ import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Transport;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -175,7 +176,8 @@ final class LinkNetwork {
               ClusterState.NO_FENCE,
               0,
               deadRefutations,
-              deadRefutations.keySet()));
+              deadRefutations.keySet(),
+              IntSet.of()));
       schedulePoll(nowNanos);
     }
 

@@ -1,0 +1,77 @@
+package io.kinetra.core.control.readiness;
+
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.model.ControlCommand.ReportDataPaths;
+import io.kinetra.core.model.DataReach;
+import io.kinetra.core.wire.ServiceEvidence;
+
+/** Turns the reports of the data loop into the evidence that renewals carry. */
+public final class DataLoopObservations {
+  /**
+   * Every member has begun its own test by then, so none still claims a quorum that all have lost.
+   * The leader's eviction timeout follows, which covers the pauses of peers.
+   */
+  private static final long MIN_FAILURE_NANOS = 3 * Durations.SECOND / 2;
+
+  /** A data loop reports its progress every second. */
+  private static final long MAX_PROGRESS_AGE_NANOS = 2 * Durations.SECOND;
+
+  private static final ReportDataPaths PASSED = new ReportDataPaths(DataReach.QUORUM, -1);
+
+  private final ControlConfig config;
+  private ReportDataPaths dataPaths = PASSED;
+
+  /** For how long the data port has reached no quorum although the control port has. */
+  private long failureNanos;
+
+  private long progressNanos = Durations.DISTANT_PAST;
+  private boolean isFull;
+
+  DataLoopObservations(ControlConfig config) {
+    this.config = config;
+  }
+
+  /** A round without a quorum on the control port says nothing about the data port. */
+  public void recordDataPaths(ReportDataPaths report, boolean hasQuorum) {
+    dataPaths = report;
+    if (report.reach() == DataReach.QUORUM) {
+      failureNanos = 0;
+    } else if (hasQuorum) {
+      failureNanos += ReportDataPaths.ROUND_NANOS;
+    }
+  }
+
+  public void setFull(boolean newIsFull) {
+    isFull = newIsFull;
+  }
+
+  void recordProgress(long nowNanos) {
+    progressNanos = nowNanos;
+  }
+
+  void leaveView() {
+    dataPaths = PASSED;
+    failureNanos = 0;
+  }
+
+  boolean isDataPortFailing() {
+    // A handler may block a data loop for longer than a short cluster.max_pause.
+    long extraNanos = config.getTimeouts().getSlowEvictionNanos() - config.evictionTimeoutNanos();
+    return dataPaths.reach().isFailing() && failureNanos >= MIN_FAILURE_NANOS + extraNanos;
+  }
+
+  /** Returns whether no member answers, and the test has failed for over {@code minNanos}. */
+  boolean isDataPortSilent(long minNanos) {
+    return dataPaths.reach() == DataReach.NONE && failureNanos > minNanos;
+  }
+
+  ServiceEvidence getEvidence(long nowNanos) {
+    if (isDataPortFailing()) {
+      return new ServiceEvidence(dataPaths.reach(), dataPaths.reachedSlot(), isFull);
+    }
+    boolean hasPassed =
+        dataPaths.reach() == DataReach.QUORUM && nowNanos - progressNanos < MAX_PROGRESS_AGE_NANOS;
+    return new ServiceEvidence(hasPassed ? DataReach.QUORUM : DataReach.UNKNOWN, -1, isFull);
+  }
+}

@@ -1,0 +1,260 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.api.Codecs;
+import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.actor.EffectResult;
+import io.kinetra.core.actor.StoreEpochLink;
+import io.kinetra.core.codec.WireVersions;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.DataPathProber;
+import io.kinetra.core.model.View;
+import io.kinetra.core.wire.DataMessage;
+import io.kinetra.core.wire.StoreMessages.StoreCall;
+import io.kinetra.core.wire.StoreMessages.StoreResult;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+
+/**
+ * Sends this node's calls to the checkpoint store through another member, while that member's store
+ * answers and its own does not. The calls carry their fencing tokens, so it does not matter who
+ * runs them. No actor moves, and in an outage that all members share nothing changes.
+ *
+ * <p>Transitions: LOCAL to SEARCHING when calls have had no answer for a while; SEARCHING to
+ * FORWARDING when a peer has answered consecutive probes; back when that peer stops answering; and
+ * both to LOCAL with any answer of the own store.
+ */
+public final class StoreForwarder extends DataComponent {
+  private static final long CHECK_INTERVAL_NANOS = 500_000_000;
+
+  /** The time without an answer after which the own store, or a peer, counts as failed. */
+  private static final long SILENCE_NANOS = 3 * CHECK_INTERVAL_NANOS;
+
+  /** At the end of a shared outage, one member is always first. */
+  private static final int REQUIRED_ANSWER_COUNT = 3;
+
+  /** Each call that is given up keeps its thread until it returns. */
+  private static final int MAX_ABANDONED_COUNT = 16;
+
+  private static final String PROBE_NAME = ApplicationCatalog.INSPECT_STORE.name();
+  private static final String POLL_NAME = ApplicationCatalog.STORE_EFFECT_PREFIX + "take_wake_ups";
+  private static final EffectResult NO_ANSWER =
+      EffectResult.ofFailure("the checkpoint store does not answer");
+
+  /** Receives the result of each effect that {@link #startEffect} has taken, exactly once. */
+  interface Listener {
+    void handleResult(long effectId, EffectResult result);
+  }
+
+  private enum Phase {
+    LOCAL,
+    SEARCHING,
+    FORWARDING
+  }
+
+  private final ApplicationCatalog catalog;
+  private final Listener listener;
+  private final StoreCallServer server;
+  private final LongSet localIds = new LongLinkedOpenHashSet(0);
+  private final LongSet abandonedIds = new LongLinkedOpenHashSet(0);
+  private final LongSet forwardedIds = new LongLinkedOpenHashSet(0);
+  private Phase phase = Phase.LOCAL;
+  private boolean isCheckScheduled;
+
+  /** The start of the first call since the own store's last answer, or {@code MAX_VALUE}. */
+  private long unansweredNanos = Long.MAX_VALUE;
+
+  /** The ids of the effects that no actor has started lie above all others. */
+  private long nextId = 1L << 62;
+
+  /** The running probe of the own store, or 0. */
+  private long ownProbeId;
+
+  private int peerSlot = -1;
+  private int peerGeneration;
+  private long peerProbeId;
+  private long peerAnswerNanos;
+  private int peerAnswerCount;
+  private int drawCount;
+
+  StoreForwarder(DataContext context, ApplicationCatalog catalog, Listener listener) {
+    super(context);
+    this.catalog = catalog;
+    this.listener = listener;
+    server = new StoreCallServer(context, catalog, () -> nextId++);
+  }
+
+  /** Returns the input of an inspection that takes no store over. */
+  static byte[] createProbe() {
+    return Codecs.toBytes(Codecs.BOOLEAN, false);
+  }
+
+  /** Starts any effect, here or on the peer. */
+  void startEffect(long effectId, String effectName, byte[] input) {
+    if (!isStoreCall(effectName)) {
+      output.startEffect(effectId, effectName, input);
+    } else if (phase == Phase.FORWARDING && input.length <= StoreCallServer.MAX_PAYLOAD_LENGTH) {
+      forwardedIds.add(effectId);
+      sendCall(effectId, effectName, input);
+    } else {
+      localIds.add(effectId);
+      unansweredNanos = Math.min(unansweredNanos, time.getNowNanos());
+      scheduleCheck();
+      output.startEffect(effectId, effectName, input);
+    }
+  }
+
+  /** Takes the result of any effect that has run on this node. */
+  public void handleResult(long effectId, EffectResult result) {
+    boolean isAbandoned = abandonedIds.remove(effectId);
+    boolean isProbe = effectId == ownProbeId;
+    ownProbeId = isProbe ? 0 : ownProbeId;
+    if ((localIds.remove(effectId) || isProbe) && result.isSuccess()) {
+      phase = Phase.LOCAL;
+      unansweredNanos = localIds.isEmpty() ? Long.MAX_VALUE : time.getNowNanos();
+    }
+    if (!isAbandoned && !isProbe && !server.tryHandleResult(effectId, result)) {
+      listener.handleResult(effectId, result);
+    }
+  }
+
+  void handleMessage(int slot, DataMessage message) {
+    if (message instanceof StoreCall call) {
+      server.handleCall(slot, call, phase != Phase.LOCAL);
+      return;
+    }
+    StoreResult result = (StoreResult) message;
+    if (slot != peerSlot) {
+      return;
+    }
+    boolean isCall = forwardedIds.remove(result.id());
+    if (result.isSuccess() && (isCall || result.id() == peerProbeId)) {
+      peerAnswerNanos = time.getNowNanos();
+      peerAnswerCount++;
+    }
+    peerProbeId = result.id() == peerProbeId ? 0 : peerProbeId;
+    if (isCall) {
+      listener.handleResult(result.id(), new EffectResult(result.isSuccess(), result.bytes()));
+    }
+  }
+
+  void handleView() {
+    if (peerSlot >= 0 && cluster.getView().getGeneration(peerSlot) != peerGeneration) {
+      dropPeer();
+    }
+  }
+
+  private boolean isStoreCall(String effectName) {
+    return effectName.startsWith(ApplicationCatalog.STORE_EFFECT_PREFIX)
+        && catalog.fencedStores.hasCheckpoints()
+        && !effectName.equals(PROBE_NAME)
+        // These two can succeed without a call to the store.
+        && !effectName.equals(Call.RELEASE_EFFECT_NAME)
+        && (catalog.fencedStores.hasWakeUps() || !effectName.equals(POLL_NAME));
+  }
+
+  private void scheduleCheck() {
+    if (!isCheckScheduled) {
+      isCheckScheduled = true;
+      time.scheduleAfter(
+          phase == Phase.LOCAL ? SILENCE_NANOS : CHECK_INTERVAL_NANOS, this::checkStore);
+    }
+  }
+
+  private void checkStore() {
+    isCheckScheduled = false;
+    long nowNanos = time.getNowNanos();
+    if (!mayForward()) {
+      phase = Phase.LOCAL;
+    } else if (phase == Phase.LOCAL && unansweredNanos <= nowNanos - SILENCE_NANOS) {
+      phase = Phase.SEARCHING;
+    }
+    if (peerSlot >= 0
+        && ((phase == Phase.LOCAL && forwardedIds.isEmpty())
+            || nowNanos - peerAnswerNanos > SILENCE_NANOS)) {
+      dropPeer();
+    }
+    if (phase != Phase.LOCAL) {
+      probeOwnStore();
+      probePeer();
+    }
+    if (phase != Phase.LOCAL || !localIds.isEmpty() || !forwardedIds.isEmpty()) {
+      scheduleCheck();
+    }
+  }
+
+  /** A node that refuses its database may know of lost saves, which a peer does not. */
+  private boolean mayForward() {
+    StoreEpochLink link = catalog.fencedStores.findEpochLink();
+    return cluster.getView().getWireVersion() >= WireVersions.V6
+        && link != null
+        && link.guard.findRefusal() == null;
+  }
+
+  private void probeOwnStore() {
+    if (ownProbeId == 0) {
+      ownProbeId = nextId++;
+      output.startEffect(ownProbeId, PROBE_NAME, createProbe());
+    }
+  }
+
+  private void probePeer() {
+    if (peerSlot < 0) {
+      selectPeer();
+    } else if (phase == Phase.SEARCHING && peerAnswerCount >= REQUIRED_ANSWER_COUNT) {
+      startForwarding();
+    }
+    if (peerSlot >= 0 && peerProbeId == 0) {
+      peerProbeId = nextId++;
+      sendCall(peerProbeId, PROBE_NAME, new byte[0]);
+    }
+  }
+
+  /** Takes the members in turn, with a stride that leaves a machine whose nodes share the fault. */
+  private void selectPeer() {
+    View view = cluster.getView();
+    IntList slots =
+        view.listSlots(
+            slot ->
+                slot != cluster.getSelfSlot()
+                    && view.getProfile(slot).hasStore()
+                    && !view.isDraining(slot)
+                    && !cluster.isUnresponsive(slot));
+    if (!slots.isEmpty()) {
+      long index = cluster.getSelfSlot() + drawCount++ * DataPathProber.SLOT_STRIDE;
+      peerSlot = slots.getInt((int) (index % slots.size()));
+      peerGeneration = view.getGeneration(peerSlot);
+      peerAnswerNanos = time.getNowNanos();
+    }
+  }
+
+  /** The callers repeat the calls that hang, and the store ignores those if they arrive later. */
+  private void startForwarding() {
+    phase = Phase.FORWARDING;
+    for (long effectId : localIds.toLongArray()) {
+      if (abandonedIds.size() < MAX_ABANDONED_COUNT) {
+        localIds.remove(effectId);
+        abandonedIds.add(effectId);
+        listener.handleResult(effectId, NO_ANSWER);
+      }
+    }
+  }
+
+  private void dropPeer() {
+    phase = phase == Phase.FORWARDING ? Phase.SEARCHING : phase;
+    peerSlot = -1;
+    peerProbeId = 0;
+    peerAnswerCount = 0;
+    long[] effectIds = forwardedIds.toLongArray();
+    forwardedIds.clear();
+    for (long effectId : effectIds) {
+      listener.handleResult(effectId, NO_ANSWER);
+    }
+  }
+
+  private void sendCall(long id, String effectName, byte[] input) {
+    sender.send(peerSlot, new StoreCall(id, cluster.getView().getStoreEpoch(), effectName, input));
+  }
+}
