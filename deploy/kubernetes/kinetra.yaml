@@ -91,11 +91,12 @@ spec:
             - {name: KINETRA_GATEWAY_TOKEN_KEY_FILE, value: /etc/kinetra/keys/token.key}
             - {name: KINETRA_GATEWAY_TLS_CERTIFICATE_FILE, value: /etc/kinetra/tls/tls.crt}
             - {name: KINETRA_GATEWAY_TLS_KEY_FILE, value: /etc/kinetra/tls/tls.key}
+            # Equal to the CPU request; `auto` would count every core of the machine.
+            - {name: KINETRA_CONFIG_NODE_CORES, value: "4"}
             - name: JAVA_OPTS
               value: -XX:+UseSerialGC -Xms400m -Xmn128m -XX:MaxRAMPercentage=60
           ports:
-            - {name: control, containerPort: 7400, protocol: UDP}
-            - {name: data, containerPort: 7401, protocol: UDP}
+            # A network policy must also admit UDP 7400 to 7407 between the pods: two ports a core.
             - {name: admin, containerPort: 7400}
             - {name: gateway, containerPort: 7402}
             - {name: monitoring, containerPort: 7403}
@@ -105,10 +106,13 @@ spec:
               exec: {command: [sleep, "10"]}
           # No CPU limit: throttling pauses the loops.
           resources:
-            requests: {cpu: "2", memory: 1Gi}
-            limits: {memory: 1Gi}
+            requests: {cpu: "4", memory: 4Gi}
+            limits: {memory: 4Gi}
           readinessProbe:
             httpGet: {path: /health/ready, port: monitoring}
+            # Older controllers ignore minReadySeconds under Parallel, which a cluster needs to regain
+            # its quorum. So a new pod is first probed when its actors have had that time to fail.
+            initialDelaySeconds: 40
             periodSeconds: 2
           livenessProbe:
             httpGet: {path: /health/live, port: monitoring}
@@ -120,7 +124,11 @@ spec:
             - {name: keys, mountPath: /etc/kinetra/keys, readOnly: true}
             - {name: tls, mountPath: /etc/kinetra/tls, readOnly: true}
             - {name: data, mountPath: /var/lib/kinetra}
+            - {name: shared-memory, mountPath: /dev/shm}
       volumes:
+        # The cores exchange messages here: 16 MiB for each, and 16 more.
+        - name: shared-memory
+          emptyDir: {medium: Memory, sizeLimit: 80Mi}
         - name: keys
           secret: {secretName: kinetra-keys, defaultMode: 0440}
         - name: tls

@@ -4,4 +4,6 @@ key_file: cluster.key
 app: /opt/game/game.jar
 zone: eu-1
 config:
+  # Open two UDP ports for each core, from the first port on.
+  node.cores: auto
   node.drain_timeout: 30s

@@ -89,8 +89,10 @@ class ConfigurationDocumentTest {
                 .filter(variable -> !variable.equals("KINETRA_STORE_URL")))
         .isNotEmpty()
         .isSubsetOf(
-            Stream.of(Setting.values())
-                .map(setting -> Setting.toVariableName(setting.getKey()))
+            Stream.concat(
+                    Stream.of(Setting.values()).map(Setting::getKey),
+                    Settings.CONFIG_KEYS.stream().map(key -> "config." + key.name()))
+                .map(Setting::toVariableName)
                 .toList());
   }
 
@@ -107,6 +109,16 @@ class ConfigurationDocumentTest {
         .isGreaterThan(
             findNumber(manifest, "preStop:\\s+.*sleep, \"(\\d+)")
                 + TimeUnit.NANOSECONDS.toSeconds(Config.DEFAULT.get(NodeConfig.DRAIN_TIMEOUT)));
+  }
+
+  @Test
+  void manifestHaltsABadRolloutWithoutMinReadySeconds() throws IOException {
+    String manifest = Files.readString(Path.of("../deploy/kubernetes/kinetra.yaml"));
+
+    assertThat(
+            findNumber(
+                manifest, "(?s)readinessProbe:.*?initialDelaySeconds: (\\d+).*livenessProbe"))
+        .isGreaterThan(findNumber(manifest, "minReadySeconds: (\\d+)"));
   }
 
   @ParameterizedTest
