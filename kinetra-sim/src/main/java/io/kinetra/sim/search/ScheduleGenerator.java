@@ -173,7 +173,7 @@ public final class ScheduleGenerator {
         count--) {
       faults.add(generateFault(draws.drawElement(kinds)));
     }
-    if (draws.drawChance(8)) {
+    if (draws.drawChance(8) && setup.cluster().layout().nodeCount() == 1) {
       faults.addAll(factory.createWireUpgrade(drawStartNanos()));
     }
     List.copyOf(faults).forEach(this::addColdStart);
