@@ -103,8 +103,10 @@ final class BenchmarkCluster implements AutoCloseable {
     List<String> options = new ArrayList<>(getJvmOptions(/* isSmall= */ true, hostCoreCount));
     options.addAll(hostOptions);
     startWorker(ports, options, /* isHost= */ true, hostConfig);
+    // A caller's full collection would count as the host's latency.
+    List<String> callerOptions = List.of("-XX:ActiveProcessorCount=1", "-Xms768m", "-Xmn64m");
     for (int index = 0; index < callerCount; index++) {
-      startWorker(ports, getJvmOptions(/* isSmall= */ true, 1), /* isHost= */ false, kinetraConfig);
+      startWorker(ports, callerOptions, /* isHost= */ false, kinetraConfig);
     }
     collectAnswers(workers.size());
     int callerCore = firstCore + hostCoreCount;

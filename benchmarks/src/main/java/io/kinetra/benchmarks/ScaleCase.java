@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
  */
 final class ScaleCase {
   private static final int MIN_CALLER_COUNT = 2;
-  private static final int MAX_WINDOW_PER_CORE = 2_000;
+  private static final int MAX_WINDOW_PER_CORE = 4_000;
 
   /** The requests in flight wait for at most this long, which is below the limit of admission. */
   private static final long MAX_QUEUE_NANOS = 10_000_000;
@@ -57,7 +57,7 @@ final class ScaleCase {
     baseRates.clear();
     for (int coreCount : coreCounts) {
       int callerCount = Math.max(MIN_CALLER_COUNT, coreCount);
-      if (firstCore + coreCount + callerCount > Runtime.getRuntime().availableProcessors()) {
+      if (coreCount + callerCount > Runtime.getRuntime().availableProcessors()) {
         System.out.println("Skipped node.cores=" + coreCount + ": the machine has too few cores.");
         continue;
       }
@@ -89,6 +89,10 @@ final class ScaleCase {
     cluster.awaitAllShards();
     run(cluster, Load.createSweep(0, Trial.NAME_COUNT));
     run(cluster, createSaturatingLoad(coreCount, callerCount, 0, WARM_UP_SECONDS));
+    run(
+        cluster,
+        Load.createOpen(Load.Names.IMPAIRED, Trial.NAME_COUNT, Trial.PEAK_RATE, STEP_SECONDS)
+            .withImpairment(0, 0));
     for (int micros : handlerMicros) {
       String label = hostLabel + ", " + micros + " us: ";
       run(cluster, createSaturatingLoad(coreCount, callerCount, micros, STEP_SECONDS));
