@@ -16,6 +16,7 @@ import io.kinetra.core.wire.HostingMessages;
 import io.kinetra.core.wire.HostingMessages.Answer;
 import io.kinetra.core.wire.HostingMessages.Watermark;
 import io.kinetra.core.wire.Predecessor;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -28,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InboundMigrations extends DataComponent {
   private static final int MAX_FAILED_NAME_COUNT = 4_096;
+  private static final int MAX_STARTER_COUNT = 4_096;
+
+  /** A one-way message that has started an actor, and has been returned to its sender meanwhile. */
+  private record Starter(int senderSlot, int senderGeneration, long firstId) {}
 
   /** One activation that waits for its name. */
   private final class InboundMigration implements PendingStart {
@@ -135,6 +140,9 @@ public final class InboundMigrations extends DataComponent {
   /** The names whose last delegated start failed. Their next message stays, to learn the reason. */
   private final ObjectOpenHashSet<ActorKey> failedNames = new ObjectOpenHashSet<>(0);
 
+  /** One that arrives again has missed its actor, which may always stop that soon, so it stays. */
+  private final ObjectLinkedOpenHashSet<Starter> starters = new ObjectLinkedOpenHashSet<>(0);
+
   /** The actors that have moved here since the process started. */
   long moveCount;
 
@@ -209,7 +217,14 @@ public final class InboundMigrations extends DataComponent {
   public void startDelegated(BufferedMessage message) {
     Envelope envelope = message.envelope();
     ArrayDeque<BufferedMessage> messages = new ArrayDeque<>(1);
-    if (!failedNames.remove(envelope.key()) && envelope.type() == DataMessageType.TELL) {
+    Starter starter =
+        new Starter(
+            message.slot(), cluster.getView().getGeneration(message.slot()), envelope.firstId());
+    boolean isBounced =
+        !failedNames.remove(envelope.key())
+            && envelope.type() == DataMessageType.TELL
+            && !starters.remove(starter);
+    if (isBounced) {
       responder.bounce(message.slot(), envelope, cluster.getSelfSlot());
     } else {
       messages.add(message);
@@ -222,6 +237,12 @@ public final class InboundMigrations extends DataComponent {
           }
           if (refusal == Refusal.START_FAILED) {
             failedNames.add(envelope.key());
+          }
+          if (refusal == null
+              && isBounced
+              && starters.add(starter)
+              && starters.size() > MAX_STARTER_COUNT) {
+            starters.removeFirst();
           }
           if (refusal != null) {
             refuseAll(messages, new Outcome.Refused<>(isCreation ? refusal : Refusal.UNAVAILABLE));
