@@ -94,7 +94,7 @@ spec:
             # Equal to the CPU request; `auto` would count every core of the machine.
             - {name: KINETRA_CONFIG_NODE_CORES, value: "4"}
             - name: JAVA_OPTS
-              value: -XX:+UseSerialGC -Xms400m -Xmn128m -XX:MaxRAMPercentage=60
+              value: -XX:+UseG1GC -XX:+UseTransparentHugePages -Xms1g -Xmn256m -XX:MaxRAMPercentage=60
           ports:
             # A network policy must also admit UDP 7400 to 7407 between the pods: two ports a core.
             - {name: admin, containerPort: 7400}

@@ -125,7 +125,7 @@ final class CoreRuntime {
                 channel,
                 CompositeEventSink.of(
                     List.of(
-                        new LoggingEventSink(address, node.logQueue),
+                        new LoggingEventSink(address, core, node.logQueue),
                         node.drainMonitor,
                         dataPort,
                         node.failures)));
@@ -184,8 +184,7 @@ final class CoreRuntime {
 
   void submitDrain(boolean isForced) {
     if (isForced) {
-      // The data loop may be blocked.
-      control.submitCommands(List.of(new ControlCommand.AllowExit(), new ControlCommand.Drain()));
+      control.submitCommand(new ControlCommand.Drain()); // The data loop may be blocked.
     }
     data.submitDrain(isForced, node.drainBarrier.createListener(core.index()));
   }

@@ -120,7 +120,7 @@ final class NodeRuntime {
     clock = builder.clock;
     restartReservation = new RestartReservation(clock);
     int coreCount = config.get(NodeConfig.CORES);
-    drainBarrier = new DrainBarrier(coreCount, this::forceCoreDrains, drainMonitor);
+    drainBarrier = new DrainBarrier(coreCount, new BarrierOutput(), drainMonitor);
     List<ApplicationCatalog> catalogs =
         CoreCatalogs.create(builder.applications, coreCount, this::executeOnFirstCore);
     catalog = catalogs.get(0);
@@ -472,6 +472,18 @@ final class NodeRuntime {
           hasLeft() ? "left the cluster" : "stopped without leaving the cluster",
           failure);
       termination.completeExceptionally(failure);
+    }
+  }
+
+  private final class BarrierOutput implements DrainBarrier.Cores {
+    @Override
+    public void forceDrains() {
+      forceCoreDrains();
+    }
+
+    @Override
+    public void allowExit(int coreIndex) {
+      cores.get(coreIndex).control.submitCommand(new ControlCommand.AllowExit());
     }
   }
 }

@@ -346,6 +346,17 @@ class CoresTest {
     }
   }
 
+  @Test
+  void drainsANodeThatHasNeverJoined() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, CORE_COUNT, builder -> {})) {
+      KinetraNode node = cluster.startNode(0, builder -> builder.config(CONFIG));
+
+      node.drain().get();
+
+      assertThat(node.runtime.hasLeft()).isTrue();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"0", "65", "-1", "many", ""})
   void rejectsAnInvalidCoreCount(String text) {

@@ -24,6 +24,11 @@ final class NodeMetrics {
         "1 if the node is a leased member that is not draining, and its services work.",
         status.isReady() ? 1 : 0);
     samples.addGauge("kinetra_leased", "1 if the node holds a lease.", status.isLeased() ? 1 : 0);
+    samples.addGauge("kinetra_cores", "The value of node.cores.", status.cores().size());
+    samples.addGauge(
+        "kinetra_leased_cores",
+        "The cores that hold a lease.",
+        (double) status.cores().stream().filter(NodeStatus.CoreInfo::isLeased).count());
     samples.addGauge(
         "kinetra_view_number", "The number of the installed view.", status.viewNumber());
     samples.addGauge(

@@ -8,6 +8,7 @@ import io.kinetra.core.event.Impairment;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.Core;
 import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
@@ -29,13 +30,18 @@ public final class LoggingEventSink implements EventSink {
 
   private final NodeAddress address;
   private final LogQueue queue;
+
+  /** The level of what every core of a node learns, which only the first reports. */
+  private final Level sharedLevel;
+
   private final LogThrottle failureThrottle = new LogThrottle(10);
   private final LogThrottle startThrottle = new LogThrottle(1_000);
   private final LogThrottle lossThrottle = new LogThrottle(20);
   private final LogThrottle rejectionThrottle = new LogThrottle(1);
 
-  /** Creates the sink of one loop of the node at {@code address}. */
-  public LoggingEventSink(NodeAddress address, LogQueue queue) {
+  /** Creates the sink of one loop of the member at {@code address}. */
+  public LoggingEventSink(NodeAddress address, Core core, LogQueue queue) {
+    sharedLevel = core.index() == 0 ? Level.INFO : Level.DEBUG;
     this.address = address;
     this.queue = queue;
   }
@@ -72,7 +78,7 @@ public final class LoggingEventSink implements EventSink {
       case PROBE_TIMEOUT, REFUTATION -> Level.INFO;
       case SUSPICION_TIMEOUT -> Level.WARN;
       case VIEW -> member.equals(address) ? Level.INFO : Level.DEBUG;
-      case GOSSIP, DIRECT_CONTACT -> status == MemberStatus.DEAD ? Level.INFO : Level.DEBUG;
+      case GOSSIP, DIRECT_CONTACT -> status == MemberStatus.DEAD ? sharedLevel : Level.DEBUG;
     };
   }
 
@@ -93,13 +99,15 @@ public final class LoggingEventSink implements EventSink {
   public void onView(long nowNanos, View previous, View view) {
     queue.submit(
         () ->
-            MEMBERSHIP.info(
-                "{} installs view {} with {} members; added {}, removed {}",
-                address.toString(),
-                view.getNumber(),
-                view.getMemberCount(),
-                describeDifference(view, previous),
-                describeDifference(previous, view)));
+            MEMBERSHIP
+                .atLevel(sharedLevel)
+                .log(
+                    "{} installs view {} with {} members; added {}, removed {}",
+                    address.toString(),
+                    view.getNumber(),
+                    view.getMemberCount(),
+                    describeDifference(view, previous),
+                    describeDifference(previous, view)));
   }
 
   @Override

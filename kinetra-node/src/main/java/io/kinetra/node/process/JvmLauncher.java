@@ -132,7 +132,7 @@ public final class JvmLauncher implements AutoCloseable {
     String given = System.getenv().getOrDefault("JAVA_OPTS", "");
     List<String> options = new ArrayList<>();
     if (coreCount > 1 && !COLLECTOR_OPTION.matcher(given).find()) {
-      options.add("-XX:+UseParallelGC");
+      options.add("-XX:+UseG1GC");
     }
     if (coreCount > 1 && !given.contains("-Xm")) {
       options.addAll(List.of("-Xms" + 96 * coreCount + "m", "-Xmn" + 64 * coreCount + "m"));

@@ -3,15 +3,16 @@ package io.kinetra.sim.fabric;
 import io.kinetra.core.data.migration.DrainBarrier;
 import io.kinetra.core.data.migration.DrainFailure;
 import io.kinetra.core.data.migration.DrainListener;
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.scenario.DiskState;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that are the cores of one process, and so start, drain and restart together. */
-final class NodeGroup implements DrainListener {
+final class NodeGroup implements DrainListener, DrainBarrier.Cores {
   private final List<SimulatedNode> nodes = new ArrayList<>();
-  private DrainBarrier barrier = new DrainBarrier(1, () -> {}, this);
+  private DrainBarrier barrier = new DrainBarrier(1, this, this);
   private @Nullable DiskState pendingRestart;
   private boolean isLeaving;
   private @Nullable DrainFailure drainFailure;
@@ -28,7 +29,7 @@ final class NodeGroup implements DrainListener {
     }
     pendingRestart = null;
     isLeaving = false;
-    barrier = new DrainBarrier(nodes.size(), () -> submitDrains(/* isForced= */ true), this);
+    barrier = new DrainBarrier(nodes.size(), this, this);
     nodes.forEach(node -> node.start(diskState));
   }
 
@@ -42,6 +43,19 @@ final class NodeGroup implements DrainListener {
       pendingRestart = null;
       drainFailure = null;
       submitDrains(isForced);
+    }
+  }
+
+  @Override
+  public void forceDrains() {
+    submitDrains(/* isForced= */ true);
+  }
+
+  @Override
+  public void allowExit(int coreIndex) {
+    SimulatedProcess process = nodes.get(coreIndex).getProcess();
+    if (process != null) {
+      process.sendCommand(new ControlCommand.AllowExit());
     }
   }
 

@@ -112,9 +112,6 @@ public final class SimulatedProcess {
   }
 
   void startDrain(boolean isForced, DrainListener listener) {
-    if (isForced && node.getCore().count() > 1) {
-      sendCommand(new ControlCommand.AllowExit());
-    }
     if (isForced) {
       sendCommand(new ControlCommand.Drain());
     }

@@ -51,7 +51,7 @@ final class Lifecycle implements RecoveryHost {
   private Intent drainIntent = Intent.DRAIN;
   private boolean hasLeft;
 
-  /** False while the drain of another core of this process can fail, which keeps all running. */
+  /** False while other cores of this process may need this one, unless a view has let it leave. */
   private boolean isExitAllowed;
 
   /** The latest generation, or 0 once the data loop holds no actor that could still move. */
@@ -233,7 +233,6 @@ final class Lifecycle implements RecoveryHost {
     drainIntent = intent == Intent.TRY_DRAIN ? intent : Intent.DRAIN;
     if (intent == Intent.LEAVE) {
       hostingGeneration = 0;
-      isExitAllowed = true;
     }
     if (session != null && session.getIntent() != Intent.LEAVE) {
       session.setIntent(intent);
@@ -292,6 +291,7 @@ final class Lifecycle implements RecoveryHost {
   void checkSession(long nowNanos) {
     if (session != null && session.hasEnded()) {
       NodeAddress informer = session.getInformer();
+      isExitAllowed |= session.getIntent() == Intent.LEAVE;
       restartJoining(nowNanos);
       if (joiner != null) {
         joiner.suggestContact(informer);

@@ -10,6 +10,7 @@ import io.kinetra.core.data.migration.DrainFailure.RemainingActor;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.Core;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.Ranking;
 import io.kinetra.core.model.View;
@@ -398,7 +399,7 @@ public final class Drain extends DataComponent {
 
   /** The cores that still hold actors have timeouts of their own, and may have grace periods. */
   private boolean areAllCoresEmpty() {
-    DrainListener.Verdict verdict = listener.onEmpty();
+    DrainListener.Verdict verdict = listener.onEmpty(this::isCoreEvicted);
     if (verdict == DrainListener.Verdict.CANCEL) {
       cancel("another core cannot drain");
     } else if (verdict == DrainListener.Verdict.WAIT && !isForced) {
@@ -406,6 +407,15 @@ public final class Drain extends DataComponent {
       scheduleTimeout();
     }
     return verdict == DrainListener.Verdict.LEAVE;
+  }
+
+  private boolean isCoreEvicted(int index) {
+    if (!cluster.getState().isMember()) {
+      return false;
+    }
+    View view = cluster.getView();
+    Core core = new Core(index, view.getProfile(cluster.getSelfSlot()).core().count());
+    return view.findSlot(core.getMemberAddress(view.getProcessAddress(cluster.getSelfSlot()))) < 0;
   }
 
   private void awaitPeers() {

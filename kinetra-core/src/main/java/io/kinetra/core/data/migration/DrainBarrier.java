@@ -1,12 +1,16 @@
 package io.kinetra.core.data.migration;
 
+import io.kinetra.core.model.ControlCommand;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Joins the drains of a process's cores into one: they leave when all are empty, and if one fails,
- * all keep running. Each core's loop calls it on its own thread.
+ * all keep running. A forced drain does not wait for an evicted core, which may never return. Each
+ * core's loop calls it on its own thread.
  */
 public final class DrainBarrier {
   /** OPEN is final. COMMANDED returns to itself when all cores have failed. */
@@ -16,23 +20,33 @@ public final class DrainBarrier {
     OPEN
   }
 
+  /** Carries commands to the cores. */
+  public interface Cores {
+    void forceDrains();
+
+    /** Submits {@link ControlCommand.AllowExit}. */
+    void allowExit(int coreIndex);
+  }
+
   private final int coreCount;
-  private final Runnable openListener;
+  private final Cores cores;
   private final DrainListener processListener;
   private final BitSet emptyCores = new BitSet();
   private final List<DrainFailure> failures = new ArrayList<>();
+  private int leftCount;
   private State state = State.COMMANDED;
 
-  /**
-   * Creates the barrier of one process.
-   *
-   * @param openListener must make the drain of every core forced, and allow its exit
-   * @param processListener receives one failure for all cores
-   */
-  public DrainBarrier(int coreCount, Runnable openListener, DrainListener processListener) {
+  public DrainBarrier(int coreCount, Cores cores, DrainListener processListener) {
     this.coreCount = coreCount;
-    this.openListener = openListener;
+    this.cores = cores;
     this.processListener = processListener;
+  }
+
+  /** The first core ends last, because the others may need a recovery, which needs its disk. */
+  public synchronized void markLeft(int coreIndex) {
+    if (coreIndex > 0 && ++leftCount == coreCount - 1) {
+      cores.allowExit(0);
+    }
   }
 
   /** Precedes the start of a forced drain on every core. */
@@ -41,19 +55,14 @@ public final class DrainBarrier {
     failures.clear();
   }
 
-  /** Notes a core whose control loop has ended a forced drain, since it was no member. */
-  public synchronized void markLeft(int coreIndex) {
-    var unused = markEmpty(coreIndex);
-  }
-
   public DrainListener createListener(int coreIndex) {
     if (coreCount == 1) {
       return processListener;
     }
     return new DrainListener() {
       @Override
-      public Verdict onEmpty() {
-        return markEmpty(coreIndex);
+      public Verdict onEmpty(IntPredicate isEvicted) {
+        return markEmpty(coreIndex, isEvicted);
       }
 
       @Override
@@ -63,15 +72,20 @@ public final class DrainBarrier {
     };
   }
 
-  private synchronized DrainListener.Verdict markEmpty(int coreIndex) {
+  private synchronized DrainListener.Verdict markEmpty(int coreIndex, IntPredicate isEvicted) {
     if (!failures.isEmpty()) {
       return DrainListener.Verdict.CANCEL;
     }
     emptyCores.set(coreIndex);
-    if (coreCount > 1 && state != State.OPEN && emptyCores.cardinality() == coreCount) {
+    if (state != State.OPEN
+        && IntStream.range(0, coreCount)
+            .allMatch(
+                index ->
+                    emptyCores.get(index) || (state == State.FORCED && isEvicted.test(index)))) {
       state = State.OPEN;
       processListener.onLeaving();
-      openListener.run();
+      IntStream.range(1, coreCount).forEach(cores::allowExit);
+      cores.forceDrains();
     }
     return state == State.OPEN ? DrainListener.Verdict.LEAVE : DrainListener.Verdict.WAIT;
   }

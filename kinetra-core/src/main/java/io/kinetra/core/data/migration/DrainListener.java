@@ -1,5 +1,7 @@
 package io.kinetra.core.data.migration;
 
+import java.util.function.IntPredicate;
+
 /** Learns, on the data loop's thread, how a drain ends. */
 public interface DrainListener {
   /** What a member without actors does next, given the other cores of its process. */
@@ -9,8 +11,12 @@ public interface DrainListener {
     CANCEL
   }
 
-  /** Called repeatedly while the member holds no actor and no unfinished write. */
-  default Verdict onEmpty() {
+  /**
+   * Called repeatedly while the member holds no actor and no unfinished write.
+   *
+   * @param isEvicted whether the core with an index is missing from this member's view
+   */
+  default Verdict onEmpty(IntPredicate isEvicted) {
     return Verdict.LEAVE;
   }
 
