@@ -8,6 +8,7 @@ import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codecs;
@@ -21,6 +22,7 @@ import io.kinetra.core.actor.CoreCatalogs;
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.data.hosting.KindStatus;
 import io.kinetra.core.data.placement.PlacementConfig;
 import io.kinetra.core.data.routing.DeadLetterCount;
@@ -35,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -344,6 +347,39 @@ class CoresTest {
       assertThat(ask(restarted, PARALLEL.getRef("a"), "b").fencingToken())
           .isGreaterThan(firstToken);
     }
+  }
+
+  @Test
+  void outlivesAStuckParallelActorButEndsWholeForASerialOne() throws Exception {
+    Semaphore release = new Semaphore(0);
+    ActorKind<String, String> serial =
+        ActorKind.of(
+            "serial",
+            Codecs.STRING,
+            Codecs.STRING,
+            () -> (context, message, reply) -> release.acquireUninterruptibly());
+    ActorKind<String, String> parallel =
+        ActorKind.of("stuck", Codecs.STRING, Codecs.STRING, serial.factory())
+            .withParallelExecution();
+    try (EmbeddedCluster cluster =
+        new EmbeddedCluster(1, CORE_COUNT, builder -> builder.addKind(serial).addKind(parallel))) {
+      Config config = CONFIG.with(ExecutorConfig.HANDLER_TIMEOUT, "500ms");
+      KinetraNode node = cluster.startAll(builder -> builder.config(config)).get(0);
+
+      node.execute(1, system -> createAndTell(system, parallel.getRef("a")));
+      waitUntil(() -> node.getStatus().data().executors().quarantinedCount() == 1);
+      assertThat(node.isLive()).isTrue();
+
+      node.execute(system -> createAndTell(system, serial.getRef("a")));
+      assertThatThrownBy(node.getTermination()::get).hasMessageContaining("is stuck");
+      assertThat(node.execute(1, system -> {})).isFalse();
+    } finally {
+      release.release(2);
+    }
+  }
+
+  private static void createAndTell(ActorSystem system, ActorRef<String, String> ref) {
+    system.create(ref, Placement.LOCAL, outcome -> system.tell(ref, ""));
   }
 
   @Test
