@@ -31,6 +31,7 @@
 
   <build>
     <resources>
+      <resource><directory>src/main/resources</directory></resource>
       <!-- The gateway serves the JavaScript client below /kinetra/. -->
       <resource>
         <directory>../clients/javascript/src</directory>

@@ -240,9 +240,10 @@ public final class KinetraNode implements AutoCloseable {
             .allMatch(core -> core.watchdog.getBlockedNanos() < MAX_BLOCKED_TIME.toNanos());
   }
 
-  /** Returns the active wire version of this node's view, without blocking. */
+  /** Returns the active wire version of this node's view, or 0 without one. It does not block. */
   public int getWireVersion() {
-    return runtime.firstCore.clusterState.view().getWireVersion();
+    ClusterState state = runtime.firstCore.clusterState;
+    return state.view().getNumber() == 0 ? 0 : state.view().getWireVersion();
   }
 
   /** Returns the gateways that the members of the current view advertise. */
