@@ -17,7 +17,7 @@ core with the connection's state table. The core has no I/O, timer or JSON.
 | At the channel limit, the least recently used idle channel closes | A handle that the game must close | `sendInput` then needs no more state than `tell` |
 | JavaScript resolves promises at once, and runs listeners as microtasks | One queue for both | A promise that a queued callback resolves continues after the later updates of the same message, so a reply seemed to follow its successor's update |
 | C# polls its socket from `Pump` | Events from the socket's thread | The core then needs no lock, and an engine's own socket has three methods |
-| One poll counts at most 1 s as silence | The clock's difference | A scene that loads, or a suspended tab, would end a healthy connection |
+| One poll counts as at most one ping interval of silence | The clock's difference | A scene that loads, or a suspended tab, would end a healthy connection |
 | After `LEAVE`, a closing client waits for the gateway to close | A close frame at once | The gateway first hands the last `tell`s to their hosts |
 | The protocol's rules are tested once, through the adapters | Unit tests in each language | A new client gets 27 tests for an adapter of about 100 lines |
 | The adapters' lines are words and Base64 | JSON lines | .NET Standard and C++ have no JSON parser |
@@ -36,7 +36,9 @@ A gateway of 0.3.0 has no `/v2/websocket`, and a page imports its client from a 
 | The new client falls back to JSON | It keeps the fences and retries that were to be deleted, and the files still mix |
 | **Gateways serve 0.3.0's files until `cluster upgrade`** | All gateways serve the same bytes, and a rollback changes nothing. It costs a frozen copy of five files, which goes with wire version 4 |
 
-A program that bundles its client chooses the time itself.
+In one run on three nodes, pages that took each file from another gateway played through an upgrade of one node, its rollback, the upgrade of
+all and `cluster upgrade`, with no gap over 174 ms. A program that had bundled the new client was without a gateway for 21 s after the
+rollback, so such programs ship after `cluster upgrade`.
 
 ## Bytes
 
@@ -55,5 +57,8 @@ The game has integer positions and long field names, which suits deltas. `client
 
 - The first C# build passed on .NET and threw `MissingMethodException` on Mono 6.8 for every frame: its `ReadOnlySpan` indexer has another
   signature than .NET Standard's. The reader now uses `MemoryMarshal.Read`. Only a run on Mono shows this, and CI has none.
+- The old client sent the pings, so it noticed when only its own bytes were held up. The new one heard the gateway's pings, and stayed until
+  `gateway.idle_timeout`: `order.test.js` still passed, in 83 s. A gateway now sends no ping to a client from which it has read no byte for 3 s.
+  As before, a client that still gets updates stays. Counting pongs instead would end every slow upload.
 - A body is now a JSON document of its own, and the search for long numbers required a character before each. A reply that was only a
   `long` would have been rounded.

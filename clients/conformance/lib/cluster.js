@@ -1,7 +1,7 @@
 // The nodes of `kinetra cluster up`, with default settings, tokens and PostgreSQL.
 import { execFile } from "node:child_process";
 import { createHmac, randomBytes } from "node:crypto";
-import { cpSync, mkdtempSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
@@ -22,13 +22,11 @@ export class Cluster {
     const keyFile = join(this.#directory, "token.key");
     writeFileSync(keyFile, `${this.#secret}\n`, { mode: 0o600 });
     await this.#postgres.start();
-    const gameDirectory = resolvePath("../../examples/match-backend/target");
-    const gameJar = readdirSync(gameDirectory).find((name) => name.endsWith(".jar"));
     await this.runCommand(
       "up",
       `--nodes=${nodeCount}`,
       `--base-port=${BASE_PORT}`,
-      `--app=${gameDirectory}/${gameJar}`,
+      `--app=${resolvePath("target/game.jar")}`,
       `--app=${resolvePath("target/application.jar")}`,
       `--set=gateway.token_key_file=${keyFile}`,
     );

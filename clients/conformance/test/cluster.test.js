@@ -306,6 +306,19 @@ for (const adapter of ADAPTERS) {
       );
     });
 
+    test("leaves a gateway that no longer gets its bytes", async (context) => {
+      const link = await Link.start(context, healthyUrl);
+      const urls = [link.url, cluster.getGatewayUrl(1)];
+      const client = startClient(context, adapter, { urls, discoversGateways: false });
+      await client.waitUntilConnected();
+      link.holdsClientBytes = true;
+      // It would expire before `gateway.idle_timeout` ends the connection.
+      const input = client.sendInput(createName("durable/a"), "append", "1", {
+        lifetimeMillis: 45_000,
+      });
+      assert.equal((await input).status, "ok");
+    });
+
     if (adapter.name === "csharp") {
       test("has an example that plays the example game", async () => {
         const { stdout } = await promisify(execFile)(

@@ -179,7 +179,7 @@ addRule(
 
 addRule("leaves a silent gateway, and repeats no call", async ({ first, second, client }) => {
   const lostCall = client.call(ACTOR, "move", "lost");
-  await first.accept({ ping_millis: 1_000 });
+  await first.accept({ ping_millis: 300 });
   await first.expectFrame({ type: "REQUEST" });
   assert.equal((await lostCall).status, "unknown");
 

@@ -33,10 +33,10 @@ namespace Kinetra
         public TimeSpan RequestTimeout { get; set; } = TimeSpan.FromSeconds(5);
 
         /// <summary>
-        /// How long a gateway may be silent before the client tries the next one. Once connected, the
-        /// client allows at least three of the gateway's ping intervals.
+        /// How long a gateway may be silent before the client tries the next one. The default is 3 s until it
+        /// has answered. After that, three of its ping intervals are both the default and the minimum.
         /// </summary>
-        public TimeSpan SilenceTimeout { get; set; } = TimeSpan.FromSeconds(3);
+        public TimeSpan? SilenceTimeout { get; set; }
 
         /// <summary>Begins to open a WebSocket. Replace it on a platform without threads, such as WebGL.</summary>
         public Func<Uri, ISocket> OpenSocket { get; set; } = url => new ClientWebSocketAdapter(url);

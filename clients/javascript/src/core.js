@@ -46,7 +46,7 @@ import { Requests } from "./requests.js";
  * @property {string} player
  * @property {boolean} discoversGateways
  * @property {number} requestTimeoutMillis
- * @property {number} silenceTimeoutMillis
+ * @property {number | undefined} silenceTimeoutMillis
  */
 
 const PROTOCOL_VERSION = 1;
@@ -58,8 +58,7 @@ const MAX_RECONNECT_DELAY_MILLIS = 2_000;
 const MIN_RENEWAL_DELAY_MILLIS = 250;
 const MAX_RENEWAL_DELAY_MILLIS = 30_000;
 const PINGS_PER_SILENCE_TIMEOUT = 3;
-/** A longer time between two polls is a pause of this program, for which the gateway is not blamed. */
-const MAX_SILENCE_PER_POLL_MILLIS = 1_000;
+const DEFAULT_SILENCE_TIMEOUT_MILLIS = 3_000;
 
 /**
  * The client without I/O, timers or JSON.
@@ -126,6 +125,13 @@ export class ClientCore {
 
   get #hasSocket() {
     return this.#state === "CONNECTING" || this.#state === "READY" || this.#state === "LEAVING";
+  }
+
+  get #silenceTimeoutMillis() {
+    const { silenceTimeoutMillis } = this.#options;
+    return this.#welcome === undefined
+      ? (silenceTimeoutMillis ?? DEFAULT_SILENCE_TIMEOUT_MILLIS)
+      : Math.max(silenceTimeoutMillis ?? 0, PINGS_PER_SILENCE_TIMEOUT * this.#welcome.pingMillis);
   }
 
   /** @param {Request} request */
@@ -196,7 +202,7 @@ export class ClientCore {
     if (this.#hasSocket) {
       // A reset would discard the messages that the gateway has not read yet.
       const isLeaving = this.#state !== "CONNECTING";
-      this.#environment.closeSocket(isLeaving ? this.#options.silenceTimeoutMillis : 0);
+      this.#environment.closeSocket(isLeaving ? this.#options.requestTimeoutMillis : 0);
     }
     this.#state = "STOPPED";
   }
@@ -204,13 +210,11 @@ export class ClientCore {
   /** Applies the timeouts. */
   poll() {
     const nowMillis = this.#environment.getMillis();
-    this.#silenceMillis += Math.min(nowMillis - this.#lastPollMillis, MAX_SILENCE_PER_POLL_MILLIS);
+    this.#silenceMillis += this.#measureSincePoll(nowMillis);
     this.#lastPollMillis = nowMillis;
     this.#requests.poll(nowMillis);
     this.#channels.poll(nowMillis);
-    const pingsMillis = PINGS_PER_SILENCE_TIMEOUT * (this.#welcome?.pingMillis ?? 0);
-    const silenceTimeoutMillis = Math.max(this.#options.silenceTimeoutMillis, pingsMillis);
-    if (this.#hasSocket && this.#silenceMillis > silenceTimeoutMillis) {
+    if (this.#hasSocket && this.#silenceMillis > this.#silenceTimeoutMillis) {
       this.handleClose("the gateway is silent");
     } else if (nowMillis >= this.#deadlineMillis) {
       this.#handleDeadline();
@@ -268,13 +272,13 @@ export class ClientCore {
 
   /** @param {Uint8Array} message */
   handleMessage(message) {
-    this.#resetSilence();
     try {
       for (const frame of decodeFrames(message)) {
         if (this.#hasSocket) {
           this.#handleFrame(frame);
         }
       }
+      this.#resetSilence();
     } catch (error) {
       if (!(error instanceof ProtocolError)) {
         throw error;
@@ -328,9 +332,7 @@ export class ClientCore {
   #handlePing(pingId) {
     const clientMillis = this.#environment.getMillis();
     const send = this.#environment.sendMessage;
-    if (this.#state !== "LEAVING") {
-      send(encodePong({ pingId, clientMillis }));
-    }
+    send(encodePong({ pingId, clientMillis }));
     if (this.#state === "CONNECTING" && this.#welcome !== undefined) {
       this.#state = "READY";
       this.#failureCount = 0;
@@ -396,8 +398,19 @@ export class ClientCore {
 
   #resetSilence() {
     // The next poll adds the time since the last one, of which this part was not silent.
-    const elapsedMillis = this.#environment.getMillis() - this.#lastPollMillis;
-    this.#silenceMillis = -Math.min(elapsedMillis, MAX_SILENCE_PER_POLL_MILLIS);
+    this.#silenceMillis = -this.#measureSincePoll(this.#environment.getMillis());
+  }
+
+  /**
+   * A long time between two polls is a pause of this program, for which the gateway is not blamed.
+   *
+   * @param {number} nowMillis
+   */
+  #measureSincePoll(nowMillis) {
+    return Math.min(
+      nowMillis - this.#lastPollMillis,
+      this.#silenceTimeoutMillis / PINGS_PER_SILENCE_TIMEOUT,
+    );
   }
 
   /**

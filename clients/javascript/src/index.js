@@ -53,7 +53,7 @@ export class KinetraClient {
         player: options.player ?? "",
         discoversGateways: options.discoversGateways ?? true,
         requestTimeoutMillis: options.requestTimeoutMillis ?? 5_000,
-        silenceTimeoutMillis: options.silenceTimeoutMillis ?? 3_000,
+        silenceTimeoutMillis: options.silenceTimeoutMillis,
       },
       {
         getMillis,

@@ -70,7 +70,8 @@
  * @property {new (url: string) => Socket} [WebSocket] Needed before Node.js 22: pass `ws`.
  * @property {number} [requestTimeoutMillis] Default 5,000.
  * @property {number} [silenceTimeoutMillis] How long a gateway may be silent before the client
- *   tries the next one. Default 3,000; once connected, at least three of the gateway's ping intervals.
+ *   tries the next one. Default 3,000 until it has answered. After that, three of its ping
+ *   intervals, which are 1 s by default, are both the default and the minimum.
  * @property {(isConnected: boolean) => void} [onConnectionChange]
  * @property {(refusal: Refused) => void} [onRefused] Refusals of a connection or a one-way message.
  */

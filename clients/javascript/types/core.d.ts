@@ -32,7 +32,7 @@ export type CoreOptions = {
     player: string;
     discoversGateways: boolean;
     requestTimeoutMillis: number;
-    silenceTimeoutMillis: number;
+    silenceTimeoutMillis: number | undefined;
 };
 /**
  * The client without I/O, timers or JSON.

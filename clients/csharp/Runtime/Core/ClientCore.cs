@@ -28,9 +28,7 @@ namespace Kinetra.Core
         private const long MinRenewalDelayMillis = 250;
         private const long MaxRenewalDelayMillis = 30_000;
         private const int PingsPerSilenceTimeout = 3;
-
-        /// <summary>A longer time between two polls is a pause of the game, for which the gateway is not blamed.</summary>
-        private const long MaxSilencePerPollMillis = 1_000;
+        private const long DefaultSilenceTimeoutMillis = 3_000;
 
         private readonly ClientOptions _options;
         private readonly Action<bool> _onConnectionChanged;
@@ -65,7 +63,7 @@ namespace Kinetra.Core
             {
                 throw new ArgumentException($"Player is invalid: {refusal.Message}", nameof(options));
             }
-            foreach (TimeSpan timeout in new[] { options.RequestTimeout, options.SilenceTimeout })
+            foreach (TimeSpan timeout in new[] { options.RequestTimeout, options.SilenceTimeout ?? options.RequestTimeout })
             {
                 if (timeout <= TimeSpan.Zero || timeout > TimeSpan.FromDays(1))
                 {
@@ -151,7 +149,7 @@ namespace Kinetra.Core
                 _onConnectionChanged(false);
             }
             // A reset would discard the messages that the gateway has not read yet.
-            CloseSocket(_state == State.Connecting ? TimeSpan.Zero : _options.SilenceTimeout);
+            CloseSocket(_state == State.Connecting ? TimeSpan.Zero : _options.RequestTimeout);
             _state = State.Stopped;
         }
 
@@ -159,7 +157,8 @@ namespace Kinetra.Core
         public void Poll()
         {
             long nowMillis = _options.GetMillis();
-            _silenceMillis += Math.Min(nowMillis - _lastPollMillis, MaxSilencePerPollMillis);
+            // A long time between two polls is a pause of the game, for which the gateway is not blamed.
+            _silenceMillis += Math.Min(nowMillis - _lastPollMillis, GetSilenceTimeoutMillis() / PingsPerSilenceTimeout);
             _lastPollMillis = nowMillis;
             for (int count = 0; count < MaxEventsPerPoll && TryHandleEvent(); count++)
             {
@@ -167,8 +166,7 @@ namespace Kinetra.Core
             }
             _requests.Poll(nowMillis);
             _channels.Poll(nowMillis);
-            long pingsMillis = PingsPerSilenceTimeout * (_welcome?.PingMillis ?? 0);
-            if (_socket != null && _silenceMillis > Math.Max(_options.SilenceTimeout.TotalMilliseconds, pingsMillis))
+            if (_socket != null && _silenceMillis > GetSilenceTimeoutMillis())
             {
                 HandleClose("the gateway is silent");
             }
@@ -177,6 +175,14 @@ namespace Kinetra.Core
             {
                 HandleDeadline();
             }
+        }
+
+        private long GetSilenceTimeoutMillis()
+        {
+            long? configuredMillis = (long?)_options.SilenceTimeout?.TotalMilliseconds;
+            return _welcome == null
+                ? configuredMillis ?? DefaultSilenceTimeoutMillis
+                : Math.Max(configuredMillis ?? 0, PingsPerSilenceTimeout * _welcome.PingMillis);
         }
 
         private bool TryHandleEvent()
@@ -260,10 +266,7 @@ namespace Kinetra.Core
         private void HandlePing(long pingId, ISocket socket, WelcomeFrame welcome)
         {
             long nowMillis = _options.GetMillis();
-            if (_state != State.Leaving)
-            {
-                socket.Send(ClientFrames.EncodePong(pingId, nowMillis));
-            }
+            socket.Send(ClientFrames.EncodePong(pingId, nowMillis));
             if (_state == State.Connecting)
             {
                 _state = State.Ready;
@@ -349,8 +352,8 @@ namespace Kinetra.Core
             }
             else if (_state == State.AwaitingToken)
             {
-                (_token, _deadlineMillis, _silenceMillis) = (task.Result, long.MaxValue, 0);
                 _socket = _options.OpenSocket(_gateways.CurrentUrl);
+                (_token, _deadlineMillis, _silenceMillis) = (task.Result, long.MaxValue, 0);
                 _state = State.Connecting;
             }
         }

@@ -12,6 +12,7 @@ import io.kinetra.protocol.FrameInput;
 import io.kinetra.protocol.GatewayFrame;
 import io.kinetra.protocol.MalformedFrameException;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,6 +40,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
 
   private static final int CONTROL_FRAME_RATE = 200;
   private static final int CONTROL_FRAME_BURST = 1_024;
+  private static final long MIN_READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int RENEWAL_DIVISOR = 5;
   private static final long RATE_LIMIT_DELAY_MILLIS = 1_000;
 
@@ -66,6 +68,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   private @Nullable Instant renewalTime;
 
   private boolean hasLeft;
+  private long lastReadNanos;
 
   BinaryConnection(GatewayContext gateway, Channel channel) {
     super(
@@ -202,10 +205,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
           channel
               .eventLoop()
               .scheduleWithFixedDelay(
-                  () -> sendFrame(gateway.createPing()),
-                  intervalNanos,
-                  intervalNanos,
-                  TimeUnit.NANOSECONDS);
+                  this::sendPeriodicPing, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
       var unused = channel.closeFuture().addListener(closed -> pings.cancel(false));
     }
     return intervalNanos;
@@ -396,7 +396,22 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
       renewalTime = null;
       sendFrame(new GatewayFrame.Renew());
     }
-    sendFrame(gateway.createPing());
+    sendPeriodicPing();
+  }
+
+  /** A client whose bytes no longer arrive must notice a silence too, and go elsewhere. */
+  private void sendPeriodicPing() {
+    long timeoutNanos =
+        Math.max(MIN_READ_TIMEOUT_NANOS, 3 * gateway.node.getTimeouts().getClientPingNanos());
+    if (gateway.node.getNanoTime() - lastReadNanos < timeoutNanos) {
+      sendFrame(gateway.createPing());
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    lastReadNanos = gateway.node.getNanoTime();
+    super.channelReadComplete(context);
   }
 
   @Override
