@@ -45,6 +45,9 @@ namespace Kinetra
         /// <summary>Whether a gateway takes requests at the moment.</summary>
         public bool IsConnected => _core.IsConnected;
 
+        /// <summary>The URL and the cause of the last socket that failed, such as an untrusted certificate, or empty.</summary>
+        public string LastSocketError => _core.LastSocketError;
+
         /// <summary>
         /// Reads what has arrived, applies the timeouts and runs the callbacks, without blocking. If a
         /// callback throws, the exception leaves this method, and the next call runs the remaining ones.

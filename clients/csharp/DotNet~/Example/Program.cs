@@ -16,9 +16,14 @@ using var client = new KinetraClient(new ClientOptions(args.ElementAtOrDefault(0
 client.ConnectionChanged += isConnected => Console.WriteLine(isConnected ? "connected" : "disconnected");
 client.Refused += refusal => Console.Error.WriteLine(refusal);
 var bot = new CoinRaceBot(client, args.ElementAtOrDefault(1) ?? "lobby");
+string printedError = "";
 while (bot.Score < 3)
 {
     client.Pump();
+    if (client.LastSocketError != printedError)
+    {
+        Console.Error.WriteLine(printedError = client.LastSocketError);
+    }
     Thread.Sleep(16);
 }
 Console.WriteLine($"score={bot.Score}");

@@ -75,6 +75,7 @@ namespace Kinetra.Tests
             fixture.NowMillis++;
             fixture.Client.Pump();
             AssertEqual(false, fixture.Client.IsConnected, "IsConnected after three silent seconds");
+            AssertEqual("ws://gateway.test/v2/websocket: the gateway is silent", fixture.Client.LastSocketError, "LastSocketError");
         }
 
         public static void RefusesInvalidOptionsAndNames()

@@ -88,6 +88,8 @@ namespace Kinetra.Core
 
         public bool IsConnected => _state == State.Ready;
 
+        public string LastSocketError { get; private set; } = "";
+
         /// <summary>Completes when the last socket has ended.</summary>
         public Task LastClose { get; private set; } = Task.CompletedTask;
 
@@ -303,7 +305,11 @@ namespace Kinetra.Core
             }
         }
 
-        private void HandleClose(string cause) => EndConnection(Outcomes.CreateUnknown($"the connection ended: {cause}"), 0);
+        private void HandleClose(string cause)
+        {
+            LastSocketError = $"{_gateways.CurrentUrl}: {cause}";
+            EndConnection(Outcomes.CreateUnknown($"the connection ended: {cause}"), 0);
+        }
 
         private void HandleDeadline()
         {
