@@ -11,12 +11,12 @@ was read in time and then waited, and any socket error. It also refused the mess
 
 The client records the fact: each hello names its stream and counts its connections. The gateway puts a `StreamStamp` on each call and
 one-way message, and `StreamWatermarks` refuses a stamp below the highest epoch that the name has seen. `LateMessages`, the `late` message
-and the client's clock are deleted. `client-protocol.md` adds a sequence to the same stamp.
+and the client's clock are deleted. Numbered inputs (`client-protocol.md`) use the same field of the envelope.
 
 | Where the watermark lives | Result |
 |---|---|
 | In the activation, beside the watermarks of `MovableActor` | Ends with a passivation or a crash. A stalled message would then overwrite a durable actor's confirmed state, which the deadlines of 0.3.0 prevented |
-| In the checkpoint | Exact for durable actors. It needs a new stored format and stamps in the executor and in recordings, as numbered inputs do, so it is a step of `client-protocol.md` |
+| In the checkpoint | Exact for durable actors. Added later, beside their input sessions |
 | One for each stream and node, not each name | The least memory, but a move could not tell which streams its actor needs. It also drops messages that nothing has overtaken |
 | At the old gateway, told by the new one | Waits for a frozen node, which is the case to solve |
 | In a table of the node, by name, with copies at the shard's primary and backup | Chosen |
@@ -27,8 +27,10 @@ primary. An idle actor gets no new field.
 
 **What remains.** The reply does not wait for the copies. A stale message is handled if its actor's host crashes, no copy reaches the
 name's next primary before that grants the name, and the stale message precedes the client's next one. The same holds if a stopped
-actor's shard moves and the message arrives before the sweep's copy, or after the retention or 100,000 later watermarks. For a plain actor the
-newer message's effect is lost with the state anyway. For a durable one, only the checkpoint closes this.
+actor's shard moves and the message arrives before the sweep's copy, or after the retention or 100,000 later watermarks. A durable actor therefore also writes its
+watermarks with its state, so a stale message never follows a change that survived. `NumberedInputTest` restarts every node in between.
+A plain actor's successor starts without the newer message's effect, and gets the stale one as its first. No copy can prevent that: the nodes that hold it may all fail,
+and only the store outlives them. What is left is a plain actor with `Checkpoints`, and a message that follows `deleteState`. Numbered inputs have no such gap.
 
 **At the limit, the oldest is dropped.** Refusing would let one reconnected service that calls 400 new actors a second, or a few players,
 block every reconnecting client of a node. Only a connection's first five minutes set watermarks, and a first connection sets none.
@@ -59,7 +61,7 @@ The first version of these tests passed without the copies ahead of a grant and 
 
 On 0.3.0 the frozen gateway's older direction wins, and here its five messages are dropped and counted. In a model-written load test, twelve real
 clients called, told and watched three nodes through rolling restarts, on a heavily loaded machine. Five of six runs held, one of them with the client of 0.3.0.
-In the sixth, one socket ended with code 1006 in a drain, so one call was `unknown` and four `tell`s were lost unreported. **Its cause is not known.** Four runs
+In the sixth, one socket ended with code 1006 in a drain, so one call was `unknown` and four `tell`s were lost unreported. `bug-drain-resets-socket.md` has two causes. Four runs
 of 0.3.0 itself held. Of 1,000 search seeds, which send no stamps, 37700000231 (S6) and 37700000764 (S9) fail, as they do without this change.
 
 ## Cost

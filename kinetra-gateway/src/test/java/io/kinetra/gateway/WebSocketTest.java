@@ -12,12 +12,14 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(90)
 class WebSocketTest {
+  private static final String TELL = "{'op':'tell','actor':'room/a','method':'say','body':'a'}";
   private static final String WATCH = "'op':'watch','actor':'room/a'";
 
   private final EmbeddedCluster cluster = new EmbeddedCluster(3, new TestApplication());
@@ -93,6 +95,40 @@ class WebSocketTest {
     nodes.get(1).drain().join();
 
     assertThat(client.takeMessage("close").path("code").asInt()).isEqualTo(4503);
+  }
+
+  @Test
+  void countsTheTellsOfAClientThatStallsDuringADrain() throws Exception {
+    TestWebSocket client = gateway.openWebSocket("'player':'ann','count_tells':true");
+    client.send(TELL);
+    client.request("'op':'ping'");
+
+    var unused = nodes.get(1).drain();
+    waitUntil(() -> !nodes.get(1).isReady());
+    Thread.sleep(3_000); // The stall, after which its timers run before it reads.
+    for (int count = 0; count < 4; count++) {
+      client.send(TELL);
+      Thread.sleep(15);
+    }
+
+    assertThat(client.takeMessage("closing").path("tell_count").asInt()).isEqualTo(1);
+    assertThat(client.takeMessage("close").path("code").asInt()).isEqualTo(4503);
+  }
+
+  @Test
+  void countsTheTellsAndRefusesNoCallThatItsStoppedNodeHasLeftOpen() throws Exception {
+    TestWebSocket client = gateway.openWebSocket("'player':'ann','count_tells':true");
+    client.request(WATCH);
+    client.takeMessage("update");
+    client.send(TELL);
+    client.takeMessage("update");
+    client.send("{'id':100,'op':'call','actor':'room/a','method':'delay'}");
+    client.takeMessage("update");
+
+    var unused = CompletableFuture.runAsync(nodes.get(1)::abort);
+
+    assertThat(client.takeMessage("closing").path("tell_count").asInt()).isEqualTo(1);
+    assertThat(client.takeMessage("close").path("code").asInt()).isEqualTo(4500);
   }
 
   @Test

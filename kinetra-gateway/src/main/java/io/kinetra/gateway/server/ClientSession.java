@@ -137,6 +137,10 @@ final class ClientSession {
     return tellBarrier.tryFlush() && pendingRequestCount == 0;
   }
 
+  boolean hasPendingRequest() {
+    return pendingRequestCount > 0;
+  }
+
   /** Either throws a refusal, or runs {@code callback} once. */
   void handleRequest(ClientRequest request, Consumer<Result> callback) {
     // The end of a watch must not overtake its start, which may wait for a grant.

@@ -37,6 +37,7 @@ public final class GatewayServer {
   private static final int MAX_HEADER_SIZE = 16 << 10;
   private static final int MAX_MONITORING_CONNECTION_COUNT = 256;
   private static final long READINESS_CHECK_MILLIS = 250;
+  private static final long CLOSE_POLL_NANOS = 100_000_000;
 
   /** Small buffers keep old updates from queuing for a slow client, which should get the latest. */
   private static final int SEND_BUFFER_SIZE = 64 << 10;
@@ -216,7 +217,11 @@ public final class GatewayServer {
         if (waitNanos <= 0) {
           break;
         }
-        connection.channel.closeFuture().awaitUninterruptibly(waitNanos, TimeUnit.NANOSECONDS);
+        // In steps, because a connection's deadline gets earlier when its close begins.
+        connection
+            .channel
+            .closeFuture()
+            .awaitUninterruptibly(Math.min(waitNanos, CLOSE_POLL_NANOS), TimeUnit.NANOSECONDS);
       }
     }
   }

@@ -237,6 +237,7 @@ final class JsonConnection extends WebSocketConnection<JsonWriter> {
     } else {
       close.run();
     }
-    return doUpdatesFollow;
+    // Only `closing` tells it which of its one-way messages were not read.
+    return doUpdatesFollow || (reportsTellCount && tellCount > 0);
   }
 }

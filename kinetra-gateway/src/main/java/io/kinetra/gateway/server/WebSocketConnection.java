@@ -39,8 +39,8 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
   @Nullable List<String> namedGatewayUrls;
 
   /**
-   * Whether the client has ever read more slowly than the gateway writes, or awaits updates at the
-   * close.
+   * Whether the client has ever read more slowly than the gateway writes, or must read its last
+   * messages.
    */
   private boolean isSlow;
 
@@ -75,7 +75,7 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
    * Writes the protocol's last messages and the close frame, or lets the writer defer them.
    *
    * @param cause null if the client has begun the close
-   * @return whether they are deferred
+   * @return whether the client would lose something unnoticed if it did not read them
    */
   abstract boolean writeClose(int code, String explanation, Result.@Nullable Refused cause);
 
@@ -184,10 +184,25 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
   void handleGatewayClose() {
     super.handleGatewayClose();
     isLeaving = true;
-    if (!isClosing) {
-      setTimeout(CLOSE_TIMEOUT_NANOS);
-    }
     closeIfLeaving();
+    if (!isClosing) {
+      setTimeout(gateway.limits.requestTimeoutNanos());
+      ioThread.schedule(
+          TimeUnit.NANOSECONDS.toMillis(CLOSE_TIMEOUT_NANOS), this::closeWithoutFlush);
+    }
+  }
+
+  /**
+   * A stopped node ends no request and no lookup. The client must not take such a request as
+   * refused.
+   */
+  private void closeWithoutFlush() {
+    sendClose(
+        new Result.Refused(
+            session != null && session.hasPendingRequest()
+                ? Reason.INTERNAL_ERROR
+                : Reason.UNAVAILABLE,
+            "this node has stopped"));
   }
 
   @Override
