@@ -117,6 +117,9 @@ public final class SocketRun {
     if (relay != null && relay.isParallel()) {
       throw new BadInputException("workload.relay.parallel=true runs only in the simulator");
     }
+    if (scenario.workload().inputs() != null) {
+      throw new BadInputException("workload.inputs runs only in the simulator");
+    }
     if (scenario.workload().alarm() != null) {
       throw new BadInputException("workload.alarm runs only in the simulator");
     }

@@ -2,12 +2,19 @@ package io.kinetra.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.InputOutcome;
+import io.kinetra.core.data.stream.InputSender;
 import io.kinetra.replay.actor.ActorReplay;
 import io.kinetra.replay.actor.ActorReport;
 import io.kinetra.store.DurableActor;
@@ -23,6 +30,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replays the steps that a durable actor takes without a message. */
 class DurableReplayTest {
@@ -58,6 +67,53 @@ class DurableReplayTest {
     public void onMessage(DurableContext<Long, Long, Long> context, Long value, Reply<Long> reply) {
       context.persist(context.getState() + value);
     }
+  }
+
+  private static final class Echo implements Actor<Long, Long> {
+    @Override
+    public void onMessage(ActorContext<Long, Long> context, Long value, Reply<Long> reply) {
+      reply.send(value);
+    }
+
+    @Override
+    public byte[] saveState() {
+      return new byte[0];
+    }
+
+    @Override
+    public void restoreState(byte[] state) {}
+  }
+
+  /** Sends three inputs a second, once it has a session. */
+  private static final class InputSource implements InputSender.Listener {
+    private final ActorSystem system;
+    private final InputSender<Long> sender;
+
+    InputSource(ActorSystem system, ActorRef<Long, Long> target) {
+      this.system = system;
+      sender =
+          new InputSender<>(
+              system,
+              target,
+              new InputSender.Position(system.getRandom().nextLong(), 0, 0, 1, 1),
+              this);
+    }
+
+    @Override
+    public void onOpened(long sessionId) {
+      system.scheduleAtFixedRate(
+          Duration.ofMillis(333),
+          (skippedCount, latenessNanos) ->
+              sender.addInput(
+                  7L, new InputSender.Options(1, false, system.getNanoTime() + 1_000_000_000)));
+    }
+
+    @Override
+    public void onOutcome(
+        long sequence, boolean isReplyExpected, InputOutcome outcome, long fencingToken) {}
+
+    @Override
+    public void onEnded(long firstUnapplied, Outcome.Refused<?> refusal) {}
   }
 
   private static final class Visit implements DurableActor<Long, Long, Long> {
@@ -105,6 +161,39 @@ class DurableReplayTest {
 
     assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
     assertThat(report.toText()).contains("start (migrated)", "kinetra.checkpoint.replicate");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysNumberedInputsThroughMoves(boolean isDurable, @TempDir Path directory)
+      throws IOException {
+    ActorKind<Long, Long> kind =
+        isDurable
+            ? KIND
+            : ActorKind.of("visit", Codecs.LONG, Codecs.LONG, Echo::new).withActivationOnDemand();
+    Application application =
+        builder ->
+            builder.addKind(kind).addStartTask(system -> new InputSource(system, kind.getRef("a")));
+    Recordings.record(
+        directory,
+        SCENARIO.replace("config: {", "config: {recording.segment_duration: 5s, "),
+        application,
+        new InMemoryCheckpointStore());
+
+    ActorReport report =
+        new ActorReplay(List.of(application), new ActorSelector("visit/a"))
+            .run(List.of(directory), Period.WHOLE);
+
+    assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
+    assertThat(report.toText())
+        .contains("start (migrated)", "open an input session", "input 9 7", "acknowledgement");
+    ActorReport fromSnapshot =
+        new ActorReplay(List.of(application), new ActorSelector("visit/a"))
+            .run(List.of(directory), new Period("28s", null));
+    assertThat(fromSnapshot.getVerdict()).as(fromSnapshot.toText()).isEqualTo(Verdict.PASS);
+    assertThat(fromSnapshot.toText())
+        .contains("acknowledgement")
+        .doesNotContain("open an input session");
   }
 
   @Test

@@ -63,7 +63,8 @@ public final class ScenarioReader {
           "traced_share",
           "match",
           "relay",
-          "alarm");
+          "alarm",
+          "inputs");
 
   private ScenarioReader() {}
 
@@ -220,7 +221,8 @@ public final class ScenarioReader {
             workload.parseOrDefault("traced_share", FRACTION, WorkloadSpec.AUTOMATIC),
             readMatch(workload.find("match")),
             readRelay(workload.find("relay")),
-            readAlarm(workload.find("alarm")));
+            readAlarm(workload.find("alarm")),
+            readInputs(workload.find("inputs")));
     MatchSpec match = spec.match();
     if (match != null && spec.actorCount() < match.getActorCount()) {
       throw workload
@@ -279,6 +281,18 @@ public final class ScenarioReader {
         relay.parseOrDefault(
             "idle_timeout", createDurationParser("1ms", ValueParsers.MAX_TIME), 0L),
         relay.parseOrDefault("parallel", ValueParsers::parseBoolean, false));
+  }
+
+  private static @Nullable InputSpec readInputs(@Nullable YamlValue inputs) {
+    if (inputs == null) {
+      return null;
+    }
+    inputs.checkKeys(List.of("clients", "rate", "failure_share", "replicated"));
+    return new InputSpec(
+        inputs.getRequired("clients").parse(createIntegerParser(1, 10_000)),
+        inputs.getRequired("rate").parse(RATE),
+        inputs.parseOrDefault("failure_share", FRACTION, 0.0),
+        inputs.parseOrDefault("replicated", ValueParsers::parseBoolean, false));
   }
 
   private static @Nullable AlarmSpec readAlarm(@Nullable YamlValue alarm) {

@@ -214,6 +214,7 @@ public final class ScenarioWriter {
     MatchSpec match = workload.match();
     RelaySpec relay = workload.relay();
     AlarmSpec alarm = workload.alarm();
+    InputSpec inputs = workload.inputs();
     return new Mapping()
         .addIf(workload.actorCount() > 0, "actors", workload.actorCount())
         .addIf(workload.lifetimeNanos() > 0, "lifetime", formatTime(workload.lifetimeNanos()))
@@ -234,7 +235,16 @@ public final class ScenarioWriter {
             formatNumber(workload.tracedShare()))
         .addIf(match != null, "match", match == null ? "" : formatMatch(match))
         .addIf(relay != null, "relay", relay == null ? "" : formatRelay(relay))
-        .addIf(alarm != null, "alarm", alarm == null ? "" : formatAlarm(alarm));
+        .addIf(alarm != null, "alarm", alarm == null ? "" : formatAlarm(alarm))
+        .addIf(inputs != null, "inputs", inputs == null ? "" : formatInputs(inputs));
+  }
+
+  private static Mapping formatInputs(InputSpec inputs) {
+    return new Mapping()
+        .add("clients", inputs.clientCount())
+        .add("rate", formatNumber(inputs.rate()))
+        .addIf(inputs.failureShare() > 0, "failure_share", formatNumber(inputs.failureShare()))
+        .addIf(inputs.isReplicated(), "replicated", true);
   }
 
   private static Mapping formatAlarm(AlarmSpec alarm) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param match the matches that the names form, or null
  * @param relay the actors that get only one-way messages, or null
  * @param alarm the durable actors that set reminders and throw, or null
+ * @param inputs the clients that send numbered inputs, or null
  */
 public record WorkloadSpec(
     int actorCount,
@@ -33,7 +34,8 @@ public record WorkloadSpec(
     double tracedShare,
     @Nullable MatchSpec match,
     @Nullable RelaySpec relay,
-    @Nullable AlarmSpec alarm) {
+    @Nullable AlarmSpec alarm,
+    @Nullable InputSpec inputs) {
   /** The request rate that saturates the cluster. */
   public static final double MAX_RATE = Double.POSITIVE_INFINITY;
 
@@ -42,10 +44,14 @@ public record WorkloadSpec(
 
   /** No actors and no traffic. */
   public static final WorkloadSpec NONE =
-      new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null, null, null);
+      new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null, null, null, null);
 
   public boolean isReplicated() {
     return match != null && match.isReplicated();
+  }
+
+  public boolean hasReplicatedKind() {
+    return isReplicated() || (inputs != null && inputs.isReplicated());
   }
 
   public boolean hasDurableSessions() {
@@ -53,7 +59,10 @@ public record WorkloadSpec(
   }
 
   public boolean needsStore() {
-    return hasDurableSessions() || alarm != null || (relay != null && relay.isDurable());
+    return hasDurableSessions()
+        || alarm != null
+        || inputs != null
+        || (relay != null && relay.isDurable());
   }
 
   public Ramp getRamp() {
@@ -80,6 +89,7 @@ public record WorkloadSpec(
     private @Nullable MatchSpec match;
     private @Nullable RelaySpec relay;
     private @Nullable AlarmSpec alarm;
+    private @Nullable InputSpec inputs;
 
     private Builder(WorkloadSpec spec) {
       actorCount = spec.actorCount;
@@ -96,6 +106,7 @@ public record WorkloadSpec(
       match = spec.match;
       relay = spec.relay;
       alarm = spec.alarm;
+      inputs = spec.inputs;
     }
 
     public Builder setActorCount(int value) {
@@ -168,6 +179,11 @@ public record WorkloadSpec(
       return this;
     }
 
+    public Builder setInputs(@Nullable InputSpec value) {
+      inputs = value;
+      return this;
+    }
+
     public WorkloadSpec build() {
       return new WorkloadSpec(
           actorCount,
@@ -183,7 +199,8 @@ public record WorkloadSpec(
           tracedShare,
           match,
           relay,
-          alarm);
+          alarm,
+          inputs);
     }
   }
 }

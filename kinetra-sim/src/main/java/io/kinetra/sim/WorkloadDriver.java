@@ -24,6 +24,7 @@ import io.kinetra.store.InMemoryCheckpointStore;
 import io.kinetra.store.SimulatedStoreScope;
 import io.kinetra.trace.NameSample;
 import io.kinetra.workload.AlarmChecker;
+import io.kinetra.workload.InputClients;
 import io.kinetra.workload.Instruments;
 import io.kinetra.workload.SlotSampler;
 import io.kinetra.workload.Workload;
@@ -47,6 +48,7 @@ final class WorkloadDriver implements NodeSoftware {
   private final Function<SimulatedProcess, ProcessObserver> processObservers;
   private final SlotSampler sampler;
   private final AlarmChecker alarmChecker;
+  private final @Nullable InputClients inputClients;
   private final List<Fault> storeStalls;
   private final CheckpointStore store = new InMemoryCheckpointStore();
 
@@ -73,6 +75,7 @@ final class WorkloadDriver implements NodeSoftware {
     this.options = options;
     sampler = SlotSampler.of(scenario.workload());
     alarmChecker = new AlarmChecker(scenario);
+    inputClients = InputClients.create(scenario);
     storeStalls =
         scenario.faults().stream()
             .filter(fault -> fault.effect() instanceof FaultEffect.StoreStall)
@@ -131,6 +134,12 @@ final class WorkloadDriver implements NodeSoftware {
             sampler,
             alarmChecker,
             process::spendCpu);
+    if (inputClients != null) {
+      workload.addInputs(
+          inputClients,
+          process.getNode()::getNowNanos,
+          () -> process.getClusterState().view().getWireVersion());
+    }
     workloads[node] = workload;
     process.getDataTrace().addListener(createMoveListener(process.getNode()));
     if (loadStartNanos != NOT_STARTED) {
@@ -207,7 +216,7 @@ final class WorkloadDriver implements NodeSoftware {
           int generation,
           ActorEvent event,
           @Nullable StopReason stopReason) {
-        if (event == ActorEvent.STARTED && scenario.workload().isReplicated()) {
+        if (event == ActorEvent.STARTED && scenario.workload().hasReplicatedKind()) {
           observer.onActorStart(getScenarioNanos(node), node.getIndex());
         }
       }

@@ -12,8 +12,8 @@ import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.api.Watcher;
-import io.kinetra.core.actor.InputOutcome;
 import io.kinetra.core.actor.NodeScope;
+import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.data.stream.InputSender;
 import io.kinetra.sim.SimulatedCluster;
@@ -118,8 +118,7 @@ class NumberedInputTest {
       this.sessionId = sessionId;
       InputSender.Position position =
           new InputSender.Position(streamId, 7, sessionId, firstUnconfirmed, firstUnsent);
-      cluster.execute(
-          node, system -> sender = new InputSender<>((NodeScope) system, ref, position, this));
+      cluster.execute(node, system -> sender = new InputSender<>(system, ref, position, this));
       cluster.runUntil("the session", TIMEOUT, () -> sender != null && this.sessionId != 0);
     }
 

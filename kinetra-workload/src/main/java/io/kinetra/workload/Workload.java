@@ -14,13 +14,15 @@ import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.WorkloadNames;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The load that one process generates, and the session actors that it hosts. Instances share no
- * mutable state but a simulation's {@link AlarmChecker}. Apart from {@link #configure}, every
- * method must be called on the data loop.
+ * mutable state but a simulation's {@link AlarmChecker} and {@link InputClients}. Apart from {@link
+ * #configure}, every method must be called on the data loop.
  */
 public final class Workload implements Application {
   private static final long STREAM_LABEL = 0x6C6F6164L;
@@ -34,7 +36,8 @@ public final class Workload implements Application {
     SUPERVISION,
     RELAYS,
     ALARMS,
-    SLOW_ACTOR
+    SLOW_ACTOR,
+    INPUTS
   }
 
   private final Scenario scenario;
@@ -47,6 +50,8 @@ public final class Workload implements Application {
   private final @Nullable Relays relays;
   private final @Nullable Alarms alarms;
   private final SlowActorLoad slowActor;
+  private final LocalChecks checks;
+  private @Nullable InputLoad inputs;
   private @Nullable ArrivalProcess requests;
   private @Nullable ArrivalProcess lookups;
 
@@ -81,6 +86,7 @@ public final class Workload implements Application {
       AlarmChecker alarmChecker,
       LongConsumer cpuSpender) {
     this.tally = instruments.tally();
+    checks = instruments.checks();
     this.scenario = scenario;
     this.node = node;
     this.isFirstProcess = processIndex == 0;
@@ -112,6 +118,14 @@ public final class Workload implements Application {
             sessions, node, scenario.cluster().nodeCount(), scenario.workload().localShare());
   }
 
+  /**
+   * Lets the {@code clients} of a simulation connect to this process; {@code trueClock} is the
+   * simulation's own.
+   */
+  public void addInputs(InputClients clients, LongSupplier trueClock, IntSupplier wireVersion) {
+    inputs = new InputLoad(clients, trueClock, wireVersion, checks, createRandom(Stream.INPUTS));
+  }
+
   @Override
   public void configure(ApplicationBuilder builder) {
     builder.addKind(sessions.getKind());
@@ -120,6 +134,9 @@ public final class Workload implements Application {
     }
     if (alarms != null) {
       builder.addKind(alarms.getKind());
+    }
+    if (inputs != null) {
+      inputs.actors.addKinds(builder);
     }
     slowActor.addKinds(builder);
   }
@@ -143,6 +160,9 @@ public final class Workload implements Application {
     sessions.getMeter().start(system, originNanos);
     startMatches(system, originNanos);
     startOtherKinds(system, originNanos);
+    if (inputs != null) {
+      inputs.start(system, endNanos);
+    }
     registrar.startChurn(system, originNanos, scenario.durationNanos());
     SeededRandom requestRandom = createRandom(Stream.REQUESTS);
     if (spec.requestRate() == WorkloadSpec.MAX_RATE) {

@@ -1,5 +1,6 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.kinetra.core.actor;
 
 import io.kinetra.api.ActorLocal;
 import io.kinetra.core.codec.InputHeader;
+import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;

@@ -3,6 +3,7 @@ package io.kinetra.core.actor;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.core.codec.InputHeader;
+import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.random.SeededRandom;

@@ -3,8 +3,7 @@ package io.kinetra.gateway.server;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
-import io.kinetra.core.actor.InputOutcome;
-import io.kinetra.core.actor.NodeScope;
+import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.data.stream.InputSender;
 import io.kinetra.gateway.protocol.BinaryResult;
 import io.kinetra.gateway.protocol.Payload;
@@ -77,8 +76,8 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
   @Override
   public void accept(ActorSystem system) {
     if (sender == null) {
-      // Each task of a node runs in its NodeScope.
-      sender = new InputSender<>((NodeScope) system, target.ref(), position, this);
+
+      sender = new InputSender<>(system, target.ref(), position, this);
     }
     for (var command = commands.poll(); command != null; command = commands.poll()) {
       command.accept(sender);

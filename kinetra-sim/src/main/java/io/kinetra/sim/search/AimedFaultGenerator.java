@@ -41,7 +41,7 @@ final class AimedFaultGenerator {
   /** Returns a fault that starts at or after {@code earliestNanos}. */
   Fault generateFault(long earliestNanos) {
     Fault replicationFault =
-        scenario.workload().isReplicated() && draws.drawChance(REPLICATION_PERCENT)
+        scenario.workload().hasReplicatedKind() && draws.drawChance(REPLICATION_PERCENT)
             ? new ReplicationFaults(scenario, draws).aimFault(log, earliestNanos)
             : null;
     if (replicationFault != null) {

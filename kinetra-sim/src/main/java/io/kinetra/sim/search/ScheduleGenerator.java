@@ -143,7 +143,7 @@ public final class ScheduleGenerator {
    * Each schedule draws from its own subset of the kinds, so that rare ones meet (swarm testing).
    */
   Scenario generateSchedule() {
-    if (setup.workload().isReplicated() && draws.drawChance(50)) {
+    if (setup.workload().hasReplicatedKind() && draws.drawChance(50)) {
       return addFaults(setup, new ReplicationFaults(setup, draws).createSingleFailure());
     }
     // S6 applies only while no other fault interferes.

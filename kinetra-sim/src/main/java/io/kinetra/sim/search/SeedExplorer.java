@@ -69,7 +69,7 @@ public final class SeedExplorer {
           MaxPauseGenerator.varyMaxPause(
               scenario, faultPeriodNanos, new Draws(Long.reverseBytes(seed)));
     }
-    if (space.base().workload().isReplicated()) {
+    if (space.base().workload().isReplicated() || space.base().workload().inputs() != null) {
       return RelayGenerator.addStalls(scenario, faultPeriodNanos, new Draws(~seed));
     }
     return SetupGenerator.isWorkloadOpen(space.base())

@@ -50,7 +50,7 @@ final class SetupGenerator {
       scenario = scenario.withNetwork(generateNetwork(draws));
     }
     if (!scenario.config().getOverrides().containsKey(ControlConfig.POLICY.name())
-        && !scenario.workload().isReplicated()
+        && !scenario.workload().hasReplicatedKind()
         && draws.drawChance(25)) {
       scenario = scenario.withConfig(scenario.config().with(ControlConfig.POLICY, "available"));
     }
@@ -70,7 +70,8 @@ final class SetupGenerator {
   static boolean isWorkloadOpen(Scenario base) {
     return base.workload().actorCount() == 0
         && base.workload().relay() == null
-        && base.workload().alarm() == null;
+        && base.workload().alarm() == null
+        && base.workload().inputs() == null;
   }
 
   private static Config lowerLimits(Config base, Draws draws) {

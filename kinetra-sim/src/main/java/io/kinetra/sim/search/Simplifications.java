@@ -129,6 +129,8 @@ final class Simplifications {
             load.toBuilder().setDurableShare(0),
             load.toBuilder().setRelay(null),
             load.toBuilder().setAlarm(null),
+            load.toBuilder().setInputs(null),
+            WorkloadSpec.NONE.toBuilder().setInputs(load.inputs()),
             WorkloadSpec.NONE.toBuilder().setRelay(load.relay()),
             WorkloadSpec.NONE.toBuilder().setAlarm(load.alarm()));
     return Stream.concat(

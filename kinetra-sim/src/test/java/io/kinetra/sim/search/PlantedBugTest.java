@@ -62,9 +62,11 @@ class PlantedBugTest {
     String base =
         Files.readString(
                 SCENARIOS.resolve(
-                    patchName.startsWith("replica-")
-                        ? "search/replicated.yaml"
-                        : "search/small.yaml"))
+                    patchName.startsWith("input-")
+                        ? "search/inputs.yaml"
+                        : patchName.startsWith("replica-")
+                            ? "search/replicated.yaml"
+                            : "search/small.yaml"))
             + LOSS;
     try (PatchedBuild build = new PatchedBuild(PATCHES.resolve(patchName), directory)) {
       long firstSeed = 1;
@@ -111,6 +113,22 @@ class PlantedBugTest {
         """;
     assertThat(listViolationsOfPatch(patchName, scenario.replace("KEYS", alarmKeys)))
         .containsOnly("S5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"input-session-unchecked", "input-repeat-applied", "input-confirmed-early"})
+  void inputsExposeTheBug(String patchName) throws Exception {
+    String scenario =
+        """
+        duration: 35s
+        cluster: {nodes: 3}
+        workload: {inputs: {clients: 36, rate: 10}}
+        faults:
+          - {at: 5s, type: crash, nodes: [0], restart_after: 6s}
+          - {at: 20s, type: crash, nodes: [1], restart_after: 6s}
+        """;
+    assertThat(listViolationsOfPatch(patchName, scenario)).containsOnly("S12");
   }
 
   @ParameterizedTest

@@ -1,12 +1,13 @@
 package io.kinetra.core.data.stream;
 
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.InputAck;
-import io.kinetra.core.actor.InputOutcome;
 import io.kinetra.core.actor.NodeScope;
 import io.kinetra.core.codec.InputHeader;
+import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireWriter;
 import java.util.ArrayDeque;
@@ -132,9 +133,10 @@ public final class InputSender<M> {
   /** What ends this sender once no transmission is pending. */
   private @Nullable Runnable ending;
 
-  /** Starts to open or resume the session. */
-  public InputSender(NodeScope scope, ActorRef<M, ?> target, Position position, Listener listener) {
-    this.scope = scope;
+  /** Starts to open or resume the session; {@code system} is that of a node's task. */
+  public InputSender(
+      ActorSystem system, ActorRef<M, ?> target, Position position, Listener listener) {
+    scope = (NodeScope) system;
     this.target = target;
     this.position = position;
     this.listener = listener;

@@ -1,7 +1,5 @@
-package io.kinetra.core.actor;
+package io.kinetra.core.codec;
 
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -52,7 +50,7 @@ public record InputOutcome(Type type, String reason, byte[] body) {
     return new String(body, StandardCharsets.UTF_8);
   }
 
-  boolean isSameAs(InputOutcome other) {
+  public boolean isSameAs(InputOutcome other) {
     return type == other.type && reason.equals(other.reason) && Arrays.equals(body, other.body);
   }
 }

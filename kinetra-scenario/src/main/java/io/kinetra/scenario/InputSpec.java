@@ -1,0 +1,10 @@
+package io.kinetra.scenario;
+
+/**
+ * The clients of a workload that send numbered inputs, through one node after another.
+ *
+ * @param rate inputs per second of each client
+ * @param failureShare the share of inputs whose handler throws
+ * @param isReplicated whether replicated actors get inputs too, beside plain and durable ones
+ */
+public record InputSpec(int clientCount, double rate, double failureShare, boolean isReplicated) {}

@@ -1,0 +1,116 @@
+package io.kinetra.workload;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Refusal;
+import io.kinetra.api.Reply;
+import io.kinetra.store.DurableContext;
+import io.kinetra.store.DurableKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** The actors that get numbered inputs. A state has one bit for each input that it contains. */
+final class InputActors {
+  /** An input, or with the sequence {@link #READ} a request for the state. */
+  record Message(int clientIndex, long sequence) {}
+
+  static final long READ = 0;
+
+  private static final Codec<Message> MESSAGE_CODEC = Codecs.forType(Message.class);
+  private static final Codec<long[]> BITS_CODEC = Codecs.forType(long[].class);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMillis(200);
+
+  private final InputLoad load;
+  private final List<ActorKind<Message, long[]>> kinds = new ArrayList<>();
+
+  InputActors(InputLoad load, boolean isReplicated) {
+    this.load = load;
+    kinds.add(
+        ActorKind.of("workload-input-plain", MESSAGE_CODEC, BITS_CODEC, PlainActor::new)
+            .withActivationOnDemand());
+    kinds.add(defineKind("workload-input-durable").withIdleTimeout(IDLE_TIMEOUT).toKind());
+    if (isReplicated) {
+      kinds.add(defineKind("workload-input-replicated").withReplication().toKind());
+    }
+  }
+
+  private DurableKind<long[], Message, long[]> defineKind(String name) {
+    return DurableKind.of(
+        name, BITS_CODEC, () -> new long[0], MESSAGE_CODEC, BITS_CODEC, () -> this::handleDurably);
+  }
+
+  void addKinds(ApplicationBuilder builder) {
+    kinds.forEach(builder::addKind);
+  }
+
+  ActorRef<Message, long[]> getRef(InputClient client) {
+    return kinds.get(client.actorType.ordinal()).getRef(client.actorName);
+  }
+
+  private void handleDurably(
+      DurableContext<long[], Message, long[]> context, Message message, Reply<long[]> reply) {
+    long[] state = handleMessage(context, context.getState(), message, reply);
+    InputClient client = load.getClient(message.clientIndex());
+    if (message.sequence() == READ
+        || client.getInput(message.sequence()).action() == InputClient.Action.PERSIST) {
+      context.replicate(state);
+    } else {
+      context.setState(state);
+    }
+  }
+
+  /** Returns the new state. */
+  private long[] handleMessage(
+      ActorSystem system, long[] state, Message message, Reply<long[]> reply) {
+    if (message.sequence() == READ) {
+      reply.send(state);
+      return state;
+    }
+    InputClient client = load.getClient(message.clientIndex());
+    InputClient.Input input = client.getInput(message.sequence());
+    BitSet bits = BitSet.valueOf(state);
+    load.checker.checkHandler(
+        client,
+        input,
+        client.selectSequences(bits),
+        load.getTrueNanos(),
+        load.createReporter(system, client));
+    switch (input.action()) {
+      case THROW -> throw new IllegalStateException("an input of the workload fails on purpose");
+      case REFUSE -> reply.refuse(Refusal.MALFORMED, "");
+      case SET_STATE, PERSIST -> {
+        bits.set(client.getBit(input.sequence()));
+        reply.send(new long[] {input.sequence()});
+      }
+    }
+    return bits.toLongArray();
+  }
+
+  private final class PlainActor implements Actor<Message, long[]> {
+    private long[] state = {};
+
+    @Override
+    public void onMessage(
+        ActorContext<Message, long[]> context, Message message, Reply<long[]> reply) {
+      state = handleMessage(context, state, message, reply);
+    }
+
+    @Override
+    public byte[] saveState() {
+      return Codecs.toBytes(BITS_CODEC, state);
+    }
+
+    @Override
+    public void restoreState(byte[] bytes) {
+      state = Codecs.fromBytes(BITS_CODEC, bytes);
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.kinetra.workload;
+
+import io.kinetra.api.ActorSystem;
+import io.kinetra.core.codec.WireVersions;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.scenario.InputSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * One process as a gateway of the {@link InputClients}. It takes over those whose connection is
+ * silent.
+ */
+final class InputLoad {
+  static final long TICK_NANOS = 20_000_000;
+
+  private static final long SILENCE_TIMEOUT_NANOS = 1_000_000_000;
+  private static final int TICKS_PER_ADOPTION = 20;
+
+  final InputActors actors;
+  final InputChecker checker;
+  final InputSpec spec;
+  final SeededRandom random;
+
+  private final List<InputClient> clients;
+  private final LongSupplier trueClock;
+  private final IntSupplier wireVersion;
+  private final LocalChecks checks;
+  private final List<InputConnection> connections = new ArrayList<>();
+
+  InputLoad(
+      InputClients shared,
+      LongSupplier trueClock,
+      IntSupplier wireVersion,
+      LocalChecks checks,
+      SeededRandom random) {
+    this.trueClock = trueClock;
+    this.wireVersion = wireVersion;
+    this.checks = checks;
+    this.random = random;
+    clients = shared.clients;
+    checker = shared.checker;
+    spec = shared.spec;
+    actors = new InputActors(this, spec.isReplicated());
+  }
+
+  InputClient getClient(int index) {
+    return clients.get(index);
+  }
+
+  /** As a gateway, it takes no inputs before {@code cluster upgrade}. */
+  boolean canServe(ActorSystem system) {
+    return system.isReady() && wireVersion.getAsInt() >= WireVersions.V6;
+  }
+
+  long getTrueNanos() {
+    return trueClock.getAsLong();
+  }
+
+  Consumer<String> createReporter(ActorSystem system, InputClient client) {
+    return problem ->
+        checks.report(
+            system.getNanoTime(),
+            "S12",
+            client.actorName,
+            "client=" + client.index + ": " + problem);
+  }
+
+  /** Serves clients until {@code endNanos} on this node's clock. */
+  void start(ActorSystem system, long endNanos) {
+    if (system.getNanoTime() >= endNanos) {
+      connections.forEach(InputConnection::close);
+      return;
+    }
+    for (InputClient client : clients) {
+      if (getTrueNanos() - client.lastHeardNanos > SILENCE_TIMEOUT_NANOS
+          && canServe(system)
+          && random.nextInt(TICKS_PER_ADOPTION) == 0) {
+        connections.add(new InputConnection(this, system, client));
+      }
+    }
+    connections.removeIf(connection -> !connection.runTick());
+    system.schedule(TICK_NANOS, () -> start(system, endNanos));
+  }
+}
