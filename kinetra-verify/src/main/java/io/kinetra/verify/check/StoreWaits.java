@@ -9,15 +9,15 @@ import java.util.stream.Stream;
 
 /**
  * Finds what a stalled store explains for one shard's replicated names. A name needs the store to
- * begin and to end, to complete a move, after a greater failure, and while its host has no backup.
- * Otherwise it must answer and fail over without the store, and must not stop for a move.
+ * begin and to end, after a greater failure, and while its host has no backup. Otherwise it must
+ * answer, move and fail over without the store.
  */
 final class StoreWaits {
   /** A failed store call is repeated within this time. */
   private static final long RETRY_NANOS = 2 * Limits.SECOND;
 
-  /** A name opens its row, and stops for a move after an answer of the store, within this time. */
-  private static final long STEP_NANOS = Limits.SECOND;
+  /** A name opens its row within this time after its first output. */
+  private static final long OPEN_NANOS = Limits.SECOND;
 
   private static final class NameState {
     /** When the first output arrived since the name's last stop that needs the store. */
@@ -46,13 +46,11 @@ final class StoreWaits {
 
   void onTransition(NameEvent.Transition transition) {
     StopReason reason = transition.stopReason();
-    if (!context.getManifest().checks().isReplicated()
-        || reason == null
-        || reason == StopReason.LOST) {
-      return;
-    }
-    NameState state = getState(transition.activation().nameId);
-    if (reason != StopReason.MIGRATED || !isAvoidableMove(state, transition.timeNanos())) {
+    if (context.getManifest().checks().isReplicated()
+        && reason != null
+        && reason != StopReason.LOST
+        && reason != StopReason.MIGRATED) {
+      NameState state = getState(transition.activation().nameId);
       state.servingNanos = Limits.NEVER;
       state.stoppedToken = transition.activation().fencingToken;
     }
@@ -63,15 +61,10 @@ final class StoreWaits {
         .anyMatch(stall -> needsStore(getState(call.nameId()), stall, call.timeNanos()));
   }
 
-  /** Returns whether the store stalled while the stopped {@code origin} was allowed to move. */
+  /** Returns whether the move of {@code origin} needed the store, which stalled. */
   boolean explainsMove(Activation origin, long endNanos) {
-    return listStalls(origin.stateNanos - RETRY_NANOS, endNanos).findAny().isPresent()
-        && getState(origin.nameId).stoppedToken >= origin.fencingToken;
-  }
-
-  private boolean isAvoidableMove(NameState state, long stopNanos) {
-    return listStalls(stopNanos, stopNanos - STEP_NANOS)
-        .anyMatch(stall -> !needsStore(state, stall, stopNanos));
+    return listStalls(origin.stateNanos - RETRY_NANOS, endNanos)
+        .anyMatch(stall -> needsStore(getState(origin.nameId), stall, endNanos));
   }
 
   /** Returns the stalls that had not ended at the first time, and had begun at the second. */
@@ -82,7 +75,7 @@ final class StoreWaits {
   }
 
   private boolean needsStore(NameState state, Stall stall, long timeNanos) {
-    return state.servingNanos > stall.startNanos() - STEP_NANOS
+    return state.servingNanos > stall.startNanos() - OPEN_NANOS
         || context.getManifest().checks().startsAtOldWireVersion()
         || !cluster
             .getTruth()

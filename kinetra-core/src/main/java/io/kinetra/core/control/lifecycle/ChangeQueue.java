@@ -124,7 +124,7 @@ final class ChangeQueue {
     leavingSlots.clear();
     promotedSlots.clear();
     zoneChanges.clear();
-    pairChanges.enterView(view);
+    pairChanges.enterView(nowNanos, view);
     promotionDueNanos = Durations.NEVER;
     joins
         .values()

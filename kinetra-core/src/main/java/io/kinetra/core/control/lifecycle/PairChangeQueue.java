@@ -20,17 +20,22 @@ final class PairChangeQueue {
 
   private final Int2ObjectMap<PairChange> changesBySlot = new Int2ObjectLinkedOpenHashMap<>();
   private long dueNanos = Durations.NEVER;
+  private boolean hasSelectedAll;
 
-  void enterView(View view) {
+  /** The requests that arrived during the ballot begin a new batch. */
+  void enterView(long nowNanos, View view) {
     changesBySlot.values().removeIf(change -> !change.isNeededIn(view));
-    dueNanos = changesBySlot.isEmpty() ? Durations.NEVER : dueNanos;
+    if (changesBySlot.isEmpty()) {
+      dueNanos = Durations.NEVER;
+    } else if (hasSelectedAll) {
+      dueNanos = nowNanos + computeBatchNanos(view);
+    }
   }
 
   void add(long nowNanos, View view, @Nullable PairChange change) {
     if (change != null && view.getWireVersion() >= WireVersions.V6 && change.isNeededIn(view)) {
       changesBySlot.put(change.host().slot(), change);
-      long batchNanos = MIN_BATCH_NANOS + view.getMemberCount() * BATCH_NANOS_PER_MEMBER;
-      dueNanos = Math.min(dueNanos, nowNanos + batchNanos);
+      dueNanos = Math.min(dueNanos, nowNanos + computeBatchNanos(view));
     }
   }
 
@@ -40,9 +45,14 @@ final class PairChangeQueue {
 
   /** Selects none for an eviction, whose failover a larger delta would delay. */
   List<PairChange> selectChanges(IntSet evictedSlots, IntSet leftSlots) {
+    hasSelectedAll = evictedSlots.isEmpty() && changesBySlot.size() <= MAX_BATCH_SIZE;
     return changesBySlot.values().stream()
         .filter(change -> !leftSlots.contains(change.host().slot()))
         .limit(evictedSlots.isEmpty() ? MAX_BATCH_SIZE : 0)
         .toList();
+  }
+
+  private static long computeBatchNanos(View view) {
+    return MIN_BATCH_NANOS + view.getMemberCount() * BATCH_NANOS_PER_MEMBER;
   }
 }
