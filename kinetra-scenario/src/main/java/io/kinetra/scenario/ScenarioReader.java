@@ -230,6 +230,11 @@ public final class ScenarioReader {
           .createError(
               "must be at least " + match.getActorCount() + ", one match and its sessions");
     }
+    if (spec.isReplicated() && (spec.fanOut() > 0 || spec.durableShare() > 0)) {
+      throw workload
+          .getRequired(spec.fanOut() > 0 ? "fan_out" : "durable_share")
+          .createError("must be 0 when match.replicated is true");
+    }
     if (spec.rampNanos() >= durationNanos) {
       throw workload
           .getRequired("ramp")

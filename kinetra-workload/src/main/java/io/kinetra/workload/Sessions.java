@@ -67,7 +67,7 @@ final class Sessions {
     this.node = node;
     this.fanOut = spec.fanOut();
     this.durationNanos = scenario.durationNanos();
-    this.durableShare = spec.isReplicated() ? 0 : spec.durableShare();
+    this.durableShare = spec.durableShare();
     isReplicated = spec.isReplicated();
     MatchSpec match = spec.match();
     this.padding = SessionMessage.createPadding(scenario);

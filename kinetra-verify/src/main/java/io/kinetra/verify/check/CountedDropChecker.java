@@ -37,7 +37,6 @@ final class CountedDropChecker {
       OneWayStep.Dropped detail = (OneWayStep.Dropped) step.detail();
       int second = LedgerIds.getSecond(step.id());
       if (detail.shard() == null
-          || detail.reason() == Refusal.STATE_LOST
           || (detail.reason() == Refusal.OVERLOADED && !isIdle.test(second))) {
         continue;
       }

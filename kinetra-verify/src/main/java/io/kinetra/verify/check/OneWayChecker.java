@@ -213,10 +213,7 @@ final class OneWayChecker {
       Drop drop =
           new Drop(message.start, end, dropped, owner == null ? end.node() : owner.getHost());
       if (dropped.reason() != Refusal.OVERLOADED) {
-        // ReplicaChecker judges the loss of a state.
-        if (dropped.reason() != Refusal.STATE_LOST) {
-          drops.add(drop);
-        }
+        drops.add(drop);
       } else if (openCount < LedgerSums.MIN_BACKLOG_COUNT && !isBehindBacklog(message)) {
         overloadDrops.putIfAbsent(
             (long) end.node() << Integer.SIZE | (end.timeNanos() / Limits.SECOND), drop);
