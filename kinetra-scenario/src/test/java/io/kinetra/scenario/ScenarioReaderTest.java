@@ -16,6 +16,15 @@ class ScenarioReaderTest {
   private static final String HEADER = "duration: 1m\ncluster: {nodes: 10, machines: 2}\n";
 
   @Test
+  void refusesAFanOutBesideReplicatedMatches() {
+    String text =
+        "{duration: 5s, cluster: {nodes: 3}, workload: {actors: 6, fan_out: 1, match: {size: 2, tick_rate: 1, replicated: true}}}";
+
+    assertThatThrownBy(() -> ScenarioReader.readText(text))
+        .hasMessageContaining("must be 0 when match.replicated is true");
+  }
+
+  @Test
   void readsBackEveryKeyAndFaultType() {
     assertRoundTrip(
         ScenarioReader.readText(

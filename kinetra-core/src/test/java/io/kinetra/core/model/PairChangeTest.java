@@ -49,7 +49,9 @@ class PairChangeTest {
             List.of(),
             StoreEpoch.NONE,
             none,
-            List.of(changes));
+            none,
+            List.of(changes),
+            PauseSetting.NONE);
     assertThat(ViewDelta.read(new WireReader().wrap(delta.encode()))).isEqualTo(delta);
     history.append(delta, new FencedView(delta.applyTo(history.getView()), 0));
     return history.getView();
@@ -90,7 +92,8 @@ class PairChangeTest {
 
     for (View expected : views) {
       SnapshotAssembler assembler =
-          new SnapshotAssembler(expected.getRef(), 4, WireVersions.V6, 0, 0, StoreEpoch.NONE);
+          new SnapshotAssembler(
+              expected.getRef(), 4, WireVersions.V6, 0, 0, StoreEpoch.NONE, PauseSetting.NONE);
       assembler.append(history.findView(expected.getRef()).view().encodeSlots(0, 4));
       assertThat(assembler.build().getPair(0)).isEqualTo(expected.getPair(0));
     }

@@ -221,7 +221,10 @@ final class Replica implements RowClient.Listener, CopyListener {
 
   @Override
   public void onRefused(ActorKey refusedKey, ReplicaRecord record, CopyRefusal refusal) {
-    isRejected |= record.token() == token;
+    if (record.token() == token && !isRejected) {
+      isRejected = true;
+      lastSequence++; // The refused record may have had the header that the heirs must get.
+    }
     advance();
   }
 

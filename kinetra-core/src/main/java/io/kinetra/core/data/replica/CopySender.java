@@ -32,7 +32,7 @@ public final class CopySender extends DataComponent {
   /**
    * Makes this node keep a pair. Call it once.
    *
-   * @param replicatedKindNames the replicated kinds that it hosts; with none it keeps no pair
+   * @param replicatedKindNames its replicated kinds; it keeps no pair unless it hosts one
    * @param hasStoredAll whether the store has every confirmed record. It is polled while {@link
    *     #isStoreRequired}, until the backups can be withdrawn
    */
@@ -42,9 +42,11 @@ public final class CopySender extends DataComponent {
     handleView();
   }
 
-  /** Returns whether this node hosts a replicated kind. */
+  /** Returns whether this node is a member that hosts a replicated kind. */
   public boolean isEnabled() {
-    return !kindNames.isEmpty();
+    return !kindNames.isEmpty()
+        && cluster.getState().isMember()
+        && !listHostedKindNames().isEmpty();
   }
 
   /**
@@ -111,8 +113,8 @@ public final class CopySender extends DataComponent {
       }
     } else if (changer != null) {
       changer.handleView();
-    } else if (!kindNames.isEmpty() && cluster.getView().getWireVersion() >= WireVersions.V6) {
-      changer = new PairChanger(context, copies, kindNames, isStoreComplete);
+    } else if (isEnabled() && cluster.getView().getWireVersion() >= WireVersions.V6) {
+      changer = new PairChanger(context, copies, listHostedKindNames(), isStoreComplete);
     }
   }
 
@@ -132,6 +134,12 @@ public final class CopySender extends DataComponent {
     if (changer != null) {
       changer.advance();
     }
+  }
+
+  /** A node without the role of a host, and a further core, have kinds that they do not host. */
+  private List<String> listHostedKindNames() {
+    List<String> hosted = cluster.getView().getProfile(cluster.getSelfSlot()).kinds();
+    return kindNames.stream().filter(hosted::contains).toList();
   }
 
   private BackupPair getPair() {

@@ -178,12 +178,12 @@ final class PairChanger extends DataComponent {
     for (CopyStream stream : listNextStreams()) {
       if (Math.min(stream.getSilenceNanos(), nowNanos - unleasedNanos) > SILENCE_TIMEOUT_NANOS) {
         exclude(stream);
-      } else if (state == State.STABLE
-          && stream.getRefusedCount() > 0
-          && nowNanos >= retryRefusedNanos) {
-        retryRefusedNanos = nowNanos + PairPlanner.EXCLUSION_NANOS;
-        updateQuorum();
       }
+    }
+    if (nowNanos >= retryRefusedNanos
+        && listPairStreams().stream().anyMatch(stream -> stream.getRefusedCount() > 0)) {
+      retryRefusedNanos = nowNanos + PairPlanner.EXCLUSION_NANOS;
+      updateQuorum();
     }
     advance();
   }

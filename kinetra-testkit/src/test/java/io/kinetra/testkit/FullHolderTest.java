@@ -1,0 +1,46 @@
+package io.kinetra.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Placement;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.Selection;
+import io.kinetra.sim.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FullHolderTest {
+  private static final ReplicatedCluster.Script GROW =
+      context -> {
+        for (int index = 0; index < 8; index++) {
+          context.setReminder(index + "r".repeat(200), context.getWallTime().plusSeconds(3_600));
+        }
+      };
+
+  private final ReplicatedCluster counters = new ReplicatedCluster();
+
+  @Test
+  void goesOverToTheStoreWhenADrainingHolderRefusesAGrownState() {
+    try (SimulatedCluster cluster =
+        counters.start(
+            SimulatedCluster.builder(1, 2).setConfig("replication.max_copy_size", "1KiB"))) {
+      cluster.create(0, counters.kind.getRef("c"), Placement.LOCAL);
+      counters.ask("c", ReplicatedCluster.REPLICATE);
+      List<Outcome<Long>> outcomes = new ArrayList<>();
+      int message = counters.createMessage(GROW);
+
+      // The refusal arrives only after the host has begun to withdraw its backup.
+      cluster.inject(
+          new FaultEffect.BlockedPort(Channel.DATA, Selection.ofNodes(1), Selection.ofNodes(0)));
+      cluster.execute(0, system -> system.ask(counters.kind.getRef("c"), message, outcomes::add));
+      cluster.leave(1).runFor(Duration.ofMillis(500)).heal();
+
+      cluster.runUntil("the holder's exit", Duration.ofSeconds(5), () -> !cluster.isRunning(1));
+      assertThat(outcomes).singleElement().isInstanceOf(Outcome.Ok.class);
+    }
+  }
+}
