@@ -36,7 +36,8 @@ all the same, which refuses that node for good. No operator would go on there, s
 drains that they had (`force: true`). Its other drains are commanded.
 
 A second search of 1,000 seeds had three failures, none with a drain. 37200001406 (S3) and 37200001534 (S7) also fail on the parent commit.
-37200001850 (S5, a late reminder) passes there and on later commits, and was not traced.
+37200001850 (S5, a late reminder) passes there and on later commits, and was not traced. Its build was never committed, and it
+passes on the two nearest commits, f3339452 and ff2ed4b3.
 
 ## Two losses that remained
 

@@ -22,17 +22,19 @@ The reproduction then restarted its cluster four times with heaps of 512 MiB, an
 A poll took 256 names and paused for 50 ms. An expired host's rows were also rewritten every 4 s, and their locks made the restarts' writes time out and
 repeat. A poller of a restarting kind now takes 1,024 names whenever at most that many are unanswered, and an expiry skips rows that are due or leased.
 
-One of three hosts was killed. All nodes and PostgreSQL shared three cores, on a machine with a load average of 80 to 200, so these are single, noisy runs.
+One of three hosts was killed. All nodes and PostgreSQL shared three cores, on a machine with a load average of 80 to 250, so these are single, noisy runs.
+The target of 5 s is missed in all of them.
 
 | Build | Actors | First start to last | CPU time of both survivors |
 |---|---|---|---|
 | Before | 105,234 | 18.0 s | 32 s |
 | 2,048 names per poll | 102,740 | 9.9 s, 97% of them in 7.6 s | 21 s |
 | The same | 82,479 | 8.7 s | 19 s |
+| 1,024 names, at a load average of 247 | 100,359 | 12.8 s | 29 s |
 
 The first start came 5 to 6 s after the kill, when the host's row expired. In the second run, one survivor's data loop took 2.0 s, or 40 µs for each actor,
 its effect threads 0.8 s, and the compilers 6.0 s. So two warm survivors with cores of their own should need 2 to 3 s, which is not measured.
-With 2,048 names, the saturated hosts refused or timed out some starts, which then waited for their lease of 2 s. That is why the limit is 1,024.
+With 2,048 names, the saturated hosts refused or timed out some starts, which then waited for their lease of 2 s. That is why the limit is 1,024; the runs are too noisy to show whether it helps.
 
 ## A read leaves no row
 
