@@ -26,6 +26,7 @@ import io.kinetra.core.transport.Transport;
 import io.kinetra.core.wire.Report.Intent;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The loop that runs one node's membership, views and leases. */
 public final class ControlLoop implements Loop {
@@ -85,7 +86,6 @@ public final class ControlLoop implements Loop {
 
   /** Handles one command; the driver polls afterwards. */
   public void handleCommand(long nowNanos, ControlCommand command) {
-    MemberSession session = lifecycle.getSession();
     pauses.recordInput(nowNanos, this);
     if (command instanceof ControlCommand.ReportProgress) {
       long unused = pauses.takePausedNanos();
@@ -96,7 +96,14 @@ public final class ControlLoop implements Loop {
       }
     } else if (command instanceof ControlCommand.ReportCapacity report) {
       readiness.observations.setFull(report.isFull());
-    } else if (command instanceof ControlCommand.UpdateSeeds update) {
+    } else {
+      handleLifecycleCommand(nowNanos, command, lifecycle.getSession());
+    }
+  }
+
+  private void handleLifecycleCommand(
+      long nowNanos, ControlCommand command, @Nullable MemberSession session) {
+    if (command instanceof ControlCommand.UpdateSeeds update) {
       memory.setSeeds(update.seeds());
     } else if (command instanceof ControlCommand.Drain) {
       lifecycle.requestStop(nowNanos, Intent.DRAIN);

@@ -115,15 +115,7 @@ public final class ActorRuntime extends DataComponent {
     prefetcher = new ActorPrefetcher(cluster, router, registrar);
     starts = new StartDelegator(context, this);
     storeForwarder = new StoreForwarder(context, catalog, this::handleEffectResult);
-    effects =
-        new Effects(
-            context,
-            catalog,
-            driver,
-            environment.nodeAddress(),
-            mailboxes,
-            storeForwarder,
-            starts::handleRejectedRestore);
+    effects = createEffects(driver, environment.nodeAddress());
     watches = new Watches(context, router, mailboxes, admission);
     subscriptions = new Subscriptions(context, router.getResponder());
     streamWatermarks = new StreamWatermarks(context);
@@ -166,6 +158,17 @@ public final class ActorRuntime extends DataComponent {
     leaseTerms = new LeaseTerms(context, this);
     router.setLocalReceiver(deliveries::receiveLocally);
     router.getDeadLetters().setListener(this::scheduleDeadLetterHandlers);
+  }
+
+  private Effects createEffects(ExecutorDriver driver, String nodeAddress) {
+    return new Effects(
+        context,
+        catalog,
+        driver,
+        nodeAddress,
+        mailboxes,
+        storeForwarder,
+        starts::handleRejectedRestore);
   }
 
   private void handleEffectResult(long effectId, EffectResult result) {
