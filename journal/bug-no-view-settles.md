@@ -10,6 +10,6 @@ of the view in which it learns that, so an evicted member that never reported is
 
 **Not adopted.** Exempting the members that were admitted after the view. They report within milliseconds.
 
-**Test.** `SeedRangeTest.keepsSettlingUnderLossPausesAndRestarts` was an expected failure; the schedules are in `scenarios/regressions`.
+**Test.** `SeedRangeTest.keepsSettlingUnderLossPausesAndRestarts` was an expected failure, at 1 of 150 seeds, and passed 400 of 400. Two of the schedules are in `scenarios/regressions`.
 
 **Open.** A new leader starts without reports. 96000006911, with three of eight nodes in a crash loop of 409 ms beside starved ones, still fails.

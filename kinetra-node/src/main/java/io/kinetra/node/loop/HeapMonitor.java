@@ -243,36 +243,7 @@ final class HeapMonitor {
       Optional.ofNullable(experiment.findRunningCandidate()).ifPresent(this::pauseUntilChecked);
       tracker = new AllocationTracker(0);
     }
-    long startNanos = System.nanoTime();
-    System.gc();
-    long endNanos = System.nanoTime();
-    nextCollectionNanos =
-        endNanos
-            + Math.max(
-                TimeUnit.SECONDS.toNanos(1), COLLECTION_PAUSE_FACTOR * (endNanos - startNanos));
-    // A full collection leaves live objects that did not fit in the young space.
-    long previousLiveBytes = liveBytes;
-    liveBytes = LongLivedSpace.readCollectedHeapBytes();
-    if (experiment != null && maxBytes < Runtime.getRuntime().maxMemory()) {
-      for (int count = 1; count < COMPACTION_PERIOD; count++) {
-        LockSupport.parkNanos((endNanos - startNanos) / 2); // The pauses must not add up to one.
-        System.gc();
-        liveBytes = Math.min(liveBytes, LongLivedSpace.readCollectedHeapBytes());
-      }
-    }
-    long oldBytes = LongLivedSpace.readUsedBytes();
-    estimator.recordCollection(
-        oldBytes, Math.max(0, liveBytes - oldBytes), liveBytes - previousLiveBytes);
-    measuredActorCount = actorCount.getAsInt();
-    lowCollectionCount = liveBytes >= LOW_SHARE * maxBytes ? lowCollectionCount + 1 : 0;
-    if (lowCollectionCount <= 1) {
-      // One promotion can pass every limit. The young space then holds the excess, and the node
-      // leaves only if refusing does not end the growth.
-      capacityBytes =
-          Math.max(
-              maxBytes,
-              Math.min((long) (liveBytes / COLLECTION_SHARE), Runtime.getRuntime().maxMemory()));
-    }
+    measureLiveObjects(maxBytes);
     double share = (double) liveBytes / capacityBytes;
     listener.onHeapLow(lowCollectionCount > 0);
     maxUncheckedBytes =
@@ -312,6 +283,39 @@ final class HeapMonitor {
         || experiment != null) {
       // Before the first measurement, the growth includes garbage and untracked allocations.
       restartTracking(liveBytes, 0);
+    }
+  }
+
+  private void measureLiveObjects(long maxBytes) {
+    long startNanos = System.nanoTime();
+    System.gc();
+    long endNanos = System.nanoTime();
+    nextCollectionNanos =
+        endNanos
+            + Math.max(
+                TimeUnit.SECONDS.toNanos(1), COLLECTION_PAUSE_FACTOR * (endNanos - startNanos));
+    // A full collection leaves live objects that did not fit in the young space.
+    long previousLiveBytes = liveBytes;
+    liveBytes = LongLivedSpace.readCollectedHeapBytes();
+    if (experiment != null && maxBytes < Runtime.getRuntime().maxMemory()) {
+      for (int count = 1; count < COMPACTION_PERIOD; count++) {
+        LockSupport.parkNanos((endNanos - startNanos) / 2); // The pauses must not add up to one.
+        System.gc();
+        liveBytes = Math.min(liveBytes, LongLivedSpace.readCollectedHeapBytes());
+      }
+    }
+    long oldBytes = LongLivedSpace.readUsedBytes();
+    estimator.recordCollection(
+        oldBytes, Math.max(0, liveBytes - oldBytes), liveBytes - previousLiveBytes);
+    measuredActorCount = actorCount.getAsInt();
+    lowCollectionCount = liveBytes >= LOW_SHARE * maxBytes ? lowCollectionCount + 1 : 0;
+    if (lowCollectionCount <= 1) {
+      // One promotion can pass every limit. The young space then holds the excess, and the node
+      // leaves only if refusing does not end the growth.
+      capacityBytes =
+          Math.max(
+              maxBytes,
+              Math.min((long) (liveBytes / COLLECTION_SHARE), Runtime.getRuntime().maxMemory()));
     }
   }
 
