@@ -40,6 +40,24 @@ drift margin to it again. The cost: a cluster that once had 5 s waits 10 s in ev
 A founded, recovered or upgraded view has the default, and its leader then proposes the key's value, or the stored one. So there is one way in which the
 value changes, a seal need not sync it, and cold JVMs start under 2 s.
 
+## Measured
+
+Six nodes on six machines in three zones, 600 actors, 2,000 requests/s from each node. The harness cuts one machine or zone off after another
+(`scenarios/silent-machines.yaml`, `silent-zones.yaml`), the leader's included. A time is the longest for which any of the lost names did not answer. With
+so few failures, the p99 is the worst. The six JVMs shared three cores, at a raised priority, on a machine with a load average of 200.
+
+| Case | Failures | Median | Worst | Simulator, at 300 requests/s |
+|---|---|---|---|---|
+| A machine, 300 ms, first run | 24 | 0.82 s | **3.71 s**; the next is 0.94 s | 0.96 s; worst 1.02 s |
+| The same, second run | 24 | 0.81 s | 0.91 s | |
+| A zone, 300 ms | 24 | 0.91 s | 1.09 s | 1.00 s; worst 1.06 s |
+| A machine, default | 21 | 4.61 s | 4.73 s | |
+| The same on 0.3.0 | 21 | 4.66 s | 4.82 s | |
+
+The first run fails its checks. During its 3.71 s, the traces of all six processes have no event of either loop for 2 s. Earlier, two nodes had none for 1 s, and
+were evicted. That is the price of 300 ms on a starved machine. The simulator's figures include the gaps between the calls to one name: at 2,000 requests/s, two
+failures took 0.73 and 0.79 s. `cascade` evicts and suspends nobody on a new seed.
+
 ## The search
 
 A quarter of the seeds draw P from 250 ms to 5 s, change it up to three times near other faults, and add pauses of exactly P. The checkers take the
@@ -52,4 +70,4 @@ Of the first 126 seeds that all varied P, three failed, each with a value above 
 - **38400002044 (S7), 38400002057 (P2).** With 5 s, a lease alone lasts 10 s, and a member without a quorum begins its sweep only then. The promised times
   now grow with the highest P above 2 s. They are unchanged at and below it. This is a choice, not a proof that 15 s cannot be kept at 5 s.
 
-P is limited to 5 s, because the data loop's buffers hold a message for 8 to 10 s.
+After that, 500 new seeds that all varied P passed. P is limited to 5 s, because the data loop's buffers hold a message for 8 to 10 s.
