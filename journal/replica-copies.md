@@ -72,10 +72,11 @@ Before each change the search ran 150 to 400 seeds of `scenarios/search/replicat
 - **A full holder's drain never ended** (38100002746, with `replication.max_copy_size` at 400 KiB). It refused the record whose header
   sends the heirs to the store, and the host did not repeat that header with the older state. `FullHolderTest` has the schedule.
 - **Nodes that host nothing kept pairs,** seen in the same trace.
+- **A false violation of S6** for the move of an activation that only refused a lost name (38100003098). It has no state to hand over.
 - **Wrong guess:** that the workload's fan-out would work unchanged. It numbers a message in the handler, and the output gate reorders
   those of different actors, which gave 93 false violations of S3 in 165 seeds. The scenario reader now refuses the combination.
 
 The search found the six `replica-*` planted bugs at seeds 3 to 28: five as S11, and the missing catch-up as S7.
 
 **Open.** A host whose links are delayed by about 1 s stays a member, and a replicated request crosses that delay twice, so its callers
-time out and S7 fails (38100001153, 38100001842). A request to another kind crosses it once.
+time out and S7 fails (38100001153, 38100001842; `open-failures/replicated-delayed-host.yaml`). A request to another kind crosses it once.

@@ -88,6 +88,10 @@ final class MoveChecker {
     if (origin.stopReason == StopReason.MIGRATED && !context.getAssumedNodes().isEmpty()) {
       return; // The successor may run on a machine whose events are not checked.
     }
+    if (context.getManifest().checks().isReplicated()
+        && origin.inheritedCount == Activation.NOT_INHERITED) {
+      return; // It never had the state, as when it refused a lost name; S11 follows that.
+    }
     long expectedCount = Math.max(0, origin.inheritedCount) + origin.handledCount;
     if (origin.stopReason == StopReason.SHUTDOWN) {
       losses.add(
