@@ -318,7 +318,8 @@ final class RecoveryCoordinator {
         && founders.get(0).address().equals(context.selfAddress())) {
       startStep(
           nowNanos,
-          responder.createRequest(Purpose.SEAL, unusedSealNumber, founders),
+          responder.createRequest(
+              Purpose.SEAL, unusedSealNumber, inspection.selectVoters(founders)),
           inspection.getReports().keySet());
     }
   }
@@ -338,7 +339,7 @@ final class RecoveryCoordinator {
     if (!isForced
         && !unsyncedAddresses.isEmpty()
         && (isHalfUnsynced(memory.getStore().listMembers(), seal)
-            || isHalfUnsynced(listVotingFounders(seal), seal))) {
+            || isHalfUnsynced(request.founders(), seal))) {
       election.reportUnwritableDisks(unsyncedAddresses);
       nextAutomaticNanos = nowNanos + DISK_RETRY_NANOS;
     } else if (hasSameFounders
@@ -349,23 +350,19 @@ final class RecoveryCoordinator {
         epochs.beginNextEpoch();
       }
       host.foundView(
-          nowNanos, request.founders(), seal.getReports(), /* needsFence= */ true, isCommanded);
+          nowNanos, listFounders(seal), seal.getReports(), /* needsFence= */ true, isCommanded);
     }
   }
 
-  private static List<MemberRecord> listVotingFounders(StateQuery seal) {
-    StateRequest request = seal.getRequest();
-    List<MemberRecord> voters =
-        request.founders().stream()
-            .filter(
-                founder -> {
-                  StateReport report = seal.getReports().get(founder.address());
-                  return report != null && report.profile().canVote();
-                })
-            .toList();
-    return voters.isEmpty() || request.wireVersion() < WireVersions.V6
-        ? request.founders()
-        : voters;
+  /** A seal omits a coordinator that will not vote, so that no later recovery waits for it. */
+  private List<MemberRecord> listFounders(StateQuery seal) {
+    List<MemberRecord> founders = new ArrayList<>(seal.getRequest().founders());
+    NodeAddress self = context.selfAddress();
+    if (!founders.get(0).address().equals(self)) {
+      long memberId = Objects.requireNonNull(seal.getReports().get(self)).sender().memberId();
+      founders.add(0, new MemberRecord(memberId, self, founders.get(0).viewNumber()));
+    }
+    return founders;
   }
 
   /** Returns whether the disks of at least half of {@code members} have not synced {@code seal}. */

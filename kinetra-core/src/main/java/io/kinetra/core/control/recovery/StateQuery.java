@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** One request to this process and a set of others, repeated until all report or it times out. */
 final class StateQuery {
@@ -103,6 +104,15 @@ final class StateQuery {
             entry ->
                 new MemberRecord(entry.getValue().sender().memberId(), entry.getKey(), viewNumber))
         .toList();
+  }
+
+  /** Returns those of {@code founders} that would vote in their view. */
+  List<MemberRecord> selectVoters(List<MemberRecord> founders) {
+    List<MemberRecord> voters =
+        founders.stream()
+            .filter(founder -> canVote(Objects.requireNonNull(reports.get(founder.address()))))
+            .toList();
+    return voters.isEmpty() ? founders : voters;
   }
 
   /** A process without a cluster sends wire version 4, where only a founding gets its profile. */

@@ -157,6 +157,8 @@ final class StateResponder {
     MemberProfile profile = context.identity().profile();
     boolean mayBeFounder =
         request.purpose() == Purpose.INITIALIZE
+            || (request.purpose() == Purpose.SEAL
+                && isSealedBy(context.selfAddress(), request.sealNumber()))
             || request.founders().stream()
                 .anyMatch(record -> record.address().equals(context.selfAddress()));
     return new StateReport(
