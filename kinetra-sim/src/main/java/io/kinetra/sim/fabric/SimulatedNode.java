@@ -6,11 +6,13 @@ import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.data.migration.DrainFailure;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.Core;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.scenario.DiskState;
 import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.trace.ProcessEvent;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -217,12 +219,15 @@ public final class SimulatedNode {
 
   private void recover(SimulatedProcess running, TimelineEvent.Recover step) {
     long localNanos = running.getClock().toLocalNanos(getNowNanos());
-    Blocker.Reason reason = running.getControlLoop().getStatus(localNanos).blocker().reason();
+    Blocker blocker = running.getControlLoop().getStatus(localNanos).blocker();
+    Blocker.Reason reason = blocker.reason();
     if (reason == Blocker.Reason.MISSING_MEMBERS || reason == Blocker.Reason.UNKNOWN_MEMBERS) {
-      running.sendCommand(
-          new ControlCommand.DeclareDead(
-              running.getControlLoop().findMissingMembers().addresses()));
-      running.sendCommand(new ControlCommand.Recover(step.tokenFloor()));
+      List<NodeAddress> missing = running.getControlLoop().findMissingMembers().addresses();
+      // Only the coordinator knows all of a long list, so `cluster recover` would ask that node.
+      if (reason == Blocker.Reason.UNKNOWN_MEMBERS || missing.size() >= blocker.nodeCount()) {
+        running.sendCommand(new ControlCommand.DeclareDead(missing));
+        running.sendCommand(new ControlCommand.Recover(step.tokenFloor()));
+      }
     } else if (reason == Blocker.Reason.NO_CLUSTER && step.isFirst()) {
       running.sendCommand(new ControlCommand.Initialize(step.tokenFloor()));
     }
