@@ -17,7 +17,7 @@ public final class MemoryLimits {
     Config limited = capSize(config, ExecutorConfig.MAX_MAILBOX_SIZE, heapBytes / 12);
     limited = capSize(limited, ExecutorConfig.MAX_EFFECT_SIZE, heapBytes / 32);
     limited = capSize(limited, DataConfig.MAX_HELD_SIZE, heapBytes / 64);
-    limited = capSize(limited, DataConfig.MAX_COPY_SIZE, heapBytes / 4);
+    limited = capSize(limited, DataConfig.MAX_COPY_SIZE, heapBytes / 8);
     limited = capSize(limited, LinkConfig.TOTAL_QUEUE, heapBytes / 48);
     limited = capSize(limited, LinkConfig.PEER_QUEUE, heapBytes / 128);
     limited = capSize(limited, LinkConfig.RECEIVE_BUFFER, heapBytes / 24);

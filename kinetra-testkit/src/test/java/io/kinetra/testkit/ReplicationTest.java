@@ -6,7 +6,9 @@ import static io.kinetra.testkit.ReplicatedCluster.REPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kinetra.api.ActorKind;
 import io.kinetra.api.Application;
+import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.ApplicationCatalog;
@@ -17,6 +19,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.ledger.Replicas;
 import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.DurableKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -279,12 +282,44 @@ class ReplicationTest {
       for (int node : new int[] {3, 2, 1, 0}) {
         cluster.leave(node);
         cluster.runUntil("the drain", Duration.ofSeconds(29), () -> !cluster.isRunning(node));
+        counters.runSeconds(1);
+        assertThat(counters.listHostedNames(node)).as("stopped without a successor").isEmpty();
         cluster.restart(node).runUntilConverged(Duration.ofSeconds(20));
         counters.runSeconds(2);
         assertStates(names, expected++);
         names.forEach(name -> counters.ask(name, REPLICATE));
       }
     }
+  }
+
+  @SimulationTest(seedCount = 3)
+  void keepsTheStatesOfAKindThatOnlyOneNodeHosts(SimulationRun run) {
+    ActorKind<Long, Long> newKind =
+        DurableKind.<Long, Long, Long>of(
+                "new",
+                Codecs.LONG,
+                () -> 0L,
+                Codecs.LONG,
+                Codecs.LONG,
+                () ->
+                    (context, amount, reply) -> {
+                      context.replicate(context.getState() + amount);
+                      reply.send(context.getState());
+                    })
+            .withReplication()
+            .toKind();
+    cluster =
+        counters.start(
+            run.buildCluster(3)
+                .addNodeApplication(
+                    node -> node == 2 ? builder -> builder.addKind(newKind) : builder -> {}));
+    assertThat(cluster.ask(0, newKind.getRef("a"), 5L)).isInstanceOf(Outcome.Ok.class);
+
+    cluster.crash(2).restart(2);
+    counters.runSeconds(10);
+
+    assertThat(cluster.ask(0, newKind.getRef("a"), 0L))
+        .isInstanceOfSatisfying(Outcome.Ok.class, ok -> assertThat(ok.value()).isEqualTo(5L));
   }
 
   @SimulationTest(seedCount = 3)

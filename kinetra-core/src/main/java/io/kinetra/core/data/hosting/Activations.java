@@ -12,6 +12,7 @@ import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.StateArrival;
+import io.kinetra.core.actor.StateTypes;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.IncrementalTask;
@@ -135,15 +136,26 @@ final class Activations extends DataComponent {
       start(actor, cause.getReason(), cause);
       cause.onStarting(actor);
       if (!actor.hostedKind.isReplicated && replicas.hasReplica(actor)) {
-        // This release restores only from the store, so the row is completed first.
-        handleStarted(actor);
-        end(actor, StopReason.FINISHED, null, null);
+        restartFromStore(actor);
       }
     } else if (actor.phase == HostedActor.SUSPENDED) {
       setRunning(actor, ActorEvent.RESUMED);
       ActorMailbox mailbox = mailboxes.getMailbox(actor);
       mailbox.isResumeDue = true;
       mailboxes.schedule(mailbox);
+    }
+  }
+
+  /** A kind without replication restores from the store, so a successor follows the row's close. */
+  private void restartFromStore(HostedActor actor) {
+    handleStarted(actor);
+    if (replicas.isFinished(actor)) {
+      end(actor, StopReason.FINISHED, null, null);
+    } else {
+      MovedStates.Content empty =
+          new MovedStates.Content(null, StateTypes.NONE, null, new byte[0], new byte[0]);
+      int wireVersion = cluster.getView().getWireVersion();
+      end(actor, StopReason.MIGRATED, MovedStates.encodeContent(empty, wireVersion), null);
     }
   }
 

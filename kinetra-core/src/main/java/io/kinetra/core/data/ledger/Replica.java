@@ -132,6 +132,10 @@ final class Replica implements RowClient.Listener, CopyListener {
     isFinished = true;
   }
 
+  boolean isFinished() {
+    return isFinished;
+  }
+
   boolean isLost() {
     return phase == Phase.LOST;
   }
@@ -322,7 +326,7 @@ final class Replica implements RowClient.Listener, CopyListener {
       if (isEnded) {
         close();
       }
-    } else if (!row.isBusy()) {
+    } else if (!row.isBusy() && owner.writeBudget.tryAdmit(this)) {
       row.writeRow(
           unsavedRemnant,
           NO_BYTES,
@@ -444,6 +448,10 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private void sendCopy() {
+    if (isRejected && mark == Mark.COMPLETE) {
+      answeredState = NO_BYTES; // The row stays complete, and any copy refers to it.
+      return;
+    }
     CopyHeader header = createHeader();
     if (!header.equals(sentHeader)) {
       sentHeader = header;
@@ -476,6 +484,9 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private void writeRow(Mark newMark, Row content, byte[] wakeUp) {
+    if (!owner.writeBudget.tryAdmit(this)) {
+      return;
+    }
     long sequence = stateSequence;
     if (newMark != mark) {
       setMark(Mark.UNKNOWN);

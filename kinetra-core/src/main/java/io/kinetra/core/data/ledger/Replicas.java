@@ -11,6 +11,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardedMap;
 import io.kinetra.core.data.migration.MovableActor;
@@ -25,12 +26,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Replica} of each replicated activation of this node. */
 public final class Replicas extends DataComponent {
+  /** Row writes get this part of the copies' share of the heap, and at most two full batches. */
+  private static final int WRITE_BUDGET_DIVISOR = 16;
+
+  private static final long MAX_WRITE_BUDGET_BYTES = 16 << 20;
+
   /** A claim id has 30 bits. */
   private static final int CLAIM_ID_SHIFT = Long.SIZE - 30;
 
   public final CopySender copies;
   private final Consumer<Call<?>> effectStarter;
   private final String nodeAddress;
+  final RowWriteBudget writeBudget;
   private final ShardedMap<Replica> replicasByName = new ShardedMap<>();
   private final ShardSweep sweep;
   private BiConsumer<ActorKey, ReplicaRecord> handOverListener = (key, record) -> {};
@@ -46,6 +53,11 @@ public final class Replicas extends DataComponent {
     this.copies = copies;
     this.effectStarter = effectStarter;
     this.nodeAddress = nodeAddress;
+    writeBudget =
+        new RowWriteBudget(
+            Math.min(
+                MAX_WRITE_BUDGET_BYTES,
+                config.get(DataConfig.MAX_COPY_SIZE) / WRITE_BUDGET_DIVISOR));
     sweep = new ShardSweep(time, this::advanceShard);
   }
 
@@ -132,6 +144,12 @@ public final class Replicas extends DataComponent {
     }
   }
 
+  /** Returns whether {@code actor} has started only so that its row is completed. */
+  public boolean isFinished(MovableActor actor) {
+    Replica replica = find(actor);
+    return replica != null && replica.isFinished();
+  }
+
   public boolean hasReplica(MovableActor actor) {
     return find(actor) != null;
   }
@@ -176,7 +194,7 @@ public final class Replicas extends DataComponent {
   }
 
   RowClient createRowClient(RowClaim claim, long writeCount, RowClient.Listener listener) {
-    return new RowClient(time, effectStarter, claim, writeCount, listener);
+    return new RowClient(time, effectStarter, claim, writeCount, writeBudget, listener);
   }
 
   public Outcome<?> createResult(byte[] encodedValue) {

@@ -29,6 +29,7 @@ final class RowClient {
   private final Consumer<Call<?>> effectStarter;
   private final RowClaim claim;
   private final Listener listener;
+  private final RowWriteBudget budget;
   private long writeCount;
   private long retryNanos = MIN_RETRY_NANOS;
   private boolean isBusy;
@@ -38,11 +39,13 @@ final class RowClient {
       Consumer<Call<?>> effectStarter,
       RowClaim claim,
       long writeCount,
+      RowWriteBudget budget,
       Listener listener) {
     this.time = time;
     this.effectStarter = effectStarter;
     this.claim = claim;
     this.writeCount = writeCount;
+    this.budget = budget;
     this.listener = listener;
   }
 
@@ -62,11 +65,14 @@ final class RowClient {
   private <I, O> void startEffect(Effect<I, O> effect, I input, Consumer<O> callback) {
     isBusy = true;
     Call<?> call = Call.createEffectCall(effect, input);
+    int length = call.payload.length;
+    budget.acquire(length);
     // A refusal is immediate, and must not reenter the caller.
     call.listener =
         finished ->
             time.defer(
                 () -> {
+                  budget.release(length);
                   if (finished.outcome instanceof Outcome.Ok<?> ok) {
                     isBusy = false;
                     retryNanos = MIN_RETRY_NANOS;

@@ -5,20 +5,20 @@ import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRef;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses one host's holders in one view.
  *
- * <p>Only the members of the best rank are <i>eligible</i>: those that host the most of its
- * replicated kinds, then those in another zone, then those on another machine. A draining member
- * and a core of the same process never are. So a pair never mixes levels, and the loss of the
- * host's zone or machine leaves every heir.
+ * <p>Only the members of the best rank are <i>eligible</i>: those in another zone, then those on
+ * another machine. A draining member and a core of the same process never are, nor is one that
+ * could not start each of the host's replicated kinds. So a pair never mixes levels, and the loss
+ * of the host's zone or machine leaves every heir.
  */
 final class PairSelector {
   /** Members serve two hosts on average; up to this many cost nothing in the choice. */
@@ -39,14 +39,18 @@ final class PairSelector {
     this.selfSlot = selfSlot;
     ranks = new int[view.getSlotCount()];
     hostCounts = new int[view.getSlotCount()];
-    Object2IntMap<MemberProfile> kindCounts = new Object2IntOpenHashMap<>();
+    List<String> hosted =
+        kindNames.stream().filter(view.getProfile(selfSlot).kinds()::contains).toList();
+    Set<MemberProfile> heirProfiles = new ObjectOpenHashSet<>();
     for (MemberProfile profile : view.getProfiles()) {
-      kindCounts.put(profile, (int) kindNames.stream().filter(profile.kinds()::contains).count());
+      if (!hosted.isEmpty() && profile.kinds().containsAll(hosted)) {
+        heirProfiles.add(profile);
+      }
     }
     int best = 0;
     for (int slot = 0; slot < ranks.length; slot++) {
       if (view.isOccupied(slot) && slot != selfSlot) {
-        ranks[slot] = computeRank(slot, kindCounts.getInt(view.getProfile(slot)));
+        ranks[slot] = heirProfiles.contains(view.getProfile(slot)) ? computeRank(slot) : 0;
         best = Math.max(best, ranks[slot]);
         countHolders(view.getPair(slot));
       }
@@ -98,11 +102,11 @@ final class PairSelector {
     return bestRank > 0 && ranks[slot] == bestRank;
   }
 
-  private int computeRank(int slot, int sharedKindCount) {
-    if (sharedKindCount == 0 || view.isDraining(slot) || view.isSameProcess(slot, selfSlot)) {
+  private int computeRank(int slot) {
+    if (view.isDraining(slot) || view.isSameProcess(slot, selfSlot)) {
       return 0;
     }
-    return 4 * sharedKindCount
+    return 1
         + (view.isOtherZone(slot, selfSlot) ? 2 : 0)
         + (view.isSameMachine(slot, selfSlot) ? 0 : 1);
   }
