@@ -292,8 +292,9 @@ class ReplicationTest {
     }
   }
 
+  /** Nodes 0 and 1 are one zone, which a deploy has given one more kind. */
   @SimulationTest(seedCount = 3)
-  void keepsTheStatesOfAKindThatOnlyOneNodeHosts(SimulationRun run) {
+  void survivesTheLossOfTheOnlyZoneWithANewKind(SimulationRun run) {
     ActorKind<Long, Long> newKind =
         DurableKind.<Long, Long, Long>of(
                 "new",
@@ -310,12 +311,18 @@ class ReplicationTest {
             .toKind();
     cluster =
         counters.start(
-            run.buildCluster(3)
+            run.buildCluster(6)
+                .setZoneCount(3)
                 .addNodeApplication(
-                    node -> node == 2 ? builder -> builder.addKind(newKind) : builder -> {}));
+                    node -> node < 2 ? builder -> builder.addKind(newKind) : builder -> {}));
     assertThat(cluster.ask(0, newKind.getRef("a"), 5L)).isInstanceOf(Outcome.Ok.class);
 
-    cluster.crash(2).restart(2);
+    List<String> names = counters.startCounters(30);
+
+    cluster.crash(0, 1);
+    counters.runSeconds(8);
+    assertStates(names, 1);
+    cluster.restart(0, 1);
     counters.runSeconds(10);
 
     assertThat(cluster.ask(0, newKind.getRef("a"), 0L))

@@ -247,6 +247,8 @@ final class Inheritance extends DataComponent {
     Refusal refusal = owner.checkAdmission(copy.key, copy.isPassed || !hasPeer());
     if (local != null && local.getFencingToken() > copy.record.token()) {
       discard(copy);
+    } else if (!canHost(copy.key) && (copy.isPassed || !hasPeer())) {
+      discard(copy); // Its host kept the row complete, because a holder lacked the kind.
     } else if (local == null && refusal == null) {
       owner.claim(
           copy.reservation,
@@ -258,6 +260,10 @@ final class Inheritance extends DataComponent {
     } else {
       time.scheduleAfter(RETRY_NANOS, () -> tryClaim(copy, /* hasWaited= */ true));
     }
+  }
+
+  private boolean canHost(ActorKey key) {
+    return cluster.getView().getProfile(cluster.getSelfSlot()).canHost(key.getKindId());
   }
 
   private void handleGrant(InheritedCopy copy, MovableActor actor) {

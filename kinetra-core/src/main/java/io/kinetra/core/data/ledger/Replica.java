@@ -425,7 +425,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private boolean needsCompleteRow() {
-    return isEnded || isFinished || isRejected || copies.isStoreRequired();
+    return isEnded || isFinished || isRejected || copies.isStoreRequired(key.getKindId());
   }
 
   private boolean canCopiesConfirm() {
@@ -538,7 +538,8 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private void updateIncompleteCount(int delta) {
-    owner.incompleteCount +=
-        (phase == Phase.SERVING || phase == Phase.MOVING) && mark != Mark.COMPLETE ? delta : 0;
+    if ((phase == Phase.SERVING || phase == Phase.MOVING) && mark != Mark.COMPLETE) {
+      owner.incompleteCounts.addTo(key.getKindId(), delta);
+    }
   }
 }

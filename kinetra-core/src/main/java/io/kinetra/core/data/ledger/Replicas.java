@@ -19,6 +19,8 @@ import io.kinetra.core.data.registry.ShardSweep;
 import io.kinetra.core.data.replica.CopySender;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.wire.InheritanceMessages.MovedReleased;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -44,8 +46,10 @@ public final class Replicas extends DataComponent {
   private boolean isStoreRequired;
   private boolean canBeInherited;
 
-  /** The replicas that serve, and whose rows may lack a confirmed change. */
-  int incompleteCount;
+  private IntSet unhostedKinds = IntSet.of();
+
+  /** By kind id, the replicas that serve, and whose rows may lack a confirmed change. */
+  final Int2IntOpenHashMap incompleteCounts = new Int2IntOpenHashMap(0);
 
   public Replicas(
       DataContext context, CopySender copies, Consumer<Call<?>> effectStarter, String nodeAddress) {
@@ -78,9 +82,10 @@ public final class Replicas extends DataComponent {
     return call.isCallOf(ReplicaEffects.REPLICATE) || call.isCallOf(ReplicaEffects.RESTORE);
   }
 
-  /** Returns whether the store has every confirmed change of this node's actors. */
+  /** Returns whether the store has every confirmed change of the kinds that need it. */
   public boolean areRowsComplete() {
-    return incompleteCount == 0;
+    return incompleteCounts.int2IntEntrySet().stream()
+        .noneMatch(entry -> entry.getIntValue() > 0 && copies.isStoreRequired(entry.getIntKey()));
   }
 
   /** Begins the replica of {@code actor}, which has just been granted its name. */
@@ -184,7 +189,10 @@ public final class Replicas extends DataComponent {
 
   /** Lets every replica react if the pair has changed in a way that matters to its row. */
   public void poll() {
-    if (isStoreRequired != copies.isStoreRequired() || canBeInherited != copies.canBeInherited()) {
+    if (isStoreRequired != copies.isStoreRequired()
+        || canBeInherited != copies.canBeInherited()
+        || !unhostedKinds.equals(copies.getUnhostedKinds())) {
+      unhostedKinds = copies.getUnhostedKinds();
       isStoreRequired = copies.isStoreRequired();
       canBeInherited = copies.canBeInherited();
       if (replicasByName.getCount() > 0 && cluster.getState().isMember()) {

@@ -7,6 +7,7 @@ import io.kinetra.core.data.DataContext;
 import io.kinetra.core.model.BackupPair;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.CopyMessages;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -74,6 +75,16 @@ public final class CopySender extends DataComponent {
   /** Returns whether the pair or the next pair is empty, so that a record also needs the store. */
   public boolean isStoreRequired() {
     return changer == null || isStoreOnly() || changer.getJointPair().isEmpty();
+  }
+
+  /** Also returns true if a holder could not start an actor of the kind with {@code kindId}. */
+  public boolean isStoreRequired(int kindId) {
+    return isStoreRequired() || getUnhostedKinds().contains(kindId);
+  }
+
+  /** Returns the ids of the kinds that some holder does not host; the set never changes. */
+  public IntSet getUnhostedKinds() {
+    return changer == null ? IntSet.of() : changer.getUnhostedKinds();
   }
 
   /** Returns whether the installed view gives this host no backups (rule 8). */

@@ -1,6 +1,7 @@
 package io.kinetra.core.data.replica;
 
 import io.kinetra.api.Cancellable;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.model.BackupPair;
@@ -9,6 +10,8 @@ import io.kinetra.core.model.MemberRef;
 import io.kinetra.core.model.PairChange;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.CopyMessages;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -41,12 +44,18 @@ final class PairChanger extends DataComponent {
   private final HostedCopies copies;
   private final CopyStreams streams;
   private final PairPlanner planner;
+  private final List<String> kindNames;
   private final BooleanSupplier isStoreComplete;
   private State state = State.STABLE;
   private BackupPair pair = BackupPair.INITIAL;
 
   /** It equals {@link #pair} while the state is STABLE. */
   private BackupPair nextPair = BackupPair.INITIAL;
+
+  // The result of getUnhostedKinds, and what it follows from.
+  private IntSet unhostedKinds = IntSet.of();
+  private View checkedView = View.EMPTY;
+  private BackupPair checkedPair = BackupPair.INITIAL;
 
   private Cancellable timer;
   private long unleasedNanos;
@@ -59,6 +68,7 @@ final class PairChanger extends DataComponent {
       BooleanSupplier isStoreComplete) {
     super(context);
     this.copies = copies;
+    this.kindNames = kindNames;
     this.isStoreComplete = isStoreComplete;
     streams = new CopyStreams(context);
     planner = new PairPlanner(context, kindNames);
@@ -72,6 +82,31 @@ final class PairChanger extends DataComponent {
   /** Returns the next pair once its acks are needed, and else the installed one. */
   BackupPair getJointPair() {
     return state == State.OPENING ? pair : nextPair;
+  }
+
+  /** Returns the ids of the kinds that a holder of the pair or the joint pair could not start. */
+  @SuppressWarnings("ReferenceEquality") // Each write asks, and both values are immutable.
+  IntSet getUnhostedKinds() {
+    if (checkedView != cluster.getView() || checkedPair != getJointPair()) {
+      checkedView = cluster.getView();
+      checkedPair = getJointPair();
+      unhostedKinds = findUnhostedKinds(pair);
+      unhostedKinds.addAll(findUnhostedKinds(checkedPair));
+    }
+    return unhostedKinds;
+  }
+
+  private IntSet findUnhostedKinds(BackupPair candidate) {
+    View view = cluster.getView();
+    IntSet kindIds = new IntOpenHashSet(0);
+    for (MemberRef holder : candidate.holders()) {
+      for (String kind : kindNames) {
+        if (holder.isIn(view) && !view.getProfile(holder.slot()).kinds().contains(kind)) {
+          kindIds.add(ActorKey.computeKindId(kind));
+        }
+      }
+    }
+    return kindIds;
   }
 
   /** Returns the streams to the holders of the installed pair that are in the view. */
@@ -201,7 +236,8 @@ final class PairChanger extends DataComponent {
         nextPair.isEmpty()
             ? isStoreComplete.getAsBoolean()
             : !copies.isSweeping()
-                && listNextStreams().stream().allMatch(CopyStream::hasReachedBarriers);
+                && listNextStreams().stream().allMatch(CopyStream::hasReachedBarriers)
+                && (findUnhostedKinds(nextPair).isEmpty() || isStoreComplete.getAsBoolean());
     if (isCaughtUp) {
       state = State.REQUESTED;
       MemberRef self = MemberRef.of(cluster.getView(), cluster.getSelfSlot());

@@ -5,10 +5,10 @@ import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRef;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Chooses one host's holders in one view.
  *
  * <p>Only the members of the best rank are <i>eligible</i>: those in another zone, then those on
- * another machine. A draining member and a core of the same process never are, nor is one that
- * could not start each of the host's replicated kinds. So a pair never mixes levels, and the loss
- * of the host's zone or machine leaves every heir.
+ * another machine, then those that host the most of its replicated kinds. A draining member, a core
+ * of the same process and a member with none of those kinds never are. So a pair never mixes
+ * levels, and the loss of the host's zone or machine leaves every heir.
  */
 final class PairSelector {
   /** Members serve two hosts on average; up to this many cost nothing in the choice. */
@@ -39,18 +39,14 @@ final class PairSelector {
     this.selfSlot = selfSlot;
     ranks = new int[view.getSlotCount()];
     hostCounts = new int[view.getSlotCount()];
-    List<String> hosted =
-        kindNames.stream().filter(view.getProfile(selfSlot).kinds()::contains).toList();
-    Set<MemberProfile> heirProfiles = new ObjectOpenHashSet<>();
+    Object2IntMap<MemberProfile> kindCounts = new Object2IntOpenHashMap<>();
     for (MemberProfile profile : view.getProfiles()) {
-      if (!hosted.isEmpty() && profile.kinds().containsAll(hosted)) {
-        heirProfiles.add(profile);
-      }
+      kindCounts.put(profile, (int) kindNames.stream().filter(profile.kinds()::contains).count());
     }
     int best = 0;
     for (int slot = 0; slot < ranks.length; slot++) {
       if (view.isOccupied(slot) && slot != selfSlot) {
-        ranks[slot] = heirProfiles.contains(view.getProfile(slot)) ? computeRank(slot) : 0;
+        ranks[slot] = computeRank(slot, kindCounts.getInt(view.getProfile(slot)));
         best = Math.max(best, ranks[slot]);
         countHolders(view.getPair(slot));
       }
@@ -102,13 +98,13 @@ final class PairSelector {
     return bestRank > 0 && ranks[slot] == bestRank;
   }
 
-  private int computeRank(int slot) {
-    if (view.isDraining(slot) || view.isSameProcess(slot, selfSlot)) {
+  private int computeRank(int slot, int sharedKindCount) {
+    if (sharedKindCount == 0 || view.isDraining(slot) || view.isSameProcess(slot, selfSlot)) {
       return 0;
     }
-    return 1
-        + (view.isOtherZone(slot, selfSlot) ? 2 : 0)
-        + (view.isSameMachine(slot, selfSlot) ? 0 : 1);
+    int level =
+        (view.isOtherZone(slot, selfSlot) ? 2 : 0) + (view.isSameMachine(slot, selfSlot) ? 0 : 1);
+    return level * MemberProfile.MAX_ENCODED_LENGTH + sharedKindCount;
   }
 
   private void countHolders(BackupPair pair) {
