@@ -4,6 +4,7 @@ import io.kinetra.core.DataStatus;
 import io.kinetra.core.data.hosting.EffectStatus;
 import io.kinetra.core.data.hosting.KindStatus;
 import io.kinetra.core.data.link.LinkCounters;
+import io.kinetra.core.data.replica.AckLevel;
 import io.kinetra.core.data.replica.CopyStatus;
 import io.kinetra.core.data.routing.DeadLetterCount;
 import io.kinetra.core.event.MemberStatus;
@@ -175,24 +176,27 @@ final class NodeMetrics {
   }
 
   private static void collectCopies(CopyStatus copies, MetricSamples samples) {
-    String[] tags = {"ack_level", formatLabel(copies.ackLevel())};
-    samples.addGauge(
-        "kinetra_replicated_actors", "Replicated actors on this node.", copies.recordCount(), tags);
+    // A series keeps its last value, so the other levels must be reset.
+    for (AckLevel level : AckLevel.values()) {
+      samples.addGauge(
+          "kinetra_replicated_actors",
+          "Replicated actors on this node.",
+          level == copies.ackLevel() ? copies.recordCount() : 0,
+          "ack_level",
+          formatLabel(level));
+    }
     samples.addGauge(
         "kinetra_uncopied_actors",
         "Replicated actors on this node that lack a copy.",
-        copies.uncopiedCount(),
-        tags);
+        copies.uncopiedCount());
     samples.addGauge(
         "kinetra_held_copy_bytes",
         "The copies of other nodes' actors.",
-        (double) copies.heldBytes(),
-        tags);
+        (double) copies.heldBytes());
     samples.addCounter(
         "kinetra_sent_copy_bytes",
         "Copies and deltas sent to backups.",
-        (double) copies.sentBytes(),
-        tags);
+        (double) copies.sentBytes());
   }
 
   private static void collectFailedStarts(NodeStatus status, MetricSamples samples) {

@@ -93,6 +93,8 @@ final class Replica implements RowClient.Listener, CopyListener {
   private long requiredStoreSequence;
   private long confirmedSequence;
 
+  private long storedEpochNumber;
+
   /** Whether another member may start the actor from an older copy without this one's consent. */
   private boolean hasRival;
 
@@ -477,10 +479,15 @@ final class Replica implements RowClient.Listener, CopyListener {
         writeRow(Mark.COMPLETE, new Row(0, 0, state), completeWakeUp);
       }
     } else if (mark == Mark.OPEN
-        ? storedSequence < requiredStoreSequence && copiedSequence > 0
+        ? isRowOutdated() && copiedSequence > 0
         : copiedSequence >= Math.max(1, storedSequence)) {
       writeRow(Mark.OPEN, new Row(token, stateSequence, state), openWakeUp);
     }
+  }
+
+  /** A database that an operator has accepted since the last write may lack the row's opening. */
+  private boolean isRowOutdated() {
+    return storedSequence < requiredStoreSequence || storedEpochNumber != owner.storeEpochNumber;
   }
 
   private void writeRow(Mark newMark, Row content, byte[] wakeUp) {
@@ -488,6 +495,7 @@ final class Replica implements RowClient.Listener, CopyListener {
       return;
     }
     long sequence = stateSequence;
+    long epochNumber = owner.storeEpochNumber;
     if (newMark != mark) {
       setMark(Mark.UNKNOWN);
     }
@@ -499,6 +507,7 @@ final class Replica implements RowClient.Listener, CopyListener {
             return; // After a move, the successor's own write finds any other claim.
           } else if (isOwner) {
             storedSequence = sequence;
+            storedEpochNumber = epochNumber;
             hasRival = false; // A rival asks the row, which now tells of this activation.
             setMark(newMark);
           } else {

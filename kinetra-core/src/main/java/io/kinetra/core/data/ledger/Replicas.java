@@ -48,6 +48,8 @@ public final class Replicas extends DataComponent {
 
   private IntSet unhostedKinds = IntSet.of();
 
+  long storeEpochNumber;
+
   /** By kind id, the replicas that serve, and whose rows may lack a confirmed change. */
   final Int2IntOpenHashMap incompleteCounts = new Int2IntOpenHashMap(0);
 
@@ -187,11 +189,15 @@ public final class Replicas extends DataComponent {
     return replica.abandon();
   }
 
-  /** Lets every replica react if the pair has changed in a way that matters to its row. */
+  /**
+   * Lets every replica react if the pair or the store has changed in a way that matters to its row.
+   */
   public void poll() {
     if (isStoreRequired != copies.isStoreRequired()
         || canBeInherited != copies.canBeInherited()
+        || storeEpochNumber != cluster.getView().getStoreEpoch().number()
         || !unhostedKinds.equals(copies.getUnhostedKinds())) {
+      storeEpochNumber = cluster.getView().getStoreEpoch().number();
       unhostedKinds = copies.getUnhostedKinds();
       isStoreRequired = copies.isStoreRequired();
       canBeInherited = copies.canBeInherited();
