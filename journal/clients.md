@@ -62,3 +62,7 @@ The game has integer positions and long field names, which suits deltas. `client
   As before, a client that still gets updates stays. Counting pongs instead would end every slow upload.
 - A body is now a JSON document of its own, and the search for long numbers required a character before each. A reply that was only a
   `long` would have been rounded.
+- Of two planted bugs, the nodes' tests missed a client that forgets its session: a host finds the session by the stream. Only the scripted
+  gateways check that field. The nodes did expose a client that also changes its stream.
+- The drain test once found that its fault had missed an actor, which placement had probably moved after a node's return. It now looks up the
+  hosts again before the fault, and otherwise starts with new actors.

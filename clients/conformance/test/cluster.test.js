@@ -117,18 +117,28 @@ async function runFault(context, node, fault) {
   /** @param {boolean} isOnNode */
   const startActors = (isOnNode) =>
     Promise.all(KINDS.map((kind) => startActor(scout, kind, node, isOnNode)));
-  const [hostedActors, otherActors] = [await startActors(true), await startActors(false)];
-  // The client knows no other gateway than the one that fails, unless that one has named it.
-  const urls = [cluster.getGatewayUrl(node)];
-  const groups = await Promise.all(
-    ADAPTERS.map((adapter) =>
-      Promise.all([
-        startLoad(context, adapter, { urls }, otherActors),
-        startLoad(context, adapter, {}, hostedActors),
-        startLoad(context, adapter, { urls }, hostedActors),
-      ]),
-    ),
-  );
+  const { hostedActors, groups } = await waitUntil(async () => {
+    const [hostedActors, otherActors] = [await startActors(true), await startActors(false)];
+    // The client knows no other gateway than the one that fails, unless that one has named it.
+    const urls = [cluster.getGatewayUrl(node)];
+    const groups = await Promise.all(
+      ADAPTERS.map((adapter) =>
+        Promise.all([
+          startLoad(context, adapter, { urls }, otherActors),
+          startLoad(context, adapter, {}, hostedActors),
+          startLoad(context, adapter, { urls }, hostedActors),
+        ]),
+      ),
+    );
+    // Placement may have moved an actor meanwhile, as to a node that has just returned.
+    const hostUrls = await Promise.all(hostedActors.map((actor) => findGateway(scout, actor)));
+    if (hostUrls.every((url) => url === urls[0])) {
+      return { hostedActors, groups };
+    }
+    context.diagnostic(`starting again, because the actors are at hostUrls=${hostUrls}`);
+    await finishLoads(context, groups.flat());
+    return undefined;
+  });
   const loads = groups.flat();
 
   await cluster.runCommand(fault, cluster.getAddress(node));
