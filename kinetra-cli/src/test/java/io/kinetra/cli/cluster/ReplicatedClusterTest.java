@@ -30,7 +30,7 @@ class ReplicatedClusterTest {
       IntStream.range(0, 12).mapToObj(index -> "c" + index).sorted().toList();
 
   private static final String COPY_SUMMARY =
-      "Replicated actors: 12, of which 0 lack a copy; acks come from another process";
+      "Replicated actors: 12, of which 0 lack a copy; acks come from another machine";
 
   /** Each message is added to the state. */
   private static final ActorKind<Long, Long> KIND =
@@ -62,6 +62,16 @@ class ReplicatedClusterTest {
   private String runCommand(int expectedStatus, String commandLine) {
     return ClusterCommandTest.runCommand(
         expectedStatus, ("cluster " + commandLine + " --dir=" + directory).split(" "));
+  }
+
+  /** Returns the status once no actor lacks a copy. */
+  private String awaitCopies() throws InterruptedException {
+    String status = runCommand(ExitStatus.SUCCESS, "status");
+    while (status.contains("lack a copy") && !status.contains("of which 0 ")) {
+      Thread.sleep(50);
+      status = runCommand(ExitStatus.SUCCESS, "status");
+    }
+    return status;
   }
 
   private KinetraNode startClient() throws Exception {
@@ -111,9 +121,7 @@ class ReplicatedClusterTest {
       try (KinetraNode client = startClient()) {
         assertThat(addToAll(client, 1)).containsOnly(1L);
         assertThat(addToAll(client, 1)).containsOnly(2L);
-        while (!runCommand(ExitStatus.SUCCESS, "status").contains(COPY_SUMMARY)) {
-          Thread.sleep(50);
-        }
+        assertThat(awaitCopies()).contains(COPY_SUMMARY);
         runCommand(ExitStatus.SUCCESS, "kill 1");
         assertThat(addToAll(client, 0)).containsOnly(2L);
         assertThat(runCommand(ExitStatus.SUCCESS, "lost")).isBlank();
