@@ -52,3 +52,8 @@ its node without a loss of state and continues on the next.
 
 Both pools have a usage threshold, and the monitor took the first, the young one. Their boundary moves, so `LongLivedSpace` takes the whole heap whenever more or
 fewer than one pool has a threshold.
+
+## Result
+
+With six runs at once on three cores, `ContainmentProcessTest` and `FullHeapProcessTest` each passed 21 of 21. Under generational Shenandoah on JDK 25, a node
+whose heap filled refused new names and kept its actors; generational ZGC was not run.
