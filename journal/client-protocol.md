@@ -100,7 +100,16 @@ offset, and `ClockBound` keeps the best of the last minute. A host that gets ano
 
 **Evidence.** `models/inputs.pml` holds with two crashes, and fails without each of five rules. `workload.inputs` runs clients that stall, change their node and leave stale senders behind.
 `InputChecker` finds three planted bugs: a repeat that is applied, a confirmation before its write, and an input that opens its own session.
+On five real nodes with PostgreSQL and default settings, 90 JavaScript clients sent 15 inputs a second each through a freeze, two kills and a drain, on three cores of a heavily loaded machine. In that one run,
+durable and replicated actors kept each of 56,140 confirmed inputs once and in order, 277 expired, and none was `unknown`. Plain actors had 611 `unknown`, none of them in the drain.
 The first 200 seeds had one failure, which was the workload's: after a merge the cluster had wire version 4, where a gateway refuses inputs and the simulated one waited.
+
+## Access
+
+- **Grants.** An authorizer's failover froze healthy matches. A grant whose renewal has begun now lasts 1.5 intervals longer, 15 s by default, until the hook says no. So a ban that coincides with that
+  failover takes up to 25 s instead of 10. Renewing earlier was rejected, because it multiplies the hook's load and still covers less than a failover's bound.
+- **Issuers' tokens.** Nimbus reads the key set, and the existing library verifies, so the claims have one reader. EdDSA would need a third library. An issuer's token cannot be `admin` or `monitor`, since identity
+  providers use the claim `role` for their own purposes. Signatures are verified on the I/O threads, against the design; that cost is not measured. A connection now keeps a `Credential` instead of verifying its token each second.
 
 ## Not built
 
@@ -125,11 +134,8 @@ the changes in its own players and in those that its clients follow, and gets on
 - **Disconnection.** `disconnectPlayer` and `revokeGrant` append to the log of the built-in actor `kinetra.revocations`, to which every gateway subscribes. The call is answered when each gateway in the view
   has confirmed that offset. An entry refuses the player's tokens that were issued before it, and is kept for the longest token life. A gateway admits nobody until it has read the entries.
   A broadcast was rejected, because a restarted gateway would miss it. While that actor fails over, a revocation is refused and must be repeated.
-- **Grants.** A hook is still asked every `gateway.authorization_interval`, and `false` ends access at once. Without an answer the grant lasts 15 s longer, which is the bound on a failover, and then ends.
-- **Tokens.** `gateway.token_jwks_url` and `gateway.token_issuer` add RS256, ES256 and EdDSA through Nimbus JOSE. Workers verify signatures, and a connection then keeps only the expiry and the key's id; today it verifies
-  its token every second. An unknown key id causes at most one fetch in 30 s.
-- **Services.** The role `service` reaches the token's `kinds`, may create them, has the service rate and cannot administer. For it, a route with `allowServices` takes the kind's own codec as method 0, so `kinetra-client` is typed. The
-  client would send its schemas, which the gateway compares as a join does.
 
-Their frames are `SUBSCRIBE` (channel, actor, cursor) and `FOLLOW` from the client, and `POSITION`, `EVENTS` and `PRESENCE` from the gateway. A gateway refuses unknown types today, and a client ignores them.
+**Typed services.** For the role `service`, a route with `allowServices` would take the kind's own codec, so that `kinetra-client` is typed. The client would send its schemas, which the gateway compares as a join does.
+
+The missing frames are `SUBSCRIBE` (channel, actor, cursor) and `FOLLOW` from the client, and `POSITION`, `EVENTS` and `PRESENCE` from the gateway. A gateway refuses unknown types today, and a client ignores them.
 An event would have at most 15 KiB, and a log 1 MiB, or 64 KiB in the database.

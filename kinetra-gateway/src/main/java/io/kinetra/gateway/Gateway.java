@@ -2,6 +2,7 @@ package io.kinetra.gateway;
 
 import io.kinetra.api.Application;
 import io.kinetra.core.config.Config;
+import io.kinetra.gateway.auth.IssuerKeys;
 import io.kinetra.gateway.server.Endpoints;
 import io.kinetra.gateway.server.GatewayServer;
 import io.kinetra.gateway.server.GatewayWarmUp;
@@ -13,6 +14,7 @@ import io.kinetra.node.socket.HostPort;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +45,8 @@ public final class Gateway implements Closeable {
   }
 
   /**
-   * The settings of a gateway. Beyond loopback, {@link #tls} and {@link #tokenKeyFile} are
-   * required.
+   * The settings of a gateway. Beyond loopback, {@link #tls} and {@link #tokenKeyFile} or {@link
+   * #tokenIssuer} are required.
    */
   public static final class Builder {
     private final Routes routes = new Routes();
@@ -53,6 +55,7 @@ public final class Gateway implements Closeable {
     private Config config = Config.DEFAULT;
     private @Nullable TlsFiles tlsFiles;
     private @Nullable Path tokenKeyFile;
+    private @Nullable IssuerKeys issuerKeys;
 
     private Builder() {}
 
@@ -85,6 +88,17 @@ public final class Gateway implements Closeable {
       return this;
     }
 
+    /**
+     * Requires tokens, and accepts those whose claim {@code iss} is {@code issuer} and that a key
+     * of the set at {@code jwksUrl} has signed.
+     *
+     * @throws IllegalArgumentException if {@code jwksUrl} is neither HTTPS nor on loopback
+     */
+    public Builder tokenIssuer(String issuer, URI jwksUrl) {
+      issuerKeys = new IssuerKeys(jwksUrl, issuer);
+      return this;
+    }
+
     /** Sets the values of {@link GatewayConfig#KEYS}. */
     public Builder config(Config settings) {
       config = settings;
@@ -107,14 +121,19 @@ public final class Gateway implements Closeable {
     public void validate() throws IOException {
       if (bindAddress != null
           && !bindAddress.resolve().isLoopback()
-          && (tlsFiles == null || tokenKeyFile == null)) {
+          && (tlsFiles == null || (tokenKeyFile == null && issuerKeys == null))) {
         throw new IllegalArgumentException(
             "gateway.bind="
                 + bindAddress
                 + " is beyond loopback, so"
-                + " gateway.tls_certificate_file, gateway.tls_key_file and gateway.token_key_file are required");
+                + " gateway.tls_certificate_file, gateway.tls_key_file and gateway.token_key_file are required; gateway.token_jwks_url can replace the last");
       }
-      GatewayWarmUp.run(tlsFiles == null ? null : tlsFiles.loadContext(), tokenKeyFile != null);
+      GatewayWarmUp.run(
+          tlsFiles == null ? null : tlsFiles.loadContext(),
+          tokenKeyFile != null || issuerKeys != null);
+      if (issuerKeys != null) {
+        issuerKeys.reloadIfDue();
+      }
       if (tokenKeyFile != null) {
         KeyRing.read(tokenKeyFile);
       }
@@ -148,7 +167,8 @@ public final class Gateway implements Closeable {
                       resolveAddress(clientAddress),
                       resolveAddress(monitoringAddress),
                       tlsFiles,
-                      tokenKeys)));
+                      tokenKeys,
+                      issuerKeys)));
       node.closeOnStop(gateway);
       return gateway;
     }

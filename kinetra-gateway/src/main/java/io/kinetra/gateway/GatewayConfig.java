@@ -55,7 +55,7 @@ public final class GatewayConfig {
           20_000,
           1,
           100_000_000,
-          "Requests per second of one administrator or monitor, and of one address for pages and health checks.");
+          "Requests per second of one service, administrator or monitor, and of one address for pages and health checks.");
   public static final ConfigKey<Long> REQUEST_TIMEOUT =
       ConfigKey.ofDuration(
           "gateway.request_timeout",

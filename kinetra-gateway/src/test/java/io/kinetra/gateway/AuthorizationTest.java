@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class AuthorizationTest implements GatewayApplication {
   private static final int INTERVAL_MILLIS = 500;
+  private static final int GRACE_MILLIS = INTERVAL_MILLIS * 3 / 2;
   private static final String WATCH = "'op':'watch','actor':'table/a'";
   private static final String LOOKUP = "'op':'lookup','actor':'table/a'";
   private static final Authorizer ALLOW = access -> CompletableFuture.completedFuture(true);
@@ -124,7 +125,7 @@ class AuthorizationTest implements GatewayApplication {
   @Test
   void suspendsAllAccessWhileTheHookGivesNoAnswer() throws Exception {
     var unused = holdDecisions();
-    Thread.sleep(INTERVAL_MILLIS);
+    Thread.sleep(INTERVAL_MILLIS + GRACE_MILLIS);
     publishText("secret");
     int initialConnectCount = connectCount.get();
 
@@ -137,6 +138,26 @@ class AuthorizationTest implements GatewayApplication {
     authorizer = ALLOW;
     assertThat(socket.takeMessage("update").path("value").asText()).isEqualTo("public");
     waitUntil(() -> connectCount.get() > initialConnectCount);
+  }
+
+  @Test
+  void keepsTheAccessThroughAShorterOutageOfTheHook() throws Exception {
+    Config config = Config.DEFAULT.with(GatewayConfig.AUTHORIZATION_INTERVAL, "4s");
+    Gateway.Builder builder = Gateway.builder().config(config).addApplication(this);
+    socket.abort();
+    gateway.close();
+    TestWebSocket client = new TestGateway(node, builder).openWebSocket("'player':'bob'");
+    client.request(WATCH);
+    authorizer = access -> access.ask(CLUB.getRef("missing"), "bob");
+
+    Thread.sleep(4_500); // The grant has expired, and its grace period has 5.5 s left.
+
+    assertThat(client.request(LOOKUP).path("outcome").asText()).isEqualTo("ok");
+    publishText("during");
+    assertThat(client.takeMessage("update").path("value").asText()).isEqualTo("during");
+    authorizer = access -> CompletableFuture.completedFuture(false);
+    assertThat(client.takeMessage("ended").path("reason").asText()).isEqualTo("forbidden");
+    client.abort();
   }
 
   @Test

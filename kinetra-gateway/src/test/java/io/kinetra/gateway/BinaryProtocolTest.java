@@ -267,6 +267,11 @@ class BinaryProtocolTest implements GatewayApplication {
         Collections.nCopies(1_100, new ClientFrame.Pong(0, 0)).toArray(ClientFrame[]::new);
     expectGoodbye(client -> client.send(pongs), Status.RATE_LIMITED, Action.RECONNECT);
 
+    ClientFrame strayInput =
+        new ClientFrame.Input(9, 1, 0, false, ClientFrame.Input.NO_EXPIRY, "", new byte[0]);
+    ClientFrame[] inputs = Collections.nCopies(9_000, strayInput).toArray(ClientFrame[]::new);
+    expectGoodbye(client -> client.send(inputs), Status.RATE_LIMITED, Action.RECONNECT);
+
     TestBinarySocket withoutHello = new TestBinarySocket(gateway);
     withoutHello.send(WATCH);
     withoutHello.expectGoodbye(Status.MALFORMED, Action.STOP);

@@ -34,6 +34,7 @@ final class TestGateway {
 
   private final KinetraNode node;
   private final NodeAddress address;
+  private final Gateway gateway;
 
   TestGateway(KinetraNode node, Gateway.Builder builder) throws IOException {
     this(node, builder, builder::bind);
@@ -43,7 +44,11 @@ final class TestGateway {
       throws IOException {
     this.node = node;
     address = node.getAddress().withPort(node.getAddress().port() + 2);
-    binder.apply(address.toString()).addApplication(new TestApplication()).start(node);
+    gateway = binder.apply(address.toString()).addApplication(new TestApplication()).start(node);
+  }
+
+  void close() {
+    gateway.close();
   }
 
   KinetraNode getNode() {

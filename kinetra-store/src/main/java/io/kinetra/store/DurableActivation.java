@@ -304,8 +304,7 @@ final class DurableActivation<S, M, R>
         }
         if (isLost) {
           // The outputs of later inputs may have left, so none of those may be repeated.
-          state.sessions.clear();
-          state.markSessionsChanged();
+          state.endSessions();
         }
         restored = new RestoredActor<>(context, definition, state, actor);
         accepted.ifPresent(restored::replicate);

@@ -50,7 +50,7 @@ final class DurableInputs<M, R> implements NumberedInput.Host<M, R> {
 
   @Override
   public InputSessions getSessions() {
-    return state.sessions;
+    return state.getSessions();
   }
 
   @Override

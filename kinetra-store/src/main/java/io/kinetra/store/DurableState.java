@@ -3,6 +3,7 @@ package io.kinetra.store;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.core.actor.InputSessions;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.Objects;
@@ -15,10 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class DurableState<S> {
   final Reminders reminders;
-  final InputSessions sessions = new InputSessions();
 
   private final Codec<S> codec;
   private final Supplier<S> initialState;
+
+  /** Null until a client's stream needs it, which spares most actors half a kilobyte. */
+  private @Nullable InputSessions sessions;
+
   private S value;
   private boolean isAbsent;
   private long version;
@@ -38,7 +42,7 @@ final class DurableState<S> {
     value = stored == null ? initialState.get() : Codecs.fromBytes(codec, stored.value());
     reminders = new Reminders(stored == null ? new byte[0] : stored.reminders());
     if (stored != null) {
-      sessions.replaceAll(stored.sessions());
+      setSessions(stored.sessions());
     }
   }
 
@@ -64,6 +68,29 @@ final class DurableState<S> {
     wakeUpVersion = ++version;
   }
 
+  InputSessions getSessions() {
+    sessions = Objects.requireNonNullElseGet(sessions, InputSessions::new);
+    return sessions;
+  }
+
+  /** See {@link InputSessions#tryAdvanceEpoch}. */
+  boolean tryAdvanceEpoch(StreamStamp stamp, long nowSeconds) {
+    return (sessions == null && stamp.retentionSeconds() == 0)
+        || getSessions().tryAdvanceEpoch(stamp, nowSeconds);
+  }
+
+  void endSessions() {
+    sessions = null;
+    markSessionsChanged();
+  }
+
+  private void setSessions(byte[] bytes) {
+    sessions = null;
+    if (bytes.length > 0) {
+      getSessions().replaceAll(bytes);
+    }
+  }
+
   long getSessionsVersion() {
     return sessionsVersion;
   }
@@ -76,8 +103,7 @@ final class DurableState<S> {
   void delete() {
     value = initialState.get();
     isAbsent = true;
-    sessions.clear();
-    markSessionsChanged();
+    endSessions();
     if (reminders.findEarliest() != null) {
       reminders.clear();
       markWakeUpChanged();
@@ -86,7 +112,9 @@ final class DurableState<S> {
 
   /** Returns the checkpoint, or null if there should be none. */
   @Nullable StoredState encode() {
-    return isAbsent && reminders.findEarliest() == null && !sessions.hasSession()
+    return isAbsent
+            && reminders.findEarliest() == null
+            && (sessions == null || !sessions.hasSession())
         ? null
         : encodeValue();
   }
@@ -99,7 +127,7 @@ final class DurableState<S> {
         reminders.toBytes(),
         0,
         null,
-        sessions.toBytes());
+        sessions == null ? new byte[0] : sessions.toBytes());
   }
 
   StoredState encodeInitialValue() {
@@ -111,7 +139,7 @@ final class DurableState<S> {
     value = Codecs.fromBytes(codec, stored.value());
     isAbsent = false;
     reminders.replaceAll(stored.reminders());
-    sessions.replaceAll(stored.sessions());
+    setSessions(stored.sessions());
   }
 
   void writeSnapshot(WireWriter snapshot) {

@@ -190,7 +190,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   }
 
   boolean tryAdvanceEpoch(StreamStamp stamp) {
-    return state.sessions.tryAdvanceEpoch(stamp, getWallTime().getEpochSecond());
+    return state.tryAdvanceEpoch(stamp, getWallTime().getEpochSecond());
   }
 
   void handleStop(StopReason reason) {

@@ -16,6 +16,7 @@ import io.kinetra.node.socket.HostPort;
 import io.kinetra.node.support.ResourceUnavailableException;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -227,6 +228,13 @@ public final class NodeCommand implements Callable<Integer> {
     monitoringAddress.map(HostPort::toString).ifPresent(builder::bindMonitoring);
     applications.forEach(builder::addApplication);
     settings.findPath(Setting.GATEWAY_TOKEN_KEY_FILE).ifPresent(builder::tokenKeyFile);
+    Optional<URI> jwksUrl = settings.find(Setting.GATEWAY_TOKEN_JWKS_URL, URI::create);
+    Optional<String> issuer = settings.find(Setting.GATEWAY_TOKEN_ISSUER, text -> text);
+    if (jwksUrl.isPresent() != issuer.isPresent()) {
+      throw new BadInputException(
+          "gateway.token_jwks_url and gateway.token_issuer must be set together");
+    }
+    jwksUrl.ifPresent(url -> builder.tokenIssuer(issuer.orElseThrow(), url));
     Optional<Path> certificateFile = settings.findPath(Setting.GATEWAY_TLS_CERTIFICATE_FILE);
     Optional<Path> tlsKeyFile = settings.findPath(Setting.GATEWAY_TLS_KEY_FILE);
     if (certificateFile.isPresent() != tlsKeyFile.isPresent()) {

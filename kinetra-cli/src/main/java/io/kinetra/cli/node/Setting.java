@@ -20,7 +20,9 @@ public enum Setting {
   GATEWAY_PUBLIC_URL("gateway.public_url"),
   GATEWAY_TLS_CERTIFICATE_FILE("gateway.tls_certificate_file"),
   GATEWAY_TLS_KEY_FILE("gateway.tls_key_file"),
-  GATEWAY_TOKEN_KEY_FILE("gateway.token_key_file");
+  GATEWAY_TOKEN_KEY_FILE("gateway.token_key_file"),
+  GATEWAY_TOKEN_JWKS_URL("gateway.token_jwks_url"),
+  GATEWAY_TOKEN_ISSUER("gateway.token_issuer");
 
   private final String key;
 

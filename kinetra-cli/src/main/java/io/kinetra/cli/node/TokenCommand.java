@@ -35,19 +35,19 @@ public final class TokenCommand implements Runnable {
   @Option(
       names = "--role",
       paramLabel = "ROLE",
-      description = "player (default), monitor or admin.")
+      description = "player (default), service, monitor or admin.")
   Caller.Role role = Caller.Role.PLAYER;
 
   @Option(
       names = "--actor",
       paramLabel = "KIND/NAME",
-      description = "An actor that the player may reach. May be repeated.")
+      description = "An actor that a player or a service may reach. May be repeated.")
   Set<String> actors = new TreeSet<>();
 
   @Option(
       names = "--kind",
       paramLabel = "KIND",
-      description = "A kind whose actors the player may all reach. May be repeated.")
+      description = "A kind whose actors a player or a service may all reach. May be repeated.")
   Set<String> kinds = new TreeSet<>();
 
   @Option(

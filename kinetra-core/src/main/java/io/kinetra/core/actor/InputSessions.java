@@ -122,12 +122,6 @@ public final class InputSessions implements ActorLocal {
     retainedBytes -= sessions.remove(streamId).getRetainedBytes();
   }
 
-  public void clear() {
-    sessions.clear();
-    watermarks.clear();
-    retainedBytes = 0;
-  }
-
   /** Returns no bytes if there is nothing to keep. */
   public byte[] toBytes() {
     if (sessions.isEmpty() && watermarks.isEmpty()) {
@@ -149,7 +143,9 @@ public final class InputSessions implements ActorLocal {
 
   /** Reverses {@link #toBytes}. */
   public void replaceAll(byte[] bytes) {
-    clear();
+    sessions.clear();
+    watermarks.clear();
+    retainedBytes = 0;
     if (bytes.length == 0) {
       return;
     }

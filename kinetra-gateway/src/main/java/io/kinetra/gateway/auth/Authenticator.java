@@ -24,29 +24,39 @@ public final class Authenticator {
   private static final Caller LOCAL_ADMIN =
       new Caller("local", Caller.Role.ADMIN, Set.of(), Set.of(), Instant.MAX);
 
-  private record VerifiedToken(Caller caller, KeyRing keys) {}
-
   private final @Nullable Supplier<KeyRing> tokenKeys;
+  private final @Nullable IssuerKeys issuerKeys;
   private final Caller anonymousCaller;
   private final boolean isDevelopmentMode;
-  private final Cache<String, VerifiedToken> verifiedTokens =
+  private final Cache<String, Credential> verifiedTokens =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_TOKEN_BYTES)
-          .weigher((String token, VerifiedToken unused) -> token.length())
+          .weigher((String token, Credential unused) -> token.length())
           .executor(Runnable::run)
           .build();
 
   /** Creates an authenticator; the two flags matter only without token keys. */
   public Authenticator(
-      @Nullable Supplier<KeyRing> tokenKeys, boolean isAnonymousAdmin, boolean isDevelopmentMode) {
-    this.isDevelopmentMode = tokenKeys == null && (isDevelopmentMode || isAnonymousAdmin);
+      @Nullable Supplier<KeyRing> tokenKeys,
+      @Nullable IssuerKeys issuerKeys,
+      boolean isAnonymousAdmin,
+      boolean isDevelopmentMode) {
     this.tokenKeys = tokenKeys;
+    this.issuerKeys = issuerKeys;
+    this.isDevelopmentMode =
+        tokenKeys == null && issuerKeys == null && (isDevelopmentMode || isAnonymousAdmin);
     anonymousCaller = isAnonymousAdmin ? LOCAL_ADMIN : createLocalPlayer(LOCAL_ADMIN.id());
+  }
+
+  public boolean requiresTokens() {
+    return tokenKeys != null || issuerKeys != null;
   }
 
   /** Returns whether {@code caller} may read the status and the metrics. */
   public boolean canMonitor(Caller caller) {
-    return caller.role() != Caller.Role.PLAYER || caller == anonymousCaller;
+    return caller.role() == Caller.Role.MONITOR
+        || caller.role() == Caller.Role.ADMIN
+        || caller == anonymousCaller;
   }
 
   /**
@@ -54,7 +64,7 @@ public final class Authenticator {
    * a reverse proxy makes every client look local.
    */
   public boolean canOperate(Caller caller) {
-    return tokenKeys != null && caller.role() == Caller.Role.ADMIN;
+    return requiresTokens() && caller.role() == Caller.Role.ADMIN;
   }
 
   /**
@@ -75,27 +85,24 @@ public final class Authenticator {
     return caller.role() == Caller.Role.PLAYER && caller != anonymousCaller;
   }
 
-  /** Returns the caller, or throws a {@link RefusedException}; an absent argument is empty. */
-  public Caller authenticate(String token, String claimedPlayer) {
-    if (tokenKeys == null) {
-      return claimedPlayer.isEmpty() ? anonymousCaller : createLocalPlayer(claimedPlayer);
+  /** Throws a {@link RefusedException} unless the caller is known; an absent argument is empty. */
+  public Credential authenticate(String token, String claimedPlayer) {
+    if (!requiresTokens()) {
+      return new Credential(
+          claimedPlayer.isEmpty() ? anonymousCaller : createLocalPlayer(claimedPlayer), () -> true);
     }
     if (token.isEmpty()) {
       throw new RefusedException(
           Reason.UNAUTHENTICATED,
           "a token is required: in the header 'Authorization: Bearer TOKEN', or in a WebSocket's hello");
     }
-    KeyRing keys = tokenKeys.get();
-    VerifiedToken verified = verifiedTokens.getIfPresent(token);
-    if (verified == null || !verified.keys().equals(keys)) {
-      verified = new VerifiedToken(Tokens.verifyToken(keys, token), keys);
-      verifiedTokens.put(token, verified);
+    Credential credential = verifiedTokens.getIfPresent(token);
+    if (credential == null) {
+      credential = Tokens.verifyToken(tokenKeys, issuerKeys, token);
+      verifiedTokens.put(token, credential);
     }
-    if (verified.caller().isExpired()) {
-      throw new RefusedException(
-          Reason.UNAUTHENTICATED, "the token expired at " + verified.caller().expiry());
-    }
-    return verified.caller();
+    credential.checkValidity();
+    return credential;
   }
 
   private static Caller createLocalPlayer(String id) {
@@ -111,12 +118,14 @@ public final class Authenticator {
    * page that the user visits could reach the gateway through the browser.
    */
   public void checkAuthority(@Nullable String authority) {
-    if (tokenKeys == null
-        && authority != null
-        && !LOOPBACK_AUTHORITY.matcher(authority).matches()) {
+    if (!requiresTokens() && authority != null && !isLoopback(authority)) {
       throw new RefusedException(
           Reason.FORBIDDEN,
           "without gateway.token_key_file, the Host and Origin headers must name loopback");
     }
+  }
+
+  static boolean isLoopback(String authority) {
+    return LOOPBACK_AUTHORITY.matcher(authority).matches();
   }
 }

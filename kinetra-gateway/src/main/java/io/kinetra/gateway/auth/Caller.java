@@ -7,8 +7,8 @@ import java.util.Set;
  * An authenticated client.
  *
  * @param id the subject of its token, such as a player id
- * @param actors the actors that a player may reach, each as {@code kind/name}
- * @param kinds the kinds of which a player may reach every actor; {@code *} stands for all kinds
+ * @param actors the actors that a player or a service may reach, each as {@code kind/name}
+ * @param kinds the kinds of which it may reach every actor; {@code *} stands for all kinds
  * @param connectionId identifies its WebSocket in the whole cluster; empty over HTTP
  */
 public record Caller(
@@ -29,7 +29,12 @@ public record Caller(
     /** The status and the metrics. */
     MONITOR,
     /** All exposed actors and all administration. */
-    ADMIN
+    ADMIN,
+    /**
+     * The actors that its token names, which it may also create, without hooks and at the service
+     * rate.
+     */
+    SERVICE
   }
 
   /** Validates the id. */
@@ -54,7 +59,7 @@ public record Caller(
   /** Returns whether this caller may reach {@code actor}, which is {@code kindName/name}. */
   public boolean canReach(String kindName, String actor) {
     return role == Role.ADMIN
-        || (role == Role.PLAYER
+        || ((role == Role.PLAYER || role == Role.SERVICE)
             && (actors.contains(actor) || kinds.contains(kindName) || kinds.contains(ALL_KINDS)));
   }
 

@@ -5,6 +5,7 @@ import com.auth0.jwt.algorithms.Algorithm;
 import com.auth0.jwt.exceptions.JWTVerificationException;
 import com.auth0.jwt.exceptions.SignatureVerificationException;
 import com.auth0.jwt.interfaces.DecodedJWT;
+import com.auth0.jwt.interfaces.Verification;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.node.security.ClusterKey;
@@ -13,10 +14,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between a {@link Caller} and a JSON Web Token. The algorithm is HS256, and the secret is
- * the text of one line of a key file, so any JWT library can issue tokens.
+ * the text of one line of a key file, so any JWT library can issue tokens. Tokens of an {@link
+ * IssuerKeys issuer} have RS256 or ES256.
  */
 public final class Tokens {
   private static final String AUDIENCE = "kinetra";
@@ -42,32 +46,73 @@ public final class Tokens {
         .sign(Algorithm.HMAC256(keys.getPrimary().format()));
   }
 
-  /** Returns the caller of an unexpired token that any of {@code keys} signed. */
-  static Caller verifyToken(KeyRing keys, String token) {
+  /**
+   * Returns the credential of an unexpired token that one of the keys has signed, or throws a
+   * refusal.
+   */
+  static Credential verifyToken(
+      @Nullable Supplier<KeyRing> ownKeys, @Nullable IssuerKeys issuerKeys, String token) {
     if (token.length() > MAX_TOKEN_LENGTH) {
       throw new RefusedException(
           Reason.UNAUTHENTICATED, "the token exceeds " + MAX_TOKEN_LENGTH + " characters");
     }
-    String problem = "no token key of this gateway matches its signature";
-    for (ClusterKey key : keys.keys()) {
-      try {
-        return readCaller(
-            JWT.require(Algorithm.HMAC256(key.format()))
-                .withAudience(AUDIENCE)
-                .acceptNotBefore(CLOCK_SKEW_SECONDS)
-                .ignoreIssuedAt()
-                .build()
-                .verify(token));
-      } catch (SignatureVerificationException e) {
-        // Another key of the ring may have signed it.
-      } catch (JWTVerificationException | IllegalArgumentException e) {
-        problem = String.valueOf(e.getMessage());
-      } catch (RuntimeException e) {
-        // The library throws NullPointerException for a part that is the JSON value null.
-        problem = "it is not a JSON Web Token";
+    String problem;
+    try {
+      DecodedJWT decoded = JWT.decode(token);
+      if (issuerKeys != null && (ownKeys == null || !"HS256".equals(decoded.getAlgorithm()))) {
+        return verifyWithIssuer(issuerKeys, decoded);
       }
+      return verifyWithOwnKeys(Objects.requireNonNull(ownKeys), decoded);
+    } catch (RefusedException e) {
+      throw e;
+    } catch (JWTVerificationException | IllegalArgumentException e) {
+      problem = String.valueOf(e.getMessage());
+    } catch (RuntimeException e) {
+      // The library throws NullPointerException for a part that is the JSON value null.
+      problem = "it is not a JSON Web Token";
     }
     throw new RefusedException(Reason.UNAUTHENTICATED, "invalid token: " + problem);
+  }
+
+  private static Credential verifyWithOwnKeys(Supplier<KeyRing> ownKeys, DecodedJWT token) {
+    for (ClusterKey key : ownKeys.get().keys()) {
+      try {
+        Caller caller =
+            readCaller(requireClaims(Algorithm.HMAC256(key.format())).build().verify(token));
+        return new Credential(caller, () -> hasKey(ownKeys.get(), key));
+      } catch (SignatureVerificationException e) {
+        // Another key of the ring may have signed it.
+      }
+    }
+    throw new IllegalArgumentException("no token key of this gateway matches its signature");
+  }
+
+  private static boolean hasKey(KeyRing ring, ClusterKey key) {
+    return ring.keys().contains(key)
+        || ring.keys().stream().anyMatch(other -> other.format().equals(key.format()));
+  }
+
+  private static Credential verifyWithIssuer(IssuerKeys issuerKeys, DecodedJWT token) {
+    IssuerKeys.Key key = issuerKeys.getKey(Objects.requireNonNullElse(token.getKeyId(), ""));
+    Caller caller =
+        readCaller(
+            requireClaims(key.algorithm())
+                .withIssuer(issuerKeys.getIssuer())
+                .build()
+                .verify(token));
+    if (caller.role() != Caller.Role.PLAYER && caller.role() != Caller.Role.SERVICE) {
+      // An identity provider's own role "admin" must not drain a cluster.
+      throw new IllegalArgumentException(
+          "the roles admin and monitor need a key of gateway.token_key_file");
+    }
+    return new Credential(caller, () -> issuerKeys.hasKey(key));
+  }
+
+  private static Verification requireClaims(Algorithm algorithm) {
+    return JWT.require(algorithm)
+        .withAudience(AUDIENCE)
+        .acceptNotBefore(CLOCK_SKEW_SECONDS)
+        .ignoreIssuedAt();
   }
 
   private static Caller readCaller(DecodedJWT token) {

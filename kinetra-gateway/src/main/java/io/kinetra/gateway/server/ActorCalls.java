@@ -101,7 +101,9 @@ final class ActorCalls {
   }
 
   void create(Caller caller, Target<?, ?> target, Consumer<Result> callback) {
-    if (!authenticator.canManageActors(caller) && !target.route().isCreateAllowed()) {
+    if (!authenticator.canManageActors(caller)
+        && caller.role() != Caller.Role.SERVICE
+        && !target.route().isCreateAllowed()) {
       throw new RefusedException(Reason.FORBIDDEN, "players may not create actors of this kind");
     }
     Consumer<Outcome<Owner>> handler =

@@ -41,6 +41,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   private static final int CONTROL_FRAME_RATE = 200;
   private static final int CONTROL_FRAME_BURST = 1_024;
   private static final long MIN_READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final int MAX_IGNORED_INPUT_RATE = 8 * InputWindow.MAX_COUNT;
   private static final int RENEWAL_DIVISOR = 5;
   private static final long RATE_LIMIT_DELAY_MILLIS = 1_000;
 
@@ -61,6 +62,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   private final Map<String, WatchChannel> watchesByActor = new HashMap<>(0);
 
   private int controlFrameBudget = CONTROL_FRAME_BURST;
+  private int ignoredInputCount;
   private long streamId;
   private volatile int epoch;
 
@@ -115,6 +117,12 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
       // The inputs that were under way when their channel was closed are ignored.
       if (channels.get(input.channel()) instanceof InputChannel inputChannel) {
         inputChannel.addInput(input);
+      } else if (++ignoredInputCount > MAX_IGNORED_INPUT_RATE) {
+        throw new RefusedException(
+            Reason.RATE_LIMITED,
+            "the limit is "
+                + MAX_IGNORED_INPUT_RATE
+                + " inputs per second on channels that are not open");
       }
     } else if (frame instanceof ClientFrame.Request request) {
       checkBody(request.body());
@@ -391,6 +399,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   @Override
   void runPeriodicTasks(long nowNanos) {
     controlFrameBudget = Math.min(CONTROL_FRAME_BURST, controlFrameBudget + CONTROL_FRAME_RATE);
+    ignoredInputCount = 0;
     List.copyOf(channels.values()).forEach(ClientChannel::runPeriodicTasks);
     if (renewalTime != null && Instant.now().isAfter(renewalTime)) {
       renewalTime = null;

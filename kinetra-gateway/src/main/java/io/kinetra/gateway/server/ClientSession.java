@@ -2,10 +2,10 @@ package io.kinetra.gateway.server;
 
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.gateway.auth.Caller;
+import io.kinetra.gateway.auth.Credential;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
-import java.time.Instant;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,19 +40,21 @@ final class ClientSession {
   private final ClientStream stream;
   private final TellBarrier tellBarrier;
   private Caller caller;
-  private String token;
+  private Credential credential;
   private int pendingRequestCount;
   private boolean isClosed;
 
   /** The latest target, because most messages of a client go to one actor. */
   private @Nullable Target<?, ?> cachedTarget;
 
-  private ClientSession(Connection<?> connection, Output output, Caller identity, Hello hello) {
+  private ClientSession(
+      Connection<?> connection, Output output, Credential credential, Hello hello) {
+    Caller identity = credential.getCaller();
     this.output = output;
     gateway = connection.gateway;
     calls = connection.calls;
     caller = identity.withConnectionId(UUID.randomUUID().toString());
-    token = hello.token();
+    this.credential = credential;
     isPlayer = gateway.authenticator.isIdentifiedPlayer(identity);
     admission = gateway.getAdmission(identity);
     grants = new Grants(connection, this::getCaller, this::handleDecision);
@@ -70,8 +72,8 @@ final class ClientSession {
   /** Returns the session of {@code hello}, or throws a refusal. */
   static ClientSession open(Connection<?> connection, Output output, Hello hello) {
     GatewayContext gateway = connection.gateway;
-    Caller identity = gateway.authenticator.authenticate(hello.token(), hello.player());
-    ClientSession session = new ClientSession(connection, output, identity, hello);
+    Credential credential = gateway.authenticator.authenticate(hello.token(), hello.player());
+    ClientSession session = new ClientSession(connection, output, credential, hello);
     session.admitRequest();
     connection.calls.checkReady();
     if (session.isPlayer) {
@@ -102,7 +104,7 @@ final class ClientSession {
 
   /** Throws a refusal if the token has expired, or its key has been retired. */
   void checkToken() {
-    gateway.authenticator.authenticate(token, "");
+    credential.checkValidity();
   }
 
   /**
@@ -110,16 +112,17 @@ final class ClientSession {
    * refusal.
    */
   void replaceToken(String newToken) {
-    if (caller.expiry().equals(Instant.MAX)) {
-      return; // This gateway has no tokens.
+    if (!gateway.authenticator.requiresTokens()) {
+      return;
     }
-    Caller identity = gateway.authenticator.authenticate(newToken, "");
+    Credential renewed = gateway.authenticator.authenticate(newToken, "");
+    Caller identity = renewed.getCaller();
     if (!identity.id().equals(caller.id()) || identity.role() != caller.role()) {
       throw new RefusedException(
           Reason.UNAUTHENTICATED, "a new token must have the sub and the role of the last");
     }
     caller = identity.withConnectionId(caller.connectionId());
-    token = newToken;
+    credential = renewed;
     cachedTarget = null;
     for (Target<?, ?> target : watches.listTargets()) {
       gateway.failures.runUnlessRefused(
@@ -153,6 +156,7 @@ final class ClientSession {
     Target<?, ?> target = resolveTarget(request.actor());
     if (grants.isGranted(target)) {
       runOperation(target, request, callback);
+      grants.renewGrant(target);
     } else {
       waitForGrant(target, request, callback);
     }

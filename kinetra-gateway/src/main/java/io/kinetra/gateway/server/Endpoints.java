@@ -1,5 +1,6 @@
 package io.kinetra.gateway.server;
 
+import io.kinetra.gateway.auth.IssuerKeys;
 import io.kinetra.node.security.KeyFileWatcher;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -14,4 +15,5 @@ public record Endpoints(
     @Nullable InetSocketAddress clientAddress,
     @Nullable InetSocketAddress monitoringAddress,
     @Nullable TlsFiles tlsFiles,
-    @Nullable KeyFileWatcher tokenKeys) {}
+    @Nullable KeyFileWatcher tokenKeys,
+    @Nullable IssuerKeys issuerKeys) {}

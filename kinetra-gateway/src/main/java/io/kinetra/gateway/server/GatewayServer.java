@@ -1,6 +1,7 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.gateway.auth.Authenticator;
+import io.kinetra.gateway.auth.IssuerKeys;
 import io.kinetra.gateway.route.RouteTable;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.security.KeyFileWatcher;
@@ -48,6 +49,14 @@ public final class GatewayServer {
   private final EventLoopGroup ioGroup;
   private final ScheduledExecutorService workers =
       Executors.newScheduledThreadPool(2, DaemonThreads.createFactory("gateway-worker"));
+
+  /**
+   * A slow issuer must not delay the handshakes on the workers. Its thread starts with its first
+   * task.
+   */
+  private final ScheduledExecutorService keyFetcher =
+      Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("gateway-keys"));
+
   private final GatewayContext gateway;
 
   private volatile @Nullable SslContext sslContext;
@@ -58,6 +67,7 @@ public final class GatewayServer {
       throws IOException {
     TlsFiles tlsFiles = endpoints.tlsFiles();
     KeyFileWatcher tokenKeys = endpoints.tokenKeys();
+    IssuerKeys issuerKeys = endpoints.issuerKeys();
     sslContext = tlsFiles == null ? null : tlsFiles.loadContext();
     boolean isDevelopmentMode =
         limits.isDevelopmentMode()
@@ -72,14 +82,15 @@ public final class GatewayServer {
             node,
             routes,
             limits,
-            new Authenticator(tokenKeys, limits.allowsAnonymousAdmin(), isDevelopmentMode));
+            new Authenticator(
+                tokenKeys, issuerKeys, limits.allowsAnonymousAdmin(), isDevelopmentMode));
     if (endpoints.clientAddress() != null) {
       bindPort(endpoints.clientAddress(), /* isMonitoringPort= */ false);
       LOGGER.info(
           "The gateway listens on {}://{} {}",
           tlsFiles == null ? "http" : "https",
           NetUtil.toSocketAddressString(endpoints.clientAddress()),
-          tokenKeys == null
+          !gateway.authenticator.requiresTokens()
               ? "without tokens, so every client that reaches it can act as any player"
               : "and requires tokens");
     }
@@ -92,6 +103,9 @@ public final class GatewayServer {
     long reloadMillis = TimeUnit.NANOSECONDS.toMillis(limits.keyReloadIntervalNanos());
     if (tokenKeys != null) {
       scheduleTask(workers, tokenKeys::reload, reloadMillis);
+    }
+    if (issuerKeys != null) {
+      scheduleTask(keyFetcher, issuerKeys::reloadIfDue, reloadMillis);
     }
     if (tlsFiles != null) {
       scheduleTask(workers, () -> reloadCertificate(tlsFiles), reloadMillis);
@@ -201,6 +215,7 @@ public final class GatewayServer {
     }
     ioGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     workers.shutdownNow();
+    keyFetcher.shutdownNow();
   }
 
   private void waitForQueuedTasks() {

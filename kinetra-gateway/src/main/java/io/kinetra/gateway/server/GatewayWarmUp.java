@@ -54,7 +54,8 @@ public final class GatewayWarmUp {
       Caller caller =
           new Caller(
               "a", Caller.Role.PLAYER, Set.of("a"), Set.of(), Instant.now().plusSeconds(3_600));
-      new Authenticator(() -> keys, false, false).authenticate(Tokens.issueToken(keys, caller), "");
+      new Authenticator(() -> keys, null, false, false)
+          .authenticate(Tokens.issueToken(keys, caller), "");
     }
     exchangeFrame(tls);
   }

@@ -21,12 +21,35 @@ final class Grants {
   /** A renewal starts this early, so that a player's inputs and updates do not wait for it. */
   private static final long RENEWAL_LEAD_NANOS = 2 * Connection.CHECK_INTERVAL_NANOS;
 
+  private static final long RETRY_NANOS = Connection.CHECK_INTERVAL_NANOS / 4;
+
+  private static final class Grant {
+    final long expiryNanos;
+
+    /**
+     * Whether a renewal has begun before the expiry. Until it is decided, the grace period applies.
+     */
+    boolean isRenewing;
+
+    long lastAttemptNanos;
+
+    Grant(long expiryNanos) {
+      this.expiryNanos = expiryNanos;
+    }
+  }
+
   private final Supplier<Caller> caller;
   private final FailureLog failures;
   private final BiConsumer<String, Result.@Nullable Refused> decisionListener;
   private final ActorCalls calls;
   private final long intervalNanos;
-  private final Map<String, Long> expiriesByActor = new HashMap<>();
+
+  /**
+   * With the default interval it is 15 s, the bound on the failover of an actor that a hook asks.
+   */
+  private final long graceNanos;
+
+  private final Map<String, Grant> grantsByActor = new HashMap<>();
   private final Map<String, List<Consumer<Result.@Nullable Refused>>> waitersByActor =
       new HashMap<>();
 
@@ -39,18 +62,16 @@ final class Grants {
     calls = connection.calls;
     failures = connection.gateway.failures;
     intervalNanos = connection.gateway.limits.authorizationIntervalNanos();
+    graceNanos = intervalNanos + intervalNanos / 2;
   }
 
   boolean isGranted(Target<?, ?> target) {
-    return isGrantedFor(target, 0);
+    return !target.needsAuthorization(caller.get())
+        || isValid(grantsByActor.get(target.actor()), System.nanoTime());
   }
 
-  private boolean isGrantedFor(Target<?, ?> target, long durationNanos) {
-    if (!target.needsAuthorization(caller.get())) {
-      return true;
-    }
-    Long expiryNanos = expiriesByActor.get(target.actor());
-    return expiryNanos != null && expiryNanos - System.nanoTime() > durationNanos;
+  private boolean isValid(@Nullable Grant grant, long nowNanos) {
+    return grant != null && nowNanos - grant.expiryNanos < (grant.isRenewing ? graceNanos : 0);
   }
 
   boolean isPending(String actor) {
@@ -68,13 +89,24 @@ final class Grants {
 
   /** Consults the hook if the grant of {@code target} is missing or about to expire. */
   void renewGrant(Target<?, ?> target) {
-    if (!isPending(target.actor())
-        && !isGrantedFor(target, Math.min(RENEWAL_LEAD_NANOS, intervalNanos / 2))) {
-      failures.runUnlessRefused(
-          null,
-          () -> requestGrant(target, unused -> {}),
-          refusal -> recordDecision(target.actor(), refusal));
+    if (!target.needsAuthorization(caller.get()) || isPending(target.actor())) {
+      return;
     }
+    Grant grant = grantsByActor.get(target.actor());
+    long nowNanos = System.nanoTime();
+    if (grant != null && isValid(grant, nowNanos)) {
+      if (grant.isRenewing
+          ? nowNanos - grant.lastAttemptNanos < RETRY_NANOS
+          : grant.expiryNanos - nowNanos > Math.min(RENEWAL_LEAD_NANOS, intervalNanos / 2)) {
+        return;
+      }
+      grant.isRenewing = true;
+      grant.lastAttemptNanos = nowNanos;
+    }
+    failures.runUnlessRefused(
+        null,
+        () -> requestGrant(target, unused -> {}),
+        refusal -> recordDecision(target.actor(), refusal));
   }
 
   private void handleDecision(String actor, Result.@Nullable Refused refusal) {
@@ -85,9 +117,9 @@ final class Grants {
 
   private void recordDecision(String actor, Result.@Nullable Refused refusal) {
     if (refusal == null) {
-      expiriesByActor.put(actor, System.nanoTime() + intervalNanos);
+      grantsByActor.put(actor, new Grant(System.nanoTime() + intervalNanos));
     } else if (isDenial(refusal)) {
-      expiriesByActor.remove(actor);
+      grantsByActor.remove(actor);
     }
     decisionListener.accept(actor, refusal);
   }
@@ -98,6 +130,6 @@ final class Grants {
   }
 
   void removeExpiredGrants(long nowNanos) {
-    expiriesByActor.values().removeIf(expiryNanos -> nowNanos - expiryNanos >= 0);
+    grantsByActor.values().removeIf(grant -> !isValid(grant, nowNanos));
   }
 }

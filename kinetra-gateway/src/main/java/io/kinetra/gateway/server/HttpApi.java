@@ -123,11 +123,14 @@ final class HttpApi {
     boolean isBearer =
         authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
     Caller caller =
-        gateway.authenticator.authenticate(
-            isBearer ? authorization.substring(BEARER_PREFIX.length()).strip() : "",
-            decodeUtf8(
-                request.headers().get(PLAYER_HEADER, ""),
-                "the header Kinetra-Player must be UTF-8"));
+        gateway
+            .authenticator
+            .authenticate(
+                isBearer ? authorization.substring(BEARER_PREFIX.length()).strip() : "",
+                decodeUtf8(
+                    request.headers().get(PLAYER_HEADER, ""),
+                    "the header Kinetra-Player must be UTF-8"))
+            .getCaller();
     gateway.getAdmission(caller).run();
     return caller;
   }
@@ -195,7 +198,8 @@ final class HttpApi {
   private void handleAdminRequest(
       String requestLine, Caller caller, Consumer<FullHttpResponse> responder) {
     if (!gateway.authenticator.canMonitor(caller)) {
-      throw new RefusedException(Reason.FORBIDDEN, "a player may not use administration");
+      throw new RefusedException(
+          Reason.FORBIDDEN, "a player or a service may not use administration");
     }
     if (!requestLine.startsWith("GET ") && !gateway.authenticator.canOperate(caller)) {
       throw new RefusedException(
