@@ -11,6 +11,7 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 11130207743, 51319900303 | S7 | Behind 45% bursty loss, or 1.4 s of jitter, a member passes just enough trials to stay. 12 and 43 of 60 seeds fail. [Unreachable names](../bug-unreachable-names.md) has the causes of all S7 rows |
 | 11100204523 | S7 | A name moves from one very slow host to the next, and each eviction takes 7 to 10 s. 1 of 100 seeds fails |
 | `replicated-delayed-host` | S7 | A host that sends with a delay of 1 s stays a member, and a replicated reply waits for a copy over the same path. 3 of 3 seeds fail |
+| 38100007724 | S11 | During a stall of the store, a draining node moves actors to one that is then evicted before they start. They are reported as lost, although only that node has failed. The cause is not known |
 | `dense-731889` | S7 | Under `available`, one of two members is behind a size filter, and stays until a third node has joined. Only its own seed of 261 fails |
 | `idle-minority-behind-size-filter` | S7 | 56 of 140 members receive only small datagrams. Each notices that only once it is called, so a name can move to another of them. 4 of 4 seeds fail |
 | 73000003611 | S7 | Five faults within 14 s, two of them at leaders, each delay the view that the last one needs. 5 of 30 seeds fail |
