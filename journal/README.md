@@ -40,7 +40,9 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [zones](zones.md) | A profile holds the zone, over which ranks and backups are spread | Yes |
 | [confirmed-recovery](confirmed-recovery.md) | An operator confirms the dead, and a recovery begins an epoch | Yes |
 | [full-stop-keeps-members](full-stop-keeps-members.md) | Nodes that stop together stay members on disk | Yes |
-| [only-hosts-vote](only-hosts-vote.md) | Members without actors count in no quorum | Modelled, not built |
+| [only-hosts-vote](only-hosts-vote.md) | Members without actors count in no quorum | Yes |
+| [max-pause](max-pause.md) | The view holds one value, from which the failure timeouts derive | Yes |
+| [comparing-members](comparing-members.md) | A host's faults are judged against its peers' | Yes |
 
 ## Names, actors and moves
 
@@ -62,6 +64,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [typed-state](typed-state.md) | A state is judged by its types, and never patched | Yes |
 | [drain-state-machine](drain-state-machine.md) | A commanded drain fails instead of destroying | Yes |
 | [bounded-turns](bounded-turns.md) | No turn grows with a node's actors | Yes |
+| [drain-rate](drain-rate.md) | What limits a large node's drain | The speed target was missed |
 
 ## Network and overload
 
@@ -73,6 +76,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [retry-budget](retry-budget.md) | Probes are budgeted for each machine | Yes |
 | [load-shedding](load-shedding.md) | Senders shed load by their round trips | No: replaced by [admit-share](admit-share.md) |
 | [admit-share](admit-share.md) | The receiver measures its backlog, and the senders refuse | Yes |
+| [request-deadlines](request-deadlines.md) | A request ages in every queue | Yes |
 | [slow-machine](slow-machine.md) | A backlog in the mailboxes also lowers the admit share | Yes |
 | [shared-datagrams](shared-datagrams.md) | A separate process bundles a machine's datagrams | No: replaced by [machine-routers](machine-routers.md) |
 | [machine-routers](machine-routers.md) | Some nodes of a machine forward for the others | Yes; [admit-share](admit-share.md) changed when one is replaced |
@@ -88,6 +92,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [saturated-throughput](saturated-throughput.md) | A batch's cache misses overlap | Yes, with one prefetcher |
 | [request-path](request-path.md) | One prefetcher, and where a request spends its time | Yes; the speed target was missed |
 | [request-path-redesign](request-path-redesign.md) | A batch in place of mailboxes, and one object per call | Yes; the speed target was missed again |
+| [node-cores](node-cores.md) | One process runs a member for each core | Yes |
 | [node-footprint](node-footprint.md) | Small JVM options, and a warm-up before joining | Yes; [cold-start](cold-start.md) added a class archive |
 | [fleet-cpu-time](fleet-cpu-time.md) | Cheaper compilation and lower priorities on crowded machines | Yes |
 | [fleet-compilers](fleet-compilers.md) | Crowded machines keep both compilers | Yes |
@@ -105,13 +110,18 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 |---|---|---|
 | [checkpoint-claims](checkpoint-claims.md) | A write needs a claim, and a state carries its schema | Yes; [store-faults](store-faults.md) added the claims of moved states |
 | [store-epoch](store-epoch.md) | The view and the store record one epoch | Yes |
-| [replication](replication.md) | Each host has two backups, recorded in the view | Modelled, not built |
+| [replication](replication.md) | Each host has two backups, recorded in the view | Yes; the next two entries complete it |
+| [replica-copies](replica-copies.md) | How pairs are chosen, and records copied | Yes |
+| [replication-ledger](replication-ledger.md) | A row in the store tells a lost state from an absent one | Yes |
+| [store-witnesses](store-witnesses.md) | Members witness how far the database has written | Yes |
+| [restart-pacing](restart-pacing.md) | Restores are paced by the memory that they hold | Yes; the speed target was missed |
 | [durable-actors](durable-actors.md) | Outputs wait for their write, and reminders are part of the state | Yes |
 | [store-faults](store-faults.md) | The store is safe behind poolers, standbys and locks | Yes |
 | [gateway](gateway.md) | Clients call declared methods, and slow ones skip updates | Yes |
 | [stream-watermarks](stream-watermarks.md) | An actor's host enforces a client's order | Yes |
 | [exact-numbers](exact-numbers.md) | A number arrives exactly or is refused | Yes |
-| [client-protocol](client-protocol.md) | Binary frames, deltas and connections that resume | Designed, not built |
+| [client-protocol](client-protocol.md) | Binary frames, deltas and connections that resume | Partly: events, presence and revocation are not built |
+| [clients](clients.md) | Thin clients, and one conformance suite | Yes |
 | [gateway-calls](gateway-calls.md) | What a WebSocket call may cost | Yes |
 | [gateway-defaults](gateway-defaults.md) | A gateway without tokens cannot administer a cluster | Yes |
 | [gateway-discovery](gateway-discovery.md) | One URL template gives every member's gateway | Yes |

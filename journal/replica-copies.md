@@ -78,7 +78,5 @@ Before each change the search ran 150 to 400 seeds of `scenarios/search/replicat
 
 The search found the six `replica-*` planted bugs at seeds 3 to 28: five as S11, and the missing catch-up as S7.
 
-**Open.** One of 794 later seeds violates S11: `open-failures/seed-38100007724.yaml`.
-
-A host whose links are delayed by about 1 s stays a member, and a replicated request crosses that delay twice, so its callers
+**Open.** A host whose links are delayed by about 1 s stays a member, and a replicated request crosses that delay twice, so its callers
 time out and S7 fails (38100001153, 38100001842; `open-failures/replicated-delayed-host.yaml`). A request to another kind crosses it once.

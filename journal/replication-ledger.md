@@ -21,6 +21,17 @@ The first version (8d1e6d87) moved through the store: complete, offer, load, ope
 freezes its match for all of it (seeds 38100001186, 38100001233 and 38100001401). The direct move reuses the takeover's release, with the
 source as the keeper. Its test found a loss in the first version: a move took only the last copied state, without a recent `setState`.
 
+## What the search and an independent model-run test found
+
+| Find | Cause | Fix |
+|---|---|---|
+| Seed 38100007724: a move lost a state with one failure | The target had no backups. Its empty pair confirmed the first record, so it released the source before the row had the state | It waits for the store. The model has no empty pair that confirms |
+| One crash lost 246 of 600 states of 100 KB in heaps of 160 MiB | Copies had a quarter of the heap, a state takes four times its size, and the takeover wrote all rows at once. The heirs' heaps filled in turn | An eighth, and a budget for row writes |
+| Names stayed unavailable, and then were lost | Their heirs did not host the kind | Such a kind keeps its rows complete |
+| A zone's loss during a deploy cost 15 of 25 matches | Shared kinds outranked the zone. The first fix, holders with all kinds, had the same fault | The zone comes first |
+| Blank starts after `store accept` and a power cut | The accepted standby lacked the rows' openings | Each epoch of the store rewrites open rows. Only the tester's script covers this |
+| A rollback of `withReplication()` stopped matches | The target only completed the row | It then starts a successor |
+
 ## The model
 
 `models/ledger.pml` has three activations of one name. It holds with one write (1,496,967 states) and two (10,799,448), and each of its eight
@@ -34,3 +45,8 @@ write may already have replaced the state. It checks safety only. It omits reser
 | Build | Tick with `replicate`, µs | Requests per CPU-second, saturated: 100 bytes | 4 KiB |
 |---|---|---|---|
 | 30972232, one run | 76 | 68,900 | 12,600 |
+| 3403487e, three runs | 74 to 76 | 64,500 to 103,000 | 18,600 to 29,900 |
+
+Between the two, holders began to apply deltas in place; it was not timed by itself. At 4 KiB the collector decides the p99: each change
+leaves two arrays that survive a young collection, which took 14 to 34 ms on a busy machine. A tick's profile is flat. Its remaining cost is
+probably the wake-ups for its four datagrams, which was not measured.

@@ -11,7 +11,7 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 11130207743, 51319900303 | S7 | Behind 45% bursty loss, or 1.4 s of jitter, a member passes just enough trials to stay. 12 and 43 of 60 seeds fail. [Unreachable names](../bug-unreachable-names.md) has the causes of all S7 rows |
 | 11100204523 | S7 | A name moves from one very slow host to the next, and each eviction takes 7 to 10 s. 1 of 100 seeds fails |
 | `replicated-delayed-host` | S7 | A host that sends with a delay of 1 s stays a member, and a replicated reply waits for a copy over the same path. 3 of 3 seeds fail |
-| 38100007724 | S11 | During a stall of the store, a draining node moves actors to one that is then evicted before they start. They are reported as lost, although only that node has failed. The cause is not known |
+| `one-of-two-hosts` | S11 | One of two hosts crashes, and the other has no quorum alone. The recovery after its restart ends both generations, and so drops the survivor's copies |
 | `dense-731889` | S7 | Under `available`, one of two members is behind a size filter, and stays until a third node has joined. Only its own seed of 261 fails |
 | `idle-minority-behind-size-filter` | S7 | 56 of 140 members receive only small datagrams. Each notices that only once it is called, so a name can move to another of them. 4 of 4 seeds fail |
 | 73000003611 | S7 | Five faults within 14 s, two of them at leaders, each delay the view that the last one needs. 5 of 30 seeds fail |
@@ -34,6 +34,11 @@ All 15 schedules of the independent check held on 70b7ec6e. These results of sli
   had just changed to a new primary, which paused. Two were single refusals as `overloaded`.
 
 ## Results without a schedule here
+
+On builds between e5496153 and 3403487e, `small.yaml` failed 4 of the 3,000 seeds from 38000000000. Those that end in 1099 and 1791 are fixed. 2447 (S3) is
+not traced; in 2506 (P5), a recovery at wire version 4 does not finish. `replicated.yaml` with 3 to 30 nodes failed 8 of the 1,000 from 38000003000: 3912 is
+`one-of-two-hosts`, and 3293, 3340, 3643 (S7), 3311, 3451, 3900 (S6) and 3709 (P4) are not traced. Neither are 37900001615 (S2), 38400000284, 38700004124,
+38700004380 and 38100007540 (P5), and 38100007178, 7194, 7337 and 7713 (S6).
 
 Searches of `small.yaml` with 3 to 50 nodes: 4 of 2,000 seeds failed on 090627f6, and 1 of 1,500 on 73010e26. Seed 80000011442 (S10) is fixed, and the others are in the table.
 

@@ -375,7 +375,8 @@ final class Replica implements RowClient.Listener, CopyListener {
     } else if (canCopiesConfirm()) {
       confirmedSequence = Math.max(confirmedSequence, copiedSequence);
     }
-    if (copiedSequence > 0 || storedSequence > 0) {
+    // An empty pair confirms each record, but holds none.
+    if (storedSequence > 0 || (copiedSequence > 0 && !copies.isStoreRequired(key.getKindId()))) {
       releaseOrigin();
     }
     if (confirmedSequence > 0 && restoreCall != null) {

@@ -68,7 +68,7 @@ class PairSelectorTest {
   }
 
   @Test
-  void prefersAHostOfAllItsKindsToAnotherZone() {
+  void prefersAnotherZoneAndThenAHostOfAllItsKinds() {
     addProcess("a", 0, 1, KINDS);
     addProcess("b", 1, 1, List.of("other"));
     assertThat(selectSlots(createSelector())).isEmpty();
@@ -77,7 +77,10 @@ class PairSelectorTest {
     assertThat(selectSlots(createSelector())).containsExactly(2);
 
     addProcess("a", 3, 1, KINDS);
-    assertThat(selectSlots(createSelector())).containsExactly(3);
+    assertThat(selectSlots(createSelector())).containsExactly(2);
+
+    addProcess("b", 4, 1, KINDS);
+    assertThat(selectSlots(createSelector())).contains(4).doesNotContain(3);
   }
 
   @Test
