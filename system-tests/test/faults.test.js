@@ -64,6 +64,7 @@ test("shows both players one notice within a second of a freeze of the host", as
   );
 
   await runShell(`./kinetra cluster freeze ${value.host}`);
+  context.after(() => runShell(`./kinetra cluster resume ${value.host}`));
 
   for (const page of pages) {
     await waitForFrame(page, `fencingToken > ${fencing_token}n`);
@@ -80,7 +81,6 @@ test("shows both players one notice within a second of a freeze of the host", as
     assert.ok(startMs < 1000, `startMs=${startMs}`);
   }
   await Promise.all(pages.map((page) => page.close()));
-  await runShell(`./kinetra cluster resume ${value.host}`);
 });
 
 test("plays on while every gateway is replaced, and says plainly when the cluster is gone", async () => {
