@@ -109,6 +109,12 @@ record LoggedApplication(Application application, int node, CallLog log) impleme
     }
 
     @Override
+    public ApplicationBuilder addToEachCore(Application part) {
+      target.addToEachCore(builder -> part.configure(new LoggingBuilder(builder)));
+      return this;
+    }
+
+    @Override
     public ApplicationBuilder addStartTask(Consumer<ActorSystem> task) {
       target.addStartTask(task);
       return this;
