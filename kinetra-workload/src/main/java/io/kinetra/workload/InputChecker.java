@@ -1,6 +1,5 @@
 package io.kinetra.workload;
 
-import io.kinetra.core.data.stream.InputSender;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
@@ -86,12 +85,16 @@ final class InputChecker {
   }
 
   void checkRefusal(
-      InputClient client, InputClient.Input input, String reason, Consumer<String> reporter) {
+      InputClient client,
+      InputClient.Input input,
+      String reason,
+      long nowNanos,
+      Consumer<String> reporter) {
     int sequence = Math.toIntExact(input.sequence());
     boolean isByHandler = input.action() == InputClient.Action.REFUSE;
     boolean isExplained =
         switch (reason) {
-          case "EXPIRED" -> input.expiryNanos() != InputSender.NO_EXPIRY;
+          case "EXPIRED" -> nowNanos + MAX_LATENESS_NANOS >= input.expiryNanos();
           case "MALFORMED" -> isByHandler;
           case "STATE_LOST" -> client.actorType == InputClients.ActorType.REPLICATED;
           case "START_FAILED" -> hasFailingActor(client, input);
@@ -107,11 +110,11 @@ final class InputChecker {
     client.refusedInputs.set(sequence);
   }
 
-  /** The checker of S11 judges whether a state may be lost. */
+  /** Does not judge whether the failures explain the loss of a replicated state. */
   void checkUnknown(
       InputClient client, InputClient.Input input, boolean isStateLost, Consumer<String> reporter) {
     if (client.actorType != InputClients.ActorType.PLAIN
-        && !isStateLost
+        && !(isStateLost && client.actorType == InputClients.ActorType.REPLICATED)
         && input.action() != InputClient.Action.THROW
         && !hasFailingActor(client, input)) {
       reporter.accept(

@@ -217,7 +217,9 @@ final class InputConnection implements InputSender.Listener {
                     Codecs.fromBytes(
                         load.actors.getRef(client).kind().replyCodec(), outcome.body())[0],
                     reporter);
-            case REFUSED -> load.checker.checkRefusal(client, input, outcome.reason(), reporter);
+            case REFUSED ->
+                load.checker.checkRefusal(
+                    client, input, outcome.reason(), load.getTrueNanos(), reporter);
             case UNKNOWN ->
                 load.checker.checkUnknown(client, input, /* isStateLost= */ false, reporter);
           }
@@ -235,7 +237,11 @@ final class InputConnection implements InputSender.Listener {
           }
           while (refusal != null && client.firstUnconfirmed < client.getNextSequence()) {
             load.checker.checkRefusal(
-                client, takeUnconfirmedInput(), refusal.reason().name(), reporter);
+                client,
+                takeUnconfirmedInput(),
+                refusal.reason().name(),
+                load.getTrueNanos(),
+                reporter);
           }
           client.sessionId = 0;
           client.firstUnsent = client.firstUnconfirmed;

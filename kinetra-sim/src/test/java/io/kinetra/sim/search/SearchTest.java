@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SearchTest {
   private static final Path SCENARIOS = Path.of("..", "scenarios");
@@ -60,6 +61,20 @@ class SearchTest {
             .exploreSeeds(1, LAST_SEED, (trial, progress) -> {});
     assertThat(summary.getFailures()).isEmpty();
     assertThat(summary.getSeedCount()).isEqualTo(LAST_SEED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replicated", "inputs", "replicated-inputs"})
+  void findsNoViolationWithOtherWorkloads(String name) throws InterruptedException {
+    SearchSpace space =
+        new SearchSpace(
+            readScenario(SCENARIOS.resolve("search/" + name + ".yaml")),
+            new SearchSpace.NodeCountRange(3, 20),
+            true);
+    SearchSummary summary =
+        new Search(space, List::of, THREAD_COUNT, 10).exploreSeeds(1, 12, (trial, progress) -> {});
+    assertThat(summary.getFailures()).isEmpty();
+    assertThat(summary.getSeedCount()).isEqualTo(12);
   }
 
   @Test

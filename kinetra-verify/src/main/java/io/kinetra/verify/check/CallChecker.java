@@ -154,8 +154,7 @@ final class CallChecker {
 
   /** Each settled period has its own bound, so that a lossy one explains nothing in another. */
   private boolean checkSettledPeriod(long disturbanceNanos, List<Group> groups) {
-    int first =
-        measurement.findSecond(disturbanceNanos + truth.scaleBound(Limits.CONVERGENCE_NANOS));
+    int first = measurement.findSecond(disturbanceNanos + Limits.CONVERGENCE_NANOS);
     int last = groups.get(groups.size() - 1).path().second();
     return checkGroups(
         groups,
@@ -288,7 +287,7 @@ final class CallChecker {
   private boolean isSettled(int second) {
     long startNanos = measurement.getSecondNanos(second);
     return startNanos - truth.findLastDisturbance(startNanos + Limits.SECOND - 1)
-            >= truth.scaleBound(Limits.CONVERGENCE_NANOS)
+            >= Limits.CONVERGENCE_NANOS
         && getSituation(second).isCoreReliable();
   }
 

@@ -92,15 +92,14 @@ final class ConvergenceChecker {
     long quietNanos = nowNanos - disturbanceNanos;
     boolean isFormed = disagreement == null && core.cardinality() == viewIds.length;
     measureFormation(nowNanos, disturbanceNanos, isMeasuring, isFormed);
-    boolean isFromFault =
-        disagreementNanos - truth.scaleBound(Limits.CONVERGENCE_NANOS) < disturbanceNanos;
+    boolean isFromFault = disagreementNanos - Limits.CONVERGENCE_NANOS < disturbanceNanos;
     boolean isSpreading = hasSameMembers || (disagreement == null && hadSameMembers);
     if (isMeasuring && isFromFault && !isSpreading && situation.isFaultFree() && !core.isEmpty()) {
       maxNanos = Math.max(maxNanos, quietNanos);
     }
     disagreementNanos = disagreement == null ? Limits.NEVER : Math.min(disagreementNanos, nowNanos);
     if (core.isEmpty()
-        || quietNanos < truth.scaleBound(Limits.CONVERGENCE_NANOS)
+        || quietNanos < Limits.CONVERGENCE_NANOS
         || (!isMeasuring && formationNanos < 0)) {
       return;
     }

@@ -57,9 +57,7 @@ final class DetectionChecker {
     crash.informed.or(crash.pending);
     List<Crash> crashes = crashesByNode.computeIfAbsent(node, unused -> new ArrayList<>());
     crashes.removeIf(
-        old ->
-            old.pending.isEmpty()
-                && nowNanos - old.timeNanos > 4 * truth.scaleBound(Limits.DETECTION_NANOS));
+        old -> old.pending.isEmpty() && nowNanos - old.timeNanos > 4 * Limits.DETECTION_NANOS);
     crashes.add(crash);
   }
 
@@ -123,12 +121,12 @@ final class DetectionChecker {
         startNanos, nowNanos, situation -> !situation.frozen().get(observer))) {
       maxNanos = Math.max(maxNanos, elapsedNanos);
     }
-    long endNanos = Math.min(nowNanos, startNanos + truth.scaleBound(Limits.DETECTION_NANOS));
+    long endNanos = Math.min(nowNanos, startNanos + Limits.DETECTION_NANOS);
     boolean isCovered =
         truth.getSituation(crash.timeNanos).network().canReach(observer, crash.node)
             && truth.holdsThroughout(
                 startNanos, endNanos, situation -> situation.responsive().get(observer));
-    boolean isLate = elapsedNanos > truth.scaleBound(Limits.DETECTION_NANOS);
+    boolean isLate = elapsedNanos > Limits.DETECTION_NANOS;
     coveredCount += isCovered && (isDetected || isLate) ? 1 : 0;
     if (isCovered && isLate) {
       violations.add(

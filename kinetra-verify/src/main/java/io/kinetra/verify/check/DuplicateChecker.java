@@ -96,7 +96,7 @@ final class DuplicateChecker {
       String name = overlap.newer().getName();
       violations.addForName(
           "P5",
-          disturbanceNanos + truth.scaleBound(Limits.CONVERGENCE_NANOS),
+          disturbanceNanos + Limits.CONVERGENCE_NANOS,
           overlap.newer().getHost(),
           name,
           "30 s after the last fault at time_ns=%d, name=%s still had activation=%s and activation=%s",

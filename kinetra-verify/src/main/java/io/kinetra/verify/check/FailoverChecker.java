@@ -38,7 +38,7 @@ final class FailoverChecker {
   }
 
   void noteUnanswered(Loss loss, long timeNanos, Cause cause) {
-    if (timeNanos - loss.timeNanos > OverloadChecker.getFailoverLimitNanos(limits, truth)) {
+    if (timeNanos - loss.timeNanos > OverloadChecker.getFailoverLimitNanos(limits)) {
       lateCauses.merge(loss, cause, Cause::combine);
     }
   }
@@ -55,7 +55,7 @@ final class FailoverChecker {
    * backups.
    */
   Cause findCause(Loss loss, long hostKey, NameEvent.Call call) {
-    long dueNanos = loss.timeNanos + OverloadChecker.getFailoverLimitNanos(limits, truth);
+    long dueNanos = loss.timeNanos + OverloadChecker.getFailoverLimitNanos(limits);
     if (call.startNanos() <= dueNanos || failures.findFirstRemovalNanos(hostKey) > dueNanos) {
       return Cause.LOSS;
     }

@@ -15,7 +15,7 @@ import java.util.function.IntUnaryOperator;
  * failure while it is confined to one node, or to one machine or zone that had a host outside it.
  */
 final class FailureBursts {
-  private static final long REPAIR_NANOS = 60 * Limits.SECOND;
+  static final long REPAIR_NANOS = 60 * Limits.SECOND;
 
   /** A member that has only just joined holds no copies yet. */
   private static final long CATCH_UP_NANOS = 5 * Limits.SECOND;

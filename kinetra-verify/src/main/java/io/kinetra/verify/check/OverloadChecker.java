@@ -115,14 +115,14 @@ final class OverloadChecker {
     return false;
   }
 
-  static long getFailoverLimitNanos(Limits limits, GroundTruth truth) {
-    return truth.scaleBound(MAX_FAILOVER_NANOS) + limits.handoffNanos() + limits.clockErrorNanos();
+  static long getFailoverLimitNanos(Limits limits) {
+    return MAX_FAILOVER_NANOS + limits.handoffNanos() + limits.clockErrorNanos();
   }
 
   /** Checks a loss whose names did not answer after the limit, for {@code cause}. */
   void checkOverdueFailover(
       HostChanges.Loss loss, long failoverNanos, FailoverChecker.Cause cause) {
-    long limitNanos = getFailoverLimitNanos(limits, truth);
+    long limitNanos = getFailoverLimitNanos(limits);
     long endNanos = loss.timeNanos + limitNanos;
     if (truth.getSituation(loss.timeNanos).network().getSlowNodes().isEmpty()
         || !isOnlyOverloaded(loss.timeNanos - QUIET_NANOS, loss.timeNanos - 1)

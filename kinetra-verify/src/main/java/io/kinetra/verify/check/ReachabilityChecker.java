@@ -213,7 +213,7 @@ final class ReachabilityChecker {
       failures.ownerStreak = streak;
     }
     streak.add(call);
-    if (call.startNanos() - streak.startNanos <= truth.scaleBound(Limits.UNROUTABLE_NANOS)) {
+    if (call.startNanos() - streak.startNanos <= Limits.UNROUTABLE_NANOS) {
       return null;
     }
     failures.ownerStreak = null;
@@ -236,7 +236,7 @@ final class ReachabilityChecker {
     // Nothing is known of the name during a gap between calls, so the longest one does not count.
     if (streak.failureCount < MIN_FAILURE_COUNT
         || call.startNanos() - streak.startNanos - streak.longestGapNanos
-            <= truth.scaleBound(Limits.UNROUTABLE_NANOS)) {
+            <= Limits.UNROUTABLE_NANOS) {
       return null;
     }
     failures.quorumStreak = null;

@@ -88,8 +88,13 @@ final class ReplicaChecker {
 
   /** Checks the losses, now that all failures are known. */
   void finish() {
-    if (losses.isEmpty() || !context.getAssumedNodes().isEmpty()) {
-      return; // A machine that checks only itself does not know the others' failures.
+    if (losses.isEmpty()) {
+      return;
+    }
+    if (!context.getAssumedNodes().isEmpty()) {
+      violations.addUndecidedCheck(
+          "S11: states were lost, and this check does not know the other machines' failures");
+      return;
     }
     FailureBursts bursts = new FailureBursts(context, cluster);
     for (Loss loss : losses) {
@@ -146,6 +151,9 @@ final class ReplicaChecker {
         && isAccepted(history.startsByToken.get(version.writerToken()))) {
       history.intactNanos = Math.max(history.intactNanos, history.startNanos);
     }
+    // A greater failure that the name has long survived explains no later loss.
+    history.intactNanos =
+        Math.max(history.intactNanos, event.timeNanos() - FailureBursts.REPAIR_NANOS);
     history.receiptsByToken.merge(
         version.writerToken(),
         version,

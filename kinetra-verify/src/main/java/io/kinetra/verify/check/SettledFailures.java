@@ -50,7 +50,7 @@ final class SettledFailures {
   private boolean isSettled(int caller, long startNanos, long endNanos) {
     Situation situation = truth.getSituation(startNanos);
     return startNanos - truth.findLastDisturbance(endNanos + context.getLimits().handoffNanos())
-            >= truth.scaleBound(Limits.CONVERGENCE_NANOS)
+            >= Limits.CONVERGENCE_NANOS
         && situation.core().get(caller)
         && situation.isCoreReliable()
         && context.getMeasurement().findSecond(startNanos) >= 0

@@ -71,8 +71,7 @@ final class TransitBounds {
     long deadlineNanos = sentNanos + TRANSIT_NANOS;
     while (isObserved(deadlineNanos) && !isUndisturbed(deadlineNanos, deadlineNanos)) {
       int lastSecond = disturbedSeconds.previousSetBit(toSecond(deadlineNanos));
-      deadlineNanos =
-          measurement.getSecondNanos(lastSecond + 1) + truth.scaleBound(Limits.CONVERGENCE_NANOS);
+      deadlineNanos = measurement.getSecondNanos(lastSecond + 1) + Limits.CONVERGENCE_NANOS;
     }
     return deadlineNanos;
   }
@@ -81,7 +80,7 @@ final class TransitBounds {
   boolean isUndisturbed(long startNanos, long endNanos) {
     return isObserved(endNanos)
         && disturbedSeconds.previousSetBit(toSecond(endNanos))
-            < toSecond(startNanos - truth.scaleBound(Limits.CONVERGENCE_NANOS));
+            < toSecond(startNanos - Limits.CONVERGENCE_NANOS);
   }
 
   /**

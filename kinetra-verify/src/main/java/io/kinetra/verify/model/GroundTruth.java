@@ -1,6 +1,5 @@
 package io.kinetra.verify.model;
 
-import io.kinetra.core.config.Timeouts;
 import io.kinetra.trace.Impairment;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
@@ -40,7 +39,6 @@ public final class GroundTruth {
   private final Int2IntOpenHashMap slowActorCountsByHost = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap parallelActorCountsByHost = new Int2IntOpenHashMap();
   private final PauseBound pauseBound;
-  private long highestPauseNanos = Timeouts.DEFAULT_MAX_PAUSE_NANOS;
   private Network network;
   private boolean isCongested;
   private boolean isStale;
@@ -83,19 +81,10 @@ public final class GroundTruth {
   /** Notes the {@code cluster.max_pause} of the node's present view, or 0 if its process ends. */
   public void noteMaxPause(int node, long maxPauseNanos) {
     long previousNanos = pauseBound.getNanos();
-    highestPauseNanos = Math.max(highestPauseNanos, maxPauseNanos);
     if (pauseBound.setValue(node, maxPauseNanos)) {
       processes.changeMaxPause(nowNanos, pauseBound.getNanos() - previousNanos);
       rebuildNetwork();
     }
-  }
-
-  /** Returns a promised time, which grows with any {@code cluster.max_pause} above the default. */
-  public long scaleBound(long defaultNanos) {
-    return defaultNanos
-        / Limits.MILLISECOND
-        * highestPauseNanos
-        / (Timeouts.DEFAULT_MAX_PAUSE_NANOS / Limits.MILLISECOND);
   }
 
   /** Notes that a fault has begun, acted or ended now. */
@@ -274,7 +263,7 @@ public final class GroundTruth {
 
   /** Returns whether the faults had stopped for the P5 bound at {@code timeNanos}. */
   public boolean isSettled(long timeNanos) {
-    return timeNanos - findLastDisturbance(timeNanos) >= scaleBound(Limits.CONVERGENCE_NANOS);
+    return timeNanos - findLastDisturbance(timeNanos) >= Limits.CONVERGENCE_NANOS;
   }
 
   /** Returns whether a view had removed the generation by {@code timeNanos}, or may have unseen. */
