@@ -67,7 +67,7 @@ Of the first 126 seeds that all varied P, three failed, each with a value above 
 
 - **38400002018 (S7), a wrong guess.** The good round trip grew with P, so at 3 s a side kept members behind 1.3 s of delay, whose requests
   missed their 2 s deadline. It no longer grows beyond 1 s.
-- **38400002044 (S7), 38400002057 (P2).** With 5 s, a lease alone lasts 10 s, and a member without a quorum begins its sweep only then. The promised times
-  now grow with the highest P above 2 s. They are unchanged at and below it. This is a choice, not a proof that 15 s cannot be kept at 5 s.
+- **38400002044 (S7), 38400002057 (P2).** With 5 s, a lease alone lasts 10 s, and a member without a quorum begins its sweep only then. For a while the checkers' times
+  grew with the highest P above 2 s. Nothing proves that 15 s cannot be kept at 5 s, so that was withdrawn. Both seeds pass on later builds, but nothing was fixed for them.
 
-After that, 500 new seeds that all varied P passed. P is limited to 5 s, because the data loop's buffers hold a message for 8 to 10 s.
+With the grown times, 500 new seeds that all varied P passed. Without them, 1 of 120 seeds with a P of 5 s failed: [38000010105](open-failures/README.md). P is limited to 5 s, because the data loop's buffers hold a message for 8 to 10 s.
