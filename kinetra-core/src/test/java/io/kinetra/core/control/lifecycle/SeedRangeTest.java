@@ -14,7 +14,7 @@ class SeedRangeTest {
 
   @Test
   void keepsSettlingUnderLossPausesAndRestarts() {
-    runSeeds(20, 180, LeaseTest::assertSettlesUnderLossPausesAndRestarts);
+    runSeeds(20, 420, LeaseTest::assertSettlesUnderLossPausesAndRestarts);
   }
 
   @Test
