@@ -38,3 +38,7 @@ store raise each other's floor every second, which would use 82% of all numbers 
 **What no rule can exclude.** Two jumps still coincide about once in 4,000. The sides cannot communicate and the joiner remembers nothing, so each
 side's number is a function of its own history. A view of n members can split in 2^n ways, again and again, and each side can admit without
 limit, while there are 2^27 numbers. Fixed disjoint ranges therefore run out: three nested splits of 1,200 nodes would leave less than one number.
+
+The default policy therefore admits nobody without a quorum. Under `available` the two processes still have different join ids, the sides' views do not list each
+other, and a merge keeps only the running one. `DivergedViewTest.tellsApartTwoProcessesThatTwoSidesHaveGivenOneGeneration` forces the coincidence, and replaces the
+expected failure that demanded different numbers.

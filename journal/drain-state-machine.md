@@ -47,8 +47,12 @@ passes on the two nearest commits, f3339452 and ff2ed4b3.
   drains fail by themselves was tried first: a busy actor delays that for 19 s, and the forced node waits for 15. They now fail at once.
 - **A state that starts nowhere.** An independent model-run test found that a commanded drain destroyed a state whose `restoreState` or
   `onStart` threw on the target and again on the source. A new activation without application code now holds the bytes, because the failed
-  one may have armed timers. Its name answers `START_FAILED` until a move succeeds or a forced drain ends it. A durable actor still falls
-  back to its store, and a move that placement started still loses such a state; both report it.
+  one may have armed timers. Its name answers `START_FAILED` until a move succeeds or a forced drain ends it. A durable actor falls
+  back to its store, and reports that.
+- **The same in a move that placement starts.** Holding the bytes was not enough there: no drain follows, so the name stayed refused for ever, and
+  placement went on to break the kind's other actors. `HeldStates` repeats the start after 1, 2, 4 and then every 8 s, and its node moves no
+  other actor of that kind meanwhile. Trying `restoreState` on a spare instance before each move was rejected on paper: it doubles the cost of
+  every move, and cannot try `onStart`. `HeldStateTest` has both callbacks.
 
 ## The checks
 
@@ -66,6 +70,7 @@ The rate of a large node's drain is in [drain-rate.md](drain-rate.md).
 - A polling loop that a message starts needs `runAsStart`. Without it a commanded drain fails after 19 s, and a forced one reports a loss.
 - `drain()` on the last member fails if it has actors with states in memory. A stop of the cluster is `forceDrain()` or SIGTERM.
 - While the store is down, a name whose last write a commanded drain has started is unavailable, where it used to lose that write.
-- Under wire version 4 the view does not say which drains are forced, so SIGTERM to the last staying member still counts as a stop of the cluster.
+- Under wire version 4 the view does not say which drains are forced, so a forced node beside other draining ones reports the states that it discards,
+  also in a stop of the cluster. Comparing the times of the marks was rejected: a commanded drain can begin just after the signal.
 
 **Tests.** `CommandedDrainTest`, `DrainCallTest.awaitsAChainOfCallsThatAMessageHasStarted`, `DrainCommandTest`.

@@ -57,4 +57,10 @@ An independent model-run test founded a second cluster on a live store with `--a
 answered 150 of 150 reads with replaced states, because a read makes no call to the store. A node that finds its store taken over now starts the claim
 checks of a merge, which hold each durable actor's messages until the store answers. Stopping the actors would lose their unsaved changes if the operator
 hands the store back. The window is one renewal and one step of those checks, about 2 s; closing it would make the database a lease for every read.
-Replicated actors are not checked, since they run without the store. `StoreEpochTest` has the case.
+
+Replicated actors kept running, because their rows belong to their node. Their check is now a write that needs the store, which also holds their
+ticks, and no replicated actor starts from a copy while the store is taken over. `StoreEpochTest` has these cases.
+
+No system can close the window. An actor must answer while its database is down, and to its node an outage looks the same as a takeover that it has not read yet.
+Making the new cluster wait would not help a node that is paused, or cut off from the database. So the default refuses the takeover, and the guarantees assume
+that the operator who confirms it is right.

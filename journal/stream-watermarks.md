@@ -35,6 +35,9 @@ and only the store outlives them. What is left is a plain actor with `Checkpoint
 **At the limit, the oldest is dropped.** Refusing would let one reconnected service that calls 400 new actors a second, or a few players,
 block every reconnecting client of a node. Only a connection's first five minutes set watermarks, and a first connection sets none.
 
+**Before `cluster upgrade` no order is possible.** The old gateway and the host may both run 0.3.0, which compares no stamp, and no bound exists on how long
+a message can wait before that gateway. The client could only stop sending for ever. So the one call that promises an order, a numbered input, is refused (`ServedClientTest`).
+
 ## Two things that the design review missed
 
 - **A planned change would lose messages.** A gateway closed for a drain once its node had accepted each `tell`. The client's next

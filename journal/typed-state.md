@@ -68,5 +68,19 @@ sender's `restoreState` has it.
 | **The sender restores a copy on a spare instance** (`StateProbe`) | Chosen. It runs only if `saveState` has used no codec and the kind declares none |
 
 Each move of a hand-written state now costs one more instance and `restoreState`, on at most the first MiB. A cached state is typed, so an
-appended component is kept as in 0.3.0, where it was refused. If only handlers use the codec, neither release checks the bytes:
-`HandWrittenStateTest.doesNotMisreadBytesThatNoMovePassesToACodec` is the expected failure.
+appended component is kept as in 0.3.0, where it was refused.
+
+## Bytes that only handlers encode and decode
+
+No move calls a codec for these, so a reordered record read 9 coins for 5. The handlers have the fact.
+
+| Option | Result |
+|---|---|
+| A flag on each codec that `Codecs.toBytes` has seen | Rejected on paper: codecs are static, so a simulated run would depend on earlier ones |
+| Keep the last array and its codec, and compare it with the state | Rejected on paper: exact for one value, and blind to a prefix, compression or a second value |
+| Check at the target's first decoding | Too late: the actor can then only fail, and lose the bytes |
+| **Each activation lists the types that it passes to `Codecs`** (`HandlerTypes`) | Chosen. They count as the types of a state that has no other, and travel on through hosts that never decode it |
+
+It costs two writes of a thread-local for each turn. A hand-written state beside an unrelated, incompatibly changed type is refused needlessly, until
+its kind declares it. Bytes that a handler writes to its own `WireWriter` are hand-written, like any others. Wire version 4 carries no class names, so the
+target finds no counterpart there. `HandlerTypesTest` compiles two releases of one class.

@@ -55,7 +55,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
   private volatile StoreEpochLink.@Nullable Refusal refusal;
   private volatile boolean wasVerified;
   private final AtomicInteger takeoverCount = new AtomicInteger();
-  private boolean isTakenOver;
+  private volatile boolean isTakenOver;
 
   /** Stands in for the view's epoch while that has none, as before wire version 6. */
   private StoreEpoch localEpoch = StoreEpoch.NONE;
@@ -132,6 +132,11 @@ final class EpochGuard implements StoreEpochLink.Guard {
   @Override
   public int getTakeoverCount() {
     return takeoverCount.get();
+  }
+
+  @Override
+  public boolean isTakenOver() {
+    return isTakenOver;
   }
 
   @Override

@@ -86,7 +86,8 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     this.actor = actor;
     claimChecks = new ClaimChecks(context, this::updateGates);
     inputs = new DurableInputs<>(this, state, writer, this::runInputHandler);
-    session.setClaimChecker(() -> runCallback(claimChecks::startCheck));
+    Runnable checker = definition.isReplicated() ? writer::requireStore : claimChecks::startCheck;
+    session.setClaimChecker(() -> runCallback(checker));
     claim.isWrittenAtShutdown = true;
   }
 

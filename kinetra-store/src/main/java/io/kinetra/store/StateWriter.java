@@ -135,6 +135,13 @@ final class StateWriter {
     persistedVersion = state.getVersion();
   }
 
+  /** Checks a replicated actor's claim with a write to its row, for which all outputs wait. */
+  void requireStore() {
+    state.markSessionsChanged();
+    markPersisted();
+    requireCurrentVersion();
+  }
+
   private boolean needsStore() {
     return persistedVersion > durableVersion;
   }

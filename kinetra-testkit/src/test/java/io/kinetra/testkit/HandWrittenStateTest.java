@@ -10,6 +10,8 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import io.kinetra.sim.SimulatedCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -23,7 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A state visits another release, which runs or refuses it, and must return unchanged. */
 class HandWrittenStateTest {
@@ -54,11 +55,18 @@ class HandWrittenStateTest {
     /** Like {@link #CACHED} and {@link #DEFERRED}, so that no move calls a codec. */
     OPAQUE,
 
+    /** Like {@link #OPAQUE}, without {@code Codecs.toBytes} and {@code fromBytes}. */
+    UNTYPED,
+
     /** Like {@link #OPAQUE}, for a kind that declares its type. */
     DECLARED;
 
     boolean isCached() {
-      return this == CACHED || this == CACHED_PREFIXED || this == OPAQUE || this == DECLARED;
+      return this == CACHED
+          || this == CACHED_PREFIXED
+          || this == OPAQUE
+          || this == UNTYPED
+          || this == DECLARED;
     }
 
     boolean isCompressed() {
@@ -106,12 +114,19 @@ class HandWrittenStateTest {
     public void onMessage(
         ActorContext<String, String> context, String command, Reply<String> reply) {
       if (encodedState != null) {
-        state = Codecs.fromBytes(Codecs.forType(type), encodedState);
+        state =
+            encoding == Encoding.UNTYPED
+                ? Codecs.forType(type).decode(new WireReader().wrap(encodedState))
+                : Codecs.fromBytes(Codecs.forType(type), encodedState);
       }
       if (command.equals("fill")) {
         state = type.cast(WALLET);
       }
-      if (encoding.isCached()) {
+      if (encoding == Encoding.UNTYPED) {
+        WireWriter writer = new WireWriter();
+        Codecs.forType(type).encode(getState(), writer);
+        encodedState = writer.toByteArray();
+      } else if (encoding.isCached()) {
         encodedState = Codecs.toBytes(Codecs.forType(type), getState());
       }
       reply.send(
@@ -138,6 +153,7 @@ class HandWrittenStateTest {
           && encoding != Encoding.INITIALIZED
           && encoding != Encoding.DECLARED
           && encoding != Encoding.OPAQUE
+          && encoding != Encoding.UNTYPED
           && encoding != Encoding.HELD_COMPRESSED
           && encoding != Encoding.DEFERRED_COMPRESSED) {
         getState();
@@ -179,7 +195,7 @@ class HandWrittenStateTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"OPAQUE", "DECLARED", "HELD_COMPRESSED"})
+      names = {"OPAQUE", "UNTYPED", "DECLARED", "HELD_COMPRESSED"})
   void doesNotMisreadAState(Encoding encoding) {
     assertStateSurvives(ReorderedWallet.class, encoding, "would misread");
   }
@@ -198,18 +214,14 @@ class HandWrittenStateTest {
   }
 
   @Test
-  void doesNotRunBytesOfAnUnknownTypeWithAnAppendedComponent() {
-    assertStateSurvives(
-        Encoding.OPAQUE, OldWallet.class, Encoding.CACHED, "saved without a schema");
+  void doesNotRunBytesThatAHandlerHasEncodedWithAnAppendedComponent() {
+    assertStateSurvives(Encoding.OPAQUE, OldWallet.class, Encoding.CACHED, "would lose state.gems");
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Without withState, no move sees the type of bytes that only handlers encode and decode",
-      withExceptions = AssertionError.class)
-  void doesNotMisreadBytesThatNoMovePassesToACodec() {
-    assertStateSurvives(ReorderedWallet.class, Encoding.OPAQUE, "would misread");
+  void doesNotRunBytesOfAnUnknownTypeWithAnAppendedComponent() {
+    assertStateSurvives(
+        Encoding.UNTYPED, OldWallet.class, Encoding.CACHED, "saved without a schema");
   }
 
   /** The second move is between two processes that have joined after the command. */

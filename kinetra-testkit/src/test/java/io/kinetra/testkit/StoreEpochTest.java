@@ -35,6 +35,23 @@ class StoreEpochTest {
                   })
           .toKind();
 
+  private static final ActorKind<Long, Long> REPLICATED_SUM =
+      DurableKind.<Long, Long, Long>of(
+              "replicated-sum",
+              Codecs.LONG,
+              () -> 0L,
+              Codecs.LONG,
+              Codecs.LONG,
+              () ->
+                  (context, addend, reply) -> {
+                    if (addend != 0) {
+                      context.replicate(context.getState() + addend);
+                    }
+                    reply.send(context.getState());
+                  })
+          .withReplication()
+          .toKind();
+
   private static SimulatedCluster startCluster(SimulationRun run) {
     SimulatedCluster cluster =
         run.startCluster(3, new InMemoryCheckpointStore(), builder -> builder.addKind(SUM));
@@ -77,6 +94,38 @@ class StoreEpochTest {
       assertThat(countConfirmedSaves(cluster, 2)).as("the recovery").isEqualTo(NAME_COUNT);
       assertThat(cluster.finish().violations()).as("what the false statement causes").isNotEmpty();
     }
+  }
+
+  @ParameterizedTest(name = "hasCrash={0}")
+  @ValueSource(booleans = {false, true})
+  void answersForNoReplicatedActorOfAMajorityThatARecoveryHasLeftOut(boolean hasCrash) {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.builder(1, 5)
+            .addApplication(new InMemoryCheckpointStore())
+            .addApplication(builder -> builder.addKind(REPLICATED_SUM))
+            .start()) {
+      cluster.runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(2));
+      cluster.isolate(4);
+      cluster.runFor(Duration.ofSeconds(10));
+      assertThat(countReplicatedReplies(cluster, 1)).isEqualTo(NAME_COUNT);
+
+      cluster.perform(new TimelineEvent.Recover(cluster.getNowNanos(), 4, 0, false));
+      cluster.runFor(Duration.ofSeconds(20));
+      if (hasCrash) {
+        cluster.crash(1).runFor(Duration.ofSeconds(10));
+      }
+
+      assertThat(countReplicatedReplies(cluster, 0)).as("reads").isZero();
+      assertThat(countReplicatedReplies(cluster, 1)).as("changes").isZero();
+      assertThat(cluster.finish().violations()).as("what the false statement causes").isNotEmpty();
+    }
+  }
+
+  private static long countReplicatedReplies(SimulatedCluster cluster, long addend) {
+    return IntStream.range(0, NAME_COUNT)
+        .mapToObj(name -> cluster.ask(0, REPLICATED_SUM.getRef("n" + name), addend))
+        .filter(Outcome.Ok.class::isInstance)
+        .count();
   }
 
   @SimulationTest(seedCount = 2)

@@ -13,6 +13,7 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.ValueFormats;
 import io.kinetra.core.random.SeededRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,6 +44,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     @Nullable HandOver handOver;
     @Nullable StoreClaim claim;
     StateImport.@Nullable Remainder importRemainder;
+    List<ValueFormats.Provider> handlerCodecs = List.of();
 
     /** Passes to the data loop with {@link Output.Stopped}. */
     @Nullable StateExport stateExport;

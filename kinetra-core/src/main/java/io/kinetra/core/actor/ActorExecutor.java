@@ -1,8 +1,11 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.core.codec.CodecInterceptor;
+import io.kinetra.core.codec.ValueFormats;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,7 @@ public final class ActorExecutor {
   long nowNanos;
 
   private final @Nullable DirectPort port;
+  private final Consumer<ValueFormats.Provider> conversionListener = this::handleConversion;
   @Nullable Turn turn;
   private int operationsUntilProbe;
 
@@ -71,6 +75,7 @@ public final class ActorExecutor {
       activation.executor = this;
     }
     activation.isInTurn = true;
+    CodecInterceptor.setConversionListener(conversionListener);
     do {
       Input input = next.getInput(next.handledCount);
       if ((nowNanos >= next.leaseExpiryNanos || next.isCancelled())
@@ -87,9 +92,16 @@ public final class ActorExecutor {
         && !activation.isEnded()
         && activation.isHoldingMessages() == wasHoldingMessages
         && next.outputBytes < environment.maxOutputBytes() / 2);
+    CodecInterceptor.setConversionListener(null);
     activation.isInTurn = false;
 
     turn = null;
+  }
+
+  private void handleConversion(ValueFormats.Provider codec) {
+    if (turn != null) {
+      HandlerTypes.add(turn.getActivation(), codec);
+    }
   }
 
   /** Makes the calling thread the only one that may use this executor. */

@@ -56,6 +56,12 @@ public final class FencedStores implements FencedStore {
     return hasCheckpoints() ? ((CheckpointHandler) stores.get(0)).epochLink() : null;
   }
 
+  /** Returns whether another cluster or recovery has the checkpoint store. */
+  public boolean isTakenOver() {
+    StoreEpochLink link = findEpochLink();
+    return link != null && link.guard.isTakenOver();
+  }
+
   /** The epoch comes first, so that no earlier founding can claim above the token. */
   StoreSummary inspectStores(boolean mayTakeOver) throws Exception {
     long storeId = getStoreId();

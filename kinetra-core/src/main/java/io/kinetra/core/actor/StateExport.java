@@ -127,7 +127,8 @@ public final class StateExport extends CodecInterceptor {
       return new StateTypes(List.of(type), true, NO_BYTES);
     }
     if (valueCount == 0 && activation.getKind().stateCodec() == null) {
-      return StateProbe.findTypes(activation.getKind(), state);
+      StateTypes restored = StateProbe.findTypes(activation.getKind(), state);
+      return restored.types().isEmpty() ? HandlerTypes.listTypes(activation) : restored;
     }
     boolean isTyped =
         valueCount == 1

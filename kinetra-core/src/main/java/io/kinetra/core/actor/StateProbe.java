@@ -49,7 +49,7 @@ final class StateProbe extends CodecInterceptor {
         StateTypes.NO_BYTES);
   }
 
-  private static StateTypes.Type describeType(ValueFormats.Provider codec) {
+  static StateTypes.Type describeType(ValueFormats.Provider codec) {
     return new StateTypes.Type(
         codec.getFormats().getClassName(), codec.getEncodedSchema(), StateTypes.NO_BYTES);
   }

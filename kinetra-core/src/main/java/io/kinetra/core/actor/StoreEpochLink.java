@@ -36,6 +36,9 @@ public final class StoreEpochLink {
     /** Returns how often the node has begun to refuse the store because another one uses it. */
     int getTakeoverCount();
 
+    /** Returns whether another cluster or recovery has the store now. */
+    boolean isTakenOver();
+
     /** Returns whether any comparison has succeeded. */
     boolean wasVerified();
   }

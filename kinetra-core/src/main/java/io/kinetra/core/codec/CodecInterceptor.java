@@ -1,6 +1,7 @@
 package io.kinetra.core.codec;
 
 import java.util.ServiceLoader;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,11 @@ public abstract class CodecInterceptor {
 
   private static @Nullable CodecInterceptor getCurrent() {
     return SUPPORT == null ? null : SUPPORT.getInterceptor();
+  }
+
+  /** Returns whether the calling thread has an interceptor. */
+  public static boolean isObserving() {
+    return getCurrent() != null;
   }
 
   /** Encodes {@code value}, and then tells this thread's interceptor. */
@@ -38,6 +44,23 @@ public abstract class CodecInterceptor {
       throw new MalformedMessageException("the value has length=0");
     }
     return codec.getFormats().getFormat().read(reader, 0);
+  }
+
+  /** Sets what {@link #reportConversion} tells on the calling thread. */
+  public static void setConversionListener(@Nullable Consumer<ValueFormats.Provider> listener) {
+    if (SUPPORT != null) {
+      SUPPORT.setConversionListener(listener);
+    }
+  }
+
+  /** Reports that application code converts between bytes and a value of {@code codec}. */
+  public static void reportConversion(Object codec) {
+    if (SUPPORT != null && codec instanceof ValueFormats.Provider derived) {
+      Consumer<ValueFormats.Provider> listener = SUPPORT.getConversionListener();
+      if (listener != null) {
+        listener.accept(derived);
+      }
+    }
   }
 
   /** Runs {@code task} with this object as the calling thread's interceptor. */

@@ -1,5 +1,6 @@
 package io.kinetra.core.codec;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,4 +12,9 @@ public interface CodecSupport {
   @Nullable CodecInterceptor getInterceptor();
 
   void setInterceptor(@Nullable CodecInterceptor interceptor);
+
+  /** Returns what learns the codecs that the calling thread passes to {@code Codecs}. */
+  @Nullable Consumer<ValueFormats.Provider> getConversionListener();
+
+  void setConversionListener(@Nullable Consumer<ValueFormats.Provider> listener);
 }

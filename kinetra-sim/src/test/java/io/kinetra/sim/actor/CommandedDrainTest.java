@@ -192,6 +192,20 @@ class CommandedDrainTest {
   }
 
   @Test
+  void reportsTheStatesOfTheLastStayingMemberUnderTheWireVersionOfThePreviousRelease() {
+    cluster = createBuilder(3).setConfig("wire.max_version", "4").start();
+    createArchive(0);
+    for (int node = 1; node <= 2; node++) {
+      ActorRef<Command, Long> busy = ledger.createOn(cluster, node, "busy-" + node + "-", 1).get(0);
+      getValue(cluster.ask(0, busy, ledger.createScript(ActorContext::holdMigration)));
+    }
+
+    cluster.leave(1, 2).runFor(Duration.ofMillis(500)).forceLeave(0).runFor(TIMEOUT);
+
+    assertThat(moves.lostNames).containsExactly("a");
+  }
+
+  @Test
   void takesNewActorsAgainAndDrainsAfterARepair() {
     cluster = createBuilder(3).start();
     createArchive(1);

@@ -50,7 +50,7 @@ public final class ActorRuntime extends DataComponent {
   private static final long RANDOM_STREAM_LABEL = 0xAC7025;
   private static final long PLACEMENT_STREAM_LABEL = 0x706C6163L;
 
-  private final ApplicationCatalog catalog;
+  final ApplicationCatalog catalog;
   private final StoreInspector storeInspector;
   private final ClaimChecks claimChecks;
   final Registrar<HostedActor> registrar;

@@ -7,6 +7,7 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Call;
+import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Output;
@@ -97,6 +98,7 @@ final class OutputDispatcher extends DataComponent {
   private final MigrationBuffers buffers;
   private final Effects effects;
   private final Replicas replicas;
+  private final FencedStores stores;
   private final Inheritances inheritances;
   private final Watches watches;
   private final Subscriptions subscriptions;
@@ -111,6 +113,7 @@ final class OutputDispatcher extends DataComponent {
     tokenFloor = new TokenFloor(output);
     requestTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
     router = runtime.router;
+    stores = runtime.catalog.fencedStores;
     responder = router.getResponder();
     kinds = runtime.kinds;
     activations = runtime.activations;
@@ -283,6 +286,9 @@ final class OutputDispatcher extends DataComponent {
     call.listener = source == null ? outcomeListener : new PendingCall(source, call);
     if (call.outcome != null) {
       queueOutcome(call);
+    } else if (call.isCallOf(ReplicaEffects.RESTORE) && stores.isTakenOver()) {
+      // A start from a copy does not ask the store, whose new owner may have changed the state.
+      call.finish(new Outcome.Refused<>(Refusal.UNAVAILABLE));
     } else if (source != null && !source.isEnded() && Replicas.isReplicaCall(call)) {
       replicas.handleCall(source, call);
     } else if (source != null && source.activation.isEnded() && effects.isStoreWrite(call)) {

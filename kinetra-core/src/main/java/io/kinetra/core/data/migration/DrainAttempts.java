@@ -212,7 +212,8 @@ final class DrainAttempts extends DataComponent {
 
   private Mode selectMode(ActorKey key, History history) {
     if (drain.isClusterStopping()) {
-      return Mode.SHUT_DOWN_WITH_CLUSTER;
+      // The peers may stay after all, so the states that this discards are reported.
+      return peers.hasUndecidedPeer() ? Mode.SHUT_DOWN_WITHOUT_HOST : Mode.SHUT_DOWN_WITH_CLUSTER;
     }
     return isAwaitingFailedDrain()
             || peers.isLostSince(time.getNowNanos() - timeouts.getHostWaitNanos())

@@ -110,6 +110,7 @@ public final class InboundMigrations extends DataComponent {
         messages.remove();
       }
       actor.hasRestored = hasPredecessorRestored;
+      actor.isHoldingState = !startFailure.isEmpty();
       watermarks.forEach(actor::addWatermark);
       deliverAll(actor, messages);
     }
@@ -263,7 +264,7 @@ public final class InboundMigrations extends DataComponent {
     InboundMigration successor =
         new InboundMigration(migration.state, actor.listWatermarks(), migration.messages, listener);
     successor.hasPredecessorRestored = actor.hasRestored;
-    successor.mustKeepState = migration.isOfCommandedDrain();
+    successor.mustKeepState = !migration.isOfForcedDrain();
     successor.startFailure = migration.startFailure;
     claim(
         actor.getKey(),

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public abstract class MovableActor extends Registration {
   @Nullable OutboundMigration migration;
 
+  /** Whether this activation only holds one of the {@link HeldStates}. */
+  boolean isHoldingState;
+
   /**
    * Whether the heap has made room for this name's checkpoint: this activation has restored it, or
    * the one that it directly replaces on this node has.

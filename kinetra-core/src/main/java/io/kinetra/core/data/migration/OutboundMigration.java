@@ -83,6 +83,9 @@ final class OutboundMigration {
   /** Why the state has failed to start here, where it is now only to be held, or empty. */
   String startFailure = "";
 
+  /** Whether the successor starts here, as a further attempt with one of the {@link HeldStates}. */
+  boolean isLocalRetry;
+
   /** Whether a forced drain ends the actor unless a target keeps this state, readable or not. */
   boolean isLastOffer;
 
@@ -205,8 +208,13 @@ final class OutboundMigration {
     return isFinal() && request.isForced();
   }
 
-  boolean isOfCommandedDrain() {
-    return cause == MoveCause.DRAIN && !request.isForced();
+  boolean isOfForcedDrain() {
+    return cause == MoveCause.DRAIN && request.isForced();
+  }
+
+  /** Returns whether the successor must start on this node. */
+  boolean isLocal() {
+    return isLocalRetry || !startFailure.isEmpty();
   }
 
   boolean needsTarget() {

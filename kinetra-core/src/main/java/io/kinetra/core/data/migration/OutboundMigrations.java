@@ -38,6 +38,11 @@ public final class OutboundMigrations extends DataComponent {
           false,
           /* isForced= */ true);
 
+  private static final HandOverRequest RETRY_REQUEST =
+      new HandOverRequest(
+          HandOverRequest.Mode.MOVE_WITH_BACKLOG, HandOverRequest.Urgency.NORMAL, 0, false);
+  private static final long RETRY_PREPARATION_NANOS = 1_000_000_000;
+
   private final ActorHost host;
   private final TargetSelector targets;
   private final OutputLog outputs;
@@ -46,6 +51,7 @@ public final class OutboundMigrations extends DataComponent {
   final MigrationBuffers buffers;
   private final PendingMigrations pending;
   private final SuccessorStarter successors;
+  private final HeldStates heldStates;
 
   /** The prepared moves that wait for their turn, oldest first. */
   private final ArrayDeque<OutboundMigration> prepared = new ArrayDeque<>();
@@ -77,6 +83,7 @@ public final class OutboundMigrations extends DataComponent {
     successors =
         new SuccessorStarter(
             context, host, directory, registrar, hosts, targets, inbound, pending, pacer);
+    heldStates = new HeldStates(context, registrar, this::startLocalRetry);
   }
 
   public DurationHistogram copyPauses() {
@@ -200,8 +207,15 @@ public final class OutboundMigrations extends DataComponent {
       return false;
     }
     addStop(actor, cluster.getSelfSlot(), result -> {}).startFailure = reason;
+    heldStates.add(actor.getKey());
     start.onStarted(actor);
     return true;
+  }
+
+  private void startLocalRetry(MovableActor holder) {
+    OutboundMigration migration = new OutboundMigration(holder, MoveCause.DRAIN, RETRY_REQUEST);
+    migration.isLocalRetry = true;
+    startMove(migration, -1, RETRY_PREPARATION_NANOS);
   }
 
   /**
@@ -359,12 +373,14 @@ public final class OutboundMigrations extends DataComponent {
   /** Asks the actor to stop; postpones the move instead if it could not complete now. */
   private void requestStop(OutboundMigration migration) {
     MovableActor actor = migration.actor;
-    if (migration.cause != MoveCause.DRAIN && host.isWatchedByActor(actor.getKey())) {
+    if (migration.cause != MoveCause.DRAIN
+        && (host.isWatchedByActor(actor.getKey())
+            || heldStates.hasKind(actor.getKey().getKindId()))) {
       pending.finish(migration, MoveResult.BUSY);
     } else if ((migration.cause != MoveCause.DRAIN && !host.isStoreResponsive())
         || (migration.needsTarget()
             && (cluster.isUnresponsive(cluster.getPrimary(actor.getKey()))
-                || targets.selectTarget(migration) < 0))) {
+                || (!migration.isLocal() && targets.selectTarget(migration) < 0)))) {
       pending.finish(migration, migration.getResultWithoutTarget());
     } else {
       migration.phase = Phase.STOPPING;

@@ -35,7 +35,9 @@ public interface PendingStart {
     return false;
   }
 
-  /** Returns whether a commanded drain needs the state to stay here if the start throws. */
+  /**
+   * Returns whether the state stays here if the start throws, as it does unless a drain is forced.
+   */
   default boolean mustKeepState() {
     return false;
   }

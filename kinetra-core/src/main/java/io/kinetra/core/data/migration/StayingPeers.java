@@ -19,6 +19,7 @@ final class StayingPeers extends DataComponent {
 
   private boolean hasCommandedPeer;
   private boolean hasForcedPeer;
+  private boolean hasUndecidedPeer;
 
   StayingPeers(DataContext context, NodeAddress selfAddress) {
     super(context);
@@ -33,6 +34,7 @@ final class StayingPeers extends DataComponent {
     hasForcedPeer =
         view.getWireVersion() >= WireVersions.V6
             && !peers.intStream().allMatch(view::isDrainCommanded);
+    hasUndecidedPeer = view.getWireVersion() < WireVersions.V6 && !peers.isEmpty();
     IntList earlierPeers = listSlots(previous.getView());
     if (!listSlots(cluster.getView()).isEmpty()) {
       lossNanos = NEVER;
@@ -55,6 +57,11 @@ final class StayingPeers extends DataComponent {
   /** Under wire version 4 no drain is known to be forced. */
   boolean hasForcedPeer() {
     return hasForcedPeer;
+  }
+
+  /** Returns whether another member drains, and the view does not say how. */
+  boolean hasUndecidedPeer() {
+    return hasUndecidedPeer;
   }
 
   boolean isLostSince(long sinceNanos) {

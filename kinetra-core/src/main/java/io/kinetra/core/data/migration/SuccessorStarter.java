@@ -115,7 +115,7 @@ final class SuccessorStarter extends DataComponent {
           slot,
           message,
           () -> pending.reportLoss(migration, "it failed to start on its target and here"),
-          migration.isOfCommandedDrain());
+          !migration.isOfForcedDrain());
     }
   }
 
@@ -152,7 +152,7 @@ final class SuccessorStarter extends DataComponent {
   /** Offers the state and the buffered messages to a target, or else keeps the actor here. */
   private void startSuccessor(OutboundMigration migration) {
     MovableActor actor = migration.actor;
-    int target = migration.startFailure.isEmpty() ? targets.selectTarget(migration) : -1;
+    int target = migration.isLocal() ? -1 : targets.selectTarget(migration);
     long length = migration.computeOfferLength();
     if (target >= 0 && length > Records.MAX_MESSAGE_LENGTH) {
       handleExcessBacklog(migration);

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two views of a cluster whose only seed is node 0 become one when the network heals. */
 class DivergedViewTest {
@@ -100,21 +99,46 @@ class DivergedViewTest {
 
   @Test
   void givesAnAddressDifferentGenerationsOnTwoSides() {
-    assertDifferentGenerationsOnTwoSides(1, 50_000);
+    TwoAdmissions run = admitOnTwoSides(1, 50_000);
+
+    assertThat(run.cluster().get(4).getState().generation()).isNotEqualTo(run.firstGeneration());
   }
 
-  /** Near the highest number a side skips at most 35, which makes the rare case frequent. */
+  /**
+   * Near the highest number a side skips at most 35, which makes equal numbers frequent. No rule
+   * can exclude them, so the two processes must still be told apart.
+   */
   @Test
-  @ExpectedToFail(
-      value = "Under `available`, two sides can admit one address with the same random number",
-      withExceptions = AssertionError.class)
-  void givesAnAddressDifferentGenerationsOnTwoSidesWithEverySeed() {
-    for (int seed = 1; seed <= 500; seed++) {
-      assertDifferentGenerationsOnTwoSides(seed, View.MAX_NUMBER - (1 << 20));
+  void tellsApartTwoProcessesThatTwoSidesHaveGivenOneGeneration() {
+    int collisionCount = 0;
+    for (int seed = 1; seed <= 200; seed++) {
+      TwoAdmissions run = admitOnTwoSides(seed, View.MAX_NUMBER - (1 << 20));
+      ControlProcess second = run.cluster().get(4);
+      if (second.getState().generation() == run.firstGeneration()) {
+        collisionCount++;
+        assertThat(getJoinId(second, 4)).isNotEqualTo(run.firstJoinId());
+
+        run.cluster().rules.clear();
+        run.cluster().waitUntilConverged(25 * SECOND);
+
+        assertThat(run.cluster().listRunning())
+            .as("seed=%d", seed)
+            .allMatch(process -> getJoinId(process, 4) == getJoinId(second, 4))
+            .noneMatch(process -> getJoinId(process, 4) == run.firstJoinId());
+      }
     }
+    assertThat(collisionCount).isPositive();
   }
 
-  private static void assertDifferentGenerationsOnTwoSides(int seed, int floorViewNumber) {
+  private static int getJoinId(ControlProcess observer, int index) {
+    View view = observer.getState().view();
+    return view.getJoinId(view.findSlot(ControlCluster.getAddress(index)));
+  }
+
+  private record TwoAdmissions(ControlCluster cluster, int firstGeneration, int firstJoinId) {}
+
+  /** Admits node 4 on one side, and then with an empty disk on the other. */
+  private static TwoAdmissions admitOnTwoSides(int seed, int floorViewNumber) {
     ControlCluster cluster = startCluster(seed, 5, "available");
     cluster.get(4).crash();
     cluster.split(index -> index < 2 || index == 4);
@@ -130,14 +154,14 @@ class DivergedViewTest {
     cluster.start(4, new byte[0]);
     cluster.runFor(5 * SECOND);
     int generation = cluster.get(4).getState().generation();
+    int joinId = getJoinId(cluster.get(4), 4);
 
     cluster.rules.clear();
     cluster.split(index -> index < 2);
     cluster.seeds = List.of(ControlCluster.getAddress(2));
     cluster.start(4, new byte[0]);
-    cluster.runFor(5 * SECOND);
-
-    assertThat(cluster.get(4).getState().generation()).as("seed=%d", seed).isNotEqualTo(generation);
+    cluster.waitUntil("the second admission", 5 * SECOND, () -> cluster.get(4).isLeased());
+    return new TwoAdmissions(cluster, generation, joinId);
   }
 
   @ParameterizedTest(name = "declaredCount={0}")
