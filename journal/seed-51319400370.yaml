@@ -4,7 +4,7 @@ name: small
 seed: 51319400370
 duration: 73s
 cluster: {nodes: 40, machines: 2}
-workload: {actors: 215, lifetime: 4s, rate: 1.25, lookup_rate: 0.25, zipf: 0.8, local_share: 1, match: {size: 6, tick_rate: 2, placement: explicit}, relay: {pairs: 25, rate: 3.5, stop_share: 0.5, idle_timeout: 886ms, parallel: true}}
+workload: {actors: 215, lifetime: 4s, rate: 1.25, lookup_rate: 0.25, zipf: 0.8, local_share: 1, match: {size: 6, tick_rate: 2, placement: place_near}, relay: {pairs: 25, rate: 3.5, stop_share: 0.5, idle_timeout: 886ms, parallel: true}}
 expect: [outage, overload]
 faults:
   - {at: 2936ms, for: 8373ms, type: loss, from: [20], to: ["1-3", "5-6", "8-9", "11-12", 14, "16-18", "21-30", 34, "36-39"], rate: 1}

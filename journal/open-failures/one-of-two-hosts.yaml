@@ -4,7 +4,7 @@ name: replicated
 seed: 38000003912
 duration: 110s
 cluster: {nodes: 4, machines: 4, zones: 2}
-workload: {actors: 12, match: {size: 2, tick_rate: 5, placement: explicit, replicated: true, state_size: 400B}}
+workload: {actors: 12, match: {size: 2, tick_rate: 5, placement: place_near, replicated: true, state_size: 400B}}
 expect: [outage, overload]
 faults:
   - {at: 1400ms, type: leave, nodes: {random: 2}}

@@ -4,7 +4,7 @@ name: small
 seed: 73000003611
 duration: 68s
 cluster: {nodes: 29, machines: 14}
-workload: {actors: 32, lifetime: 21s, rate: 1.75, lookup_rate: 0.75, zipf: 1.2, match: {size: 3, tick_rate: 25, placement: explicit}}
+workload: {actors: 32, lifetime: 21s, rate: 1.75, lookup_rate: 0.75, zipf: 1.2, match: {size: 3, tick_rate: 25, placement: place_near}}
 expect: [outage, overload]
 faults:
   - {at: 188ms, for: 736ms, type: delay, from: [24], latency: 5202ms, jitter: 13ms}

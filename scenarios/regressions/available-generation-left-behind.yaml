@@ -5,7 +5,7 @@ seed: 417009095
 duration: 86s
 cluster: {nodes: 14, machines: 7}
 config: {ownership.policy: available}
-workload: {actors: 15, lifetime: 7s, rate: 2.25, lookup_rate: 1, zipf: 0.8, local_share: 1, match: {size: 8, tick_rate: 5, placement: explicit}}
+workload: {actors: 15, lifetime: 7s, rate: 2.25, lookup_rate: 1, zipf: 0.8, local_share: 1, match: {size: 8, tick_rate: 5, placement: place_near}}
 expect: [outage, overload]
 faults:
   - {at: 4692ms, type: crash, nodes: ["0-13"], restart_after: 2185ms, disk: stale}

@@ -5,7 +5,7 @@ seed: 417015112
 duration: 88s
 cluster: {nodes: 31, machines: 31}
 config: {ownership.policy: available}
-workload: {actors: 283, lifetime: 18s, rate: 3, lookup_rate: 1, local_share: 0.3, durable_share: 0.2, match: {size: 5, tick_rate: 2, placement: explicit}}
+workload: {actors: 283, lifetime: 18s, rate: 3, lookup_rate: 1, local_share: 0.3, durable_share: 0.2, match: {size: 5, tick_rate: 2, placement: place_near}}
 expect: [outage, overload]
 faults:
   - {at: 24786ms, for: 7428ms, type: partition, groups: [[4], [9], ["0-3", "5-8", "10-30"]]}

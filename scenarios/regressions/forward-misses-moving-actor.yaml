@@ -6,7 +6,7 @@ duration: 67s
 cluster: {nodes: 17, machines: 17}
 network: {latency: 5538us, jitter: 1264us}
 config: {link.router_threshold: 0}
-workload: {actors: 33, lifetime: 9s, rate: 8, lookup_rate: 2, zipf: 0.8, local_share: 0.3, match: {size: 2, tick_rate: 10, placement: explicit}}
+workload: {actors: 33, lifetime: 9s, rate: 8, lookup_rate: 2, zipf: 0.8, local_share: 0.3, match: {size: 2, tick_rate: 10, placement: place_near}}
 expect: [outage, overload]
 faults:
   - {at: 18664ms, type: pause, nodes: [1, "3-5", 7, "10-11", 16], length: 875ms}

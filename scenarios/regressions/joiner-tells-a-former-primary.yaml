@@ -6,7 +6,7 @@ duration: 111s
 cluster: {nodes: 4, machines: 4}
 network: {latency: 177us, jitter: 4031us}
 config: {ownership.policy: available}
-workload: {actors: 220, lifetime: 21s, rate: 32.5, lookup_rate: 16.25, fan_out: 2, durable_share: 1, match: {size: 1, tick_rate: 2, placement: explicit}}
+workload: {actors: 220, lifetime: 21s, rate: 32.5, lookup_rate: 16.25, fan_out: 2, durable_share: 1, match: {size: 1, tick_rate: 2, placement: place_near}}
 expect: [outage, overload]
 faults:
   - {at: 3861ms, for: 24753ms, every: 315ms, type: leave, nodes: {random: 1}, restart_after: 542ms}

@@ -6,7 +6,7 @@ duration: 80s
 cluster: {nodes: 3, machines: 3}
 network: {latency: 179us, jitter: 753us, loss: 0.01}
 config: {link.router_threshold: 0}
-workload: {actors: 165, lifetime: 11s, rate: 23, lookup_rate: 7.5, zipf: 1.2, local_share: 1, durable_share: 1, match: {size: 5, tick_rate: 2, placement: explicit}, relay: {pairs: 8, rate: 57.5, idle_timeout: 1609ms}}
+workload: {actors: 165, lifetime: 11s, rate: 23, lookup_rate: 7.5, zipf: 1.2, local_share: 1, durable_share: 1, match: {size: 5, tick_rate: 2, placement: place_near}, relay: {pairs: 8, rate: 57.5, idle_timeout: 1609ms}}
 expect: [outage, overload]
 faults:
   - {at: 1526ms, type: leave, nodes: [1], restart_after: 1333ms}

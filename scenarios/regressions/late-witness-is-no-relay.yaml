@@ -6,7 +6,7 @@ duration: 97s
 cluster: {nodes: 3, machines: 3}
 network: {latency: 117us, jitter: 95us, loss: 0.03}
 config: {link.router_threshold: 0}
-workload: {actors: 3, lifetime: 9s, rate: 9, lookup_rate: 9, zipf: 0.8, fan_out: 1, local_share: 0.3, match: {size: 2, tick_rate: 17, placement: explicit}}
+workload: {actors: 3, lifetime: 9s, rate: 9, lookup_rate: 9, zipf: 0.8, fan_out: 1, local_share: 0.3, match: {size: 2, tick_rate: 17, placement: place_near}}
 expect: [outage, overload]
 faults:
   - {at: 14433ms, type: pause, nodes: [2], length: 11ms}

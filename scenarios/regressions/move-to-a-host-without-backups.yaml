@@ -5,7 +5,7 @@ seed: 38100007724
 duration: 75s
 cluster: {nodes: 4, machines: 4, zones: 3}
 config: {link.router_threshold: 0, membership.gossip_queue_limit: 4, registry.reclaim_window: 9s, registry.transfer_rate: 521KiB}
-workload: {actors: 48, lifetime: 40s, rate: 3, lookup_rate: 0.5, match: {size: 2, tick_rate: 5, placement: explicit, replicated: true, state_size: 400B}}
+workload: {actors: 48, lifetime: 40s, rate: 3, lookup_rate: 0.5, match: {size: 2, tick_rate: 5, placement: place_near, replicated: true, state_size: 400B}}
 expect: [outage, overload]
 faults:
   - {at: 0s, for: 21940ms, every: 1628ms, type: leave, nodes: {random: 2}, restart_after: 168ms}

@@ -4,7 +4,7 @@ name: pause-plus-round-trip
 seed: 5120161791
 duration: 85s
 cluster: {nodes: 6, machines: 3}
-workload: {actors: 23, lifetime: 16s, rate: 22, lookup_rate: 7.25, match: {size: 4, tick_rate: 30, placement: explicit}}
+workload: {actors: 23, lifetime: 16s, rate: 22, lookup_rate: 7.25, match: {size: 4, tick_rate: 30, placement: place_near}}
 expect: [outage, overload]
 faults:
   - {at: 13525ms, for: 35615ms, type: partition, groups: [[0, 3], [2, 5]]}

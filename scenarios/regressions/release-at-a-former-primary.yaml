@@ -4,7 +4,7 @@ name: release-at-a-former-primary
 seed: 95001371
 duration: 12s
 cluster: {nodes: 5, machines: 5}
-workload: {actors: 119, lifetime: 28s, rate: 6.5, lookup_rate: 6.5, zipf: 0.8, fan_out: 1, local_share: 0.3, match: {size: 3, tick_rate: 2, placement: explicit}}
+workload: {actors: 119, lifetime: 28s, rate: 6.5, lookup_rate: 6.5, zipf: 0.8, fan_out: 1, local_share: 0.3, match: {size: 3, tick_rate: 2, placement: place_near}}
 expect: [outage, overload]
 faults:
   - {at: 3s, for: 16s, type: partition, groups: [[1], [0, 2]]}

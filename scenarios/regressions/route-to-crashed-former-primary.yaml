@@ -6,7 +6,7 @@ duration: 92s
 cluster: {nodes: 5, machines: 2}
 network: {latency: 80us, jitter: 1141us, loss: 0.03}
 config: {link.router_threshold: 0}
-workload: {actors: 275, lifetime: 9s, rate: 6.5, lookup_rate: 2, match: {size: 7, tick_rate: 2, placement: explicit}, relay: {pairs: 2, rate: 23.75, stop_share: 0.002, parallel: true}}
+workload: {actors: 275, lifetime: 9s, rate: 6.5, lookup_rate: 2, match: {size: 7, tick_rate: 2, placement: place_near}, relay: {pairs: 2, rate: 23.75, stop_share: 0.002, parallel: true}}
 expect: [outage, overload]
 faults:
   - {at: 15181ms, type: leave, nodes: [4], restart_after: 30ms}

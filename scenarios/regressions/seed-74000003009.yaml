@@ -5,7 +5,7 @@ seed: 74000003009
 duration: 86s
 cluster: {nodes: 11, machines: 11}
 config: {membership.gossip_queue_limit: 2, ownership.policy: available, registry.reclaim_window: 1s}
-workload: {actors: 400, lifetime: 21s, rate: 2, lookup_rate: 2, zipf: 1.2, fan_out: 2, local_share: 1, match: {size: 1, tick_rate: 2, placement: explicit}, relay: {pairs: 33, rate: 3.75, stop_share: 0.5, parallel: true}, alarm: {names: 4, rate: 13, failure_share: 0.2, idle_timeout: 3500ms, parallel: true}}
+workload: {actors: 400, lifetime: 21s, rate: 2, lookup_rate: 2, zipf: 1.2, fan_out: 2, local_share: 1, match: {size: 1, tick_rate: 2, placement: place_near}, relay: {pairs: 33, rate: 3.75, stop_share: 0.5, parallel: true}, alarm: {names: 4, rate: 13, failure_share: 0.2, idle_timeout: 3500ms, parallel: true}}
 expect: [outage, overload]
 faults:
   - {at: 259ms, for: 24061ms, type: partition, groups: [[0, 10], ["1-9"]]}

@@ -5,7 +5,7 @@ seed: 7002501
 duration: 66s
 cluster: {nodes: 3, machines: 3}
 network: {latency: 3285us, jitter: 612us, loss: 0.03}
-workload: {actors: 24, lifetime: 31s, rate: 6.25, lookup_rate: 1.5, local_share: 1, match: {size: 3, tick_rate: 12, placement: explicit}}
+workload: {actors: 24, lifetime: 31s, rate: 6.25, lookup_rate: 1.5, local_share: 1, match: {size: 3, tick_rate: 12, placement: place_near}}
 expect: [outage, overload]
 faults:
   - {at: 1200ms, for: 1s, type: loss, rate: 1}

@@ -8,4 +8,4 @@ workload:
   lifetime: 40s
   rate: 3
   lookup_rate: 0.5
-  match: {size: 2, tick_rate: 5, placement: explicit, replicated: true, state_size: 400B}
+  match: {size: 2, tick_rate: 5, placement: place_near, replicated: true, state_size: 400B}

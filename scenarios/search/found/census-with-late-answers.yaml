@@ -6,7 +6,7 @@ duration: 40s
 cluster: {nodes: 8, machines: 4}
 network: {latency: 631us, jitter: 99us}
 config: {ownership.policy: exclusive}
-workload: {actors: 389, lifetime: 19s, rate: 16.25, lookup_rate: 16.25, match: {size: 7, tick_rate: 2, placement: explicit}}
+workload: {actors: 389, lifetime: 19s, rate: 16.25, lookup_rate: 16.25, match: {size: 7, tick_rate: 2, placement: place_near}}
 expect: [outage, overload]
 faults:
   - {at: 4673ms, type: delay, from: ["1-2", 5], to: [0, 3, "6-7"], latency: 1531ms, jitter: 978ms}

@@ -30,7 +30,8 @@ public interface ActorContext<M, R> extends ActorSystem {
   /**
    * Asks that this actor run on the node of {@code anchor}, or else on its machine, and follow it
    * when it moves. It needs {@link Actor#saveState}, and takes effect within about a second. The
-   * request ends with this activation, so make it in {@link Actor#onStart} too.
+   * request ends with this activation, so make it in {@link Actor#onStart} too. An anchor that
+   * follows from the name needs no move: see {@link ActorKind#withAnchor}.
    */
   void placeNear(ActorRef<?, ?> anchor);
 

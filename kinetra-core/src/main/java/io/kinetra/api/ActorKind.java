@@ -2,6 +2,7 @@ package io.kinetra.api;
 
 import io.kinetra.core.codec.ActorKey;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param isActivatedOnDemand whether a message to a name without an owner starts an actor
  * @param isParallel whether its actors may run at the same time as other application code
  * @param stateCodec the codec of {@link #withState}, or null
+ * @param anchorFunction the function of {@link #withAnchor}, or null
  */
 public record ActorKind<M, R>(
     String name,
@@ -19,7 +21,21 @@ public record ActorKind<M, R>(
     Supplier<? extends Actor<M, R>> factory,
     boolean isActivatedOnDemand,
     boolean isParallel,
-    @Nullable Codec<?> stateCodec) {
+    @Nullable Codec<?> stateCodec,
+    @Nullable Function<String, ? extends @Nullable ActorRef<?, ?>> anchorFunction) {
+
+  /** Defines a kind whose actors have no anchor. */
+  public ActorKind(
+      String name,
+      Codec<M> messageCodec,
+      Codec<R> replyCodec,
+      Supplier<? extends Actor<M, R>> factory,
+      boolean isActivatedOnDemand,
+      boolean isParallel,
+      @Nullable Codec<?> stateCodec) {
+    this(
+        name, messageCodec, replyCodec, factory, isActivatedOnDemand, isParallel, stateCodec, null);
+  }
 
   /** Defines a kind that declares no type for its moved state. */
   public ActorKind(
@@ -53,7 +69,8 @@ public record ActorKind<M, R>(
 
   /** Returns this kind with activation by the first message, also after the host has failed. */
   public ActorKind<M, R> withActivationOnDemand() {
-    return new ActorKind<>(name, messageCodec, replyCodec, factory, true, isParallel, stateCodec);
+    return new ActorKind<>(
+        name, messageCodec, replyCodec, factory, true, isParallel, stateCodec, anchorFunction);
   }
 
   /**
@@ -64,7 +81,14 @@ public record ActorKind<M, R>(
    */
   public ActorKind<M, R> withParallelExecution() {
     return new ActorKind<>(
-        name, messageCodec, replyCodec, factory, isActivatedOnDemand, true, stateCodec);
+        name,
+        messageCodec,
+        replyCodec,
+        factory,
+        isActivatedOnDemand,
+        true,
+        stateCodec,
+        anchorFunction);
   }
 
   /**
@@ -80,7 +104,29 @@ public record ActorKind<M, R>(
         factory,
         isActivatedOnDemand,
         isParallel,
-        Objects.requireNonNull(codec, "codec"));
+        Objects.requireNonNull(codec, "codec"),
+        anchorFunction);
+  }
+
+  /**
+   * Returns this kind with an anchor for each actor, which {@code function} derives from the
+   * actor's name. The actor starts on the node on which its anchor runs or would start, also after
+   * a failure, and then follows it as after {@link ActorContext#placeNear}. The anchor is not
+   * started. An anchor may have its own, in a chain of up to eight.
+   *
+   * @param function returns the anchor, or null for none. Nodes call it on their data loops, so it
+   *     must be fast and depend only on the name. If it throws, the actor has no anchor
+   */
+  public ActorKind<M, R> withAnchor(Function<String, ? extends @Nullable ActorRef<?, ?>> function) {
+    return new ActorKind<>(
+        name,
+        messageCodec,
+        replyCodec,
+        factory,
+        isActivatedOnDemand,
+        isParallel,
+        stateCodec,
+        Objects.requireNonNull(function, "function"));
   }
 
   /**

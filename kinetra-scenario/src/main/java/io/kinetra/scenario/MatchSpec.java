@@ -22,8 +22,10 @@ public record MatchSpec(
 
   /** How a match and its sessions come together. */
   public enum Mode {
-    /** Each session asks to be near its match. */
+    /** The kind declares each session's match as its anchor. */
     EXPLICIT,
+    /** Each session starts anywhere, and then asks to be near its match. */
+    PLACE_NEAR,
     /** The runtime is told nothing. */
     AUTOMATIC,
     /** No actor moves, except in a drain. */

@@ -139,6 +139,7 @@ record LoggedApplication(Application application, int node, CallLog log) impleme
         new LoggedActor.Factory<>(kind, node, log),
         kind.isActivatedOnDemand(),
         kind.isParallel(),
-        kind.stateCodec());
+        kind.stateCodec(),
+        kind.anchorFunction());
   }
 }

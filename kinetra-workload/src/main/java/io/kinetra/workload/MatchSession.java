@@ -22,7 +22,7 @@ final class MatchSession implements MatchRole {
 
   @Override
   public void start(ActorContext<WorkloadMessage, SessionReply> context) {
-    if (matches.getSpec().placement() == MatchSpec.Mode.EXPLICIT) {
+    if (matches.getSpec().placement() == MatchSpec.Mode.PLACE_NEAR) {
       context.placeNear(match);
     }
   }

@@ -9,6 +9,7 @@ import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.TickSchedule;
 import io.kinetra.trace.LedgerIds;
 import io.kinetra.trace.PlacementCounters;
+import io.kinetra.trace.WorkloadNames;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,16 @@ final class Matches {
     return member == 0
         ? new Match(this, nameId, schedule.getSeries(group))
         : new MatchSession(this, nameId - member);
+  }
+
+  /** Returns the match of the session {@code name}, or null for any other name. */
+  @Nullable ActorRef<WorkloadMessage, SessionReply> findAnchor(String name) {
+    long nameId = WorkloadNames.parse(name);
+    int slot = (int) (nameId % sessions.getNames().getSlotCount());
+    int member = slot % spec.getActorCount();
+    return nameId < 0 || member == 0 || slot / spec.getActorCount() >= getGroupCount()
+        ? null
+        : getRef(nameId - member);
   }
 
   boolean isMatch(long nameId) {

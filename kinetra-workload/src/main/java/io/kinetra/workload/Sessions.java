@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +81,7 @@ final class Sessions {
     this.fanOutRandom = fanOutRandom;
     this.nextTracedSequence = Sequences.getFirst(processIndex);
     this.nextUntracedSequence = nextTracedSequence;
-    this.kind =
+    ActorKind<WorkloadMessage, SessionReply> plainKind =
         match != null && isReplicated
             ? ReplicatedSession.createKind(this, match.stateBytes())
             : ActorKind.<WorkloadMessage, SessionReply>of(
@@ -89,6 +90,10 @@ final class Sessions {
                     SessionReply.CODEC,
                     () -> new SessionActor(this))
                 .withActivationOnDemand();
+    kind =
+        match != null && match.placement() == MatchSpec.Mode.EXPLICIT
+            ? plainKind.withAnchor(name -> Objects.requireNonNull(getMatches()).findAnchor(name))
+            : plainKind;
     ledger = new LedgerWriter(trace, instruments.sample().selectOneWayTargets(spec), processIndex);
     ledger.addKind(kind);
     meter = new PlacementMeter(scenario, node, instruments.tally());

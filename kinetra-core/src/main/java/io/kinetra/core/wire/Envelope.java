@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * flagged, stamp if flagged, pinned token, key, payload. The payload of a watch is its id.
  *
  * @param id unique and increasing for each transmission by one node
- * @param attempt the number of earlier transmissions
+ * @param attempt the number of earlier transmissions, since an older message to the name was last
+ *     accepted
  * @param firstId the id that the message had when it was submitted
  * @param timeoutMillis what is left of a request's timeout, or 0 for all of {@code
  *     actor.request_timeout}
@@ -43,6 +44,12 @@ public record Envelope(
   /** An earlier message of the caller to this name may still be on another way. */
   public static final int OVERTAKING = 16;
 
+  /**
+   * If the name is free, its actor should start on the caller's node. It lies above {@link
+   * #HAS_STAMP}, and needs wire version 6.
+   */
+  public static final int NEAR_CALLER = 1 << 21;
+
   private static final int HAS_TIMEOUT = 1;
   private static final int FLAG_BITS = 5;
 
@@ -67,7 +74,7 @@ public record Envelope(
   public static Envelope read(DataMessageType type, WireReader reader) {
     long id = reader.readVarLong();
     int bits = reader.readVarInt();
-    int attempt = (bits & ~HAS_STAMP) >>> FLAG_BITS;
+    int attempt = (bits & ~(HAS_STAMP | NEAR_CALLER)) >>> FLAG_BITS;
     long firstId = attempt == 0 ? id : reader.readVarLong();
     int timeoutMillis = (bits & HAS_TIMEOUT) == 0 ? 0 : reader.readVarInt();
     StreamStamp stamp = (bits & HAS_STAMP) == 0 ? null : StreamStamp.read(reader);
@@ -77,7 +84,7 @@ public record Envelope(
         attempt,
         firstId,
         timeoutMillis,
-        bits & ((1 << FLAG_BITS) - 1) & ~HAS_TIMEOUT,
+        bits & (((1 << FLAG_BITS) - 1) | NEAR_CALLER) & ~HAS_TIMEOUT,
         reader.readVarLong(),
         ActorKey.read(reader),
         reader.readRawBytes(reader.getRemaining()),
@@ -125,11 +132,11 @@ public record Envelope(
   }
 
   /** Returns the next transmission, with {@code newFlags} in place of {@link #OVERTAKING}. */
-  public Envelope createRetry(long newId, int newFlags) {
+  public Envelope createRetry(long newId, int newFlags, int previousAttempt) {
     return new Envelope(
         type,
         newId,
-        attempt + 1,
+        previousAttempt + 1,
         firstId,
         timeoutMillis,
         (flags & ~OVERTAKING) | newFlags,

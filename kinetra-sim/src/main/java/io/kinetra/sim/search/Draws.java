@@ -17,10 +17,17 @@ final class Draws {
 
   private final SeededRandom random;
   private final SeededRandom forceRandom;
+  private final SeededRandom anchorRandom;
 
   Draws(long seed) {
     random = new SeededRandom(SeededRandom.deriveSeed(seed, STREAM_LABEL));
     forceRandom = new SeededRandom(SeededRandom.deriveSeed(seed, STREAM_LABEL + 1));
+    anchorRandom = new SeededRandom(SeededRandom.deriveSeed(seed, STREAM_LABEL + 2));
+  }
+
+  /** Returns true for half of the seeds, from a stream that changes no other choice of the seed. */
+  boolean drawKindAnchor() {
+    return anchorRandom.nextInt(2) == 0;
   }
 
   /**

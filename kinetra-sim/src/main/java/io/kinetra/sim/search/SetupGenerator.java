@@ -150,8 +150,9 @@ final class SetupGenerator {
       return workload;
     }
     int actorCount = Math.min(workload.actorCount(), MAX_MATCH_ACTOR_COUNT);
-    MatchSpec.Mode mode =
-        draws.drawElement(List.of(MatchSpec.Mode.EXPLICIT, MatchSpec.Mode.AUTOMATIC));
+    MatchSpec.Mode anchored =
+        draws.drawKindAnchor() ? MatchSpec.Mode.EXPLICIT : MatchSpec.Mode.PLACE_NEAR;
+    MatchSpec.Mode mode = draws.drawElement(List.of(anchored, MatchSpec.Mode.AUTOMATIC));
     return workload.toBuilder()
         .setActorCount(actorCount)
         .setLifetimeNanos(draws.drawLogUniform(4, 40) * SECOND)

@@ -10,6 +10,7 @@ import io.kinetra.scenario.ScenarioWriter;
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;
 import io.kinetra.verify.report.Report;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,7 +46,7 @@ class MatchWorkloadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"explicit", "automatic"})
+  @ValueSource(strings = {"place_near", "automatic"})
   void gathersEachMatchOnOneNode(String placement) {
     Report report =
         run(
@@ -57,8 +58,27 @@ class MatchWorkloadTest {
     assertThat(report.tickLateness().p999()).isLessThan(20);
     assertThat(report.placement().movePause().p99()).isBetween(0.1, 20.0);
     assertThat(
-            report.placement().moves().get(placement.equals("explicit") ? "affinity" : "locality"))
+            report
+                .placement()
+                .moves()
+                .get(placement.equals("place_near") ? "affinity" : "locality"))
         .isBetween(50L, 400L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"explicit, false", "explicit, true", "automatic, false"})
+  void restartsEachMatchInOnePiece(String placement, boolean isReplicated) {
+    Report report =
+        run(
+            "30s",
+            "rate: 10, match: {size: 8, tick_rate: 2, state_size: 100B, placement: %s, replicated: %b}"
+                .formatted(placement, isReplicated),
+            "{at: 16s, type: crash, nodes: {machines: [1]}}");
+
+    // About 300 actors restart.
+    Map<String, Long> moves = report.placement().moves();
+    assertThat(moves.get("affinity") + moves.get("locality")).isLessThan(30);
+    assertThat(report.remoteMessageShare()).isLessThan(0.05);
   }
 
   @Test

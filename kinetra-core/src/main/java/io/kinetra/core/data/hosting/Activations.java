@@ -23,6 +23,7 @@ import io.kinetra.core.data.migration.InboundMigrations;
 import io.kinetra.core.data.migration.MoveResult;
 import io.kinetra.core.data.migration.OutboundMigrations;
 import io.kinetra.core.data.migration.PendingStart;
+import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.data.routing.DeadLetters;
@@ -43,6 +44,7 @@ final class Activations extends DataComponent {
   private final OutboundMigrations outbound;
   private final Mailboxes mailboxes;
   private final Subscriptions subscriptions;
+  private final PlacementPolicy placement;
   private final Replicas replicas;
   private final Inheritances inheritances;
 
@@ -62,6 +64,7 @@ final class Activations extends DataComponent {
     outbound = runtime.outbound;
     mailboxes = runtime.mailboxes;
     subscriptions = runtime.subscriptions;
+    placement = runtime.placement;
     replicas = runtime.replicas;
     replacementTask = new IncrementalTask(time, this::endReplacedActor);
     inheritances = runtime.inheritances;
@@ -86,6 +89,7 @@ final class Activations extends DataComponent {
     actor.hostedKind.actorCount++;
     setRunning(actor, ActorEvent.STARTED);
     mailboxes.getMailbox(actor).isStarting = true;
+    placement.applyKindAnchor(actor, actor.hostedKind.kind);
     mailboxes.add(actor, createStart(actor, reason, cause));
   }
 

@@ -138,7 +138,8 @@ public final class ActorRuntime extends DataComponent {
             context, kinds, router, directory, registrar, hosts, inbound, buffers);
     SeededRandom random = identity.createRandom(PLACEMENT_STREAM_LABEL);
     placement =
-        new PlacementPolicy(context, router, registrar, hosts, outbound, kinds::sumWork, random);
+        new PlacementPolicy(
+            context, router, registrar, directory, hosts, outbound, kinds::sumWork, random);
     drain =
         new Drain(
             context,

@@ -11,6 +11,7 @@ import io.kinetra.core.data.migration.InboundMigrations;
 import io.kinetra.core.data.migration.MigrationBuffers;
 import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.PendingStart;
+import io.kinetra.core.data.placement.StartPlacer;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.Resolution;
@@ -19,6 +20,7 @@ import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.WatchMessages;
 import java.util.ArrayList;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Validates each incoming envelope, and queues, answers, bounces or refuses it. */
@@ -54,6 +56,7 @@ public final class Deliveries extends DataComponent {
   private final HostedKinds kinds;
   private final HostSelector hosts;
   private final StartDelegator starts;
+  private final StartPlacer placer;
   private final InboundMigrations inbound;
   private final MigrationBuffers buffers;
   private final Activations activations;
@@ -70,6 +73,7 @@ public final class Deliveries extends DataComponent {
     kinds = runtime.kinds;
     hosts = runtime.hosts;
     starts = runtime.starts;
+    placer = runtime.placement.starts;
     inbound = runtime.inbound;
     buffers = runtime.buffers;
     activations = runtime.activations;
@@ -133,6 +137,10 @@ public final class Deliveries extends DataComponent {
     if (!cluster.isLeased()) {
       return Refusal.UNAVAILABLE;
     }
+    if (actor != null && awaitsFirstGrant(actor)) {
+      bounce(message, cluster.getSelfSlot());
+      return null;
+    }
     if (actor == null || !(actor.isRegistered() || actor.isInTransit())) {
       return handleUnhosted(message, isBlocked || actor != null);
     }
@@ -144,6 +152,16 @@ public final class Deliveries extends DataComponent {
     return null;
   }
 
+  /** Returns whether a message has started {@code actor} here, and its grant is expected soon. */
+  private boolean awaitsFirstGrant(HostedActor actor) {
+    PendingStart start = actor.mailbox == null ? null : actor.mailbox.pendingStart;
+    if (actor.isRegistered() || start == null || start.getReason() != StartReason.ON_DEMAND) {
+      return false;
+    }
+    int primary = cluster.getPrimary(actor.getKey());
+    return primary != cluster.getSelfSlot() && !cluster.isUnresponsive(primary);
+  }
+
   /** Handles a name that is not registered here; {@code mustWait} forbids starting it now. */
   private @Nullable Refusal handleUnhosted(Delivery message, boolean mustWait) {
     Envelope envelope = message.envelope;
@@ -153,11 +171,7 @@ public final class Deliveries extends DataComponent {
         && !isPrimary(envelope)
         && !cluster.isDraining()
         && kinds.canHost(envelope.key())) {
-      Refusal refusal = checkStart(envelope);
-      if (refusal == null) {
-        inbound.startDelegated(toBuffered(message));
-      }
-      return refusal;
+      return startDelegated(message);
     }
     if (resolution.status() == Resolution.Status.ELSEWHERE) {
       bounce(message, resolution.slot());
@@ -167,10 +181,55 @@ public final class Deliveries extends DataComponent {
       return delegateStart(message, mustWait);
     } else if (mustWait) {
       bounce(message, cluster.getSelfSlot());
-    } else if (!tryShedStart(message)) {
-      return tryStart(message);
+    } else {
+      return startAsPrimary(message);
     }
     return null;
+  }
+
+  /** Starts a free name of an own shard here or elsewhere; returns null, or why it did not. */
+  private @Nullable Refusal startAsPrimary(Delivery message) {
+    int host = selectPreferredHost(message);
+    boolean isPreferred = host == cluster.getSelfSlot() && !starts.isFull();
+    return tryPassStart(message, host) || (!isPreferred && tryShedStart(message))
+        ? null
+        : tryStart(message);
+  }
+
+  /** Starts a name that its primary has found free; returns null, or why it did not. */
+  private @Nullable Refusal startDelegated(Delivery message) {
+    if (tryPassStart(message, selectPreferredHost(message))) {
+      return null;
+    }
+    Envelope envelope = message.envelope;
+    Refusal refusal = checkStart(envelope);
+    if (refusal == null) {
+      inbound.startDelegated(toBuffered(message));
+      if (envelope.hasFlag(Envelope.NEAR_CALLER)) {
+        placer.markFollower(Objects.requireNonNull(registrar.find(envelope.key())));
+      }
+    }
+    return refusal;
+  }
+
+  private int selectPreferredHost(Delivery message) {
+    Envelope envelope = message.envelope;
+    return kinds.isStartedBy(envelope)
+        ? placer.selectHost(envelope, message.callerSlot, kinds.findAnchor(envelope.key()))
+        : StartPlacer.NO_PREFERENCE;
+  }
+
+  /** Passes a start on if {@code host}, a result of {@link StartPlacer#selectHost}, demands it. */
+  private boolean tryPassStart(Delivery message, int host) {
+    int selfSlot = cluster.getSelfSlot();
+    if (host == StartPlacer.NO_PREFERENCE
+        || host == selfSlot
+        || kinds.isQuarantined(message.envelope.key())) {
+      return false;
+    }
+    responder.delegateStart(
+        message.callerSlot, message.envelope, host == StartPlacer.UNDECIDED ? selfSlot : host);
+    return true;
   }
 
   /**

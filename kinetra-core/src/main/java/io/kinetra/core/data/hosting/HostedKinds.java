@@ -1,6 +1,7 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.codec.ActorKey;
@@ -8,6 +9,7 @@ import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.migration.ActorHost;
 import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.PendingStart;
+import io.kinetra.core.data.placement.KindAnchors;
 import io.kinetra.core.data.placement.WorkCounters;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.wire.DataMessageType;
@@ -71,6 +73,11 @@ final class HostedKinds implements ActorHost {
   boolean canHost(ActorKey key) {
     return cluster.getState().isMember()
         && cluster.getView().getProfile(cluster.getSelfSlot()).canHost(key.getKindId());
+  }
+
+  /** Returns the anchor that the kind of {@code key}, which this node runs, gives it; or null. */
+  @Nullable ActorRef<?, ?> findAnchor(ActorKey key) {
+    return KindAnchors.findRoot(getKind(key).kind, key);
   }
 
   /** Creates a record that is not yet registered; {@code start} learns whether its actor starts. */

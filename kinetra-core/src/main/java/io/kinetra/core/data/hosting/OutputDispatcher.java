@@ -25,6 +25,7 @@ import io.kinetra.core.data.DurationHistogram;
 import io.kinetra.core.data.inheritance.Inheritances;
 import io.kinetra.core.data.ledger.Replicas;
 import io.kinetra.core.data.migration.MigrationBuffers;
+import io.kinetra.core.data.placement.KindAnchors;
 import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.TokenFloor;
 import io.kinetra.core.data.routing.DeadLetters;
@@ -174,7 +175,12 @@ final class OutputDispatcher extends DataComponent {
   private boolean sendOneWay(@Nullable HostedActor source, Output.Tell tell, boolean canSend) {
     Refusal refusal =
         canSend
-            ? router.sendOneWay(tell.target(), tell.payload(), tell.stamp(), getKey(source))
+            ? router.sendOneWay(
+                tell.target(),
+                tell.payload(),
+                tell.stamp(),
+                getKey(source),
+                placement.starts.takeFlags(source))
             : Refusal.UNAVAILABLE;
     observe(source, tell.target());
     if (refusal == null) {
@@ -290,7 +296,7 @@ final class OutputDispatcher extends DataComponent {
       // A start from a copy does not ask the store, whose new owner may have changed the state.
       call.finish(new Outcome.Refused<>(Refusal.UNAVAILABLE));
     } else if (source != null && !source.isEnded() && Replicas.isReplicaCall(call)) {
-      replicas.handleCall(source, call);
+      handleReplicaCall(source, call);
     } else if (source != null && source.activation.isEnded() && effects.isStoreWrite(call)) {
       effects.finalWrites.add(source, call);
     } else if (!canSend) {
@@ -306,9 +312,20 @@ final class OutputDispatcher extends DataComponent {
         && kinds.canHost(call.getTarget().key())) {
       new LocalCreation(context, kinds, router, call).tryClaim();
     } else {
-      router.sendRequest(call);
+      router.sendRequest(call, placement.starts.takeFlags(source));
       if (call.type == Call.Type.ASK) {
         observe(source, call.getTarget());
+      }
+    }
+  }
+
+  /** An actor has no replica, which could note its anchor, before it restores. */
+  private void handleReplicaCall(HostedActor source, Call<?> call) {
+    replicas.handleCall(source, call);
+    if (call.isCallOf(ReplicaEffects.RESTORE)) {
+      ActorRef<?, ?> anchor = KindAnchors.findRoot(source.hostedKind.kind, source.getKey());
+      if (anchor != null) {
+        replicas.setAnchor(source, anchor.key());
       }
     }
   }

@@ -61,7 +61,10 @@ public record BufferedMessage(int slot, int generation, Envelope envelope, long 
 
   BufferedMessage createRetry() {
     return new BufferedMessage(
-        slot, generation, envelope.createRetry(envelope.id(), 0), receivedNanos);
+        slot,
+        generation,
+        envelope.createRetry(envelope.id(), 0, envelope.attempt()),
+        receivedNanos);
   }
 
   int getMaxEncodedLength() {

@@ -24,14 +24,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts the successors of ended activations, and new actors whose primary does not run their kind.
+ * Starts the successors of ended activations, and new actors that their primary has passed on.
  * Further messages bounce until the name is granted, because a claim can be denied.
  */
 public final class InboundMigrations extends DataComponent {
   private static final int MAX_FAILED_NAME_COUNT = 4_096;
   private static final int MAX_STARTER_COUNT = 4_096;
 
-  /** A one-way message that has started an actor, and has been returned to its sender meanwhile. */
+  /** A message that has started an actor, and has been returned to its sender meanwhile. */
   private record Starter(int senderSlot, int senderGeneration, long firstId) {}
 
   /** One activation that waits for its name. */
@@ -221,16 +221,15 @@ public final class InboundMigrations extends DataComponent {
     Starter starter =
         new Starter(
             message.slot(), cluster.getView().getGeneration(message.slot()), envelope.firstId());
+    boolean isCreation = envelope.type() == DataMessageType.CREATE;
+    // A message that stays must be refused if another node wins the name.
     boolean isBounced =
-        !failedNames.remove(envelope.key())
-            && envelope.type() == DataMessageType.TELL
-            && !starters.remove(starter);
+        !failedNames.remove(envelope.key()) && !isCreation && !starters.remove(starter);
     if (isBounced) {
       responder.bounce(message.slot(), envelope, cluster.getSelfSlot());
     } else {
       messages.add(message);
     }
-    boolean isCreation = envelope.type() == DataMessageType.CREATE;
     Consumer<@Nullable Refusal> listener =
         refusal -> {
           if (failedNames.size() >= MAX_FAILED_NAME_COUNT) {

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.placement;
 
+import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
@@ -9,6 +10,7 @@ import io.kinetra.core.data.migration.Drain;
 import io.kinetra.core.data.migration.HostSelector;
 import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.OutboundMigrations;
+import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.model.NodeAddress;
@@ -42,6 +44,8 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
   /** Both sides of a pair may propose, and the first proposal may only start a measurement. */
   private static final int PROPOSALS_PER_MOVE = 4;
 
+  public final StartPlacer starts;
+
   private final Registrar<? extends PlacedActor> registrar;
   private final HostSelector hosts;
   private final OutboundMigrations outbound;
@@ -66,6 +70,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
       DataContext context,
       Router router,
       Registrar<? extends PlacedActor> registrar,
+      Directory directory,
       HostSelector hosts,
       OutboundMigrations outbound,
       Supplier<WorkCounters> workCounters,
@@ -82,6 +87,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     int moveRate = config.get(PlacementConfig.MOVE_RATE);
     isTrackingPairs = isEnabled && maxPairCount > 0;
     tracker = new PairTracker(random, maxPairCount, lastRoundNanos);
+    starts = new StartPlacer(context, registrar, directory, hosts, tracker, isTrackingPairs);
     moveBudget = new MoveBudget(moveRate, lastRoundNanos);
     proposalBudget = new MoveBudget(PROPOSALS_PER_MOVE * moveRate, lastRoundNanos);
     mover = new Mover(context, outbound, hosts, tracker, moveBudget);
@@ -99,6 +105,21 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
   public void observeMessage(PlacedActor sender, ActorKey target) {
     if (tracker.isSampleDue() && isTrackingPairs && sender.isRunning()) {
       colocation.addSample(sender, target);
+    }
+  }
+
+  /** Applies the anchor of {@code kind} to {@code actor}, whose start callback has yet to run. */
+  public void applyKindAnchor(PlacedActor actor, ActorKind<?, ?> kind) {
+    ActorRef<?, ?> anchor =
+        KindAnchors.findRoot(
+            kind,
+            actor.getKey(),
+            failure ->
+                events.onApplicationFailure(time.getNowNanos(), "the anchor of " + actor, failure));
+    if (anchor != null) {
+      setAnchor(actor, anchor);
+      // The anchor may move before a round has seen this actor.
+      colocation.tryFollowLocalAnchor(actor);
     }
   }
 
@@ -152,6 +173,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     if (hasLostShards && isEnabled && !cluster.isDraining()) {
       followers.addLostShards(previous);
     }
+    starts.handleView(previous);
     exchange.handleView();
 
     balancer.retainPeers(

@@ -54,6 +54,11 @@ final class Traffic {
 
   byte anchorCheckCount;
 
+  /**
+   * The messages that have asked to start their receivers on this node; see {@link StartPlacer}.
+   */
+  short nearMessageCount;
+
   /** How long a drain leaves the actor running. */
   long drainGraceNanos;
 

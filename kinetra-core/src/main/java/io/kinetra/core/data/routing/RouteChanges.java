@@ -32,6 +32,9 @@ final class RouteChanges extends DataComponent {
   private static final long MIN_BACKOFF_NANOS = 1_000_000;
   private static final int MAX_BACKOFF_SHIFT = 7;
 
+  /** A start that was passed on waits for nothing, however long its name had failed before. */
+  private static final int MAX_START_BACKOFF_SHIFT = 2;
+
   /** The attempts of about 20 s, after which a name's messages wait only until they expire. */
   private static final int MAX_ONE_WAY_ATTEMPT_COUNT = 166;
 
@@ -75,6 +78,11 @@ final class RouteChanges extends DataComponent {
       this.oldSlot = oldSlot;
       this.startNanos = startNanos;
       this.unsent = unsent;
+    }
+
+    /** Returns whether {@code oldSlot} has named another node to start the actor. */
+    boolean isStartPassedOn() {
+      return !bounced.isEmpty() && bounced.get(0).envelope().hasFlag(Envelope.NAME_FREE);
     }
   }
 
@@ -160,8 +168,11 @@ final class RouteChanges extends DataComponent {
       refuse(envelope, DeadLetters.OVERTAKEN);
       return;
     }
-    change.suggestedSlot = bounce.suggestedSlot();
-    change.suggestedGeneration = bounce.suggestedGeneration();
+    // A node returns the messages behind a start that it has passed on, only to keep their order.
+    if (!change.isStartPassedOn()) {
+      change.suggestedSlot = bounce.suggestedSlot();
+      change.suggestedGeneration = bounce.suggestedGeneration();
+    }
     change.attempt = change.bounced.isEmpty() ? envelope.attempt() : change.attempt;
     if (!tryAdd(change.bounced, new Held(envelope, source), maxBouncedBytes)) {
       refuse(envelope, OVERLOADED);
@@ -288,7 +299,10 @@ final class RouteChanges extends DataComponent {
   }
 
   private void scheduleRelease(RouteChange change) {
-    int shift = Math.min(change.attempt - IMMEDIATE_ATTEMPT_COUNT, MAX_BACKOFF_SHIFT);
+    int shift =
+        Math.min(
+            change.attempt - IMMEDIATE_ATTEMPT_COUNT,
+            change.isStartPassedOn() ? MAX_START_BACKOFF_SHIFT : MAX_BACKOFF_SHIFT);
     if (shift < 0) {
       time.defer(() -> release(change));
     } else {
@@ -360,7 +374,12 @@ final class RouteChanges extends DataComponent {
   /** Sends or refuses {@code held}; {@code attempt} is that of the name's oldest message. */
   private boolean tryResend(Held held, int slot, int attempt, boolean isAlone) {
     Envelope message = take(held);
-    Envelope retry = message.createRetry(routes.allocateId(), routes.getFlags(message.key()));
+    // Once an older message has been accepted, those behind it start their backoff anew.
+    Envelope retry =
+        message.createRetry(
+            routes.allocateId(),
+            routes.getFlags(message.key()),
+            Math.min(attempt, message.attempt()));
     if (cluster.isMarkedDead(slot)
         || routes.isLeaving(slot)
         || (held.isOneWay() && isExpired(held, attempt))) {

@@ -66,8 +66,9 @@ public final class Router extends DataComponent {
       ActorRef<?, ?> target,
       byte[] payload,
       @Nullable StreamStamp stamp,
-      @Nullable ActorKey source) {
-    return submit(DataMessageType.TELL, target, payload, stamp, source, null);
+      @Nullable ActorKey source,
+      int flags) {
+    return submit(DataMessageType.TELL, target, payload, stamp, source, flags, null);
   }
 
   /**
@@ -75,8 +76,13 @@ public final class Router extends DataComponent {
    * while the router changes its state, so it must not call the router.
    */
   public void sendRequest(Call<?> request) {
+    sendRequest(request, 0);
+  }
+
+  /** Like {@link #sendRequest(Call)}, with further {@code flags} of {@link Envelope}. */
+  public void sendRequest(Call<?> request, int flags) {
     request.deadlineNanos = time.getNowNanos() + request.timeoutNanos;
-    submitRequest(request, request.caller == null ? null : request.caller.getKey());
+    submitRequest(request, request.caller == null ? null : request.caller.getKey(), flags);
   }
 
   /** Returns whether every member can read {@code key}. */
@@ -233,11 +239,11 @@ public final class Router extends DataComponent {
                     && candidate.slot >= 0
                     && filter.test(candidate))) {
       requests.remove(request);
-      submitRequest(request, null);
+      submitRequest(request, null, 0);
     }
   }
 
-  private void submitRequest(Call<?> request, @Nullable ActorKey source) {
+  private void submitRequest(Call<?> request, @Nullable ActorKey source, int flags) {
     DataMessageType type =
         switch (request.type) {
           case ASK -> DataMessageType.ASK;
@@ -249,7 +255,13 @@ public final class Router extends DataComponent {
         requests.getCount() >= maxPendingCount
             ? Refusal.OVERLOADED
             : submit(
-                type, request.getTarget(), request.takePayload(), request.stamp, source, request);
+                type,
+                request.getTarget(),
+                request.takePayload(),
+                request.stamp,
+                source,
+                flags,
+                request);
     if (refusal != null) {
       requests.refuseUnsent(request, refusal);
     }
@@ -267,6 +279,7 @@ public final class Router extends DataComponent {
       byte[] payload,
       @Nullable StreamStamp stamp,
       @Nullable ActorKey source,
+      int callerFlags,
       @Nullable Call<?> request) {
     if (!cluster.isLeased() || outputs.isLeaving() || !canEncode(stamp)) {
       return Refusal.UNAVAILABLE;
@@ -280,7 +293,7 @@ public final class Router extends DataComponent {
       return Refusal.UNAVAILABLE;
     }
     long id = routes.allocateId();
-    int flags = routes.getFlags(key) | (source == null ? 0 : Envelope.FROM_ACTOR);
+    int flags = callerFlags | routes.getFlags(key) | (source == null ? 0 : Envelope.FROM_ACTOR);
     Envelope envelope =
         new Envelope(
             type,
@@ -304,7 +317,7 @@ public final class Router extends DataComponent {
       refusal = transmit(slot, envelope);
       if (refusal != null && routes.tryDivert(key, slot, /* isNewRequest= */ request != null)) {
 
-        return submit(type, target, payload, stamp, source, request);
+        return submit(type, target, payload, stamp, source, callerFlags, request);
       }
     }
     if (refusal == null && slot >= 0) {

@@ -50,7 +50,7 @@ class RouterTest {
   }
 
   private void tell(int value) {
-    assertThat(router.sendOneWay(target, new byte[] {(byte) value}, null, null)).isNull();
+    assertThat(router.sendOneWay(target, new byte[] {(byte) value}, null, null, 0)).isNull();
   }
 
   private void ask() {
@@ -226,8 +226,8 @@ class RouterTest {
 
   @Test
   void waitsOnlyForThePeersOfOneActorAndFollowsItsBounces() {
-    router.sendOneWay(KIND.getRef(fixture.findName(3, 0)), new byte[0], null, target.key());
-    router.sendOneWay(target, new byte[0], null, SOURCE);
+    router.sendOneWay(KIND.getRef(fixture.findName(3, 0)), new byte[0], null, target.key(), 0);
+    router.sendOneWay(target, new byte[0], null, SOURCE, 0);
     Envelope sent = take(PRIMARY, Envelope.class).get(0);
     router.getOutputs().awaitAllOutput(SOURCE, () -> isAccepted = true);
     Sync sync = take(PRIMARY, Sync.class).get(0);
