@@ -123,13 +123,22 @@ public final class NumberedInput<M, R> implements Reply<R> {
       sendWhenSaved(InputAck.Type.ENDED, InputOutcome.APPLIED);
     } else if (header.sequence() <= session.lastSequence) {
       repeatOutcome(session);
-    } else if (header.sequence() > session.lastSequence + 1
-        || (header.expiry() != null
-            && header.expiry().fencingToken() != activation.getFencingToken())) {
+    } else if (header.sequence() > session.lastSequence + 1 || mayHaveExpired()) {
       sendAck(InputAck.Type.REPEAT, 0, InputOutcome.APPLIED);
     } else {
       applyInput(session);
     }
+  }
+
+  /**
+   * The converted expiry is early by an ack's delay, so only the sender can tell that it has
+   * passed.
+   */
+  private boolean mayHaveExpired() {
+    InputHeader.Expiry expiry = header.expiry();
+    return expiry != null
+        && (expiry.fencingToken() != activation.getFencingToken()
+            || activation.getNanoTime() > expiry.nanos());
   }
 
   private void openSession(long nowSeconds) {
@@ -165,8 +174,6 @@ public final class NumberedInput<M, R> implements Reply<R> {
     session.lastSequence++;
     if (header.type() == InputHeader.Type.SUBSTITUTE) {
       outcome = InputOutcome.read(new WireReader().wrap(payload));
-    } else if (header.expiry() != null && activation.getNanoTime() > header.expiry().nanos()) {
-      outcome = InputOutcome.EXPIRED;
     } else {
       runHandler();
     }

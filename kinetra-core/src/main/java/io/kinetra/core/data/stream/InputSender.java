@@ -235,6 +235,10 @@ public final class InputSender<M> {
     int maxCount = state == State.FLOWING ? MAX_PENDING_COUNT : state == State.PROBING ? 1 : 0;
     while (pendingCount < maxCount && !unsentEntries.isEmpty()) {
       Entry entry = unsentEntries.remove();
+      if (entry.type == InputHeader.Type.INPUT
+          && scope.getNanoTime() > entry.options.expiryNanos()) {
+        entry.substituteOutcome(InputOutcome.EXPIRED);
+      }
       sendHeader(
           new InputHeader(
               entry.type,
@@ -277,7 +281,7 @@ public final class InputSender<M> {
       handleAck(entry, InputAck.decode(ok.value()), ok.fencingToken());
     } else if (outcome instanceof Outcome.Refused<byte[]> refused) {
       state = State.WAITING;
-      handleRefusal(entry, refused);
+      handleRefusal(refused);
     } else {
       state = State.WAITING;
       handleUnknown(entry, isProbe, (Outcome.Unknown<byte[]>) outcome);
@@ -326,11 +330,10 @@ public final class InputSender<M> {
     }
   }
 
-  private void handleRefusal(@Nullable Entry entry, Outcome.Refused<?> refused) {
+  private void handleRefusal(Outcome.Refused<?> refused) {
     switch (refused.reason()) {
-      case UNAVAILABLE, OVERLOADED, QUARANTINED -> {}
-      // A session shows that the kind exists, so its hosts are only down.
-      case UNKNOWN_KIND -> ending = entry == null ? () -> reportRefusal(refused) : ending;
+      // This node knows the kind, so UNKNOWN_KIND means that its hosts are down.
+      case UNAVAILABLE, OVERLOADED, QUARANTINED, UNKNOWN_KIND -> {}
       default -> ending = () -> reportRefusal(refused);
     }
   }
