@@ -17,6 +17,7 @@ const CORE_COUNTS = {
   PlantedBugTest: 8,
   SearchTest: 8,
   SearchCoverageTest: 8,
+  SeedRangeTest: 8,
 };
 
 /** @param {string} className */

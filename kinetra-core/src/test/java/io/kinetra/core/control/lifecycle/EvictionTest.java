@@ -306,7 +306,11 @@ class EvictionTest {
 
   @Test
   void leavesAMassFailureToTheViewAndRevivesAllAfterTheHeal() {
-    ControlCluster cluster = ControlCluster.startFormed(1, 300);
+    assertLeavesAMassFailureToTheView(1);
+  }
+
+  static void assertLeavesAMassFailureToTheView(long seed) {
+    ControlCluster cluster = ControlCluster.startFormed(seed, 300);
     int[] pingCount = new int[1];
     cluster.rules.add(
         (from, to, datagram) -> {

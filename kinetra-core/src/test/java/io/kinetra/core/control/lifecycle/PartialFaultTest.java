@@ -29,7 +29,11 @@ class PartialFaultTest {
   @ParameterizedTest(name = "isInbound={0}")
   @ValueSource(booleans = {true, false})
   void evictsOnlyTheMinorityBehindASizeFilterInALargeView(boolean isInbound) {
-    ControlCluster cluster = ControlCluster.startFormed(1, 140);
+    assertEvictsOnlyTheMinorityBehindASizeFilter(1, isInbound);
+  }
+
+  static void assertEvictsOnlyTheMinorityBehindASizeFilter(long seed, boolean isInbound) {
+    ControlCluster cluster = ControlCluster.startFormed(seed, 140);
     int viewNumber = cluster.get(0).getState().view().getNumber();
     cluster.lossRate = 0.03;
     cluster.rules.add(

@@ -14,7 +14,9 @@ class SeedRangeTest {
 
   @Test
   void keepsSettlingUnderLossPausesAndRestarts() {
-    runSeeds(20, 420, LeaseTest::assertSettlesUnderLossPausesAndRestarts);
+    LongStream.range(20, 1_000)
+        .parallel()
+        .forEach(LeaseTest::assertSettlesUnderLossPausesAndRestarts);
   }
 
   @Test
@@ -26,6 +28,28 @@ class SeedRangeTest {
         16,
         300,
         seed -> new EvictionTest().evictsOneSideOfASplitInOneViewAndTakesItBack(seed, 0, 99));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a verdict just before the view starts a sweep that outlasts it, in 15 of 16 seeds",
+      withExceptions = AssertionError.class)
+  void leavesAMassFailureToTheView() {
+    runSeeds(2, 18, EvictionTest::assertLeavesAMassFailureToTheView);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S7: the last member behind a size filter stays for up to 18 s, in 5 of 80 runs",
+      withExceptions = AssertionError.class)
+  void evictsOnlyTheMinorityBehindASizeFilterInALargeView() {
+    runSeeds(
+        4,
+        300,
+        seed -> {
+          PartialFaultTest.assertEvictsOnlyTheMinorityBehindASizeFilter(seed, false);
+          PartialFaultTest.assertEvictsOnlyTheMinorityBehindASizeFilter(seed, true);
+        });
   }
 
   /** Ends with the first batch that has a failure. */
