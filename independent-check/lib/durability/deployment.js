@@ -53,9 +53,21 @@ export class Deployment {
    *
    * @param {Command} command
    * @param {Record<number, string>} disks
-   * @param {string[]} storeOptions further options of the command
    */
-  async restartAll(command, disks, basePort = this.#firstBasePort, storeOptions = []) {
+  async restartAll(command, disks, basePort = this.#firstBasePort) {
+    const nodes = await this.startAll(disks, basePort);
+    if (command !== "none") {
+      await this.runClusterCommand(...this.listCommandArguments(command));
+    }
+    await this.waitForPath(nodes, "/health/ready");
+  }
+
+  /**
+   * The part of `restartAll` before the command. Returns the nodes, which are live.
+   *
+   * @param {Record<number, string>} disks
+   */
+  async startAll(disks, basePort = this.#firstBasePort) {
     await this.processes.stop(listNames(NODES), "SIGKILL");
     this.#basePort = basePort;
     const nodes = NODES.filter((node) => node in disks);
@@ -70,14 +82,14 @@ export class Deployment {
     }
     this.#writers.gateways = nodes.map((node) => this.getGateway(node));
     await this.waitForPath(nodes, "/health/live");
-    if (command === "recover") {
-      // Every earlier process was killed, and any address may have had another disk.
-      const options = NODES.map((node) => `--dead=${this.getAddress(node)}`);
-      await this.runClusterCommand(command, ...options, ...storeOptions);
-    } else if (command === "init") {
-      await this.runClusterCommand(command, ...storeOptions);
-    }
-    await this.waitForPath(nodes, "/health/ready");
+    return nodes;
+  }
+
+  /** @param {Command} command */
+  listCommandArguments(command) {
+    // Every earlier process was killed, and any address may have had another disk.
+    const deadOptions = NODES.map((node) => `--dead=${this.getAddress(node)}`);
+    return command === "recover" ? [command, ...deadOptions] : [command];
   }
 
   /** @param {string[]} commandArguments */

@@ -13,6 +13,9 @@ import { Writers } from "./writers.js";
 
 const FREEZE_MS = 12_000;
 const RESTART_EXIT_STATUS = 75;
+const REFUSAL_MS = 5_000;
+const STATE_DIGEST_SQL =
+  "SELECT count(*), md5(string_agg(actor::text, '' ORDER BY kind, name)) FROM kinetra_checkpoint_v1 actor WHERE kind NOT LIKE 'kinetra.%'";
 
 export class DurabilityRun {
   #firstBasePort;
@@ -112,33 +115,69 @@ export class DurabilityRun {
   async #runRecoveries() {
     const empty = { 0: "empty", 1: "empty", 2: "empty" };
     const otherPort = this.#firstBasePort + NODES.length * PORTS_PER_NODE;
-    const takeover = ["--accept-store"];
-    /** @type {[string, Command, Record<number, string>, number?, string[]?][]} */
+    const isTakeover = true;
+    /** @type {[string, Command, Record<number, string>, number?, boolean?][]} */
     const steps = [
       ["automatic recovery", "none", CURRENT_DISKS],
       ["recovery of two nodes", "recover", { 0: "current", 1: "current" }],
       ["recovery from an old and an empty disk", "recover", { 0: "empty", 2: "current" }],
       ["restart of all", "recover", CURRENT_DISKS],
-      ["refounding on other ports", "init", empty, otherPort, takeover],
-      ["refounding on the same ports", "init", empty, otherPort, takeover],
+      ["refounding on other ports", "init", empty, otherPort, isTakeover],
+      ["refounding on the same ports", "init", empty, otherPort, isTakeover],
       [
         "recovery of the first cluster's oldest disks",
         "recover",
         { 0: "first", 1: "first", 2: "first" },
         this.#firstBasePort,
-        takeover,
+        isTakeover,
       ],
     ];
-    for (const [name, command, disks, basePort, storeOptions] of steps) {
-      await this.#runPhase(name, async () => {
+    for (const [name, command, disks, basePort, needsAcceptance] of steps) {
+      await this.#runPhase(name, async (phase) => {
         await this.#deployment.processes.stop(listNames(NODES), "SIGKILL");
         this.#writers.isPaused = true;
-        await this.#deployment.restartAll(command, disks, basePort, storeOptions);
+        if (needsAcceptance) {
+          await this.#deployment.startAll(disks, basePort);
+          phase.observations = await this.#observeRefusal(command);
+          const commandArguments = this.#deployment.listCommandArguments(command);
+          await this.#deployment.runClusterCommand(...commandArguments, "--accept-store");
+          await this.#deployment.waitForPath(NODES, "/health/ready");
+        } else {
+          await this.#deployment.restartAll(command, disks, basePort);
+        }
         await sleep(1_000);
         await this.#writers.appendInOrder(command);
         this.#writers.isPaused = false;
       });
     }
+  }
+
+  /**
+   * Without `--accept-store`, a cluster refuses the store of another one, and changes no state in it.
+   *
+   * @param {Command} command
+   * @returns {Promise<NonNullable<Phase["observations"]>>}
+   */
+  async #observeRefusal(command) {
+    const deployment = this.#deployment;
+    const digestBefore = await deployment.postgres.runSql(STATE_DIGEST_SQL);
+    const result = await deployment.tryClusterCommand(...deployment.listCommandArguments(command));
+    const firstIndex = this.#writers.appends.length;
+    this.#writers.isPaused = false;
+    await sleep(REFUSAL_MS);
+    this.#writers.isPaused = true;
+    const readiness = await Promise.all(
+      NODES.map((node) => deployment.isOk(node, "/health/ready")),
+    );
+    const appends = this.#writers.appends.slice(firstIndex);
+    const answer = appends.find(({ outcome }) => outcome === "ok");
+    const digestAfter = await deployment.postgres.runSql(STATE_DIGEST_SQL);
+    return [
+      [result.exitStatus !== 0 && result.output.includes("--accept-store"), result],
+      [!readiness.includes(true), { readiness }],
+      [appends.length > 0 && !answer, { appendCount: appends.length, answer }],
+      [digestBefore === digestAfter, { digestBefore, digestAfter }],
+    ];
   }
 
   async #runDeploys() {
