@@ -13,4 +13,4 @@ The first row's runs omit the test's second kind, so their seed 1 is not the tes
 No fix was tried, and the causes are untraced. The first is now an expected failure over eight seeds with its limit unchanged, beside a test that detects a fall
 below half. The schedule has moved, unchanged, from the regressions to the [open failures](open-failures/README.md).
 
-`PartialFaultTest.evictsOnlyTheMinorityBehindASizeFilterInALargeView` failed on 8c46e0dd and passes on 14d1fb02, without a fix. It may be a third such test.
+`PartialFaultTest.evictsOnlyTheMinorityBehindASizeFilterInALargeView` failed on 8c46e0dd and passes on 14d1fb02, without a fix. It is [a third such test](bug-checkers-weaker-than-0.3.0.md#tests).

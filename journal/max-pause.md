@@ -71,3 +71,14 @@ Of the first 126 seeds that all varied P, three failed, each with a value above 
   grew with the highest P above 2 s. Nothing proves that 15 s cannot be kept at 5 s, so that was withdrawn. Both seeds pass on later builds, but nothing was fixed for them.
 
 With the grown times, 500 new seeds that all varied P passed. Without them, 1 of 120 seeds with a P of 5 s failed: [38000010105](open-failures/README.md). P is limited to 5 s, because the data loop's buffers hold a message for 8 to 10 s.
+
+## The delay of a good link
+
+S2 names no delay. Release 0.3.0's checkers take 500 ms each way as good, which is P / 4 at the default, so the quarter was no weaker there or above. Below 2 s it was.
+
+**What is needed.** With a P of at most 300 ms, a name must continue within T = 1 s after its host falls silent. A silent host may still run, so by S1 its lease lasts at most T from
+its request. A host that pauses for P and has a delay d each way gets each lease when it is P + 2 d old. If that exceeds T, it never runs an actor, and S7 requires its removal.
+So no system has healthy links beyond d = (T − P) / 2, which is 350 ms at 300 ms. For a higher P no failover below 15 s is promised, and nothing is provable.
+
+The checkers use that bound up to 300 ms, and 500 ms above it. The product tolerates only about P / 4, since its timeouts derive from P alone:
+`open-failures/delay-at-low-max-pause.yaml` evicts a node behind 450 ms at a P of 400 ms. No failure in 1,300 generated seeds was traced to this.

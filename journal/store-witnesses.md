@@ -20,6 +20,16 @@ so are their inputs. Only a record outside the database, made after t, separates
 Under `available` each side must serve by the policy's definition, and the claims order their saves. Before `cluster upgrade`, a hidden member may run
 0.3.0, and its view has no founding to compare. So `cluster recover` refuses until the operator [declares those members dead](confirmed-recovery.md).
 
+**Detect a rollback of an application's own store.** `CheckpointStore` makes each name's save atomic, and relates no two names. In one run a node saves state 1 of a name and crashes.
+In the other it also confirms state 2, crashes, and the store sets that one name back. Every call of the interface then has the same result in both runs, so no counter, marker or
+epoch under another name separates them, and a survivor must serve in the first. Only a second durable record of each save would, which is another store. The guarantees therefore take
+a returned save as durable, which is the interface's contract, and check only the epoch. The JDBC store can do more because one transaction covers the counter and the saves.
+
+**Tell two standbys with one name apart.** The primary lists the standbys that are connected to it, and `StandbySetting` trusts no name that an asynchronous one shares. A standby's own standby
+is not listed. In one run the synchronous standby `a` is promoted, and node A has crashed after its last save at time t. In the other A has confirmed one more save, and a copy of `a` that followed it until t, with
+the same `application_name` and behind the same address, is promoted. The servers' bytes and settings are equal, and so is what the surviving nodes know. The name is the operator's statement that they are one server, as it is for
+PostgreSQL's own commits. Without a readable name, the default refuses until every recent writer has vouched.
+
 ## Options
 
 | Question | Option | Result |

@@ -1,7 +1,5 @@
 package io.kinetra.trace;
 
-import io.kinetra.core.codec.WireVersions;
-import io.kinetra.core.control.ControlConfig;
 import io.kinetra.scenario.Expectation;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.WorkloadSpec;
@@ -26,7 +24,6 @@ import java.util.TreeSet;
  *     and before release 0.4.0, empty
  * @param zoneCount the zones among which the machines are divided in order, or 0
  * @param isReplicated whether the session actors are replicated
- * @param startsAtOldWireVersion whether the cluster begins with a version that has no backups
  */
 public record CheckSettings(
     boolean hasWorkload,
@@ -39,12 +36,11 @@ public record CheckSettings(
     boolean hasStorelessRelays,
     List<Integer> clockIndexes,
     int zoneCount,
-    boolean isReplicated,
-    boolean startsAtOldWireVersion) {
+    boolean isReplicated) {
   /** The settings of a run without a scenario. */
   public static final CheckSettings DEFAULT =
       new CheckSettings(
-          false, Collections.emptySet(), 0, 1, 0, 0, false, false, List.of(), 0, false, false);
+          false, Collections.emptySet(), 0, 1, 0, 0, false, false, List.of(), 0, false);
 
   public CheckSettings {
     expectations = Collections.unmodifiableSet(new TreeSet<>(expectations));
@@ -64,8 +60,7 @@ public record CheckSettings(
         workload.relay() == null || !workload.relay().isDurable(),
         List.of(),
         scenario.cluster().zoneCount(),
-        workload.isReplicated(),
-        scenario.createInitialConfig().get(ControlConfig.MAX_WIRE_VERSION) < WireVersions.V6);
+        workload.isReplicated());
   }
 
   public CheckSettings withLocalNodes(int first, int count) {
@@ -80,8 +75,7 @@ public record CheckSettings(
         hasStorelessRelays,
         clockIndexes,
         zoneCount,
-        isReplicated,
-        startsAtOldWireVersion);
+        isReplicated);
   }
 
   public CheckSettings withClockIndexes(List<Integer> newIndexes) {
@@ -96,8 +90,7 @@ public record CheckSettings(
         hasStorelessRelays,
         newIndexes,
         zoneCount,
-        isReplicated,
-        startsAtOldWireVersion);
+        isReplicated);
   }
 
   /** Returns whether any target of the workload's one-way messages may use the store. */

@@ -23,6 +23,16 @@ public final class WorkloadNames {
     return PREFIX + nameId;
   }
 
+  /** Returns the id that a {@link ReplicaStep} has for an actor that gets numbered inputs. */
+  public static long getInputActorId(int actorIndex) {
+    return Long.MIN_VALUE + actorIndex;
+  }
+
+  /** Like {@link #format}, also for a result of {@link #getInputActorId}. */
+  public static String formatReplicated(long nameId) {
+    return nameId < 0 ? "workload-input-" + (nameId - Long.MIN_VALUE) : format(nameId);
+  }
+
   /** Reverses {@link #format}, or returns {@link #NO_ID}. */
   public static long parse(String name) {
     int digitCount = name.length() - PREFIX.length();

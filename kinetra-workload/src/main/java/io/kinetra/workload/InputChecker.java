@@ -98,7 +98,7 @@ final class InputChecker {
           case "MALFORMED" -> isByHandler;
           case "STATE_LOST" -> client.actorType == InputClients.ActorType.REPLICATED;
           case "START_FAILED" -> hasFailingActor(client, input);
-          default -> reason.equals("UNKNOWN_KIND") && client.sessionId == 0;
+          default -> false;
         };
     if (!isExplained) {
       reporter.accept("refused input=" + sequence + " as " + reason + " without a cause");
@@ -110,7 +110,7 @@ final class InputChecker {
     client.refusedInputs.set(sequence);
   }
 
-  /** Does not judge whether the failures explain the loss of a replicated state. */
+  /** S11 checks whether the failures explain the loss of a replicated state. */
   void checkUnknown(
       InputClient client, InputClient.Input input, boolean isStateLost, Consumer<String> reporter) {
     if (client.actorType != InputClients.ActorType.PLAIN

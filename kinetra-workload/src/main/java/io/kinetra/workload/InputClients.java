@@ -4,6 +4,7 @@ import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
 import io.kinetra.scenario.InputSpec;
 import io.kinetra.scenario.Scenario;
+import io.kinetra.trace.WorkloadNames;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,9 @@ public final class InputClients {
       int actorIndex = index / CLIENTS_PER_ACTOR;
       clients.add(
           new InputClient(
-              index, ActorType.values()[actorIndex % typeCount], "workload-input-" + actorIndex));
+              index,
+              ActorType.values()[actorIndex % typeCount],
+              WorkloadNames.formatReplicated(WorkloadNames.getInputActorId(actorIndex))));
     }
   }
 

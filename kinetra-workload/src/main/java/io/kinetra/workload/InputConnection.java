@@ -180,6 +180,9 @@ final class InputConnection implements InputSender.Listener {
           } else {
             client.stalledReadCount = 0;
           }
+          if (outcome instanceof Outcome.Refused<?> refused) {
+            load.noteRefusal(system, client, refused.reason().name());
+          }
         });
   }
 
@@ -201,6 +204,9 @@ final class InputConnection implements InputSender.Listener {
   @Override
   public void onOutcome(
       long sequence, boolean isReplyExpected, InputOutcome outcome, long fencingToken) {
+    if (outcome.type() == InputOutcome.Type.REFUSED) {
+      load.noteRefusal(system, client, outcome.reason());
+    }
     downlink.add(
         () -> {
           InputClient.Input input = takeUnconfirmedInput();
@@ -229,6 +235,9 @@ final class InputConnection implements InputSender.Listener {
   @Override
   public void onEnded(long firstUnapplied, Outcome.@Nullable Refused<?> refusal) {
     sender = null;
+    if (refusal != null) {
+      load.noteRefusal(system, client, refusal.reason().name());
+    }
     downlink.add(
         () -> {
           boolean isStateLost = refusal != null && refusal.reason() == Refusal.STATE_LOST;

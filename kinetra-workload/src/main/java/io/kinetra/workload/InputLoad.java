@@ -1,9 +1,11 @@
 package io.kinetra.workload;
 
 import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.scenario.InputSpec;
+import io.kinetra.trace.WorkloadNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -67,6 +69,15 @@ final class InputLoad {
             "S12",
             client.actorName,
             "client=" + client.index + ": " + problem);
+  }
+
+  /** Passes a refusal of the actor of {@code client} to S11 if it is {@code STATE_LOST}. */
+  void noteRefusal(ActorSystem system, InputClient client, String reason) {
+    if (reason.equals(Refusal.STATE_LOST.name())) {
+      checks.recordStateLoss(
+          system.getNanoTime(),
+          WorkloadNames.getInputActorId(client.index / InputClients.CLIENTS_PER_ACTOR));
+    }
   }
 
   /** Serves clients until {@code endNanos} on this node's clock. */

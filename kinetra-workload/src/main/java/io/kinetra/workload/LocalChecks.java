@@ -3,6 +3,7 @@ package io.kinetra.workload;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.trace.LocalViolation;
 import io.kinetra.trace.NodeTrace;
+import io.kinetra.trace.ReplicaStep;
 import io.kinetra.trace.WorkloadNames;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,13 @@ public final class LocalChecks {
   /** Records a violation at an actor that is no session. */
   void report(long nowNanos, String invariant, String name, String problem) {
     report(nowNanos, invariant, WorkloadNames.NO_ID, name, problem);
+  }
+
+  /** Records that a caller was told of a lost state, which S11 compares with the failures. */
+  void recordStateLoss(long nowNanos, long nameId) {
+    trace.recordReplicaStep(
+        nowNanos,
+        new ReplicaStep(ReplicaStep.Kind.REFUSED, nameId, 0, ReplicaStep.Version.INITIAL));
   }
 
   private void report(long nowNanos, String invariant, long nameId, String name, String problem) {

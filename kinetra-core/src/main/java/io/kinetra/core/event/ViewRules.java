@@ -1,6 +1,7 @@
 package io.kinetra.core.event;
 
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.model.MemberProfile;
@@ -10,7 +11,7 @@ import java.util.BitSet;
 /**
  * What the checkers need in order to derive the voters of a view, and the pauses that it tolerates.
  *
- * @param wireVersion that of the view, or 0 if every member can vote
+ * @param wireVersion that of the view, or 0 if it is below 6 and every member can vote
  * @param nonVotingSlots the members whose profile {@link MemberProfile#canVote cannot vote}
  * @param nonHostSlots those of them without the role {@code host}
  */
@@ -22,7 +23,9 @@ public record ViewRules(
   public static ViewRules of(View view) {
     long maxPauseNanos = view.getPauseSetting().getEffectivePauseNanos();
     if (view.getProfiles().stream().allMatch(MemberProfile::canVote)) {
-      return new ViewRules(0, DEFAULT.nonVotingSlots, DEFAULT.nonHostSlots, maxPauseNanos);
+      int wireVersion = view.getWireVersion() < WireVersions.V6 ? 0 : view.getWireVersion();
+      return new ViewRules(
+          wireVersion, DEFAULT.nonVotingSlots, DEFAULT.nonHostSlots, maxPauseNanos);
     }
     BitSet nonVotingSlots = new BitSet();
     BitSet nonHostSlots = new BitSet();

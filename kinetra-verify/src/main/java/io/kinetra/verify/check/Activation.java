@@ -32,6 +32,9 @@ final class Activation {
   long startNanos;
   long stateNanos;
 
+  /** The generation of its latest start or resume, as the node stage knows it. */
+  int generationOnHost;
+
   /** When it was last suspended or ended while it ran; {@link Limits#NEVER} while it runs. */
   long runEndNanos = Limits.NEVER;
 

@@ -63,7 +63,10 @@ final class ClusterStage {
         new ProcessTable(nodeCount, context.getLimits().pauseNanos(), context.getAssumedNodes());
     views =
         new ViewHistory(
-            manifest, violations, node -> processes.isRunning(node) && disks.hasStoredView(node));
+            manifest,
+            violations,
+            node -> processes.isRunning(node) && disks.hasStoredView(node),
+            disks::isEmpty);
     truth = new GroundTruth(manifest, processes, views, disks);
     changes = new HostChanges(measurement, truth, context.getLimits().pauseNanos(), nodeCount);
     roles = new NodeRoles(measurement, truth, changes, processes, nodeCount);

@@ -2,7 +2,6 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.trace.RequestResult;
-import io.kinetra.verify.check.FailoverChecker.Cause;
 import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.HostChanges;
 import io.kinetra.verify.model.HostChanges.Loss;
@@ -31,7 +30,7 @@ final class FailoverMeter {
   private static final long AFTERMATH_NANOS = 5 * Limits.SECOND;
 
   /** Consecutive failed calls to one name. */
-  private record Outage(Loss loss, long hostKey, long lastNanos, Cause cause) {}
+  private record Outage(Loss loss, long hostKey, long lastNanos, boolean hasOtherCause) {}
 
   private final Measurement measurement;
   private final GroundTruth truth;
@@ -80,13 +79,10 @@ final class FailoverMeter {
     Outage ongoing = outage != null && outage.loss().equals(loss) ? outage : null;
     if (ongoing != null || isCausedBy(loss, hosts.getRemovalNanos(hostKey), call)) {
       // A later fault does not explain an outage that began without it.
-      Cause cause = ongoing == null ? Cause.LATER_FAULT : ongoing.cause();
-      Outage next =
-          new Outage(
-              loss,
-              hostKey,
-              call.timeNanos(),
-              cause == Cause.LOSS ? cause : cause.combine(checker.findCause(loss, hostKey, call)));
+      boolean hasOtherCause =
+          (ongoing == null || ongoing.hasOtherCause())
+              && checker.hasLaterFaultOnPath(loss, hostKey, call);
+      Outage next = new Outage(loss, hostKey, call.timeNanos(), hasOtherCause);
       // A request that timed out shows only that the name did not answer when it was sent.
       noteUnanswered(
           call.nameId(),
@@ -155,7 +151,7 @@ final class FailoverMeter {
   private void noteUnanswered(long nameId, Outage outage, long timeNanos) {
     unansweredNanos.mergeLong(outage.loss().timeNanos, timeNanos, Math::max);
     gaps.noteUnanswered(nameId, outage.loss(), outage.hostKey(), timeNanos);
-    checker.noteUnanswered(outage.loss(), timeNanos, outage.cause());
+    checker.noteUnanswered(outage.loss(), timeNanos, outage.hasOtherCause());
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.verify.check.CallCounts.Column;
-import io.kinetra.verify.check.FailoverChecker.Cause;
 import io.kinetra.verify.model.HostChanges;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Measurement;
@@ -45,12 +44,8 @@ final class FaultSummary {
 
   void submitTo(OverloadChecker checker, CallCounts allCalls, NodeCounts signs, long runEndNanos) {
     for (HostChanges.Loss loss : changes.getLosses()) {
-      Cause cause =
-          nameStages.stream()
-              .map(stage -> stage.getFailover().getChecker().getLateCause(loss))
-              .reduce(Cause.LATER_FAULT, Cause::combine);
-      if (cause != Cause.LATER_FAULT) {
-        checker.checkOverdueFailover(loss, getFailoverNanos(loss), cause);
+      if (nameStages.stream().anyMatch(stage -> stage.getFailover().getChecker().isOverdue(loss))) {
+        checker.checkOverdueFailover(loss, getFailoverNanos(loss));
       }
     }
     int secondCount = measurement.findSecond(measurement.getLoadEndNanos(runEndNanos) - 1) + 1;

@@ -18,6 +18,7 @@ final class HostChecker {
 
   private final ProcessLife process;
   private final long handoffNanos;
+  private final boolean isExclusive;
   private final Violations violations;
   private final Long2ObjectOpenHashMap<Activation> activationsByToken =
       new Long2ObjectOpenHashMap<>();
@@ -28,10 +29,11 @@ final class HostChecker {
 
   private long unleasedNanos;
 
-  HostChecker(ProcessLife process, Limits limits, Violations violations) {
+  HostChecker(ProcessLife process, CheckContext context, Violations violations) {
     this.process = process;
     this.violations = violations;
-    handoffNanos = limits.handoffNanos();
+    handoffNanos = context.getLimits().handoffNanos();
+    isExclusive = context.getManifest().isExclusive();
   }
 
   /** Returns the activation that the change concerns, or null if the change is not valid. */
@@ -61,6 +63,7 @@ final class HostChecker {
         (event == ActorEvent.SUSPENDED ? 1 : 0) - (activation.isSuspendedOnHost ? 1 : 0);
     activation.isSuspendedOnHost = event == ActorEvent.SUSPENDED;
     if (event == ActorEvent.STARTED || event == ActorEvent.RESUMED) {
+      activation.generationOnHost = change.generation();
       checkLease(nowNanos, activation);
     } else if (event != ActorEvent.SUSPENDED) {
       activationsByToken.remove(change.fencingToken());
@@ -138,6 +141,21 @@ final class HostChecker {
   }
 
   private void checkLease(long nowNanos, Activation activation) {
+    if (isExclusive
+        && process
+            .getGenerations()
+            .hasExpired(activation.generationOnHost, nowNanos - ROUNDING_NANOS)
+        && process.isObserved(nowNanos)) {
+      violations.addForName(
+          "S1",
+          nowNanos,
+          process.getNode(),
+          activation.getName(),
+          "activation=%s of name=%s ran after the last lease of its generation=%d",
+          activation,
+          activation.getName(),
+          activation.generationOnHost);
+    }
     if (nowNanos - ROUNDING_NANOS >= process.getLeaseExpiryNanos()
         && unleased == null
         && process.isObserved(nowNanos)) {

@@ -4,6 +4,7 @@ import io.kinetra.verify.model.Limits;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -39,11 +40,21 @@ final class LoopGenerations {
     dataGenerationsByTime.put(nowNanos, generation);
   }
 
+  /** Returns whether {@code generation} has been replaced, and its last lease has expired. */
+  boolean hasExpired(int generation, long timeNanos) {
+    return generation != 0 && timeNanos >= finalExpiryTimes.getOrDefault(generation, Limits.NEVER);
+  }
+
+  /** Returns when the data loop next adopted a generation, or {@link Limits#NEVER}. */
+  long findNextAdoptionNanos(long timeNanos) {
+    return Objects.requireNonNullElse(dataGenerationsByTime.higherKey(timeNanos), Limits.NEVER);
+  }
+
   /**
    * Classifies a lease at {@code timeNanos} for an activation that last ran as {@code generation}.
    */
   Lease classifyLease(int generation, long timeNanos) {
-    if (generation == 0 || timeNanos < finalExpiryTimes.getOrDefault(generation, Limits.NEVER)) {
+    if (!hasExpired(generation, timeNanos)) {
       return Lease.APPLIES;
     }
     Map.Entry<Long, Integer> turn = dataGenerationsByTime.floorEntry(timeNanos);

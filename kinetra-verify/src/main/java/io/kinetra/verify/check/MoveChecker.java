@@ -24,16 +24,22 @@ final class MoveChecker {
    */
   private static final long TARGET_NANOS = 5 * Limits.SECOND;
 
-  /** A state that did not arrive. */
-  private record Loss(Activation origin, @Nullable Activation successor, String problem) {}
+  /** A state that did not arrive by {@code dueNanos}. */
+  private record Loss(
+      Activation origin, @Nullable Activation successor, long dueNanos, String problem) {}
+
+  /** A move that is complete at {@code dueNanos}, unless it has to wait for the store. */
+  private record Move(Activation origin, long dueNanos) {}
 
   private final CheckContext context;
   private final ClusterStage cluster;
   private final GroundTruth truth;
   private final NameTable names;
   private final StoreWaits storeWaits;
+  private final ReplicaChecker replicas;
   private final Violations violations;
-  private final ArrayDeque<Activation> stopped = new ArrayDeque<>();
+  private final ArrayDeque<Move> moves = new ArrayDeque<>();
+  private final List<Move> waitingMoves = new ArrayList<>();
   private final List<Loss> losses = new ArrayList<>();
   private long moveCount;
 
@@ -42,7 +48,9 @@ final class MoveChecker {
       ClusterStage cluster,
       NameTable names,
       StoreWaits storeWaits,
+      ReplicaChecker replicas,
       Violations violations) {
+    this.replicas = replicas;
     this.storeWaits = storeWaits;
     this.context = context;
     this.cluster = cluster;
@@ -57,15 +65,23 @@ final class MoveChecker {
         && transition.activation().nameId >= 0
         && context.getManifest().checks().hasWorkload()
         && !context.getMeasurement().hasEnded(transition.timeNanos() + TARGET_NANOS)) {
-      stopped.add(transition.activation());
+      moves.add(new Move(transition.activation(), transition.timeNanos() + MOVE_NANOS));
     }
   }
 
   /** Checks the moves that must be complete at {@code nowNanos}. */
   void check(long nowNanos) {
-    while (!stopped.isEmpty() && stopped.getFirst().stateNanos + MOVE_NANOS < nowNanos) {
-      checkMove(stopped.removeFirst());
+    while (!moves.isEmpty() && moves.getFirst().dueNanos() < nowNanos) {
+      waitingMoves.add(moves.removeFirst());
     }
+    waitingMoves.removeIf(
+        move -> {
+          long dueNanos = findDueNanos(move);
+          if (dueNanos < nowNanos) {
+            checkMove(move.origin(), dueNanos);
+          }
+          return dueNanos < nowNanos;
+        });
   }
 
   long getMoveCount() {
@@ -83,30 +99,53 @@ final class MoveChecker {
     }
   }
 
-  private void checkMove(Activation origin) {
+  /** A state that has not arrived, and needs a stalled store, gets its time after that stall. */
+  private long findDueNanos(Move move) {
+    Activation successor = findSuccessor(move.origin());
+    long dueNanos = move.dueNanos();
+    if (successor != null && successor.inheritedCount != Activation.NOT_INHERITED) {
+      return dueNanos;
+    }
+    for (long endNanos = storeWaits.findWaitEndNanos(move.origin(), dueNanos);
+        endNanos > dueNanos - MOVE_NANOS;
+        endNanos = storeWaits.findWaitEndNanos(move.origin(), dueNanos)) {
+      if (endNanos == Limits.NEVER) {
+        return Limits.NEVER;
+      }
+      dueNanos = endNanos + MOVE_NANOS;
+    }
+    return dueNanos;
+  }
+
+  private void checkMove(Activation origin, long dueNanos) {
     Activation successor = findSuccessor(origin);
     if (origin.stopReason == StopReason.MIGRATED && !context.getAssumedNodes().isEmpty()) {
       return; // The successor may run on a machine whose events are not checked.
     }
-    if (context.getManifest().checks().isReplicated()
-        && origin.inheritedCount == Activation.NOT_INHERITED) {
-      return; // It never had the state, as when it refused a lost name; S11 follows that.
+    if (hasNoState(origin) && replicas.hasBeenLostSince(origin.nameId, origin.startNanos)) {
+      return; // It refused a lost name, whose loss S11 checks.
     }
     long expectedCount = Math.max(0, origin.inheritedCount) + origin.handledCount;
     if (origin.stopReason == StopReason.SHUTDOWN) {
       losses.add(
-          new Loss(origin, null, "was shut down, although another node could have taken it"));
+          new Loss(
+              origin,
+              null,
+              origin.stateNanos,
+              "was shut down, although another node could have taken it"));
     } else if (successor == null || successor.inheritedCount == Activation.NOT_INHERITED) {
-      if (storeWaits.explainsMove(origin, origin.stateNanos + MOVE_NANOS)) {
-        return; // ReplicaChecker follows the state until the store has returned.
-      }
+
       losses.add(
-          new Loss(origin, successor, "handed over its state, but no activation began with it"));
+          new Loss(
+              origin,
+              successor,
+              dueNanos,
+              "handed over its state, but no activation began with it"));
     } else if (origin.handledCount > 0 && successor.inheritedCount != expectedCount) {
       String problem =
           ("had counted " + expectedCount + " messages")
               + (", but activation=" + successor + " began with " + successor.inheritedCount);
-      losses.add(new Loss(origin, successor, problem));
+      losses.add(new Loss(origin, successor, dueNanos, problem));
     } else if (isOnlyPlanned(origin.stateNanos) && hasTarget(origin.stateNanos)) {
       moveCount++;
     }
@@ -119,14 +158,15 @@ final class MoveChecker {
   private boolean isExplained(Loss loss, Disturbances disturbances) {
     long stopNanos = loss.origin().stateNanos;
     long lookBackNanos = context.getMeasurement().getLookBackNanos(stopNanos);
-    long endNanos = stopNanos + (loss.origin().stopReason == StopReason.SHUTDOWN ? 0 : MOVE_NANOS);
-    if (loss.successor() != null) {
+    long endNanos = loss.dueNanos();
+    // A replicated actor gets its state after its start.
+    if (loss.successor() != null && !hasNoState(loss.successor())) {
       endNanos = Math.min(endNanos, loss.successor().startNanos);
     }
     if (!hasTarget(stopNanos)) {
       return true;
     }
-    return !isOnlyPlanned(stopNanos)
+    return !truth.isOnlyPlanned(lookBackNanos, Math.max(endNanos, stopNanos + MOVE_NANOS))
         && (disturbances.findImpairedNodes(stopNanos, endNanos).stream()
                 .anyMatch(node -> mayHaveHeldState(node, loss))
             || !truth.holdsThroughout(
@@ -140,6 +180,7 @@ final class MoveChecker {
   private boolean mayHaveHeldState(int node, Loss loss) {
     Activation successor = loss.successor();
     return successor == null
+        || hasNoState(successor)
         || !loss.origin().hasMovedDirectlyTo(successor)
         || node == loss.origin().getHost()
         || node == successor.getHost()
@@ -149,6 +190,13 @@ final class MoveChecker {
                     failure.node == node
                         && failure.startNanos <= successor.startNanos
                         && failure.endNanos >= loss.origin().stateNanos);
+  }
+
+  /** Returns whether a replicated actor has neither reported its state nor handled a message. */
+  private boolean hasNoState(Activation activation) {
+    return context.getManifest().checks().isReplicated()
+        && activation.inheritedCount == Activation.NOT_INHERITED
+        && activation.handledCount == 0;
   }
 
   private boolean isOnlyPlanned(long stopNanos) {
@@ -173,7 +221,10 @@ final class MoveChecker {
           newer.startNanos
                   + context.getLimits().getClockErrorNanos(newer.getHost(), origin.getHost())
               >= origin.stateNanos;
-      successor = isLater ? newer : successor;
+      // A replicated actor can move on before it has its state.
+      boolean isPassedOver =
+          successor != null && hasNoState(newer) && newer.stopReason == StopReason.MIGRATED;
+      successor = isLater && !isPassedOver ? newer : successor;
     }
     return successor;
   }

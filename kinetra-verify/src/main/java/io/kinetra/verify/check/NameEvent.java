@@ -75,6 +75,9 @@ sealed interface NameEvent {
   record UntracedFailures(long timeNanos, int node, long startNanos, long count, long unknownCount)
       implements NameEvent {}
 
+  /** Requests to untraced names were refused as {@code STATE_LOST} before {@code timeNanos}. */
+  record UntracedLosses(long timeNanos, int node) implements NameEvent {}
+
   /** The start or end of a traced one-way message. */
   record OneWay(long timeNanos, int node, OneWayStep step) implements NameEvent {}
 

@@ -67,7 +67,7 @@ final class NameStage {
     checkpoints = new CheckpointChecker(context.getLimits(), violations);
     replicas = new ReplicaChecker(context, cluster, violations);
     storeWaits = new StoreWaits(context, cluster);
-    moves = new MoveChecker(context, cluster, names, storeWaits, violations);
+    moves = new MoveChecker(context, cluster, names, storeWaits, replicas, violations);
     MessagePaths paths = new MessagePaths(context.getLimits(), cluster.getFailures(), names);
     oneWayMessages = new OneWayChecker(context, cluster, names, paths, violations);
     countedDrops = new CountedDropChecker(context, paths);
@@ -89,6 +89,7 @@ final class NameStage {
     duplicates.check(endNanos, isFinal);
     moves.check(endNanos);
     if (isFinal) {
+      ownership.finish(endNanos);
       oneWayMessages.finish(endNanos);
       moves.finish();
       replicas.finish();
@@ -165,27 +166,7 @@ final class NameStage {
 
   private void apply(NameEvent event, List<Outbox> outboxes) {
     if (event instanceof NameEvent.Transition transition) {
-      names.apply(transition);
-      ownership.onTransition(transition);
-      owners.onTransition(transition);
-      moves.onTransition(transition);
-      storeWaits.onTransition(transition);
-      oneWayMessages.onTransition(transition.activation());
-      ActorEvent kind = transition.event();
-      if (kind == ActorEvent.STARTED || kind == ActorEvent.RESUMED) {
-        failover.onAnswer(transition.activation().nameId, event.timeNanos(), true);
-      }
-      // Another clock can put a successor before the first start, which is then superseded at once.
-      boolean isFirstStart =
-          kind == ActorEvent.STARTED
-              && transition.activation().previous == null
-              && transition.activation().supersededNanos == Limits.NEVER;
-      if (kind != ActorEvent.SUSPENDED && kind != ActorEvent.STOPPED && !isFirstStart) {
-        deferredEvents.add(event);
-        if (clockErrorNanos > 0 && kind != ActorEvent.LOST) {
-          uncomparedStarts.add(transition);
-        }
-      }
+      applyTransition(transition);
     } else if (event instanceof NameEvent.Answer answer) {
       failover.onAnswer(answer.lookup().nameId(), event.timeNanos(), false);
       reachability.onAnswer(event.timeNanos(), event.node(), answer.lookup().nameId(), false);
@@ -202,6 +183,8 @@ final class NameStage {
           new FailedCalls.Path(measurement.findSecond(failures.startNanos()), event.node(), -1, -1);
       settledFailures.onFailures(failures, path);
       unknownOutcomes.onFailures(failures, path);
+    } else if (event instanceof NameEvent.UntracedLosses losses) {
+      replicas.onUntracedRefusals(losses);
     } else if (event instanceof NameEvent.Registration registration) {
       releases.onRegistration(registration);
     } else if (event instanceof NameEvent.CountedDrop drop) {
@@ -213,6 +196,30 @@ final class NameStage {
       oneWayMessages.onRoute(route);
     } else {
       checkpoints.onCheckpoint((NameEvent.Checkpoint) event);
+    }
+  }
+
+  private void applyTransition(NameEvent.Transition transition) {
+    names.apply(transition);
+    ownership.onTransition(transition);
+    owners.onTransition(transition);
+    moves.onTransition(transition);
+    storeWaits.onTransition(transition);
+    oneWayMessages.onTransition(transition.activation());
+    ActorEvent kind = transition.event();
+    if (kind == ActorEvent.STARTED || kind == ActorEvent.RESUMED) {
+      failover.onAnswer(transition.activation().nameId, transition.timeNanos(), true);
+    }
+    // Another clock can put a successor before the first start, which is then superseded at once.
+    boolean isFirstStart =
+        kind == ActorEvent.STARTED
+            && transition.activation().previous == null
+            && transition.activation().supersededNanos == Limits.NEVER;
+    if (kind != ActorEvent.SUSPENDED && kind != ActorEvent.STOPPED && !isFirstStart) {
+      deferredEvents.add(transition);
+      if (clockErrorNanos > 0 && kind != ActorEvent.LOST) {
+        uncomparedStarts.add(transition);
+      }
     }
   }
 

@@ -51,7 +51,7 @@ final class NodeStage {
     NodeState(int node) {
       process = context.getProcess(node);
       finality = new FinalityChecker(process, highestFloors, context, violations);
-      host = new HostChecker(process, context.getLimits(), violations);
+      host = new HostChecker(process, context, violations);
     }
   }
 
@@ -149,7 +149,7 @@ final class NodeStage {
         state.process = context.startProcess(node);
         state.finality.onStart(state.process);
         state.restartRefusals = new RestartRefusals(context.getMeasurement(), statistics);
-        state.host = new HostChecker(state.process, context.getLimits(), violations);
+        state.host = new HostChecker(state.process, context, violations);
       }
       case CRASH -> {
         state.process.end(nowNanos);
@@ -235,6 +235,9 @@ final class NodeStage {
   private void onLoad(long nowNanos, int node) {
     LoadSample sample = LoadSample.read(event);
     long failedCount = statistics.addSample(node, sample);
+    if (sample.getCount(LoadSample.getCounterName(Refusal.STATE_LOST)) > 0) {
+      outbox.add(node, new NameEvent.UntracedLosses(nowNanos, node));
+    }
     if (failedCount > 0) {
       long startNanos = context.getMeasurement().getSecondNanos(sample.second());
       outbox.add(

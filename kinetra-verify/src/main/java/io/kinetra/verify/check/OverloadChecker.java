@@ -119,22 +119,13 @@ final class OverloadChecker {
     return MAX_FAILOVER_NANOS + limits.handoffNanos() + limits.clockErrorNanos();
   }
 
-  /** Checks a loss whose names did not answer after the limit, for {@code cause}. */
-  void checkOverdueFailover(
-      HostChanges.Loss loss, long failoverNanos, FailoverChecker.Cause cause) {
+  /** Checks a loss of which {@link FailoverChecker#isOverdue} holds. */
+  void checkOverdueFailover(HostChanges.Loss loss, long failoverNanos) {
     long limitNanos = getFailoverLimitNanos(limits);
     long endNanos = loss.timeNanos + limitNanos;
-    if (truth.getSituation(loss.timeNanos).network().getSlowNodes().isEmpty()
-        || !isOnlyOverloaded(loss.timeNanos - QUIET_NANOS, loss.timeNanos - 1)
-        || !isOnlyOverloaded(loss.timeNanos + limits.handoffNanos() + 1, endNanos)) {
-      return;
-    }
-    if (cause == FailoverChecker.Cause.UNKNOWN) {
-      violations.addUndecidedCheck(
-          "a name answered late after the crash at time_ns="
-              + loss.timeNanos
-              + ", and the trace does not show whether a later fault hit its primary (S9)");
-    } else {
+    if (!truth.getSituation(loss.timeNanos).network().getSlowNodes().isEmpty()
+        && isOnlyOverloaded(loss.timeNanos - QUIET_NANOS, loss.timeNanos - 1)
+        && isOnlyOverloaded(loss.timeNanos + limits.handoffNanos() + 1, endNanos)) {
       violations.add(
           "S9",
           endNanos,

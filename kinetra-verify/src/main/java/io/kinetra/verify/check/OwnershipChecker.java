@@ -2,6 +2,7 @@ package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.Records;
+import io.kinetra.trace.RunManifest;
 import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.report.Violations;
@@ -16,6 +17,18 @@ import java.util.function.Consumer;
  * Under the available policy, overlaps are only counted.
  */
 final class OwnershipChecker {
+  /**
+   * The time within which a data loop that adopts a generation suspends the earlier one's actors.
+   */
+  private static final long SUSPENSION_NANOS = Limits.SECOND;
+
+  /**
+   * A start or resume while the data loop of {@code rival} was in a turn of an ended generation.
+   */
+  private record BlockedRival(NameEvent.Transition transition, Activation rival, long timeNanos) {}
+
+  private final List<BlockedRival> blockedRivals = new ArrayList<>();
+  private final boolean isReplay;
   private final boolean isExclusive;
   private final Limits limits;
   private final GroundTruth truth;
@@ -35,6 +48,7 @@ final class OwnershipChecker {
       ReleaseOrder releases,
       Violations violations) {
     isExclusive = context.getManifest().isExclusive();
+    isReplay = context.getManifest().transport().equals(RunManifest.REPLAY);
     limits = context.getLimits();
     this.truth = truth;
     this.names = names;
@@ -185,25 +199,21 @@ final class OwnershipChecker {
       }
       return;
     }
-    String action = Records.formatConstant(transition.event());
     LoopGenerations.Lease lease =
         other.process.getGenerations().classifyLease(other.generation, nowNanos);
-    if (isExclusive && lease == LoopGenerations.Lease.UNKNOWN && other.isRunning(nowNanos)) {
+    boolean isRunning = other.isRunning(nowNanos);
+    if (isExclusive && isRunning && lease == LoopGenerations.Lease.DOES_NOT_APPLY) {
+      blockedRivals.add(new BlockedRival(transition, other, nowNanos));
+      isRunning = false;
+    }
+    if (isExclusive && isRunning && isReplay && lease == LoopGenerations.Lease.UNKNOWN) {
       addUndecidedOverlap(
           activation,
           other,
           "its node was admitted again, and the generation of that node's turns is unrecorded");
-    } else if (lease != LoopGenerations.Lease.DOES_NOT_APPLY && other.isRunning(nowNanos)) {
+    } else if (isRunning) {
       if (duplicates.addOverlap(transition.timeNanos(), activation, other) && isExclusive) {
-        report(
-            "S1",
-            transition.timeNanos(),
-            activation,
-            action
-                + " while activation="
-                + other
-                + " had been running since time_ns="
-                + other.stateNanos);
+        reportOverlap(transition, other, "had been running since time_ns=" + other.stateNanos);
       }
     } else if (isExclusive && isUnreleased(transition, other, nowNanos)) {
       report(
@@ -216,6 +226,33 @@ final class OwnershipChecker {
               + other.generation
               + " had not been evicted");
     }
+  }
+
+  /**
+   * Requires that each rival in a blocked data loop stopped running when that loop continued.
+   * {@link HostChecker} requires that it handled nothing until then.
+   */
+  void finish(long endNanos) {
+    for (BlockedRival blocked : blockedRivals) {
+      Activation rival = blocked.rival();
+      long adoptionNanos =
+          rival.process.getGenerations().findNextAdoptionNanos(blocked.timeNanos());
+      if (adoptionNanos < endNanos - SUSPENSION_NANOS
+          && rival.wasRunning(adoptionNanos + SUSPENSION_NANOS)) {
+        reportOverlap(
+            blocked.transition(),
+            rival,
+            "was running, and its node's next generation kept it at time_ns=" + adoptionNanos);
+      }
+    }
+  }
+
+  private void reportOverlap(NameEvent.Transition transition, Activation other, String detail) {
+    report(
+        "S1",
+        transition.timeNanos(),
+        transition.activation(),
+        Records.formatConstant(transition.event()) + " while activation=" + other + " " + detail);
   }
 
   /** Returns whether {@code transition} is a start while {@code other} still had the name. */

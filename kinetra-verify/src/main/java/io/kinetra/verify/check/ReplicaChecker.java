@@ -36,6 +36,7 @@ final class ReplicaChecker {
     long intactNanos = Limits.LONG_AGO;
     long startNanos = Limits.LONG_AGO;
     boolean isLost;
+    long lastLossEndNanos = Limits.LONG_AGO;
     boolean isReported;
   }
 
@@ -73,6 +74,17 @@ final class ReplicaChecker {
     }
   }
 
+  /** Notes refusals as {@code STATE_LOST} whose names are not traced. */
+  void onUntracedRefusals(NameEvent.UntracedLosses event) {
+    losses.add(new Loss(WorkloadNames.NO_ID, Limits.LONG_AGO, event.timeNanos(), event.node()));
+  }
+
+  /** Returns whether the name's state has been reported as lost at any time since the given one. */
+  boolean hasBeenLostSince(long nameId, long timeNanos) {
+    History history = historiesByName.get(nameId);
+    return history != null && (history.isLost || history.lastLossEndNanos >= timeNanos);
+  }
+
   private void onLoss(long nameId, NameEvent event) {
     History history = getHistory(nameId);
     if (!history.isLost) {
@@ -99,7 +111,10 @@ final class ReplicaChecker {
     FailureBursts bursts = new FailureBursts(context, cluster);
     for (Loss loss : losses) {
       if (!bursts.hasGreaterFailure(loss.intactNanos(), loss.timeNanos())) {
-        String name = WorkloadNames.format(loss.nameId());
+        String name =
+            loss.nameId() == WorkloadNames.NO_ID
+                ? "(untraced)"
+                : WorkloadNames.formatReplicated(loss.nameId());
         violations.addForName(
             "S11",
             loss.timeNanos(),
@@ -118,6 +133,7 @@ final class ReplicaChecker {
 
   private void addStart(History history, NameEvent.Replica event) {
     ReplicaStep start = event.step();
+    history.lastLossEndNanos = history.isLost ? event.timeNanos() : history.lastLossEndNanos;
     history.isLost = false;
     history.startNanos = event.timeNanos();
     // An accepted state counts only once it is confirmed.

@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
 import io.kinetra.trace.ReplicaStep;
 import io.kinetra.verify.model.FailureHistory.Stall;
@@ -23,6 +24,9 @@ final class StoreWaits {
     /** When the first output arrived since the name's last stop that needs the store. */
     long servingNanos = Limits.NEVER;
 
+    /** When its latest output arrived outside a stall. */
+    long lastOutputNanos = Limits.LONG_AGO;
+
     long stoppedToken;
   }
 
@@ -41,6 +45,9 @@ final class StoreWaits {
     if (step.kind() == ReplicaStep.Kind.RECEIVED
         && step.version().writerToken() > state.stoppedToken) {
       state.servingNanos = Math.min(state.servingNanos, event.timeNanos());
+      if (listStalls(event.timeNanos() - RETRY_NANOS, event.timeNanos()).findAny().isEmpty()) {
+        state.lastOutputNanos = event.timeNanos();
+      }
     }
   }
 
@@ -56,15 +63,25 @@ final class StoreWaits {
     }
   }
 
+  /** The registry needs no store, and a wait for the store is no overload. */
   boolean explainsCall(NameEvent.Call call) {
-    return listStalls(call.startNanos() - RETRY_NANOS, call.timeNanos())
-        .anyMatch(stall -> needsStore(getState(call.nameId()), stall, call.timeNanos()));
+    return !call.isLookup()
+        && call.refusal() != Refusal.OVERLOADED
+        && listStalls(call.startNanos() - RETRY_NANOS, call.timeNanos())
+            .anyMatch(stall -> needsStore(getState(call.nameId()), stall, call.timeNanos()));
   }
 
-  /** Returns whether the move of {@code origin} needed the store, which stalled. */
-  boolean explainsMove(Activation origin, long endNanos) {
+  /**
+   * Returns when the store was back after the stalls that the move of {@code origin} met before
+   * {@code endNanos}: {@link Limits#LONG_AGO} if it needed none, and {@link Limits#NEVER} if one
+   * lasts.
+   */
+  long findWaitEndNanos(Activation origin, long endNanos) {
     return listStalls(origin.stateNanos - RETRY_NANOS, endNanos)
-        .anyMatch(stall -> needsStore(getState(origin.nameId), stall, endNanos));
+        .filter(stall -> needsStore(getState(origin.nameId), stall, endNanos))
+        .mapToLong(Stall::endNanos)
+        .max()
+        .orElse(Limits.LONG_AGO);
   }
 
   /** Returns the stalls that had not ended at the first time, and had begun at the second. */
@@ -75,15 +92,24 @@ final class StoreWaits {
   }
 
   private boolean needsStore(NameState state, Stall stall, long timeNanos) {
+    // A name that has answered well after a greater failure has its state and its copies again.
+    long intactNanos =
+        Math.max(
+            state.servingNanos,
+            Math.min(state.lastOutputNanos, stall.startNanos()) - Disturbances.AFTERMATH_NANOS);
     return state.servingNanos > stall.startNanos() - OPEN_NANOS
-        || context.getManifest().checks().startsAtOldWireVersion()
+        || cluster
+            .getFailures()
+            .hasOldWireVersionSince(stall.startNanos() - Disturbances.AFTERMATH_NANOS)
         || !cluster
             .getTruth()
             .holdsThroughout(
                 Math.max(state.servingNanos, stall.startNanos() - Disturbances.AFTERMATH_NANOS),
                 timeNanos,
-                situation -> situation.hosts().cardinality() > 1)
-        || new FailureBursts(context, cluster).hasGreaterFailure(state.servingNanos, timeNanos);
+                situation ->
+                    situation.hosts().stream().filter(cluster.getViews()::isHost).limit(2).count()
+                        > 1)
+        || new FailureBursts(context, cluster).hasGreaterFailure(intactNanos, timeNanos);
   }
 
   private NameState getState(long nameId) {

@@ -60,6 +60,13 @@ public final class DiskHistory {
     return intact.get(node);
   }
 
+  /**
+   * Returns whether the node's disk was emptied, and no earlier process has since been a member.
+   */
+  public boolean isEmpty(int node) {
+    return everEmptied.get(node) && !stale.get(node) && !intact.get(node);
+  }
+
   /** Notes that the node has a generation, and so has caught up. */
   public void onAdmission(int node) {
     lost.clear(node);

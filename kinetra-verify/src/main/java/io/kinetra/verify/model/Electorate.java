@@ -36,7 +36,9 @@ record Electorate(
         newGenerations,
         nonVoting,
         nonHosts,
-        hasVotingHost && rules.wireVersion() >= WireVersions.V6);
+        hasVotingHost
+            && !rules.nonVotingSlots().isEmpty()
+            && rules.wireVersion() >= WireVersions.V6);
   }
 
   /** Returns whether {@code node} has a vote if it is a member. */

@@ -1,5 +1,6 @@
 package io.kinetra.verify.model;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.trace.Records;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -62,7 +63,15 @@ public final class FailureHistory {
   private final List<Stall> stalls = new ArrayList<>();
   private int activeStallCount;
 
+  /** The running nodes whose latest view is below wire version 6, and so has no backups. */
+  private final BitSet oldWireNodes = new BitSet();
+
+  private long lastUpgradeNanos = Limits.LONG_AGO;
+
   public void onView(long nowNanos, int installer, Records.ViewChange view, boolean isExclusive) {
+    boolean isOldWire = view.rules().wireVersion() < WireVersions.V6;
+    lastUpgradeNanos = oldWireNodes.get(installer) && !isOldWire ? nowNanos : lastUpgradeNanos;
+    oldWireNodes.set(installer, isOldWire);
     // A node that rejoins lists as removed all that have left since its last view.
     boolean mayBeOtherSide = !isExclusive;
     for (int i = 0; i < view.added().size(); i += 2) {
@@ -111,6 +120,7 @@ public final class FailureHistory {
   public void onExit(long nowNanos, int node, int generation, boolean isCrash) {
     Failure failure =
         generation == 0 ? addFailure(node, 0, nowNanos) : getFailure(nowNanos, node, generation);
+    oldWireNodes.clear(node);
     lastExitsByNode.put(node, failure);
     failure.hasCrashed |= isCrash;
     failure.hasLeft |= generation == 0;
@@ -175,6 +185,11 @@ public final class FailureHistory {
   public long findFirstRemovalNanos(long hostKey) {
     Failure failure = failuresByGeneration.get(hostKey);
     return failure == null ? Limits.NEVER : failure.firstRemovalNanos;
+  }
+
+  /** Returns whether a running node has had a view below wire version 6 since {@code timeNanos}. */
+  public boolean hasOldWireVersionSince(long timeNanos) {
+    return !oldWireNodes.isEmpty() || lastUpgradeNanos >= timeNanos;
   }
 
   public List<Stall> getStalls() {

@@ -14,6 +14,14 @@ import java.util.Map;
  * form a group, so that the work grows with the square of the groups and not of the nodes.
  */
 public final class Network {
+  /**
+   * With a {@code cluster.max_pause} of at most {@link #FAST_FAILOVER_PAUSE_NANOS}, names fail over
+   * in this time, so a lease must cover a pause and a round trip within it (journal/max-pause.md).
+   */
+  private static final long FAST_FAILOVER_NANOS = Limits.SECOND;
+
+  private static final long FAST_FAILOVER_PAUSE_NANOS = 300 * Limits.MILLISECOND;
+
   private static final double MAX_LOSS_RATE = 0.05 + 1e-9;
   private static final double MAX_BURST_LENGTH = 8;
   private static final double MAX_DELAY_NANOS = 500.0 * Limits.MILLISECOND;
@@ -47,7 +55,7 @@ public final class Network {
   private final BitSet delayedNodes = new BitSet();
   private final List<Impairment> cpuImpairments = new ArrayList<>();
 
-  /** The one-way delay of a good link, which a round trip adds to a pause twice. */
+  /** The largest one-way delay of a good link. */
   private final double maxDelayNanos;
 
   private final int[] groupByNode;
@@ -68,7 +76,10 @@ public final class Network {
       BitSet slowActorHosts,
       BitSet parallelActorHosts,
       long maxPauseNanos) {
-    maxDelayNanos = Math.min(MAX_DELAY_NANOS, maxPauseNanos / 4.0);
+    maxDelayNanos =
+        maxPauseNanos > FAST_FAILOVER_PAUSE_NANOS
+            ? MAX_DELAY_NANOS
+            : (FAST_FAILOVER_NANOS - maxPauseNanos) / 2.0;
     this.parallelActorHosts = parallelActorHosts;
     this.slowActorHosts = slowActorHosts;
     isPerfect =

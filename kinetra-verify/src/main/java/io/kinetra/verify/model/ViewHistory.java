@@ -54,6 +54,7 @@ public final class ViewHistory {
   private Entry latest;
   private boolean hasForked;
   private final IntPredicate hasStoredView;
+  private final IntPredicate hasEmptyDisk;
   private final ViewLineage lineage = new ViewLineage();
   private final BitSet installers = new BitSet();
 
@@ -64,9 +65,13 @@ public final class ViewHistory {
   private int maxEntryNumber;
 
   /** {@code hasStoredView} accepts the nodes that have restarted with the disk of a member. */
-  public ViewHistory(RunManifest manifest, Violations violations, IntPredicate hasStoredView) {
+  public ViewHistory(
+      RunManifest manifest,
+      Violations violations,
+      IntPredicate hasStoredView,
+      IntPredicate hasEmptyDisk) {
     this.hasStoredView = hasStoredView;
-
+    this.hasEmptyDisk = hasEmptyDisk;
     this.violations = violations;
     isExclusive = manifest.isExclusive();
     isReplay = manifest.transport().equals(RunManifest.REPLAY);
@@ -181,6 +186,11 @@ public final class ViewHistory {
     return latest.electorate();
   }
 
+  /** Returns whether {@code node} has the role {@code host}, as the views have recorded it. */
+  public boolean isHost(int node) {
+    return !latest.electorate().nonHostNodes().get(node);
+  }
+
   /** Returns the nodes that vote in the view with the highest number. */
   public int[] listLatestVoters() {
     return latest.electorate().listVoters();
@@ -205,7 +215,7 @@ public final class ViewHistory {
       return;
     }
     boolean isSameCluster = view.clusterId() != 0 && view.clusterId() == latest.clusterId();
-    if (!isLater && !isSameCluster && hasClusterEnded(installer)) {
+    if (!isLater && isOtherCluster(installer, view) && hasClusterEnded(installer)) {
       beginNewCluster(nowNanos);
     } else if (!isSameCluster && view.clusterId() != 0 && latest.clusterId() != 0) {
       violations.addUndecidedCheck(
@@ -225,6 +235,20 @@ public final class ViewHistory {
         && change.origin().ancestorIds().isEmpty()
         && Arrays.stream(view.generations())
             .allMatch(generation -> generation == 0 || generation == view.number());
+  }
+
+  /**
+   * Without recorded cluster ids, only view number 1 or empty disks show a founding, since a
+   * recovery follows a stored view.
+   */
+  private boolean isOtherCluster(int founder, Entry view) {
+    if (view.clusterId() != 0 && latest.clusterId() != 0) {
+      return view.clusterId() != latest.clusterId();
+    }
+    return view.number() == 1
+        || IntStream.range(0, installed.length)
+            .filter(node -> node == founder || view.generations()[node] != 0)
+            .allMatch(hasEmptyDisk);
   }
 
   /** Returns whether no process has a view, and neither founder nor half of the disks store one. */

@@ -83,4 +83,9 @@ class DetectionCheckerTest {
   private ScriptedHistory markDeadExceptAtNode3() {
     return history.markDead(14, 0, 4).markDead(14, 1, 4).markDead(14, 2, 4);
   }
+
+  @Test
+  void allowsNoMoreTimeAtTheHighestMaxPause() {
+    history.setMaxPause(1, 5).evictLastNode(25.5).assertRejected(30, "P2", "15.500 s after");
+  }
 }

@@ -7,11 +7,14 @@ import io.kinetra.core.event.MemberStatus;
 import io.kinetra.scenario.DiskState;
 import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.trace.FaultRecorder;
+import io.kinetra.trace.Impairment;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.verify.report.Report;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FalseDeathCheckerTest {
   private final ScriptedHistory history = new ScriptedHistory();
@@ -194,5 +197,27 @@ class FalseDeathCheckerTest {
   @Test
   void doesNotApplyAboveTheLossLimit() {
     history.lose(1, 100, 0.03).lose(1, 100, 0.03).markDead(20, 0, 4).assertAccepted(25);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, 0.5, true",
+    "2, 0.51, false",
+    "5, 0.5, true",
+    "0.4, 0.5, true",
+    "0.3, 0.35, true",
+    "0.3, 0.36, false"
+  })
+  void countsADelayedNodeAsHealthyUnlessNoLeaseCanCoverItsRoundTrip(
+      double maxPauseSeconds, double delaySeconds, boolean isHealthy) {
+    Impairment delay =
+        Impairment.of(
+            Impairment.Kind.DELAY,
+            ScriptedHistory.range(4, 5),
+            ScriptedHistory.range(0, 4),
+            ScriptedHistory.toNanos(delaySeconds));
+    history.setMaxPause(1, maxPauseSeconds).impair(2, 30, delay).evictLastNode(20);
+
+    assertThat(history.check(25).membership().healthyEvictionCount()).isEqualTo(isHealthy ? 1 : 0);
   }
 }

@@ -245,9 +245,9 @@ class OverloadCheckerTest {
 
   /** The limit ends at 17 s. Node 2 is the primary, and -1 stands for a trace without it. */
   @ParameterizedTest
-  @CsvSource({"2, 2, 0, 0", "2, 1, 1, 0", "-1, 2, 0, 1"})
+  @CsvSource({"2, 2, 0", "2, 1, 1", "-1, 2, 1"})
   void acceptsASlowReplyAfterTheLimitOnlyBehindALaterFaultOfItsPrimary(
-      int primary, int linkTarget, int expectedViolationCount, int expectedUndecidedCount) {
+      int primary, int linkTarget, int expectedViolationCount) {
     crashHostBesideSlowNode(16);
     callHost(4, 10, 14, 0, Refusal.UNAVAILABLE);
     loseLink(19, 0, linkTarget);
@@ -265,9 +265,6 @@ class OverloadCheckerTest {
     assertThat(report.violations())
         .filteredOn(violation -> violation.invariant().equals("S9"))
         .hasSize(expectedViolationCount);
-    assertThat(report.inconclusiveReasons())
-        .filteredOn(reason -> reason.contains("hit its primary"))
-        .hasSize(expectedUndecidedCount);
   }
 
   private void crashHostBesideSlowNode(double evictionSeconds) {

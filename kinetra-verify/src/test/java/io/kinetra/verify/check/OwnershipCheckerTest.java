@@ -189,10 +189,36 @@ class OwnershipCheckerTest {
   @CsvSource({
     "its data loop is blocked, 0.5, 12, PASS",
     "its data loop runs it under the new lease, 0.5, 8.5, FAIL",
-    "the generations are unrecorded, 99, 99, INCONCLUSIVE"
+    "its data loop continues and keeps it running, 0.5, 9.5, FAIL",
+    "the generations are unrecorded, 99, 99, FAIL"
   })
   void countsALaterLeaseOnlyForTheTurnsOfItsGeneration(
       String description, double firstSeconds, double secondSeconds, Verdict expected) {
+    ScriptedHistory rejoin = rejoinLastNode(firstSeconds, secondSeconds);
+
+    assertThat(rejoin.check(11).verdict()).as(description).isEqualTo(expected);
+  }
+
+  @Test
+  void acceptsABlockedDataLoopThatThenSuspendsItsActor() {
+    rejoinLastNode(0.5, 9.5).actor(9.5, 4, 1, ActorEvent.SUSPENDED).assertAccepted(11);
+  }
+
+  @Test
+  void rejectsAHandlerInATurnOfAnEndedGeneration() {
+    rejoinLastNode(0.5, 12)
+        .handle(8.5, 4, 1, 0)
+        .assertRejected(11, "S1", "ran after the last lease of its generation=1");
+  }
+
+  @Test
+  void leavesUnrecordedGenerationsUndecidedInAReplay() {
+    assertThat(rejoinLastNode(99, 99).useReplay().assertAccepted(11).inconclusiveReasons())
+        .anyMatch(reason -> reason.contains("turns is unrecorded"));
+  }
+
+  /** The data loop of node 4 adopts its first and its second generation at the two times. */
+  private static ScriptedHistory rejoinLastNode(double firstSeconds, double secondSeconds) {
     ScriptedHistory rejoin = new ScriptedHistory().actor(1, 4, 1, ActorEvent.STARTED);
     rejoin.partition(2, 7, 4).expireLease(4, 4).evictLastNode(6);
     rejoin.changeView(8, List.of(0, 1, 2, 3, 4), List.of(0, 1, 2, 3, 4)).renewLease(8.1, 4);
@@ -200,8 +226,6 @@ class OwnershipCheckerTest {
         firstSeconds, 4, trace -> trace.onGeneration(ScriptedHistory.toNanos(firstSeconds), 1));
     rejoin.atNode(
         secondSeconds, 4, trace -> trace.onGeneration(ScriptedHistory.toNanos(secondSeconds), 3));
-    rejoin.actor(9, 0, 2, ActorEvent.STARTED);
-
-    assertThat(rejoin.check(11).verdict()).as(description).isEqualTo(expected);
+    return rejoin.actor(9, 0, 2, ActorEvent.STARTED);
   }
 }

@@ -190,4 +190,22 @@ class ReplayStrictnessTest {
         .asString()
         .contains("whether its disks were intact");
   }
+
+  @ParameterizedTest
+  @CsvSource({"STALE, false", "EMPTY, true"})
+  void takesARepeatedViewAboveNumber1ForAFoundingOnlyOnEmptyDisks(
+      DiskState disk, boolean isFounding) {
+    history.omitViewOrigins().evictLastNode(2);
+    Member founder =
+        new Member(0, ScriptedHistory.getAddress(0), 2, 0, false, MemberProfile.EMPTY_HOST);
+    ALL_NODES.forEach(node -> history.restart(8, node, node == 0 ? disk : DiskState.EMPTY));
+    history.installView(10, 0, View.EMPTY, new View(2, 2_002, 5, List.of(founder)), 0).useReplay();
+
+    if (isFounding) {
+      assertThat(history.assertAccepted(11).inconclusiveReasons())
+          .anyMatch(reason -> reason.contains("founded anew"));
+    } else {
+      history.assertRejected(11, "S1", "another node installed");
+    }
+  }
 }

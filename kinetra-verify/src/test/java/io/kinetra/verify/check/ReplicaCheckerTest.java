@@ -3,12 +3,15 @@ package io.kinetra.verify.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.ReplicaStep;
 import io.kinetra.trace.ReplicaStep.Kind;
 import io.kinetra.trace.ReplicaStep.Version;
+import io.kinetra.trace.WorkloadNames;
 import io.kinetra.verify.report.Violation;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,5 +107,22 @@ class ReplicaCheckerTest {
     addStep(70, Kind.REFUSED, 0, Version.INITIAL);
 
     assertThat(listMessages(72)).hasSize(violationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 0"})
+  void needsAGreaterFailureForAnUntracedRefusal(int crashCount, int violationCount) {
+    IntStream.range(0, crashCount).forEach(index -> crash(5 + index, 4 - index));
+    history.addLoadSample(7, LoadSample.getCounterName(Refusal.STATE_LOST), 1);
+    assertThat(listMessages(12)).hasSize(violationCount);
+  }
+
+  @Test
+  void rejectsTheLossOfAnInputActorWithoutAFailure() {
+    ReplicaStep step =
+        new ReplicaStep(Kind.REFUSED, WorkloadNames.getInputActorId(2), 0, Version.INITIAL);
+    history
+        .atNode(10, 0, trace -> trace.recordReplicaStep(ScriptedHistory.toNanos(10), step))
+        .assertRejected(12, "S11", "name=workload-input-2 " + UNEXPLAINED);
   }
 }

@@ -12,6 +12,7 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.ViewOrigin;
+import io.kinetra.core.event.ViewRules;
 import io.kinetra.core.model.Member;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
@@ -29,12 +30,14 @@ import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.NodeTrace;
 import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.Records;
 import io.kinetra.trace.RunManifest;
 import io.kinetra.trace.RunPhase;
 import io.kinetra.trace.StateChange;
 import io.kinetra.trace.TraceWriter;
 import io.kinetra.trace.WorkloadNames;
 import io.kinetra.verify.report.Report;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -112,7 +115,46 @@ public final class ScriptedHistory {
   public ScriptedHistory useWorkload() {
     manifest =
         manifest.withChecks(
-            new CheckSettings(true, Set.of(), 0, 1, 0, 0, true, true, List.of(), 0, false, false));
+            new CheckSettings(true, Set.of(), 0, 1, 0, 0, true, true, List.of(), 0, false));
+    return this;
+  }
+
+  /** Like {@link #useWorkload}, with replicated sessions. */
+  public ScriptedHistory useReplicatedWorkload() {
+    manifest =
+        manifest.withChecks(
+            new CheckSettings(true, Set.of(), 0, 1, 0, 0, false, true, List.of(), 0, true));
+    return this;
+  }
+
+  public ScriptedHistory setWireVersion(double seconds, int wireVersion) {
+    return setRules(seconds, new ViewRules(wireVersion, new BitSet(), new BitSet(), toNanos(2)));
+  }
+
+  public ScriptedHistory setMaxPause(double seconds, double maxPauseSeconds) {
+    return setRules(
+        seconds, new ViewRules(6, new BitSet(), new BitSet(), toNanos(maxPauseSeconds)));
+  }
+
+  /** Repeats the present view with {@code rules}, which hold until the next view. */
+  private ScriptedHistory setRules(double seconds, ViewRules rules) {
+    IntArrayList none = new IntArrayList();
+    Records.ViewChange change =
+        new Records.ViewChange(
+            view.getId(),
+            view.getNumber(),
+            view.getMemberCount(),
+            false,
+            view.getId(),
+            none,
+            none,
+            none,
+            ViewOrigin.UNKNOWN,
+            false,
+            rules);
+    for (int node : view.listSlots(slot -> true)) {
+      atNode(seconds, node, trace -> trace.recordView(toNanos(seconds), change));
+    }
     return this;
   }
 
