@@ -10,6 +10,8 @@ import { waitUntil } from "./wait.js";
 /** @typedef {{ status: string, fencingToken: bigint, body: Buffer }} Outcome */
 /**
  * @typedef {{ type: "update", actor: string, fencingToken: bigint, sequence: number, body: Buffer, status?: never }
+ *   | { type: "event", actor: string, cursor: string, body: Buffer, status?: never }
+ *   | { type: "position", actor: string, cursor: string, isGap: boolean, status?: never }
  *   | { type: "outcome", actor: string } & Outcome
  *   | { type: "detached" | "ended" | "refused" | "connected" | "disconnected", actor?: string, status?: string }
  * } ClientEvent
@@ -92,6 +94,17 @@ export class Driver {
   watch = (actor) => this.#writeLine("watch", actor);
   /** @type {(actor: string) => void} */
   cancelWatch = (actor) => this.#writeLine("cancel", actor);
+  /** @type {(topic: string, start?: string) => void} `start` is "next", "oldest" or a cursor. */
+  subscribe = (topic, start = "next") => this.#writeLine("subscribe", topic, start);
+  /** @type {(topic: string) => void} */
+  unsubscribe = (topic) => this.#writeLine("unsubscribe", topic);
+
+  /** @param {string} topic */
+  listTopicEntries(topic) {
+    return this.events.flatMap((event) =>
+      (event.type === "event" || event.type === "position") && event.actor === topic ? [event] : [],
+    );
+  }
 
   /** @param {ClientEvent["type"]} type */
   countEvents(type) {
@@ -154,6 +167,15 @@ export class Driver {
     } else if (type === "update") {
       const position = { fencingToken: BigInt(first), sequence: Number(second) };
       this.events.push({ type, actor: subject, ...position, body });
+    } else if (type === "event") {
+      this.events.push({
+        type,
+        actor: subject,
+        cursor: first,
+        body: Buffer.from(second, "base64"),
+      });
+    } else if (type === "position") {
+      this.events.push({ type, actor: subject, cursor: first, isGap: second === "true" });
     } else if (type === "detached" || type === "ended") {
       this.events.push({ type, actor: subject, status: first });
     } else if (type === "refused") {

@@ -16,6 +16,7 @@ const LAYOUTS = {
   ],
   CLOSE: [0x08, "channel:uint"],
   LEAVE: [0x09, ""],
+  SUBSCRIBE: [0x0a, "channel:uint actor:text start:u8 cursor:bytes"],
   WELCOME: [
     0x41,
     "caller:text url:text ping_millis:uint max_body_size:uint max_channel_count:uint window_count:uint window_size:uint",
@@ -32,6 +33,8 @@ const LAYOUTS = {
   PART: [0x4b, "channel:uint bytes:rest"],
   RENEW: [0x4c, ""],
   GOODBYE: [0x4d, "status:u8 action:u8 delay_millis:uint message:text"],
+  POSITION: [0x4e, "channel:uint is_gap:u8 cursor:bytes"],
+  EVENT: [0x4f, "channel:uint cursor:bytes body:rest"],
 };
 const EXPIRY_FLAG = 2;
 

@@ -8,7 +8,7 @@ import { KinetraClient } from "../../javascript/src/index.js";
 const [urls = "", discoversGateways, requestTimeoutMillis] = process.argv.slice(2);
 const format = "bytes";
 /** @type {Map<string, { cancel(): void }>} */
-const watchesByActor = new Map();
+const handlesByActor = new Map();
 /** @type {(token: string) => void} */
 let handleToken = () => {};
 
@@ -69,9 +69,12 @@ function runCommand([command, subject = "", actor = "", method = "", text = "", 
     case "move":
       return client.moveNear(actor).then((hasBegun) => print("answer", subject, hasBegun));
     case "watch":
-      return watchesByActor.set(subject, watchActor(subject));
+      return handlesByActor.set(subject, watchActor(subject));
+    case "subscribe":
+      return handlesByActor.set(subject, subscribeToTopic(subject, actor));
     case "cancel":
-      return watchesByActor.get(subject)?.cancel();
+    case "unsubscribe":
+      return handlesByActor.get(subject)?.cancel();
     default:
       throw new RangeError(`command=${command} is unknown`);
   }
@@ -88,6 +91,22 @@ function watchActor(actor) {
       onRefused: ({ reason }) => print("ended", actor, reason),
     },
     { format },
+  );
+}
+
+/**
+ * @param {string} topic
+ * @param {string} start
+ */
+function subscribeToTopic(topic, start) {
+  return client.subscribe(
+    topic,
+    {
+      onEvent: ({ cursor, value }) => print("event", topic, cursor, formatBody(value)),
+      onPosition: ({ cursor, isGap }) => print("position", topic, cursor, isGap),
+      onRefused: ({ reason }) => print("ended", topic, reason),
+    },
+    { format, fromOldest: start === "oldest", cursor: /next|oldest/.test(start) ? "" : start },
   );
 }
 

@@ -13,6 +13,7 @@ import { waitUntil } from "../lib/wait.js";
 /** Above 2^53, where neighbouring integers are equal as doubles. */
 const TOKEN = 2n ** 60n;
 const ACTOR = "match/a";
+const TOPIC = "chat/a";
 const RECONNECT = 1;
 
 /** @type {{ name: string, run: (fixture: Fixture) => Promise<void>, createOptions: () => Partial<DriverOptions> }[]} */
@@ -39,7 +40,7 @@ async function listStatuses(outcomes) {
 }
 
 /**
- * Waits for the updates' bodies, detachments and refusals of `expected`.
+ * Waits for the updates' bodies, events, positions, detachments and refusals of `expected`.
  *
  * @param {Driver} client
  * @param {string[]} expected
@@ -49,6 +50,12 @@ async function expectEvents(client, expected) {
     client.events.flatMap((event) => {
       if (event.type === "update") {
         return `${event.fencingToken - TOKEN}.${event.sequence} ${event.body}`;
+      }
+      if (event.type === "event") {
+        return `${event.cursor} ${event.body}`;
+      }
+      if (event.type === "position") {
+        return `${event.cursor} ${event.isGap ? "gap" : "position"}`;
       }
       return /connected|outcome/.test(event.type) ? [] : `${event.type} ${event.status}`.trim();
     });
@@ -176,6 +183,89 @@ addRule(
     await second.expectNoFrame();
   },
 );
+
+addRule("resumes a subscription from its last cursor", async ({ first, second, client }) => {
+  client.subscribe(TOPIC, "oldest");
+  await first.accept();
+  await first.expectFrame({ type: "SUBSCRIBE", channel: 1, actor: TOPIC, start: 1, cursor: "" });
+  first.send(
+    { type: "POSITION", channel: 1, cursor: "a" },
+    { type: "EVENT", channel: 1, cursor: "b", body: "one" },
+    { type: "PART", channel: 1, bytes: "tw" },
+    { type: "EVENT", channel: 1, cursor: "\n\0", body: "o" },
+    { type: "PART", channel: 1, bytes: "unfinished" },
+  );
+  await first.expectNoFrame();
+  first.stop();
+
+  await second.accept();
+  await second.expectFrame({ type: "SUBSCRIBE", channel: 1, actor: TOPIC, cursor: "\n\0" });
+  second.send(
+    { type: "POSITION", channel: 1, is_gap: 1, cursor: "x" },
+    { type: "EVENT", channel: 1, cursor: "y", body: "" },
+  );
+  await expectEvents(client, ["61 position", "62 one", "0a00 two", "78 gap", "79 "]);
+});
+
+addRule("subscribes after a stored cursor, and keeps that of a gap", async (fixture) => {
+  const { first, second, client } = fixture;
+  await first.accept();
+  client.subscribe(TOPIC, "00ff61");
+  const { cursor } = await first.expectFrame({ type: "SUBSCRIBE", channel: 1 });
+  assert.equal(cursor.toString("hex"), "00ff61");
+  first.send({ type: "POSITION", channel: 1, is_gap: 1, cursor: "x" });
+  await expectEvents(client, ["78 gap"]);
+  first.stop();
+
+  await second.accept();
+  await second.expectFrame({ type: "SUBSCRIBE", channel: 1, cursor: "x" });
+});
+
+addRule("forgets a subscription that is cancelled or closed", async ({ first, second, client }) => {
+  await first.accept();
+  client.subscribe(TOPIC);
+  client.unsubscribe(TOPIC);
+  client.subscribe(TOPIC);
+  await first.expectFrame({ type: "SUBSCRIBE", channel: 1, start: 0, cursor: "" });
+  await first.expectFrame({ type: "CLOSE", channel: 1 });
+  await first.expectFrame({ type: "SUBSCRIBE", channel: 2 });
+  first.send(
+    { type: "EVENT", channel: 1, cursor: "a", body: "late" },
+    { type: "CLOSED", channel: 2, status: STATUS.forbidden },
+  );
+  await expectEvents(client, ["ended forbidden"]);
+  first.stop();
+
+  await second.accept();
+  await second.expectNoFrame();
+});
+
+addRule("leaves a gateway that mixes up watches and subscriptions", async (fixture) => {
+  const { first, second, client } = fixture;
+  client.subscribe(TOPIC);
+  await first.accept();
+  await first.expectFrame({ type: "SUBSCRIBE", channel: 1 });
+  first.send({ type: "STATE", channel: 1, body: "state" });
+
+  await second.accept();
+  await second.expectFrame({ type: "SUBSCRIBE", channel: 1, cursor: "" });
+  client.watch(ACTOR);
+  await second.expectFrame({ type: "WATCH", channel: 2 });
+  second.send({ type: "EVENT", channel: 2, cursor: "a", body: "event" });
+  await first.accept();
+  await expectEvents(client, ["detached"]);
+});
+
+addRule("ends a subscription when the server disconnects the player", async (fixture) => {
+  const { first, second, client } = fixture;
+  client.subscribe(TOPIC);
+  await first.accept();
+  await first.expectFrame({ type: "SUBSCRIBE" });
+  first.send({ type: "GOODBYE", status: STATUS.forbidden, action: 0, message: "banned" });
+
+  await expectEvents(client, ["refused forbidden", "ended forbidden"]);
+  assert.equal(second.socket, undefined);
+});
 
 addRule("leaves a silent gateway, and repeats no call", async ({ first, second, client }) => {
   const lostCall = client.call(ACTOR, "move", "lost");

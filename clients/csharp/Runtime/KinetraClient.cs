@@ -9,7 +9,7 @@ namespace Kinetra
 {
     /// <summary>
     /// Calls and watches actors, which are named <c>kind/name</c>. It connects to one gateway at a time,
-    /// moves to the next when that one fails, and continues its watches and inputs there.
+    /// moves to the next when that one fails, and continues its watches, subscriptions and inputs there.
     /// </summary>
     /// <remarks>
     /// Use it from one thread, and call <see cref="Pump"/> there in every frame. Callbacks run only inside
@@ -19,6 +19,7 @@ namespace Kinetra
     {
         /// <summary>The only JSON that the client reads: one field of a lookup's result.</summary>
         private static readonly Regex GatewayField = new Regex("\"gateway\":\"([^\"\\\\]+)\"");
+        private static readonly Regex CursorFormat = new Regex(@"^([0-9a-f]{2}){0,32}\z");
 
         private readonly CallbackQueue _callbacks = new CallbackQueue();
         private readonly ClientCore _core;
@@ -130,7 +131,7 @@ namespace Kinetra
         public IDisposable Watch(
             string actor, Action<ActorUpdate> onUpdate, Action? onDetached = null, Action<Outcome>? onRefused = null)
         {
-            var handle = new WatchHandle();
+            var handle = new ChannelHandle();
             bool IsActive() => !handle.IsDisposed && !_isDisposed;
             Action<bool> reportDetachment = _callbacks.Defer<bool>(_ => onDetached?.Invoke(), IsActive);
             handle.Cancel = _core.AddWatch(actor, new WatchListener(
@@ -140,7 +141,40 @@ namespace Kinetra
             return handle;
         }
 
-        /// <summary>Ends the connection and every watch, and runs the callbacks of pending requests and inputs.</summary>
+        /// <summary>
+        /// Receives each event of a topic once and in order, or a gap in place of those that are no longer
+        /// retained, until the result is disposed.
+        /// </summary>
+        /// <param name="topic">The topic, as <c>kind/name</c>.</param>
+        /// <param name="onEvent">Gets each event.</param>
+        /// <param name="onPosition">The subscription has begun or resumed, possibly after a gap.</param>
+        /// <param name="onRefused">The subscription has ended. Without it, the refusal goes to <see cref="Refused"/>.</param>
+        /// <param name="cursor">The cursor after which to continue, or empty.</param>
+        /// <param name="fromOldest">Without a cursor, whether to begin with the oldest retained event instead of the next one.</param>
+        /// <exception cref="ArgumentException">The cursor is not that of an event or a position.</exception>
+        public IDisposable Subscribe(
+            string topic,
+            Action<TopicEvent> onEvent,
+            Action<TopicPosition>? onPosition = null,
+            Action<Outcome>? onRefused = null,
+            string cursor = "",
+            bool fromOldest = false)
+        {
+            if (!CursorFormat.IsMatch(cursor))
+            {
+                throw new ArgumentException($"cursor={cursor} must be that of an event or a position", nameof(cursor));
+            }
+            var handle = new ChannelHandle();
+            bool IsActive() => !handle.IsDisposed && !_isDisposed;
+            var listener = new TopicListener(
+                _callbacks.Defer(onEvent, IsActive),
+                _callbacks.Defer<TopicPosition>(position => onPosition?.Invoke(position), IsActive),
+                _callbacks.Defer(onRefused ?? ReportRefusal, IsActive));
+            handle.Cancel = _core.AddSubscription(topic, listener, cursor, fromOldest);
+            return handle;
+        }
+
+        /// <summary>Ends the connection, every watch and every subscription, and runs the callbacks of pending requests and inputs.</summary>
         public void Dispose()
         {
             _isDisposed = true;
@@ -169,7 +203,7 @@ namespace Kinetra
             }
         }
 
-        private sealed class WatchHandle : IDisposable
+        private sealed class ChannelHandle : IDisposable
         {
             public Action? Cancel { get; set; }
 

@@ -1,11 +1,13 @@
+import { EventChannel } from "./event-channel.js";
 import { encodeClose } from "./frames.js";
 import { InputChannel } from "./input-channel.js";
 import { checkBodySize, checkNames, createRefusal, toRefusal } from "./outcomes.js";
 import { WatchChannel } from "./watch-channel.js";
 
+/** @import { Start } from "./event-channel.js" */
 /** @import { GatewayFrame } from "./frames.js" */
 /** @import { Input } from "./input-channel.js" */
-/** @import { Limits, Refused, WatchListener } from "./types.js" */
+/** @import { Limits, Refused, TopicListener, WatchListener } from "./types.js" */
 
 /** @type {Limits} What applies before the first `WELCOME`. */
 const INITIAL_LIMITS = {
@@ -15,7 +17,7 @@ const INITIAL_LIMITS = {
   windowSize: 256 * 1_024,
 };
 
-/** A client's watches and numbered inputs, which outlive its connections. */
+/** A client's watches, subscriptions and numbered inputs, which outlive its connections. */
 export class Channels {
   /** @type {((frame: Uint8Array) => void) | undefined} Defined while a gateway reads frames. */
   #send;
@@ -23,7 +25,7 @@ export class Channels {
   #nextChannel = 1;
   #inputCount = 0;
   #inputSize = 0;
-  /** @type {Map<number, WatchChannel | InputChannel>} */
+  /** @type {Map<number, WatchChannel | EventChannel | InputChannel>} */
   #channelsByNumber = new Map();
   /** @type {Map<string, WatchChannel>} */
   #watchesByActor = new Map();
@@ -46,14 +48,24 @@ export class Channels {
       return () => {};
     }
     const watch = new WatchChannel(this.#allocateChannel(), actor, listener);
-    this.#channelsByNumber.set(watch.channel, watch);
     this.#watchesByActor.set(actor, watch);
-    this.#send?.(watch.encodeWatch());
-    return () => {
-      if (this.#removeWatch(watch)) {
-        this.#send?.(encodeClose(watch));
-      }
-    };
+    return this.#openReceiver(watch);
+  }
+
+  /**
+   * Returns the function that cancels the subscription.
+   *
+   * @param {string} actor
+   * @param {Required<TopicListener<Uint8Array>>} listener
+   * @param {Start} start
+   */
+  addSubscription(actor, listener, start) {
+    const refusal = checkNames(actor);
+    if (refusal !== undefined) {
+      listener.onRefused(refusal);
+      return () => {};
+    }
+    return this.#openReceiver(new EventChannel(this.#allocateChannel(), actor, listener, start));
   }
 
   /**
@@ -97,7 +109,7 @@ export class Channels {
   resume(send, limits) {
     this.#send = send;
     this.#limits = limits;
-    this.#watchesByActor.forEach((watch) => send(watch.encodeWatch()));
+    this.#listReceivers().forEach((receiver) => send(receiver.encodeOpen()));
     this.#inputChannelsByActor.forEach((channel) => this.#flush(channel));
   }
 
@@ -120,7 +132,7 @@ export class Channels {
       channel.handleFrame(frame);
       this.#flush(channel);
     } else if (channel !== undefined && frame.type === "CLOSED") {
-      this.#removeWatch(channel);
+      this.#removeReceiver(channel);
       channel.listener.onRefused(toRefusal(frame.status, frame.message));
     } else {
       channel?.handleFrame(frame);
@@ -140,7 +152,7 @@ export class Channels {
     this.#inputChannelsByActor.forEach((channel) => channel.refuseExpired(nowMillis));
   }
 
-  /** @param {Refused} refusal The outcome of the watches, and of the inputs that were never sent. */
+  /** @param {Refused} refusal The outcome of each channel, and of the inputs that were never sent. */
   stop(refusal) {
     for (const channel of this.#inputChannelsByActor.values()) {
       if (channel.isIdle) {
@@ -148,7 +160,7 @@ export class Channels {
       }
       channel.endInputs(refusal);
     }
-    this.#watchesByActor.forEach((watch) => watch.listener.onRefused(refusal));
+    this.#listReceivers().forEach((receiver) => receiver.listener.onRefused(refusal));
     this.suspend();
     this.#channelsByNumber.clear();
     this.#watchesByActor.clear();
@@ -188,9 +200,29 @@ export class Channels {
     }
   }
 
-  /** @param {WatchChannel} watch */
-  #removeWatch(watch) {
-    return this.#channelsByNumber.delete(watch.channel) && this.#watchesByActor.delete(watch.actor);
+  /** @param {WatchChannel | EventChannel} receiver */
+  #openReceiver(receiver) {
+    this.#channelsByNumber.set(receiver.channel, receiver);
+    this.#send?.(receiver.encodeOpen());
+    return () => {
+      if (this.#removeReceiver(receiver)) {
+        this.#send?.(encodeClose(receiver));
+      }
+    };
+  }
+
+  /** @param {WatchChannel | EventChannel} receiver */
+  #removeReceiver(receiver) {
+    if (this.#watchesByActor.get(receiver.actor) === receiver) {
+      this.#watchesByActor.delete(receiver.actor);
+    }
+    return this.#channelsByNumber.delete(receiver.channel);
+  }
+
+  #listReceivers() {
+    return [...this.#channelsByNumber.values()].flatMap((channel) =>
+      channel instanceof InputChannel ? [] : [channel],
+    );
   }
 
   /** @param {InputChannel} channel */

@@ -19,10 +19,11 @@ import {
 import { Parts } from "./parts.js";
 import { Requests } from "./requests.js";
 
+/** @import { Start } from "./event-channel.js" */
 /** @import { GatewayFrame } from "./frames.js" */
 /** @import { Input } from "./input-channel.js" */
 /** @import { Request } from "./requests.js" */
-/** @import { Limits, Refused, Unknown, WatchListener } from "./types.js" */
+/** @import { Limits, Refused, TopicListener, Unknown, WatchListener } from "./types.js" */
 
 /**
  * All that the core needs from outside. No function here, and no callback, may call the core
@@ -167,6 +168,21 @@ export class ClientCore {
       return () => {};
     }
     return this.#channels.addWatch(actor, listener);
+  }
+
+  /**
+   * Returns the function that cancels the subscription.
+   *
+   * @param {string} actor
+   * @param {Required<TopicListener<Uint8Array>>} listener
+   * @param {Start} start
+   */
+  addSubscription(actor, listener, start) {
+    if (this.#state === "STOPPED") {
+      listener.onRefused(this.#stopRefusal);
+      return () => {};
+    }
+    return this.#channels.addSubscription(actor, listener, start);
   }
 
   /**

@@ -197,6 +197,22 @@ function readFields(type, reader) {
         message: reader.readText(),
       };
     }
+    case 0x4e: {
+      const channel = reader.readUint();
+      const gapFlag = reader.readByte();
+      if (gapFlag > 1) {
+        throw new ProtocolError(`is_gap=${gapFlag} must be 0 or 1`);
+      }
+      const cursor = reader.readBytes();
+      return { type: /** @type {const} */ ("POSITION"), channel, isGap: gapFlag === 1, cursor };
+    }
+    case 0x4f:
+      return {
+        type: /** @type {const} */ ("EVENT"),
+        channel: reader.readUint(),
+        cursor: reader.readBytes(),
+        body: reader.readRest(),
+      };
     default:
       return undefined;
   }
@@ -302,6 +318,11 @@ export function encodeInput(frame) {
   const expiry = expiryMillis === undefined ? [] : encodeUint(expiryMillis);
   const position = [channel, sequence, confirmedDistance].map(encodeUint);
   return encodeFrame(0x07, ...position, [flags], expiry, encodeText(method), body);
+}
+
+/** @param {{ channel: number, actor: string, start: number, cursor: Uint8Array }} frame */
+export function encodeSubscribe({ channel, actor, start, cursor }) {
+  return encodeFrame(0x0a, encodeUint(channel), encodeText(actor), [start], encodeBytes(cursor));
 }
 
 /** @param {{ channel: number }} frame */

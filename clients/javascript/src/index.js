@@ -19,6 +19,11 @@ export { Decimal } from "./json.js";
  * @template T
  * @typedef {import("./types.js").WatchListener<T>} WatchListener
  */
+/**
+ * @template T
+ * @typedef {import("./types.js").TopicListener<T>} TopicListener
+ */
+/** @typedef {import("./types.js").SubscribeOptions} SubscribeOptions */
 /** @typedef {import("./types.js").Refused} Refused */
 /** @typedef {import("./types.js").ClientOptions} ClientOptions */
 /** @typedef {import("./types.js").InputOptions} InputOptions */
@@ -29,7 +34,7 @@ const DECODER = new TextDecoder();
 
 /**
  * Calls and watches actors, which are named `kind/name`. It connects to one gateway at a time,
- * moves to the next when that one fails, and continues its watches and inputs there.
+ * moves to the next when that one fails, and continues its watches, subscriptions and inputs there.
  *
  * A body is sent as JSON, unless it is a `Uint8Array`.
  */
@@ -185,35 +190,43 @@ export class KinetraClient {
    * @returns {{ cancel(): void }}
    */
   watch(actor, listener, options) {
-    let isActive = true;
-    /** @param {() => void} callback */
-    const defer = (callback) => queueMicrotask(() => isActive && !this.#isClosed && callback());
-    const cancel = () => {
-      isActive = false;
-      cancelChannel();
-    };
-    /** @param {Refused} refusal */
-    const endWatch = (refusal) => {
-      cancel();
-      (listener.onRefused ?? this.#options.onRefused)?.(refusal);
-    };
-    const cancelChannel = this.#core.addWatch(actor, {
-      onUpdate: (update) =>
-        defer(() => {
-          const decoded = decodeValue(update, options?.format);
-          if (decoded === undefined) {
-            endWatch(createRefusal("malformed", 'the update is not JSON; set format to "bytes"'));
-          } else {
-            listener.onUpdate(decoded);
-          }
-        }),
-      onDetached: () => defer(() => listener.onDetached?.()),
-      onRefused: (refusal) => defer(() => endWatch(refusal)),
-    });
-    return { cancel };
+    return this.#openChannel(listener, options?.format, ({ defer, deferValue, onRefused }) =>
+      this.#core.addWatch(actor, {
+        onUpdate: (update) => deferValue(update, (decoded) => listener.onUpdate(decoded)),
+        onDetached: () => defer(() => listener.onDetached?.()),
+        onRefused,
+      }),
+    );
   }
 
-  /** Ends the connection, every watch, and every pending request and input. */
+  /**
+   * Receives each event of a topic once and in order, or a gap in place of those that are no longer
+   * retained, until `cancel` is called.
+   *
+   * @template [T=unknown]
+   * @param {string} topic
+   * @param {TopicListener<T>} listener
+   * @param {SubscribeOptions} [options]
+   * @returns {{ cancel(): void }}
+   */
+  subscribe(topic, listener, { cursor = "", fromOldest = false, format } = {}) {
+    if (!/^([0-9a-f]{2}){0,32}$/.test(cursor)) {
+      throw new RangeError(`cursor=${cursor} must be that of an event or a position`);
+    }
+    return this.#openChannel(listener, format, ({ defer, deferValue, onRefused }) =>
+      this.#core.addSubscription(
+        topic,
+        {
+          onEvent: (event) => deferValue(event, (decoded) => listener.onEvent(decoded)),
+          onPosition: (position) => defer(() => listener.onPosition?.(position)),
+          onRefused,
+        },
+        { cursor, fromOldest },
+      ),
+    );
+  }
+
+  /** Ends the connection, every watch and subscription, and every pending request and input. */
   close() {
     this.#isClosed = true;
     this.#core.stop();
@@ -231,6 +244,46 @@ export class KinetraClient {
     return sendBody(body, format, (bytes, onOutcome) =>
       this.#core.sendRequest({ operation, actor, method, body: bytes, onOutcome }),
     );
+  }
+
+  /**
+   * Lets `open` add a channel whose callbacks run outside the core, and only until it is cancelled.
+   *
+   * @param {{ onRefused?: (refusal: Refused) => void }} listener
+   * @param {BodyFormat | undefined} format
+   * @param {(callbacks: {
+   *   defer: (callback: () => void) => void,
+   *   deferValue: (message: { value: Uint8Array }, callback: (decoded: any) => void) => void,
+   *   onRefused: (refusal: Refused) => void,
+   * }) => () => void} open Returns the function that cancels the channel.
+   */
+  #openChannel(listener, format, open) {
+    let isActive = true;
+    /** @param {() => void} callback */
+    const defer = (callback) => queueMicrotask(() => isActive && !this.#isClosed && callback());
+    const cancel = () => {
+      isActive = false;
+      cancelChannel();
+    };
+    /** @param {Refused} refusal */
+    const endChannel = (refusal) => {
+      cancel();
+      (listener.onRefused ?? this.#options.onRefused)?.(refusal);
+    };
+    const cancelChannel = open({
+      defer,
+      deferValue: (message, callback) =>
+        defer(() => {
+          const decoded = decodeValue(message, format);
+          if (decoded === undefined) {
+            endChannel(createRefusal("malformed", 'the body is not JSON; set format to "bytes"'));
+          } else {
+            callback(decoded);
+          }
+        }),
+      onRefused: (refusal) => defer(() => endChannel(refusal)),
+    });
+    return { cancel };
   }
 
   #poll() {
@@ -353,7 +406,7 @@ function sendBody(body, format, send) {
  * Returns a copy of `message` with its value decoded, or undefined if that is not JSON. The copy
  * lets `JSON.stringify`, which throws on a bigint, write the fencing token as a decimal string.
  *
- * @template {{ value: Uint8Array | undefined, fencingToken: bigint }} M
+ * @template {{ value: Uint8Array | undefined, fencingToken?: bigint }} M
  * @param {M} message
  * @param {BodyFormat | undefined} format
  * @returns {Omit<M, "value"> & { value: any } | undefined}
@@ -372,6 +425,6 @@ function decodeValue(message, format) {
   }
   const decoded = { ...message, value };
   return Object.defineProperty(decoded, "toJSON", {
-    value: () => ({ ...decoded, fencingToken: String(decoded.fencingToken) }),
+    value: () => ({ ...decoded, fencingToken: decoded.fencingToken?.toString() }),
   });
 }

@@ -47,6 +47,25 @@
  */
 
 /**
+ * A `cursor` is text that may be stored. A subscription that names it continues after that point.
+ *
+ * @template T
+ * @typedef {object} TopicListener
+ * @property {(event: { value: T, cursor: string }) => void} onEvent Each event, once and in order.
+ * @property {(position: { isGap: boolean, cursor: string }) => void} [onPosition] The subscription
+ *   has begun or resumed. With `isGap`, events before `cursor` were missed.
+ * @property {(refusal: Refused) => void} [onRefused] The subscription has ended for good.
+ */
+
+/**
+ * @typedef {object} SubscribeOptions
+ * @property {string} [cursor] The cursor after which to continue.
+ * @property {boolean} [fromOldest] Without a cursor, whether to begin with the oldest retained
+ *   event instead of the next one.
+ * @property {BodyFormat} [format]
+ */
+
+/**
  * The part of the WebSocket standard that the client uses.
  *
  * @typedef {object} Socket
@@ -77,7 +96,7 @@
  */
 
 /**
- * How a reply or an update is decoded: as JSON, which is the default, or not at all, which gives a
+ * How a reply, an update or an event is decoded: as JSON, which is the default, or not at all, which gives a
  * `Uint8Array` and suits a route with `renderBytesWith`.
  *
  * @typedef {"json" | "bytes"} BodyFormat

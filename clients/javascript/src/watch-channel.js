@@ -24,7 +24,7 @@ export class WatchChannel {
     this.listener = listener;
   }
 
-  encodeWatch() {
+  encodeOpen() {
     return encodeWatch({ channel: this.channel, actor: this.actor, ...this.#position });
   }
 

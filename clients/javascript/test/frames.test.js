@@ -16,7 +16,7 @@ const CASES = JSON.parse(
 );
 const SEED = Number(process.env.FUZZ_SEED ?? 1);
 const COUNT = Number(process.env.FUZZ_COUNT ?? 20_000);
-const BYTES_FIELDS = ["stream", "session", "body", "edits", "bytes"];
+const BYTES_FIELDS = ["stream", "session", "cursor", "body", "edits", "bytes"];
 const EDGE_BYTES = [0, 1, 2, 0x0f, 0x7f, 0x80, 0xf0, 0xff];
 
 /** @param {string} hex */
@@ -186,7 +186,12 @@ test("ends each message once, whatever the gateway sends", () => {
     const outcomeCounts = Array(200).fill(0);
     const message = { actor: "match/a", method: "move", body: NO_BYTES };
     core.addWatch("match/a", { onUpdate: ignore, onDetached: ignore, onRefused: ignore });
+    const topicListener = { onEvent: ignore, onPosition: ignore, onRefused: ignore };
     for (let index = 0; index < outcomeCounts.length; index += 2, nowMillis += 50) {
+      if (index === 2) {
+        // It gets the channel number of the cases, after the watch and the inputs.
+        core.addSubscription("chat/a", topicListener, { cursor: "", fromOldest: false });
+      }
       core.poll();
       while (events.length > 0) {
         events.shift()?.();

@@ -1,7 +1,8 @@
+import type { Start } from "./event-channel.js";
 import type { GatewayFrame } from "./frames.js";
 import type { Input } from "./input-channel.js";
-import type { Limits, Refused, WatchListener } from "./types.js";
-/** A client's watches and numbered inputs, which outlive its connections. */
+import type { Limits, Refused, TopicListener, WatchListener } from "./types.js";
+/** A client's watches, subscriptions and numbered inputs, which outlive its connections. */
 export declare class Channels {
     #private;
     /**
@@ -11,6 +12,14 @@ export declare class Channels {
      * @param {Required<WatchListener<Uint8Array>>} listener
      */
     addWatch(actor: string, listener: Required<WatchListener<Uint8Array>>): () => void;
+    /**
+     * Returns the function that cancels the subscription.
+     *
+     * @param {string} actor
+     * @param {Required<TopicListener<Uint8Array>>} listener
+     * @param {Start} start
+     */
+    addSubscription(actor: string, listener: Required<TopicListener<Uint8Array>>, start: Start): () => void;
     /**
      * @param {string} actor
      * @param {Input} input
@@ -37,6 +46,6 @@ export declare class Channels {
     handleReply(actor: string, fencingToken: bigint): void;
     /** @param {number} nowMillis */
     poll(nowMillis: number): void;
-    /** @param {Refused} refusal The outcome of the watches, and of the inputs that were never sent. */
+    /** @param {Refused} refusal The outcome of each channel, and of the inputs that were never sent. */
     stop(refusal: Refused): void;
 }

@@ -1,6 +1,7 @@
+import type { Start } from "./event-channel.js";
 import type { Input } from "./input-channel.js";
 import type { Request } from "./requests.js";
-import type { Refused, WatchListener } from "./types.js";
+import type { Refused, TopicListener, WatchListener } from "./types.js";
 export type Environment = {
     /**
      * A monotonic clock, in whole milliseconds from 0.
@@ -70,6 +71,14 @@ export declare class ClientCore {
      * @param {Required<WatchListener<Uint8Array>>} listener
      */
     addWatch(actor: string, listener: Required<WatchListener<Uint8Array>>): () => void;
+    /**
+     * Returns the function that cancels the subscription.
+     *
+     * @param {string} actor
+     * @param {Required<TopicListener<Uint8Array>>} listener
+     * @param {Start} start
+     */
+    addSubscription(actor: string, listener: Required<TopicListener<Uint8Array>>, start: Start): () => void;
     /**
      * Returns whether a move to the gateway at `url` has begun.
      *

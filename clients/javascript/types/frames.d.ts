@@ -44,14 +44,16 @@ export declare function decodeFrames(message: Uint8Array): ({
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
-    channel?: undefined;
     bytes?: undefined;
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    channel?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -69,14 +71,16 @@ export declare function decodeFrames(message: Uint8Array): ({
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
-    channel?: undefined;
     bytes?: undefined;
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    channel?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -94,14 +98,16 @@ export declare function decodeFrames(message: Uint8Array): ({
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
-    channel?: undefined;
     bytes?: undefined;
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    channel?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -122,11 +128,13 @@ export declare function decodeFrames(message: Uint8Array): ({
     session?: undefined;
     sequence?: undefined;
     firstUnapplied?: undefined;
-    channel?: undefined;
     bytes?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    channel?: undefined;
+    cursor?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -152,6 +160,8 @@ export declare function decodeFrames(message: Uint8Array): ({
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -170,13 +180,15 @@ export declare function decodeFrames(message: Uint8Array): ({
     edits: Uint8Array<ArrayBufferLike>;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
     bytes?: undefined;
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -195,13 +207,15 @@ export declare function decodeFrames(message: Uint8Array): ({
     channel: number;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
     bytes?: undefined;
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -220,13 +234,15 @@ export declare function decodeFrames(message: Uint8Array): ({
     channel: number;
     session: Uint8Array<ArrayBufferLike>;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
     bytes?: undefined;
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -252,6 +268,8 @@ export declare function decodeFrames(message: Uint8Array): ({
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -268,7 +286,6 @@ export declare function decodeFrames(message: Uint8Array): ({
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     type: "CLOSED";
     channel: number;
     status: number;
@@ -277,6 +294,9 @@ export declare function decodeFrames(message: Uint8Array): ({
     bytes?: undefined;
     action?: undefined;
     delayMillis?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -293,7 +313,6 @@ export declare function decodeFrames(message: Uint8Array): ({
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
     type: "PART";
     channel: number;
@@ -302,6 +321,9 @@ export declare function decodeFrames(message: Uint8Array): ({
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -318,15 +340,17 @@ export declare function decodeFrames(message: Uint8Array): ({
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
-    channel?: undefined;
     bytes?: undefined;
     type: "RENEW";
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    channel?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -343,15 +367,71 @@ export declare function decodeFrames(message: Uint8Array): ({
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
-    channel?: undefined;
     bytes?: undefined;
     type: "GOODBYE";
     status: number;
     action: number;
     delayMillis: number;
     message: string;
+    isGap?: undefined;
+    channel?: undefined;
+    cursor?: undefined;
+    body?: undefined;
+} | {
+    caller?: undefined;
+    url?: undefined;
+    pingMillis?: undefined;
+    maxBodySize?: undefined;
+    maxChannelCount?: undefined;
+    windowCount?: undefined;
+    windowSize?: undefined;
+    urls?: undefined;
+    pingId?: undefined;
+    id?: undefined;
+    fencingToken?: undefined;
+    sequenceStep?: undefined;
+    edits?: undefined;
+    session?: undefined;
+    sequence?: undefined;
+    firstUnapplied?: undefined;
+    bytes?: undefined;
+    status?: undefined;
+    action?: undefined;
+    delayMillis?: undefined;
+    message?: undefined;
+    type: "POSITION";
+    channel: number;
+    isGap: boolean;
+    cursor: Uint8Array<ArrayBufferLike>;
+    body?: undefined;
+} | {
+    caller?: undefined;
+    url?: undefined;
+    pingMillis?: undefined;
+    maxBodySize?: undefined;
+    maxChannelCount?: undefined;
+    windowCount?: undefined;
+    windowSize?: undefined;
+    urls?: undefined;
+    pingId?: undefined;
+    id?: undefined;
+    fencingToken?: undefined;
+    sequenceStep?: undefined;
+    edits?: undefined;
+    session?: undefined;
+    sequence?: undefined;
+    firstUnapplied?: undefined;
+    bytes?: undefined;
+    status?: undefined;
+    action?: undefined;
+    delayMillis?: undefined;
+    message?: undefined;
+    isGap?: undefined;
+    type: "EVENT";
+    channel: number;
+    cursor: Uint8Array<ArrayBufferLike>;
+    body: Uint8Array<ArrayBufferLike>;
 })[];
 /**
  * @param {number} type
@@ -374,14 +454,16 @@ declare function readFields(type: number, reader: Reader): {
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
-    channel?: undefined;
     bytes?: undefined;
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    channel?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -399,14 +481,16 @@ declare function readFields(type: number, reader: Reader): {
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
-    channel?: undefined;
     bytes?: undefined;
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    channel?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -424,14 +508,16 @@ declare function readFields(type: number, reader: Reader): {
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
-    channel?: undefined;
     bytes?: undefined;
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    channel?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -452,11 +538,13 @@ declare function readFields(type: number, reader: Reader): {
     session?: undefined;
     sequence?: undefined;
     firstUnapplied?: undefined;
-    channel?: undefined;
     bytes?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    channel?: undefined;
+    cursor?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -482,6 +570,8 @@ declare function readFields(type: number, reader: Reader): {
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -500,13 +590,15 @@ declare function readFields(type: number, reader: Reader): {
     edits: Uint8Array<ArrayBufferLike>;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
     bytes?: undefined;
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -525,13 +617,15 @@ declare function readFields(type: number, reader: Reader): {
     channel: number;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
     bytes?: undefined;
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -550,13 +644,15 @@ declare function readFields(type: number, reader: Reader): {
     channel: number;
     session: Uint8Array<ArrayBufferLike>;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
     bytes?: undefined;
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -582,6 +678,8 @@ declare function readFields(type: number, reader: Reader): {
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -598,7 +696,6 @@ declare function readFields(type: number, reader: Reader): {
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     type: "CLOSED";
     channel: number;
     status: number;
@@ -607,6 +704,9 @@ declare function readFields(type: number, reader: Reader): {
     bytes?: undefined;
     action?: undefined;
     delayMillis?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -623,7 +723,6 @@ declare function readFields(type: number, reader: Reader): {
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
     type: "PART";
     channel: number;
@@ -632,6 +731,9 @@ declare function readFields(type: number, reader: Reader): {
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -648,15 +750,17 @@ declare function readFields(type: number, reader: Reader): {
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
-    channel?: undefined;
     bytes?: undefined;
     type: "RENEW";
     status?: undefined;
     action?: undefined;
     delayMillis?: undefined;
     message?: undefined;
+    isGap?: undefined;
+    channel?: undefined;
+    cursor?: undefined;
+    body?: undefined;
 } | {
     caller?: undefined;
     url?: undefined;
@@ -673,15 +777,71 @@ declare function readFields(type: number, reader: Reader): {
     edits?: undefined;
     session?: undefined;
     sequence?: undefined;
-    body?: undefined;
     firstUnapplied?: undefined;
-    channel?: undefined;
     bytes?: undefined;
     type: "GOODBYE";
     status: number;
     action: number;
     delayMillis: number;
     message: string;
+    isGap?: undefined;
+    channel?: undefined;
+    cursor?: undefined;
+    body?: undefined;
+} | {
+    caller?: undefined;
+    url?: undefined;
+    pingMillis?: undefined;
+    maxBodySize?: undefined;
+    maxChannelCount?: undefined;
+    windowCount?: undefined;
+    windowSize?: undefined;
+    urls?: undefined;
+    pingId?: undefined;
+    id?: undefined;
+    fencingToken?: undefined;
+    sequenceStep?: undefined;
+    edits?: undefined;
+    session?: undefined;
+    sequence?: undefined;
+    firstUnapplied?: undefined;
+    bytes?: undefined;
+    status?: undefined;
+    action?: undefined;
+    delayMillis?: undefined;
+    message?: undefined;
+    type: "POSITION";
+    channel: number;
+    isGap: boolean;
+    cursor: Uint8Array<ArrayBufferLike>;
+    body?: undefined;
+} | {
+    caller?: undefined;
+    url?: undefined;
+    pingMillis?: undefined;
+    maxBodySize?: undefined;
+    maxChannelCount?: undefined;
+    windowCount?: undefined;
+    windowSize?: undefined;
+    urls?: undefined;
+    pingId?: undefined;
+    id?: undefined;
+    fencingToken?: undefined;
+    sequenceStep?: undefined;
+    edits?: undefined;
+    session?: undefined;
+    sequence?: undefined;
+    firstUnapplied?: undefined;
+    bytes?: undefined;
+    status?: undefined;
+    action?: undefined;
+    delayMillis?: undefined;
+    message?: undefined;
+    isGap?: undefined;
+    type: "EVENT";
+    channel: number;
+    cursor: Uint8Array<ArrayBufferLike>;
+    body: Uint8Array<ArrayBufferLike>;
 } | undefined;
 /** @param {ArrayLike<number>[]} arrays */
 export declare function joinBytes(arrays: ArrayLike<number>[]): Uint8Array<ArrayBuffer>;
@@ -740,6 +900,13 @@ export declare function encodeInput(frame: {
     expiryMillis: number | undefined;
     method: string;
     body: Uint8Array;
+}): Uint8Array<ArrayBuffer>;
+/** @param {{ channel: number, actor: string, start: number, cursor: Uint8Array }} frame */
+export declare function encodeSubscribe({ channel, actor, start, cursor }: {
+    channel: number;
+    actor: string;
+    start: number;
+    cursor: Uint8Array;
 }): Uint8Array<ArrayBuffer>;
 /** @param {{ channel: number }} frame */
 export declare function encodeClose({ channel }: {

@@ -3,12 +3,14 @@ import type { BodyFormat } from "./types.js";
 export type Outcome<T> = import("./types.js").Outcome<T>;
 export type Update<T> = import("./types.js").Update<T>;
 export type WatchListener<T> = import("./types.js").WatchListener<T>;
+export type TopicListener<T> = import("./types.js").TopicListener<T>;
+export type SubscribeOptions = import("./types.js").SubscribeOptions;
 export type Refused = import("./types.js").Refused;
 export type ClientOptions = import("./types.js").ClientOptions;
 export type InputOptions = import("./types.js").InputOptions;
 /**
  * Calls and watches actors, which are named `kind/name`. It connects to one gateway at a time,
- * moves to the next when that one fails, and continues its watches and inputs there.
+ * moves to the next when that one fails, and continues its watches, subscriptions and inputs there.
  *
  * A body is sent as JSON, unless it is a `Uint8Array`.
  */
@@ -87,6 +89,19 @@ export declare class KinetraClient {
     }): {
         cancel(): void;
     };
-    /** Ends the connection, every watch, and every pending request and input. */
+    /**
+     * Receives each event of a topic once and in order, or a gap in place of those that are no longer
+     * retained, until `cancel` is called.
+     *
+     * @template [T=unknown]
+     * @param {string} topic
+     * @param {TopicListener<T>} listener
+     * @param {SubscribeOptions} [options]
+     * @returns {{ cancel(): void }}
+     */
+    subscribe<T = unknown>(topic: string, listener: TopicListener<T>, { cursor, fromOldest, format }?: SubscribeOptions): {
+        cancel(): void;
+    };
+    /** Ends the connection, every watch and subscription, and every pending request and input. */
     close(): void;
 }

@@ -16,7 +16,7 @@ export declare class WatchChannel {
      * @param {Required<WatchListener<Uint8Array>>} listener
      */
     constructor(channel: number, actor: string, listener: Required<WatchListener<Uint8Array>>);
-    encodeWatch(): Uint8Array<ArrayBuffer>;
+    encodeOpen(): Uint8Array<ArrayBuffer>;
     /**
      * Keeps the next gateway from sending updates of an activation before the one that has replied.
      *

@@ -10,7 +10,7 @@ using System.Threading.Tasks;
 using Kinetra;
 
 var tokenSource = new TaskCompletionSource<string>();
-var watchesByActor = new Dictionary<string, IDisposable>();
+var handlesByActor = new Dictionary<string, IDisposable>();
 using var client = new KinetraClient(new ClientOptions(args[0].Split(','))
 {
     DiscoversGateways = args[1] == "true",
@@ -80,14 +80,23 @@ void RunCommand(string[] words)
             client.MoveNear(words[2], Answer);
             break;
         case "watch":
-            watchesByActor[words[1]] = client.Watch(
+            handlesByActor[words[1]] = client.Watch(
                 words[1],
                 update => Console.WriteLine($"update {words[1]} {update.FencingToken} {update.Sequence} {FormatBody(update.Body)}"),
                 () => Console.WriteLine($"detached {words[1]}"),
                 refusal => Console.WriteLine($"ended {words[1]} {FormatStatus(refusal)}"));
             break;
-        case "cancel":
-            watchesByActor[words[1]].Dispose();
+        case "subscribe":
+            handlesByActor[words[1]] = client.Subscribe(
+                words[1],
+                next => Console.WriteLine($"event {words[1]} {next.Cursor} {FormatBody(next.Body)}"),
+                position => Console.WriteLine($"position {words[1]} {position.Cursor} {(position.IsGap ? "true" : "false")}"),
+                refusal => Console.WriteLine($"ended {words[1]} {FormatStatus(refusal)}"),
+                words[2] is "next" or "oldest" ? "" : words[2],
+                fromOldest: words[2] == "oldest");
+            break;
+        case "cancel" or "unsubscribe":
+            handlesByActor[words[1]].Dispose();
             break;
         default:
             throw new ArgumentException($"command={words[0]} is unknown", nameof(words));

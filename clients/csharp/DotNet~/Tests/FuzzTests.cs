@@ -48,6 +48,11 @@ namespace Kinetra.Tests
                         int index = 2 * step;
                         fixture.Client.SendInput("match/a", "move", default, _ => outcomeCounts[index]++);
                         fixture.Client.Call("match/a", "show", default, _ => outcomeCounts[index + 1]++);
+                        if (step == 0)
+                        {
+                            // It gets the channel number of the cases, after the watch and the inputs.
+                            fixture.Client.Subscribe("chat/a", _ => { });
+                        }
                         byte[] message = ChooseItem(messages, random);
                         fixture.Socket.AddMessage(random.Next(2) == 0 ? message : Mutate(message, random));
                         fixture.NowMillis += 50;

@@ -6,7 +6,7 @@ using Kinetra.Protocol;
 
 namespace Kinetra.Core
 {
-    /// <summary>A client's watches and numbered inputs, which outlive its connections.</summary>
+    /// <summary>A client's watches, subscriptions and numbered inputs, which outlive its connections.</summary>
     internal sealed class Channels
     {
         private const int InitialWindowCount = 1_024;
@@ -40,16 +40,18 @@ namespace Kinetra.Core
                 listener.OnRefused(refusal);
                 return null;
             }
-            var watch = new WatchChannel(AllocateNumber(), actor, listener);
-            _channelsByNumber[watch.Number] = _watchesByActor[actor] = watch;
-            _socket?.Send(watch.EncodeWatch());
-            return () =>
+            return OpenReceiver(_watchesByActor[actor] = new WatchChannel(AllocateNumber(), actor, listener));
+        }
+
+        /// <summary>Returns the action that cancels the subscription.</summary>
+        public Action? AddSubscription(string actor, TopicListener listener, string cursor, bool fromOldest)
+        {
+            if (Outcomes.CheckName(actor) is Outcome refusal)
             {
-                if (RemoveWatch(watch))
-                {
-                    _socket?.Send(ClientFrames.EncodeClose(watch.Number));
-                }
-            };
+                listener.OnRefused(refusal);
+                return null;
+            }
+            return OpenReceiver(new EventChannel(AllocateNumber(), actor, listener, cursor, fromOldest));
         }
 
         public void AddInput(string actor, Input input)
@@ -82,9 +84,9 @@ namespace Kinetra.Core
         public void Resume(ISocket socket, WelcomeFrame limits)
         {
             (_socket, _limits) = (socket, limits);
-            foreach (WatchChannel watch in _watchesByActor.Values)
+            foreach (ReceiverChannel receiver in _channelsByNumber.Values.OfType<ReceiverChannel>())
             {
-                socket.Send(watch.EncodeWatch());
+                socket.Send(receiver.EncodeOpen());
             }
             foreach (InputChannel channel in _inputChannelsByActor.Values)
             {
@@ -116,12 +118,12 @@ namespace Kinetra.Core
                     inputs.HandleFrame(frame);
                     Flush(inputs);
                     break;
-                case (WatchChannel watch, ClosedFrame closed):
-                    RemoveWatch(watch);
-                    watch.Listener.OnRefused(Outcomes.ToRefusal(closed.Status, closed.Message));
+                case (ReceiverChannel receiver, ClosedFrame closed):
+                    RemoveReceiver(receiver);
+                    receiver.OnRefused(Outcomes.ToRefusal(closed.Status, closed.Message));
                     break;
-                case (WatchChannel watch, _):
-                    watch.HandleFrame(frame);
+                case (ReceiverChannel receiver, _):
+                    receiver.HandleFrame(frame);
                     break;
             }
         }
@@ -136,7 +138,7 @@ namespace Kinetra.Core
             }
         }
 
-        /// <param name="refusal">The outcome of the watches, and of the inputs that were never sent.</param>
+        /// <param name="refusal">The outcome of each channel, and of the inputs that were never sent.</param>
         public void Stop(Outcome refusal)
         {
             foreach (InputChannel channel in _inputChannelsByActor.Values.ToList())
@@ -147,9 +149,9 @@ namespace Kinetra.Core
                 }
                 channel.EndInputs(refusal);
             }
-            foreach (WatchChannel watch in _watchesByActor.Values)
+            foreach (ReceiverChannel receiver in _channelsByNumber.Values.OfType<ReceiverChannel>())
             {
-                watch.Listener.OnRefused(refusal);
+                receiver.OnRefused(refusal);
             }
             Suspend();
             _channelsByNumber.Clear();
@@ -185,7 +187,27 @@ namespace Kinetra.Core
             }
         }
 
-        private bool RemoveWatch(WatchChannel watch) => _channelsByNumber.Remove(watch.Number) && _watchesByActor.Remove(watch.Actor);
+        private Action OpenReceiver(ReceiverChannel receiver)
+        {
+            _channelsByNumber[receiver.Number] = receiver;
+            _socket?.Send(receiver.EncodeOpen());
+            return () =>
+            {
+                if (RemoveReceiver(receiver))
+                {
+                    _socket?.Send(ClientFrames.EncodeClose(receiver.Number));
+                }
+            };
+        }
+
+        private bool RemoveReceiver(ReceiverChannel receiver)
+        {
+            if (_watchesByActor.GetValueOrDefault(receiver.Actor) == receiver)
+            {
+                _watchesByActor.Remove(receiver.Actor);
+            }
+            return _channelsByNumber.Remove(receiver.Number);
+        }
 
         private void Flush(InputChannel channel)
         {

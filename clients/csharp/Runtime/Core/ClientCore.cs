@@ -124,6 +124,17 @@ namespace Kinetra.Core
             return _channels.AddWatch(actor, listener);
         }
 
+        /// <summary>Returns the action that cancels the subscription.</summary>
+        public Action? AddSubscription(string actor, TopicListener listener, string cursor, bool fromOldest)
+        {
+            if (_state == State.Stopped)
+            {
+                listener.OnRefused(_stopRefusal);
+                return null;
+            }
+            return _channels.AddSubscription(actor, listener, cursor, fromOldest);
+        }
+
         public bool TryMoveTo(string url)
         {
             long nowMillis = _options.GetMillis();

@@ -16,7 +16,7 @@ namespace Kinetra.Core
     }
 
     /// <summary>One watch: the base of its deltas, and the position that it hands to the next gateway.</summary>
-    internal sealed class WatchChannel : Channel
+    internal sealed class WatchChannel : ReceiverChannel
     {
         private (ulong FencingToken, long Sequence) _position;
 
@@ -24,11 +24,12 @@ namespace Kinetra.Core
         private ActorUpdate? _base;
         private bool _isDetached;
 
-        public WatchChannel(long number, string actor, WatchListener listener) : base(number, actor) => Listener = listener;
+        public WatchChannel(long number, string actor, WatchListener listener)
+            : base(number, actor, listener.OnRefused) => Listener = listener;
 
         public WatchListener Listener { get; }
 
-        public byte[] EncodeWatch() => ClientFrames.EncodeWatch(Number, Actor, _position.FencingToken, _position.Sequence);
+        public override byte[] EncodeOpen() => ClientFrames.EncodeWatch(Number, Actor, _position.FencingToken, _position.Sequence);
 
         /// <summary>Keeps the next gateway from sending updates of an activation before the one that has replied.</summary>
         public void HandleReply(ulong fencingToken)
@@ -39,7 +40,7 @@ namespace Kinetra.Core
             }
         }
 
-        public void HandleFrame(ChannelFrame frame)
+        public override void HandleFrame(ChannelFrame frame)
         {
             switch (frame)
             {

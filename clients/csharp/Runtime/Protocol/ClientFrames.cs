@@ -50,6 +50,9 @@ namespace Kinetra.Protocol
             return writer.AddText(method).AddRest(body).ToFrame(0x07);
         }
 
+        public static byte[] EncodeSubscribe(long channel, string actor, byte start, byte[] cursor) =>
+            new Writer().AddUint(channel).AddText(actor).AddByte(start).AddBytes(cursor).ToFrame(0x0A);
+
         public static byte[] EncodeClose(long channel) => new Writer().AddUint(channel).ToFrame(0x08);
 
         public static byte[] EncodeLeave() => new Writer().ToFrame(0x09);

@@ -37,6 +37,8 @@ namespace Kinetra.Protocol
             0x4B => new PartFrame(reader),
             0x4C => new RenewFrame(),
             0x4D => new GoodbyeFrame(reader),
+            0x4E => new PositionFrame(reader),
+            0x4F => new EventFrame(reader),
             _ => null,
         };
     }
@@ -188,6 +190,31 @@ namespace Kinetra.Protocol
         }
 
         public ReadOnlyMemory<byte> Bytes { get; }
+    }
+
+    internal sealed class PositionFrame : ChannelFrame
+    {
+        public PositionFrame(FrameReader reader) : base(reader)
+        {
+            byte gapFlag = reader.ReadByte();
+            IsGap = gapFlag <= 1 ? gapFlag == 1 : throw new ProtocolViolationException($"is_gap={gapFlag} must be 0 or 1");
+            Cursor = reader.ReadBytes();
+        }
+
+        public bool IsGap { get; }
+        public ReadOnlyMemory<byte> Cursor { get; }
+    }
+
+    internal sealed class EventFrame : ChannelFrame
+    {
+        public EventFrame(FrameReader reader) : base(reader)
+        {
+            Cursor = reader.ReadBytes();
+            Body = reader.ReadRest();
+        }
+
+        public ReadOnlyMemory<byte> Cursor { get; }
+        public ReadOnlyMemory<byte> Body { get; }
     }
 
     internal sealed class RenewFrame : GatewayFrame

@@ -111,6 +111,27 @@ public sealed interface ClientFrame extends Frame {
     }
   }
 
+  /** Opens a channel of events after {@code cursor}, or at {@code start} if that is empty. */
+  record Subscribe(long channel, String actor, Start start, byte[] cursor) implements ClientFrame {
+    static final int TYPE = 0x0A;
+
+    @Override
+    public int getType() {
+      return TYPE;
+    }
+
+    @Override
+    public void writeFields(FrameOutput output) {
+      output.writeUint(channel).writeText(actor).writeByte(start.ordinal()).writeBytes(cursor);
+    }
+  }
+
+  /** The first event of a {@link Subscribe} without a cursor. */
+  enum Start {
+    NEXT,
+    OLDEST
+  }
+
   /** Ends a channel. */
   record Close(long channel) implements ClientFrame {
     static final int TYPE = 0x08;
@@ -233,6 +254,12 @@ public sealed interface ClientFrame extends Frame {
               input.readBytes(),
               input.readUint(),
               input.readUint());
+      case Subscribe.TYPE ->
+          new Subscribe(
+              input.readUint(),
+              input.readText(),
+              input.readChoice("start", Start.values()),
+              input.readBytes());
       case Close.TYPE -> new Close(input.readUint());
       case Leave.TYPE -> new Leave();
       case Input.TYPE -> Input.readFields(input);

@@ -177,6 +177,36 @@ public sealed interface GatewayFrame extends Frame {
     }
   }
 
+  /** Where a subscription continues; with {@code isGap}, events before it were missed. */
+  record Position(long channel, boolean isGap, byte[] cursor) implements GatewayFrame {
+    static final int TYPE = 0x4E;
+
+    @Override
+    public int getType() {
+      return TYPE;
+    }
+
+    @Override
+    public void writeFields(FrameOutput output) {
+      output.writeUint(channel).writeByte(isGap ? 1 : 0).writeBytes(cursor);
+    }
+  }
+
+  /** The next event of a subscription, and the cursor that follows it. */
+  record Event(long channel, byte[] cursor, byte[] body) implements GatewayFrame {
+    static final int TYPE = 0x4F;
+
+    @Override
+    public int getType() {
+      return TYPE;
+    }
+
+    @Override
+    public void writeFields(FrameOutput output) {
+      output.writeUint(channel).writeBytes(cursor).writeRest(body);
+    }
+  }
+
   /** Asks for a new token. */
   record Renew() implements GatewayFrame {
     static final int TYPE = 0x4C;
@@ -265,6 +295,12 @@ public sealed interface GatewayFrame extends Frame {
       case Closed.TYPE ->
           new Closed(input.readUint(), input.readStatus(), input.readUint(), input.readText());
       case Part.TYPE -> new Part(input.readUint(), input.readRest());
+      case Position.TYPE ->
+          new Position(
+              input.readUint(),
+              input.readChoice("is_gap", new Boolean[] {false, true}),
+              input.readBytes());
+      case Event.TYPE -> new Event(input.readUint(), input.readBytes(), input.readRest());
       case Renew.TYPE -> new Renew();
       case Goodbye.TYPE ->
           new Goodbye(
