@@ -25,6 +25,7 @@
     <module>kinetra-protocol</module>
     <module>kinetra-gateway</module>
     <module>kinetra-store</module>
+    <module>kinetra-events</module>
     <module>examples/match-backend</module>
     <module>examples/spring-boot</module>
     <module>kinetra-harness</module>
@@ -61,6 +62,7 @@
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-protocol</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-gateway</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-events</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-store</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-harness</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-demo</artifactId><version>${project.version}</version></dependency>
@@ -216,6 +218,7 @@
                     <include>io/kinetra/api/**/*.class</include>
                     <include>io/kinetra/core/**/*.class</include>
                     <include>io/kinetra/scenario/**/*.class</include>
+                    <include>io/kinetra/events/**/*.class</include>
                     <include>io/kinetra/trace/**/*.class</include>
                     <include>io/kinetra/workload/**/*.class</include>
                     <include>io/kinetra/verify/**/*.class</include>
@@ -233,6 +236,7 @@
                     <include>io/kinetra/api/**/*.class</include>
                     <include>io/kinetra/core/**/*.class</include>
                     <include>io/kinetra/scenario/**/*.class</include>
+                    <include>io/kinetra/events/**/*.class</include>
                     <include>io/kinetra/workload/**/*.class</include>
                   </includes>
                 </configuration>

@@ -16,6 +16,7 @@
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-protocol</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-events</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-transport-classes-epoll</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-transport-native-epoll</artifactId><classifier>linux-x86_64</classifier><scope>runtime</scope></dependency>

@@ -12,5 +12,6 @@
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-trace</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-store</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-events</artifactId></dependency>
   </dependencies>
 </project>

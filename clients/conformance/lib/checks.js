@@ -125,3 +125,40 @@ export function checkExactlyOnce({ player, actor, statuses }, finalLog, hasLifet
     `the final state ${subject}`,
   );
 }
+
+/**
+ * Each player's events rise, and cursors never repeat. The subscriber's own confirmed events all
+ * arrive, unless a gap stands in their place.
+ *
+ * @param {InputRecord} record The subscriber's appends, which began after its first position.
+ * @param {{ type: string, cursor: string, isGap?: boolean, body?: Buffer }[]} entries
+ * @param {boolean} allowsGap
+ */
+export function checkEvents({ player, actor, statuses }, entries, allowsGap) {
+  const events = entries.filter(({ type }) => type === "event");
+  const cursors = new Set(events.map(({ cursor }) => cursor));
+  assert.equal(cursors.size, events.length, `the distinct cursors of topic=${actor}`);
+  /** @type {Map<string, number>} */
+  const lastNumbersByPlayer = new Map();
+  let hasGap = false;
+  for (const { isGap, body } of entries) {
+    assert.ok(allowsGap || !isGap, `topic=${actor} has a gap`);
+    hasGap ||= isGap === true;
+    if (body === undefined) {
+      continue;
+    }
+    const { player: sender, number } = JSON.parse(String(body));
+    const lastNumber = lastNumbersByPlayer.get(sender) ?? 0;
+    const subject = `number=${number} of player=${sender} in topic=${actor}`;
+    assert.ok(number > lastNumber || number === 0, `${subject} follows number=${lastNumber}`);
+    lastNumbersByPlayer.set(sender, number);
+    if (sender === player) {
+      assert.match(statuses[number - 1] ?? "", /^(ok|unknown)$/, `the status of ${subject}`);
+      const skipped = statuses.slice(lastNumber, number - 1);
+      assert.ok(hasGap || !skipped.includes("ok"), `${subject} follows number=${lastNumber}`);
+      hasGap = false;
+    }
+  }
+  const rest = statuses.slice(lastNumbersByPlayer.get(player) ?? 0);
+  assert.ok(hasGap || !rest.includes("ok"), `the last events of topic=${actor} are missing`);
+}

@@ -1,11 +1,17 @@
 import assert from "node:assert/strict";
-import { checkAtMostOnce, checkExactlyOnce, checkUpdateOrder, parseLog } from "./checks.js";
+import {
+  checkAtMostOnce,
+  checkEvents,
+  checkExactlyOnce,
+  checkUpdateOrder,
+  parseLog,
+} from "./checks.js";
 import { waitUntil } from "./wait.js";
 
 /** @import { InputRecord } from "./checks.js" */
 /** @import { Driver } from "./driver.js" */
 
-/** With three actors, the window of 1,024 inputs outlasts an outage of 17 s. */
+/** With three actors and three topics, the window of 1,024 inputs outlasts an outage of 14 s. */
 const TICK_MS = 50;
 const TICKS_PER_CALL = 5;
 const LIFETIME_MILLIS = 700;
@@ -15,10 +21,15 @@ const hasLifetime = (number) => number % 10 === 3;
 /** @param {number} number */
 const expectsReply = (number) => number % 25 === 0;
 
-/** One player, who watches some logs and appends rising numbers to each. */
+/** @param {string} actor */
+export const isTopic = (actor) => actor.includes("-topic/");
+
+/** One player, who watches some logs, subscribes to some topics, and appends rising numbers to each. */
 export class Load {
   /** @type {InputRecord[]} */
   records;
+  /** @type {InputRecord[]} */
+  topicRecords;
   #timer;
   #number = 0;
 
@@ -30,8 +41,10 @@ export class Load {
   constructor(client, player, actors) {
     this.client = client;
     this.player = player;
-    this.records = actors.map((actor) => ({ player, actor, statuses: [], replies: [] }));
-    actors.forEach((actor) => client.watch(actor));
+    const records = actors.map((actor) => ({ player, actor, statuses: [], replies: [] }));
+    this.records = records.filter(({ actor }) => !isTopic(actor));
+    this.topicRecords = records.filter(({ actor }) => isTopic(actor));
+    actors.forEach((actor) => (isTopic(actor) ? client.subscribe(actor) : client.watch(actor)));
     this.#timer = setInterval(() => this.#sendInputs(), TICK_MS);
   }
 
@@ -50,7 +63,8 @@ export class Load {
   }
 
   waitForOutcomes() {
-    return waitUntil(() => this.records.every(({ statuses }) => !statuses.includes(undefined)));
+    const records = [...this.records, ...this.topicRecords];
+    return waitUntil(() => records.every(({ statuses }) => !statuses.includes(undefined)));
   }
 
   /**
@@ -76,6 +90,21 @@ export class Load {
         checkExactlyOnce(record, parseLog(body), hasLifetime);
       }
     }
+    for (const record of this.topicRecords) {
+      const { actor } = record;
+      // The number 0 marks the end of the log.
+      const { body } = await waitUntil(async () => {
+        const outcome = await this.client.call(actor, "append", "0");
+        return outcome.status === "ok" ? outcome : undefined;
+      });
+      const { cursor } = JSON.parse(String(body));
+      const endIndex = await waitUntil(
+        () => this.client.listTopicEntries(actor).findIndex((entry) => entry.cursor === cursor) + 1,
+      );
+      assert.ok(record.statuses.includes("ok"), `topic=${actor} has confirmed no event`);
+      const entries = this.client.listTopicEntries(actor).slice(0, endIndex - 1);
+      checkEvents(record, entries, hasLostState(actor));
+    }
   }
 
   describeOutcomes() {
@@ -84,7 +113,7 @@ export class Load {
     this.records
       .flatMap(({ statuses }) => statuses)
       .forEach((status = "") => (counts[status] = (counts[status] ?? 0) + 1));
-    return `${this.player}: ${JSON.stringify(counts)}, ${this.client.countEvents("update")} updates, ${this.client.countEvents("connected")} connections`;
+    return `${this.player}: ${JSON.stringify(counts)}, ${this.client.countEvents("update")} updates, ${this.client.countEvents("event")} events, ${this.client.countEvents("connected")} connections`;
   }
 
   #sendInputs() {
@@ -105,6 +134,14 @@ export class Load {
         });
       if (number % TICKS_PER_CALL === 0) {
         void this.client.call(actor, "read");
+      }
+    }
+    for (const { actor, statuses } of number % TICKS_PER_CALL === 0 ? this.topicRecords : []) {
+      if (statuses.length > 0 || this.client.listTopicEntries(actor).length > 0) {
+        const eventNumber = statuses.push(undefined);
+        void this.client
+          .sendInput(actor, "append", String(eventNumber))
+          .then(({ status }) => (statuses[eventNumber - 1] = status));
       }
     }
   }

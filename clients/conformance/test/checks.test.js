@@ -1,7 +1,13 @@
 // The checks must fail on the records that they exist for.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { checkAtMostOnce, checkExactlyOnce, checkUpdateOrder, parseLog } from "../lib/checks.js";
+import {
+  checkAtMostOnce,
+  checkEvents,
+  checkExactlyOnce,
+  checkUpdateOrder,
+  parseLog,
+} from "../lib/checks.js";
 
 const player = "ann";
 const actor = "plain/a";
@@ -68,4 +74,32 @@ test("finds an update that goes back or is decoded wrongly", () => {
     assert.throws(() => checkUpdateOrder([createUpdate(2n, 5), ...events], actor), /went back/);
   }
   assert.throws(() => parseLog(body), /digest/);
+});
+
+test("finds an event that is repeated, reordered, refused or missing without a gap", () => {
+  /** @param {(number | "gap")[]} numbers */
+  const createEntries = (numbers) =>
+    numbers.map((number, index) =>
+      number === "gap"
+        ? { type: "position", cursor: `${index}`, isGap: true }
+        : {
+            type: "event",
+            cursor: `${index}`,
+            body: Buffer.from(JSON.stringify({ player, number })),
+          },
+    );
+  const record = createRecord("ok", "unknown", "ok", "expired", "ok");
+  checkEvents(record, createEntries([1, 3, 5]), false);
+  checkEvents(record, createEntries([1, 2, "gap", 5]), true);
+  assert.throws(() => checkEvents(record, createEntries([1, "gap", 3, 5]), false));
+  for (const numbers of [
+    [1, 1, 3, 5],
+    [3, 1, 5],
+    [1, 3, 4, 5],
+    [1, 5],
+    [1, 3],
+  ]) {
+    assert.throws(() => checkEvents(record, createEntries(numbers), true), `${numbers}`);
+  }
+  assert.throws(() => checkEvents(record, createEntries(["gap", 1, 5]), true));
 });

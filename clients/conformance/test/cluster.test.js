@@ -10,7 +10,7 @@ import { listNumbers, parseLog } from "../lib/checks.js";
 import { Cluster } from "../lib/cluster.js";
 import { Driver } from "../lib/driver.js";
 import { Link } from "../lib/link.js";
-import { Load } from "../lib/load.js";
+import { isTopic, Load } from "../lib/load.js";
 import { waitUntil } from "../lib/wait.js";
 
 /** @import { TestContext } from "node:test" */
@@ -20,7 +20,7 @@ import { waitUntil } from "../lib/wait.js";
 const NODE_COUNT = 4;
 /** No test harms this node. */
 const HEALTHY_NODE = 0;
-const KINDS = ["plain", "durable", "replicated"];
+const KINDS = ["plain", "durable", "replicated"].flatMap((kind) => [kind, `${kind}-topic`]);
 const SHORT_TOKEN_SECONDS = 4;
 
 const cluster = new Cluster();
@@ -89,7 +89,7 @@ async function finishLoads(context, loads, hasLostState = () => false) {
 function startActor(client, kind, node, isOnNode) {
   return waitUntil(async () => {
     const actor = createName(`${kind}/a`);
-    await client.call(actor, "read");
+    await client.call(actor, "append", "0");
     const url = await findGateway(client, actor);
     return url && (url === cluster.getGatewayUrl(node)) === isOnNode ? actor : undefined;
   });
@@ -149,11 +149,18 @@ async function runFault(context, node, fault) {
     await cluster.waitUntilReady(node);
   }
 
-  const crashedActor = fault === "drain" ? undefined : hostedActors[KINDS.indexOf("plain")];
-  await finishLoads(context, loads, (actor) => actor === crashedActor);
+  const crashedActors = hostedActors.filter((actor) => fault !== "drain" && /^plain/.test(actor));
+  await finishLoads(context, loads, (actor) => crashedActors.includes(actor));
   for (const [gatewayLoad, hostLoad] of groups) {
     assert.ok(gatewayLoad.client.countEvents("connected") > 1, "the fault has hit the gateway");
-    for (const actor of hostedActors) {
+    for (const topic of crashedActors.filter(isTopic)) {
+      const entries = hostLoad.client.listTopicEntries(topic);
+      assert.ok(
+        entries.some((entry) => entry.type === "position" && entry.isGap),
+        `topic=${topic} has a gap`,
+      );
+    }
+    for (const actor of hostedActors.filter((actor) => !isTopic(actor))) {
       const tokens = new Set(
         hostLoad.client.listUpdates(actor).map((update) => update.fencingToken),
       );
@@ -223,6 +230,92 @@ for (const adapter of ADAPTERS) {
       await waitUntil(() =>
         client.events.some(({ type, status }) => type === "ended" && status === "forbidden"),
       );
+    });
+
+    test("gets its inbox without a claim, from a stored cursor or after a gap", async (context) => {
+      const player = createName(adapter.name);
+      const inbox = `inbox/${player}`;
+      const sender = startClient(context, adapter);
+      const client = startClient(context, adapter, {
+        getToken: () => cluster.issueToken(player, { kinds: [] }),
+      });
+      /** @param {Buffer[]} bodies */
+      const sendEvents = async (bodies) => {
+        for (const body of bodies) {
+          assert.equal((await sender.call(inbox, "send", body)).status, "ok");
+        }
+      };
+      /**
+       * @param {string} start
+       * @param {Buffer | undefined} lastBody
+       */
+      const readInbox = async (start, lastBody) => {
+        client.events = [];
+        client.subscribe(inbox, start);
+        await waitUntil(() =>
+          client.events.some((event) => event.type === "event" && lastBody?.equals(event.body)),
+        );
+        client.unsubscribe(inbox);
+        return client.listTopicEntries(inbox);
+      };
+      const bodies = [0, 10, 20_000, 30_000, 30_000, 30_000, 30_000].map((size) =>
+        randomBytes(size),
+      );
+
+      await sendEvents(bodies.slice(0, 3));
+      const entries = await readInbox("oldest", bodies[2]);
+      /** @param {typeof entries} list */
+      const describeEntries = (list) =>
+        list.map((entry) =>
+          entry.type === "event"
+            ? bodies.findIndex((body) => body.equals(entry.body))
+            : entry.isGap,
+        );
+      assert.deepEqual(describeEntries(entries), [false, 0, 1, 2]);
+      const cursor = entries[1]?.cursor ?? "";
+      assert.deepEqual(describeEntries(await readInbox(cursor, bodies[2])), [false, 1, 2]);
+      await sendEvents(bodies.slice(3));
+      assert.deepEqual(describeEntries(await readInbox(cursor, bodies[6])), [true, 4, 5, 6]);
+
+      sender.subscribe(inbox);
+      await waitUntil(() => sender.events.some(({ status }) => status === "forbidden"));
+    });
+
+    test("sees a friend of 500 on another gateway, until a service bans that", async (context) => {
+      const player = createName(adapter.name);
+      const presence = `kinetra.presence/${player}`;
+      const friend = `${player}.friend-499`;
+      const client = startClient(context, adapter, {
+        getToken: () => cluster.issueToken(player, { kinds: [] }),
+      });
+      /** @param {string[]} online */
+      const waitForFriends = (online) =>
+        waitUntil(
+          () => `${client.listUpdates(presence).at(-1)?.body}` === JSON.stringify({ online }),
+        );
+      /** @param {string[]} kinds */
+      const banFriend = (kinds) =>
+        fetch(`${healthyUrl}/v1/actors/kinetra.revocations/all/disconnect`, {
+          method: "POST",
+          headers: {
+            authorization: `Bearer ${cluster.issueToken("shop", { role: "service", kinds })}`,
+          },
+          body: JSON.stringify({ player: friend, ban_seconds: 600 }),
+        });
+      client.watch(presence);
+      await waitForFriends([]);
+      const friendClient = startClient(context, adapter, {
+        player: friend,
+        urls: [cluster.getGatewayUrl(1)],
+      });
+      await waitForFriends([friend]);
+
+      assert.equal((await banFriend(["*"])).status, 403);
+      assert.equal((await banFriend(["kinetra.revocations"])).status, 200);
+      await waitForFriends([]);
+      for (const banned of [friendClient, startClient(context, adapter, { player: friend })]) {
+        assert.equal((await banned.call("plain/a", "read")).status, "forbidden");
+      }
     });
 
     test("keeps its one-way messages in order through a move and a close", async (context) => {

@@ -2,6 +2,7 @@ package io.kinetra.gateway;
 
 import io.kinetra.api.Application;
 import io.kinetra.core.config.Config;
+import io.kinetra.events.Revocations;
 import io.kinetra.gateway.auth.IssuerKeys;
 import io.kinetra.gateway.server.Endpoints;
 import io.kinetra.gateway.server.GatewayServer;
@@ -161,7 +162,7 @@ public final class Gateway implements Closeable {
           new Gateway(
               new GatewayServer(
                   node,
-                  routes.build(),
+                  routes.build(Revocations.isConfigured(node.getServices())),
                   GatewayConfig.readLimits(config),
                   new Endpoints(
                       resolveAddress(clientAddress),

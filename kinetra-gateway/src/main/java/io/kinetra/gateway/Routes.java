@@ -1,8 +1,13 @@
 package io.kinetra.gateway;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.events.OnlinePlayers;
+import io.kinetra.events.Revocations;
+import io.kinetra.events.TopicKind;
+import io.kinetra.gateway.auth.FriendSource;
 import io.kinetra.gateway.route.Route;
 import io.kinetra.gateway.route.RouteTable;
+import io.kinetra.gateway.route.TopicAccess;
 import java.net.URL;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** The actor kinds and static files that a gateway serves. */
 public final class Routes {
   private final Map<String, ActorRoute<?, ?>> routesByKind = new HashMap<>();
+  private final Map<String, TopicRoute<?>> topicsByKind = new HashMap<>();
+  private @Nullable FriendSource friendSource;
   private Function<String, @Nullable URL> staticFiles = path -> null;
 
   Routes() {}
@@ -23,6 +30,24 @@ public final class Routes {
       throw new IllegalArgumentException("kind=" + kind.name() + " is already exposed");
     }
     return route;
+  }
+
+  /** Returns the route of {@code kind}, which allows subscriptions. */
+  public <E> TopicRoute<E> exposeTopic(TopicKind<E> kind) {
+    TopicRoute<E> route = new TopicRoute<>(kind, expose(kind.getActorKind()));
+    topicsByKind.put(kind.getActorKind().name(), route);
+    return route;
+  }
+
+  /**
+   * Lets each player watch {@code kinetra.presence/ID}, whose state lists the friends that are
+   * online. The nodes need {@link OnlinePlayers#configure}. {@code source} is consulted again after
+   * six times {@code gateway.authorization_interval}, and when the grant of that name is revoked.
+   */
+  public Routes exposePresence(FriendSource source) {
+    expose(OnlinePlayers.KIND);
+    friendSource = source;
+    return this;
   }
 
   /**
@@ -39,9 +64,14 @@ public final class Routes {
     return this;
   }
 
-  RouteTable build() {
+  RouteTable build(boolean hasRevocations) {
     Map<String, Route<?, ?>> routes = new HashMap<>();
     routesByKind.forEach((kind, route) -> routes.put(kind, route.build()));
-    return new RouteTable(Map.copyOf(routes), staticFiles);
+    if (hasRevocations) {
+      routes.putIfAbsent(Revocations.REF.kind().name(), RevocationRoute.build());
+    }
+    Map<String, TopicAccess<?>> topics = new HashMap<>();
+    topicsByKind.forEach((kind, route) -> topics.put(kind, route.build()));
+    return new RouteTable(Map.copyOf(routes), Map.copyOf(topics), friendSource, staticFiles);
   }
 }

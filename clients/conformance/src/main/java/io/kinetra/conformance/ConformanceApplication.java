@@ -8,18 +8,24 @@ import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Reply;
 import io.kinetra.conformance.Log.Append;
+import io.kinetra.events.OnlinePlayers;
+import io.kinetra.events.Revocations;
+import io.kinetra.events.TopicKind;
 import io.kinetra.gateway.GatewayApplication;
 import io.kinetra.gateway.Routes;
 import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
- * A {@link Log} in each class of actor, and an echo of bytes. The example game beside it adds the
- * store.
+ * A {@link Log} in each class of actor, a topic in each, an echo of bytes, revocations and
+ * presence. The example game beside it adds the store.
  */
 public final class ConformanceApplication implements GatewayApplication {
+  private static final int FRIEND_COUNT = 500;
   private static final Codec<Log> LOG_CODEC = Codecs.forType(Log.class);
   private static final Codec<Append> APPEND_CODEC = Codecs.forType(Append.class);
   private static final List<ActorKind<Append, Log>> LOG_KINDS =
@@ -29,9 +35,20 @@ public final class ConformanceApplication implements GatewayApplication {
           defineDurableKind("replicated").withReplication().toKind());
   private static final ActorKind<byte[], byte[]> ECHO =
       ActorKind.of("echo", Codecs.BYTES, Codecs.BYTES, Echo::new);
+  private static final List<TopicKind<Append>> TOPIC_KINDS =
+      List.of(
+          TopicKind.of("plain-topic", APPEND_CODEC),
+          TopicKind.of("durable-topic", APPEND_CODEC).withPersistence(),
+          TopicKind.of("replicated-topic", APPEND_CODEC).withReplication());
+  private static final TopicKind<byte[]> INBOX =
+      TopicKind.of("inbox", Codecs.BYTES).withRetention(64 << 10);
 
   @Override
   public void configure(ApplicationBuilder builder) {
+    TOPIC_KINDS.forEach(kind -> kind.configure(builder));
+    INBOX.configure(builder);
+    Revocations.configure(builder);
+    OnlinePlayers.configure(builder);
     LOG_KINDS.forEach(builder::addKind);
     builder.addKind(ECHO);
   }
@@ -45,6 +62,23 @@ public final class ConformanceApplication implements GatewayApplication {
           .addMethod("read", caller -> new Append(caller.id(), 0))
           .allowWatch();
     }
+    for (TopicKind<Append> kind : TOPIC_KINDS) {
+      routes
+          .exposeTopic(kind)
+          .addJsonMethod(
+              "append", Integer.class, (call, number) -> new Append(call.caller().id(), number));
+    }
+    routes
+        .exposeTopic(INBOX)
+        .addBinaryMethod("send", (call, body) -> body)
+        .renderBytesWith(bytes -> bytes)
+        .restrictToOwner();
+    routes.exposePresence(
+        access ->
+            CompletableFuture.completedFuture(
+                IntStream.range(0, FRIEND_COUNT)
+                    .mapToObj(index -> access.getActorName() + ".friend-" + index)
+                    .toList()));
     routes
         .expose(ECHO)
         .addBinaryMethod("echo", (call, body) -> body)

@@ -23,6 +23,9 @@ public final class GatewayMetrics {
   public final AtomicLong connectionCount = new AtomicLong();
   public final AtomicLong topicCount = new AtomicLong();
 
+  public final AtomicLong subscriptionCount = new AtomicLong();
+  public final LongAdder eventCount = new LongAdder();
+  public final LongAdder gapCount = new LongAdder();
   private final LongAdder okCount = new LongAdder();
   private final LongAdder unknownCount = new LongAdder();
   private final LongAdder updateCount = new LongAdder();
@@ -72,6 +75,14 @@ public final class GatewayMetrics {
         "kinetra_gateway_skipped_updates",
         "Updates replaced because a client was slow.",
         skippedUpdateCount.doubleValue());
+    samples.addGauge(
+        "kinetra_gateway_subscriptions",
+        "Clients' subscriptions to topics.",
+        subscriptionCount.doubleValue());
+    samples.addCounter(
+        "kinetra_gateway_events", "Events sent to clients.", eventCount.doubleValue());
+    samples.addCounter(
+        "kinetra_gateway_event_gaps", "Gaps reported to subscribers.", gapCount.doubleValue());
     addRequests(samples, "ok", "", okCount);
     addRequests(samples, "unknown", "", unknownCount);
     refusalCounts.forEach(

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -40,7 +41,7 @@ final class ActorCalls {
   private final Authenticator authenticator;
   private final FailureLog failures;
   private final long authorizationTimeoutNanos;
-  private final List<CompletableFuture<Boolean>> pendingDecisions = new ArrayList<>();
+  private final List<CompletableFuture<?>> pendingDecisions = new ArrayList<>();
 
   ActorCalls(GatewayContext gateway, IoThread ioThread) {
     this.ioThread = ioThread;
@@ -159,15 +160,35 @@ final class ActorCalls {
 
   /** Consults the route's hook; {@code callback} gets null if the caller may reach the actor. */
   void authorize(Caller caller, Target<?, ?> target, Consumer<Result.@Nullable Refused> callback) {
+    this.<Boolean>consultHook(
+        caller,
+        target,
+        Objects.requireNonNull(target.route().authorizer())::authorize,
+        isAllowed ->
+            callback.accept(
+                Boolean.TRUE.equals(isAllowed)
+                    ? null
+                    : new Result.Refused(
+                        Reason.FORBIDDEN,
+                        "the application does not let this player reach this actor")),
+        callback::accept);
+  }
+
+  /** Runs {@code onAnswer} with the result of an application's hook, or else {@code onFailure}. */
+  <T> void consultHook(
+      Caller caller,
+      Target<?, ?> target,
+      Function<AccessRequest, CompletionStage<? extends T>> hook,
+      Consumer<T> onAnswer,
+      Consumer<Result.Refused> onFailure) {
     checkReady();
-    CompletableFuture<Boolean> decision = new CompletableFuture<>();
+    CompletableFuture<T> decision = new CompletableFuture<>();
     var unusedStage =
-        Objects.requireNonNull(target.route().authorizer())
-            .authorize(new Access(caller, target.ref().getName()))
+        hook.apply(new Access(caller, target.ref().getName()))
             .whenComplete(
-                (isAllowed, failure) -> {
+                (answer, failure) -> {
                   if (failure == null) {
-                    decision.complete(isAllowed);
+                    decision.complete(answer);
                   } else {
                     decision.completeExceptionally(failure);
                   }
@@ -177,9 +198,13 @@ final class ActorCalls {
         decision
             .orTimeout(authorizationTimeoutNanos, TimeUnit.NANOSECONDS)
             .whenCompleteAsync(
-                (isAllowed, failure) -> {
+                (answer, failure) -> {
                   pendingDecisions.removeIf(CompletableFuture::isDone);
-                  callback.accept(convertDecision(isAllowed, failure));
+                  if (failure == null) {
+                    onAnswer.accept(answer);
+                  } else {
+                    onFailure.accept(convertFailure(failure));
+                  }
                 },
                 ioThread);
   }
@@ -189,14 +214,7 @@ final class ActorCalls {
     pendingDecisions.forEach(decision -> decision.completeExceptionally(createNotReadyRefusal()));
   }
 
-  private Result.@Nullable Refused convertDecision(
-      @Nullable Boolean isAllowed, @Nullable Throwable failure) {
-    if (failure == null) {
-      return Boolean.TRUE.equals(isAllowed)
-          ? null
-          : new Result.Refused(
-              Reason.FORBIDDEN, "the application does not let this player reach this actor");
-    }
+  private Result.Refused convertFailure(Throwable failure) {
     Throwable cause =
         failure instanceof CompletionException
             ? Objects.requireNonNullElse(failure.getCause(), failure)

@@ -1,5 +1,6 @@
 package io.kinetra.gateway.server;
 
+import io.kinetra.events.OnlinePlayers;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.protocol.BinaryResult;
 import io.kinetra.gateway.protocol.Payload;
@@ -27,6 +28,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A WebSocket of the binary protocol, which docs/reference/protocol.md specifies. */
@@ -34,6 +36,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   private static final int MAX_CHANNEL_COUNT = 256;
 
   private static final int STREAM_LENGTH = 16;
+  private static final String PRESENCE_PREFIX = OnlinePlayers.KIND.name() + "/";
 
   /** Room for a token, or for the other fields and frames beside a body. */
   private static final int MESSAGE_OVERHEAD = 16 << 10;
@@ -59,7 +62,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   private final Map<Long, ClientChannel> channels = new HashMap<>(0);
 
   /** It outlasts the close, for the last updates. */
-  private final Map<String, WatchChannel> watchesByActor = new HashMap<>(0);
+  private final Map<String, ClientChannel> watchesByActor = new HashMap<>(0);
 
   private int controlFrameBudget = CONTROL_FRAME_BURST;
   private int ignoredInputCount;
@@ -141,9 +144,11 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
       handleWatch(openSession, watch);
     } else if (frame instanceof ClientFrame.Begin begin) {
       if (tryAdmitChannel(begin.channel(), begin.firstUnsent())) {
-        InputChannel opened = new InputChannel(this, openSession, begin);
-        channels.put(opened.number, opened);
-        opened.requestAccess();
+        openChannel(new InputChannel(this, openSession, begin));
+      }
+    } else if (frame instanceof ClientFrame.Subscribe subscribe) {
+      if (tryAdmitChannel(subscribe.channel(), 0)) {
+        openChannel(new EventChannel(this, openSession, subscribe));
       }
     } else if (frame instanceof ClientFrame.Close close) {
       ClientChannel closed = channels.get(close.channel());
@@ -153,9 +158,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     } else if (frame instanceof ClientFrame.Token token) {
       openSession.replaceToken(token.token());
       scheduleRenewal(openSession.getCaller());
-      List.copyOf(channels.values()).stream()
-          .filter(InputChannel.class::isInstance)
-          .forEach(ClientChannel::requestAccess);
+      recheckAccess(actor -> true);
     } else if (frame instanceof ClientFrame.Leave) {
       hasLeft = true;
       leave();
@@ -297,10 +300,32 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
           new Result.Refused(Reason.ALREADY_EXISTS, "another channel watches this actor"));
       return;
     }
-    WatchChannel watch = new WatchChannel(this, openSession, frame);
-    channels.put(watch.number, watch);
+    ClientChannel watch =
+        gateway.presence != null && frame.actor().startsWith(PRESENCE_PREFIX)
+            ? new PresenceChannel(this, openSession, frame, gateway.presence.table)
+            : new WatchChannel(this, openSession, frame);
     watchesByActor.put(watch.actor, watch);
-    watch.requestAccess();
+    openChannel(watch);
+  }
+
+  private void openChannel(ClientChannel opened) {
+    channels.put(opened.number, opened);
+    opened.requestAccess();
+  }
+
+  @Override
+  public void recheckAccess(Predicate<String> actorFilter) {
+    List.copyOf(channels.values()).stream()
+        .filter(open -> actorFilter.test(open.actor))
+        .forEach(ClientChannel::recheckAccess);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    super.channelWritabilityChanged(context);
+    if (channel.isWritable()) {
+      channels.values().forEach(ClientChannel::handleWritable);
+    }
   }
 
   private boolean tryAdmitChannel(long number, long firstUnapplied) {
@@ -369,7 +394,8 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     }
   }
 
-  void sendWatchFrame(long channelNumber, byte[] body, Function<byte[], GatewayFrame> toFrame) {
+  /** Sends a frame of a watch or a subscription, after the unfinished ones. */
+  void sendChannelFrame(long channelNumber, byte[] body, Function<byte[], GatewayFrame> toFrame) {
     hasRecentUpdate = true;
     if (!isClosing() || writer.isCloseDeferred()) {
       writer.writeUpdate(channelNumber, body, toFrame);
@@ -383,7 +409,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
 
   @Override
   public void sendUpdate(String actor, Update update, byte[] body) {
-    Objects.requireNonNull(watchesByActor.get(actor)).sendUpdate(update, body);
+    ((WatchChannel) Objects.requireNonNull(watchesByActor.get(actor))).sendUpdate(update, body);
   }
 
   @Override
@@ -424,7 +450,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   }
 
   @Override
-  void refuseConnection(Result.Refused refusal) {
+  public void refuseConnection(Result.Refused refusal) {
     if (!isClosing()) {
       gateway.metrics.countResult(refusal);
       sendClose(refusal);

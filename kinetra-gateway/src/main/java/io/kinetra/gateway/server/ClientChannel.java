@@ -2,9 +2,12 @@ package io.kinetra.gateway.server;
 
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.Result;
+import io.kinetra.protocol.GatewayFrame;
 import org.jspecify.annotations.Nullable;
 
-/** One watch, or the inputs to one actor, on a connection of the binary protocol. */
+/**
+ * One watch, one subscription, or the inputs to one actor, on a connection of the binary protocol.
+ */
 abstract class ClientChannel {
   private static final long RETRY_MILLIS = 250;
   private static final long RATE_RETRY_MILLIS = 20;
@@ -27,14 +30,30 @@ abstract class ClientChannel {
   /** Does the work that waited for access to {@code target}, or throws a refusal. */
   abstract void advance(Target<?, ?> target);
 
-  /** Ends this channel, and tells the client why. */
-  abstract void refuse(Result.Refused refusal);
+  /** Ends this channel, and tells the client why after the channel's earlier frames. */
+  void refuse(Result.Refused refusal) {
+    end();
+    connection.gateway.metrics.countResult(refusal);
+    connection.sendChannelFrame(
+        number,
+        Update.NO_BODY,
+        unused ->
+            new GatewayFrame.Closed(number, refusal.reason().getStatus(), 0, refusal.message()));
+  }
 
   /** Runs once, when this channel has ended for any reason. */
   abstract void releaseResources();
 
   /** Runs about once a second. */
   void runPeriodicTasks() {}
+
+  /** Runs when the socket takes bytes again. */
+  void handleWritable() {}
+
+  /** Runs when the token has changed, or a grant has been revoked. */
+  void recheckAccess() {
+    requestAccess();
+  }
 
   void handleClientClose() {
     end();
@@ -71,7 +90,8 @@ abstract class ClientChannel {
     }
   }
 
-  private void handleRefusal(Result.Refused refusal) {
+  /** Ends this channel, or repeats {@link #requestAccess} later. */
+  final void handleRefusal(Result.Refused refusal) {
     Reason reason = refusal.reason();
     if (reason.isTransient() || (reason == Reason.INTERNAL_ERROR && isResumed())) {
       isRetryScheduled = true;

@@ -8,6 +8,7 @@ import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The requests and watches of one WebSocket after its hello, in either protocol. */
@@ -24,6 +25,12 @@ final class ClientSession {
 
     /** Runs when the last pending request has its result. */
     void handleIdle();
+
+    /** Tells the client why the connection ends, and closes it. */
+    void refuseConnection(Result.Refused refusal);
+
+    /** Runs when the grants of the actors that pass {@code actorFilter} have been revoked. */
+    default void recheckAccess(Predicate<String> actorFilter) {}
   }
 
   /** What a client says of itself; an absent text is empty. */
@@ -31,6 +38,7 @@ final class ClientSession {
 
   final Grants grants;
   final Watches watches;
+  final IoThread ioThread;
 
   private final GatewayContext gateway;
   private final ActorCalls calls;
@@ -53,6 +61,7 @@ final class ClientSession {
     this.output = output;
     gateway = connection.gateway;
     calls = connection.calls;
+    ioThread = connection.ioThread;
     caller = identity.withConnectionId(UUID.randomUUID().toString());
     this.credential = credential;
     isPlayer = gateway.authenticator.isIdentifiedPlayer(identity);
@@ -77,8 +86,9 @@ final class ClientSession {
     session.admitRequest();
     connection.calls.checkReady();
     if (session.isPlayer) {
-      gateway.addWebSocket(session.caller.id());
+      gateway.playerSessions.addSession(session);
       try {
+        gateway.checkBan(session.caller); // A later revocation finds the session.
         session.watches.connectPlayer();
       } catch (RefusedException e) {
         session.close();
@@ -129,6 +139,21 @@ final class ClientSession {
           null,
           () -> resolveTarget(target.actor()),
           refusal -> handleDecision(target.actor(), refusal));
+    }
+  }
+
+  /** Ends the connection on the server's behalf. */
+  void disconnect(Result.Refused refusal) {
+    output.refuseConnection(refusal);
+  }
+
+  /** Suspends the access to {@code actor}, or to all if that is empty, until its hook decides. */
+  void revokeGrants(String actor) {
+    if (!isClosed) {
+      Predicate<String> actorFilter = name -> actor.isEmpty() || actor.equals(name);
+      grants.revokeGrants(actorFilter);
+      watches.listTargets().forEach(grants::renewGrant);
+      output.recheckAccess(actorFilter);
     }
   }
 
@@ -278,7 +303,7 @@ final class ClientSession {
       isClosed = true;
       watches.removeAll();
       if (isPlayer) {
-        gateway.removeWebSocket(caller.id());
+        gateway.playerSessions.removeSession(this);
       }
     }
   }

@@ -1,16 +1,17 @@
 package io.kinetra.gateway.server;
 
+import io.kinetra.api.Cancellable;
+import io.kinetra.events.Revocations;
 import io.kinetra.gateway.auth.Authenticator;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.auth.RateLimiter;
 import io.kinetra.gateway.metrics.GatewayMetrics;
-import io.kinetra.gateway.protocol.Reason;
-import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
 import io.kinetra.gateway.route.RouteTable;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.protocol.GatewayFrame;
 import io.netty.util.internal.PlatformDependent;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The limits and thread-safe services that all connections of one gateway share. */
 final class GatewayContext {
@@ -53,7 +55,15 @@ final class GatewayContext {
   final FailureLog failures = new FailureLog();
 
   final Set<Connection<?>> connections = ConcurrentHashMap.newKeySet();
-  private final Map<String, Integer> webSocketCountsByPlayer = new ConcurrentHashMap<>();
+  final EventFeeds eventFeeds = new EventFeeds(this);
+  final PlayerSessions playerSessions;
+
+  /** Null unless the routes expose presence. */
+  final @Nullable PresenceFeed presence;
+
+  /** Null unless the node has the {@link Revocations}. */
+  private final @Nullable RevocationFeed revocations;
+
   private final Map<Executor, IoThread> ioThreads = new ConcurrentHashMap<>();
   private final AtomicInteger ioThreadCount = new AtomicInteger();
 
@@ -63,6 +73,9 @@ final class GatewayContext {
   final OtherGateways otherGateways;
 
   volatile boolean isClosing;
+
+  /** False if this gateway serves only health checks and metrics. */
+  private volatile boolean hasStartedFeeds;
 
   private final long originNanos;
   private final RateLimiter playerLimiter;
@@ -79,6 +92,11 @@ final class GatewayContext {
     playerLimiter = new RateLimiter(limits.playerRequestRate());
     serviceLimiter = new RateLimiter(limits.serviceRequestRate());
     addressLimiter = new RateLimiter(limits.serviceRequestRate());
+    presence =
+        routes.friendSource() == null ? null : new PresenceFeed(limits.presenceIntervalNanos());
+    playerSessions = new PlayerSessions(limits.maxConnectionsPerPlayer(), presence);
+    revocations =
+        Revocations.isConfigured(node.getServices()) ? new RevocationFeed(playerSessions) : null;
     otherGateways = new OtherGateways(node);
     topics =
         IntStream.range(0, node.getCoreCount()).mapToObj(core -> new Topics(this, core)).toList();
@@ -110,19 +128,40 @@ final class GatewayContext {
     return originNanos + TimeUnit.MILLISECONDS.toNanos(pingId);
   }
 
-  /** Counts a player's WebSocket, or throws a refusal. */
-  void addWebSocket(String player) {
-    if (webSocketCountsByPlayer.merge(player, 1, Integer::sum) > limits.maxConnectionsPerPlayer()) {
-      removeWebSocket(player);
-      throw new RefusedException(
-          Reason.RATE_LIMITED,
-          "the limit is " + limits.maxConnectionsPerPlayer() + " connections per player");
+  /** Begins to follow the revocations and the online players; the result ends that. */
+  Runnable startFeeds() {
+    hasStartedFeeds = true;
+    List<Cancellable> feeds = new ArrayList<>();
+    boolean isStarted =
+        node.execute(
+            system -> {
+              if (revocations != null) {
+                feeds.add(revocations.start(system));
+              }
+              if (presence != null) {
+                feeds.add(presence.start(system));
+              }
+            });
+    if (!isStarted && (revocations != null || presence != null)) {
+      throw new IllegalStateException("the node has stopped, or node.task_queue_capacity is full");
+    }
+    return () -> node.execute(system -> feeds.forEach(Cancellable::cancel));
+  }
+
+  /** Throws a refusal if {@code caller} is a player who is banned, or may be. */
+  void checkBan(Caller caller) {
+    if (revocations != null && authenticator.isIdentifiedPlayer(caller)) {
+      revocations.checkPlayer(caller.id());
     }
   }
 
-  void removeWebSocket(String player) {
-    webSocketCountsByPlayer.computeIfPresent(
-        player, (unused, count) -> count == 1 ? null : count - 1);
+  /** Returns why this gateway should get no clients, although its node is ready. */
+  List<String> findProblems() {
+    List<String> problems = new ArrayList<>(node.findServiceProblems());
+    if (hasStartedFeeds && revocations != null && !revocations.isReady()) {
+      problems.add("the gateway has not read the bans yet");
+    }
+    return problems;
   }
 
   /** Counts {@code result} and encodes it, or an unknown outcome if its value cannot be written. */

@@ -59,6 +59,7 @@ public final class GatewayServer {
 
   private final GatewayContext gateway;
 
+  private Runnable stopFeeds = () -> {};
   private volatile @Nullable SslContext sslContext;
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
 
@@ -85,6 +86,7 @@ public final class GatewayServer {
             new Authenticator(
                 tokenKeys, issuerKeys, limits.allowsAnonymousAdmin(), isDevelopmentMode));
     if (endpoints.clientAddress() != null) {
+      stopFeeds = gateway.startFeeds();
       bindPort(endpoints.clientAddress(), /* isMonitoringPort= */ false);
       LOGGER.info(
           "The gateway listens on {}://{} {}",
@@ -213,6 +215,7 @@ public final class GatewayServer {
       waitForQueuedTasks();
       waitForCloseHandshakes();
     }
+    stopFeeds.run();
     ioGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     workers.shutdownNow();
     keyFetcher.shutdownNow();

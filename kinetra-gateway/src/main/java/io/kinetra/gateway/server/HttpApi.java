@@ -137,6 +137,7 @@ final class HttpApi {
 
   private void handleActorRequest(FullHttpRequest request, String path, Consumer<Result> callback) {
     Caller caller = authenticate(request);
+    gateway.checkBan(caller);
     String[] segments = path.substring(ACTORS_PREFIX.length()).split("/", -1);
     HttpMethod method = request.method();
     boolean isCall = segments.length == 3 && method.equals(HttpMethod.POST);
@@ -239,8 +240,7 @@ final class HttpApi {
   private void handlePublicRequest(String path, Consumer<FullHttpResponse> responder) {
     switch (path) {
       case READINESS_PATH ->
-          responder.accept(
-              createHealthResponse(gateway.node.isReady(), gateway.node.findServiceProblems()));
+          responder.accept(createHealthResponse(gateway.node.isReady(), gateway.findProblems()));
       case LIVENESS_PATH ->
           responder.accept(createHealthResponse(gateway.node.isLive(), List.of()));
       default -> {

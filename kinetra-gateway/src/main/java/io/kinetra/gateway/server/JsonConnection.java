@@ -209,7 +209,7 @@ final class JsonConnection extends WebSocketConnection<JsonWriter> {
   }
 
   @Override
-  void refuseConnection(Result.Refused refusal) {
+  public void refuseConnection(Result.Refused refusal) {
     sendResult(ClientMessage.NO_ID, refusal);
     sendClose(refusal);
   }

@@ -18,7 +18,9 @@ record Target<M, R>(String actor, Route<M, R> route, ActorRef<M, R> ref) {
       throw new RefusedException(Reason.MALFORMED, "actor must have the form KIND/NAME");
     }
     String kindName = actor.substring(0, slashIndex);
-    if (!caller.canReach(kindName, actor)) {
+    String name = actor.substring(slashIndex + 1);
+    if (!caller.canReach(kindName, actor)
+        && !(isOwner(caller, name) && routes.isOwnerOnly(kindName))) {
       throw new RefusedException(Reason.FORBIDDEN, "the token does not name this actor");
     }
     Route<?, ?> route = routes.routesByKind().get(kindName);
@@ -26,7 +28,20 @@ record Target<M, R>(String actor, Route<M, R> route, ActorRef<M, R> ref) {
       throw new RefusedException(
           Reason.UNKNOWN_KIND, "the application does not expose this actor kind");
     }
-    return create(actor, route, actor.substring(slashIndex + 1));
+    return create(actor, route, name);
+  }
+
+  private static boolean isOwner(Caller caller, String name) {
+    return caller.role() == Caller.Role.PLAYER && caller.id().equals(name);
+  }
+
+  /** Throws a refusal if this actor belongs to another player than {@code caller}. */
+  void checkOwner(RouteTable routes, Caller caller) {
+    if (caller.role() == Caller.Role.PLAYER
+        && !isOwner(caller, ref.getName())
+        && routes.isOwnerOnly(route.kind().name())) {
+      throw new RefusedException(Reason.FORBIDDEN, "this belongs to another player");
+    }
   }
 
   /** Returns the actor of {@code route} called {@code name}, whoever the caller is. */

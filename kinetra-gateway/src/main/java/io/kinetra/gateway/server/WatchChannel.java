@@ -54,15 +54,9 @@ final class WatchChannel extends ClientChannel {
     return isResumed;
   }
 
+  /** The session does that for the watches of both protocols. */
   @Override
-  void refuse(Result.Refused refusal) {
-    end();
-    connection.gateway.metrics.countResult(refusal);
-    sendFrame(
-        Update.NO_BODY,
-        unused ->
-            new GatewayFrame.Closed(number, refusal.reason().getStatus(), 0, refusal.message()));
-  }
+  void recheckAccess() {}
 
   @Override
   void releaseResources() {
@@ -117,7 +111,7 @@ final class WatchChannel extends ClientChannel {
 
   private void sendFrame(byte[] body, Function<byte[], GatewayFrame> toFrame) {
     hasSentFrame = true;
-    connection.sendWatchFrame(number, body, toFrame);
+    connection.sendChannelFrame(number, body, toFrame);
   }
 
   private void setBase(byte @Nullable [] body) {

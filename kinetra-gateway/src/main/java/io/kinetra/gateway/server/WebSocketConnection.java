@@ -60,9 +60,6 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
   /** Handles a text or binary message, and throws nothing. */
   abstract void handleMessage(byte[] bytes, boolean isText);
 
-  /** Tells the client why the connection ends, and closes it. */
-  abstract void refuseConnection(Result.Refused refusal);
-
   abstract void sendGateways(List<String> otherUrls);
 
   /** Runs about once a second while the session is open. */

@@ -1,0 +1,183 @@
+package io.kinetra.events;
+
+import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
+import io.kinetra.core.codec.IncompatibleSchemaException;
+import io.kinetra.core.codec.Schema;
+import io.kinetra.core.codec.SchemaComparison;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.events.EventPage.Entry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The retained entries of one topic, which are its actor's whole state. */
+final class EventLog {
+  static final Codec<EventLog> CODEC = Codecs.of(EventLog::write, EventLog::read);
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int MAX_PAGE_SIZE = 32 << 10;
+
+  /**
+   * Old entries go in steps of this part of the retention, so most copies differ only at the end.
+   */
+  private static final int TRIM_DIVISOR = 4;
+
+  private static final Cursor UNOPENED = new Cursor(0, 0);
+
+  /** The encoded schema of the events up to {@code lastOffset}, and after those of the previous. */
+  private record WriterSchema(byte[] schema, long lastOffset) {}
+
+  private final List<Entry> entries = new ArrayList<>();
+  private final List<WriterSchema> schemas = new ArrayList<>(1);
+  private Cursor start = UNOPENED;
+  private int size;
+
+  /** Whether entries may be lost, and no entry says so yet. */
+  private boolean hasLoss;
+
+  boolean isOpen() {
+    return !start.equals(UNOPENED);
+  }
+
+  /** Begins the log above every cursor of the activations before {@code fencingToken}. */
+  void open(long fencingToken) {
+    start = new Cursor(fencingToken, 0);
+  }
+
+  void markLoss() {
+    hasLoss = isOpen();
+  }
+
+  /**
+   * Records a marked loss, and drops the events that a codec with {@code readerSchema} would
+   * misread. Returns whether the log has changed.
+   */
+  boolean repair(long fencingToken, byte[] readerSchema) {
+    boolean isChanged = hasLoss;
+    if (hasLoss) {
+      hasLoss = false;
+      addEntry(fencingToken, null);
+    }
+    for (WriterSchema writer : List.copyOf(schemas)) {
+      if (hasConflict(writer.schema(), readerSchema)) {
+        removeOldest((int) (writer.lastOffset() - start.offset()));
+        isChanged = true;
+      }
+    }
+    return isChanged;
+  }
+
+  private static boolean hasConflict(byte[] writerSchema, byte[] readerSchema) {
+    return writerSchema.length > 0
+        && readerSchema.length > 0
+        && !Arrays.equals(writerSchema, readerSchema)
+        && !new SchemaComparison(Schema.fromBytes(writerSchema), Schema.fromBytes(readerSchema))
+            .getConflicts()
+            .isEmpty();
+  }
+
+  /** Returns the page of the new entry. At least the latest {@code retentionSize} bytes remain. */
+  EventPage appendEvent(long fencingToken, byte[] event, byte[] schema, int retentionSize) {
+    Cursor previous = getCursorBefore(entries.size());
+    Entry entry = addEntry(fencingToken, event);
+    if (!schemas.isEmpty() && Arrays.equals(schemas.get(schemas.size() - 1).schema(), schema)) {
+      schemas.remove(schemas.size() - 1);
+    }
+    schemas.add(new WriterSchema(schema, entry.cursor().offset()));
+    if (size > retentionSize + retentionSize / TRIM_DIVISOR) {
+      int count = 0;
+      for (int rest = size; rest - entries.get(count).getSize() >= retentionSize; count++) {
+        rest -= entries.get(count).getSize();
+      }
+      removeOldest(count);
+    }
+    return new EventPage(
+        previous, List.of(entry), /* isGap= */ false, /* isFirst= */ false, /* isLast= */ true);
+  }
+
+  private Entry addEntry(long fencingToken, byte @Nullable [] event) {
+    Entry entry = new Entry(new Cursor(fencingToken, start.offset() + entries.size() + 1), event);
+    entries.add(entry);
+    size += entry.getSize();
+    return entry;
+  }
+
+  private void removeOldest(int count) {
+    start = getCursorBefore(count);
+    List<Entry> oldest = entries.subList(0, count);
+    size -= oldest.stream().mapToInt(Entry::getSize).sum();
+    oldest.clear();
+    schemas.removeIf(writer -> writer.lastOffset() <= start.offset());
+  }
+
+  private Cursor getCursorBefore(int index) {
+    return index == 0 ? start : entries.get(index - 1).cursor();
+  }
+
+  EventPage readPage(TopicMessage.Read read) {
+    int index = read.isFromOldest() ? 0 : entries.size();
+    boolean isGap = false;
+    if (read.cursor() != null) {
+      int match =
+          Collections.binarySearch(
+              entries, new Entry(read.cursor(), null), Comparator.comparing(Entry::cursor));
+      index = match >= 0 ? match + 1 : -match - 1;
+      isGap = !getCursorBefore(index).equals(read.cursor());
+    }
+    // A cursor among lost entries continues after the record of that loss, and so does not fall.
+    while (isGap && index < entries.size() && entries.get(index).event() == null) {
+      index++;
+    }
+    int endIndex = index;
+    for (int pageSize = 0; endIndex < entries.size() && pageSize < MAX_PAGE_SIZE; endIndex++) {
+      pageSize += entries.get(endIndex).getSize();
+    }
+    return new EventPage(
+        getCursorBefore(index),
+        List.copyOf(entries.subList(index, endIndex)),
+        isGap,
+        /* isFirst= */ index == 0,
+        /* isLast= */ endIndex == entries.size());
+  }
+
+  private void write(WireWriter writer) {
+    writer.writeByte(FORMAT_VERSION).writeBoolean(hasLoss).writeBytes(start.toBytes());
+    writer.writeList(
+        schemas,
+        (value, output) -> output.writeBytes(value.schema()).writeLong(value.lastOffset()));
+    writer.writeInt(entries.size());
+    long previousToken = start.fencingToken();
+    for (Entry entry : entries) {
+      writer.writeSignedVarLong(entry.cursor().fencingToken() - previousToken);
+      previousToken = entry.cursor().fencingToken();
+      writer.writeBoolean(entry.event() != null);
+      if (entry.event() != null) {
+        writer.writeBytes(entry.event());
+      }
+    }
+  }
+
+  private static EventLog read(WireReader reader) {
+    int version = reader.readUnsignedByte();
+    if (version != FORMAT_VERSION) {
+      throw new IncompatibleSchemaException(
+          "the topic has format version=" + version + ", but this release reads " + FORMAT_VERSION);
+    }
+    EventLog log = new EventLog();
+    log.hasLoss = reader.readBoolean();
+    log.start = Cursor.fromBytes(reader.readBytes());
+    log.schemas.addAll(
+        reader.readList(input -> new WriterSchema(input.readBytes(), input.readLong())));
+    long fencingToken = log.start.fencingToken();
+    for (int count = reader.readInt(); count > 0; count--) {
+      fencingToken += reader.readSignedVarLong();
+      log.addEntry(fencingToken, reader.readBoolean() ? reader.readBytes() : null);
+    }
+    return log;
+  }
+}

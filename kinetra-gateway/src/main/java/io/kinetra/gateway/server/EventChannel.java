@@ -1,0 +1,115 @@
+package io.kinetra.gateway.server;
+
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.events.Cursor;
+import io.kinetra.events.TopicMessage;
+import io.kinetra.events.follow.SubscriberGroup;
+import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.RefusedException;
+import io.kinetra.gateway.route.TopicAccess;
+import io.kinetra.protocol.ClientFrame;
+import io.kinetra.protocol.GatewayFrame;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One subscription to a topic. Its events wait in the topic's log for the socket and the grant. */
+final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<EventFanOut.Event> {
+  private record Membership(
+      Target<?, ?> target,
+      EventFanOut<?> fanOut,
+      SubscriberGroup<EventFanOut.Event>.Subscriber subscriber) {}
+
+  private final ClientFrame.Subscribe frame;
+  private @Nullable Membership membership;
+
+  EventChannel(BinaryConnection connection, ClientSession session, ClientFrame.Subscribe frame) {
+    super(connection, session, frame.channel(), frame.actor());
+    this.frame = frame;
+  }
+
+  @Override
+  void advance(Target<?, ?> target) {
+    if (membership != null) {
+      membership.subscriber().resume();
+      return;
+    }
+    GatewayContext gateway = connection.gateway;
+    TopicAccess<?> access = gateway.routes.topicsByKind().get(target.route().kind().name());
+    if (access == null) {
+      throw new RefusedException(Reason.FORBIDDEN, "actors of this kind are no topics");
+    }
+    target.checkOwner(gateway.routes, session.getCaller());
+    TopicMessage.Read start =
+        new TopicMessage.Read(parseCursor(), frame.start() == ClientFrame.Start.OLDEST);
+    connection.calls.checkReady();
+    session.admitRequest();
+    EventFanOut<?> fanOut =
+        gateway.eventFeeds.acquireFanOut(access, target.ref().getName(), connection.ioThread);
+    membership = new Membership(target, fanOut, fanOut.group.addSubscriber(start, this));
+  }
+
+  private @Nullable Cursor parseCursor() {
+    try {
+      return frame.cursor().length == 0 ? null : Cursor.fromBytes(frame.cursor());
+    } catch (MalformedMessageException e) {
+      throw new RefusedException(Reason.MALFORMED, "cursor must be that of an event or a position");
+    }
+  }
+
+  @Override
+  boolean isResumed() {
+    return membership != null || frame.cursor().length > 0;
+  }
+
+  @Override
+  void releaseResources() {
+    if (membership != null) {
+      membership.subscriber().cancel();
+      connection.gateway.eventFeeds.releaseFanOut(membership.fanOut());
+    }
+  }
+
+  @Override
+  void handleWritable() {
+    if (membership != null) {
+      membership.subscriber().resume();
+    }
+  }
+
+  @Override
+  void runPeriodicTasks() {
+    if (membership != null) {
+      requestAccess();
+      session.grants.renewGrant(membership.target());
+    }
+  }
+
+  @Override
+  public boolean canSend() {
+    return connection.channel.isWritable()
+        && !connection.isClosing()
+        && session.grants.isGranted(Objects.requireNonNull(membership).target());
+  }
+
+  @Override
+  public void sendPosition(Cursor cursor, boolean isGap) {
+    if (isGap) {
+      connection.gateway.metrics.gapCount.increment();
+    }
+    connection.sendChannelFrame(
+        number,
+        Update.NO_BODY,
+        unused -> new GatewayFrame.Position(number, isGap, cursor.toBytes()));
+  }
+
+  @Override
+  public boolean trySendEvent(EventFanOut.Event event) {
+    byte[] body = Objects.requireNonNull(membership).fanOut().getBody(event, session.getCaller());
+    if (body != null) {
+      connection.gateway.metrics.eventCount.increment();
+      connection.sendChannelFrame(
+          number, body, rest -> new GatewayFrame.Event(number, event.cursor, rest));
+    }
+    return body != null;
+  }
+}

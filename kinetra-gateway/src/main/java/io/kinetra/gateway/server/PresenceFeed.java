@@ -1,0 +1,136 @@
+package io.kinetra.gateway.server;
+
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Cancellable;
+import io.kinetra.api.Outcome;
+import io.kinetra.events.OnlinePlayers;
+import io.kinetra.events.follow.StateFollower;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Reports this gateway's players to the {@link OnlinePlayers}, and copies those of all gateways.
+ */
+final class PresenceFeed {
+  private static final Duration REPORT_INTERVAL = Duration.ofMillis(250);
+
+  /** A gateway's players are offline after this many missed heartbeats. */
+  private static final int LIFETIME_FACTOR = 3;
+
+  /** The time that the other gateways get to report to a new activation, which starts empty. */
+  private static final long RESTART_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  final PresenceTable table = new PresenceTable();
+  private final long gatewayId = new SecureRandom().nextLong();
+  private final long heartbeatNanos;
+  private final List<Shard> shards =
+      IntStream.range(0, PresenceTable.SHARD_COUNT).mapToObj(Shard::new).toList();
+
+  PresenceFeed(long heartbeatNanos) {
+    this.heartbeatNanos = heartbeatNanos;
+  }
+
+  /** Any thread may call it. */
+  void setOnline(String player, boolean isOnline) {
+    long hash = PresenceTable.hashPlayer(player);
+    shards.get(PresenceTable.getShard(hash)).setOnline(hash, isOnline);
+  }
+
+  /** Runs on the data loop, as does the result's {@code cancel}. */
+  Cancellable start(ActorSystem system) {
+    List<Cancellable> tasks = new ArrayList<>();
+    for (Shard shard : shards) {
+      tasks.add(
+          new StateFollower<>(
+              system,
+              shard.actor,
+              new OnlinePlayers.Read(/* includesPlayers= */ false),
+              new OnlinePlayers.Read(/* includesPlayers= */ true),
+              shard));
+    }
+    tasks.add(
+        system.scheduleAtFixedRate(
+            REPORT_INTERVAL,
+            (skippedCount, latenessNanos) -> shards.forEach(shard -> shard.reportIfDue(system))));
+    return () -> tasks.forEach(Cancellable::cancel);
+  }
+
+  private final class Shard implements StateFollower.Listener<OnlinePlayers.Players> {
+    private final int index;
+    private final ActorRef<OnlinePlayers.Command, OnlinePlayers.Players> actor;
+
+    // This gateway's players, under this object's lock.
+    private final LongOpenHashSet ownPlayers = new LongOpenHashSet();
+    private LongOpenHashSet changedPlayers = new LongOpenHashSet();
+
+    // Only the data loop uses these.
+    private boolean needsAllPlayers = true;
+    private boolean isReporting;
+    private boolean isCopied;
+    private long reportNanos;
+
+    Shard(int index) {
+      this.index = index;
+      actor = OnlinePlayers.KIND.getRef(Integer.toString(index));
+    }
+
+    synchronized void setOnline(long player, boolean isOnline) {
+      if (isOnline ? ownPlayers.add(player) : ownPlayers.remove(player)) {
+        changedPlayers.add(player);
+      }
+    }
+
+    synchronized void reportIfDue(ActorSystem system) {
+      long nowNanos = system.getNanoTime();
+      if (isReporting
+          || (!needsAllPlayers
+              && changedPlayers.isEmpty()
+              && nowNanos - reportNanos < heartbeatNanos)) {
+        return;
+      }
+      OnlinePlayers.Report report =
+          new OnlinePlayers.Report(
+              gatewayId,
+              needsAllPlayers,
+              needsAllPlayers
+                  ? ownPlayers.toLongArray()
+                  : changedPlayers.longStream().filter(ownPlayers::contains).toArray(),
+              changedPlayers.longStream().filter(player -> !ownPlayers.contains(player)).toArray(),
+              LIFETIME_FACTOR * heartbeatNanos + REPORT_INTERVAL.toNanos());
+      changedPlayers = new LongOpenHashSet();
+      needsAllPlayers = false;
+      isReporting = true;
+      reportNanos = nowNanos;
+      system.ask(
+          actor,
+          report,
+          outcome -> {
+            isReporting = false;
+            needsAllPlayers |= !(outcome instanceof Outcome.Ok);
+          });
+    }
+
+    @Override
+    public long handleAttach() {
+      needsAllPlayers = true;
+      return isCopied ? RESTART_DELAY_NANOS : 0;
+    }
+
+    @Override
+    public void replaceState(OnlinePlayers.Players state) {
+      isCopied = true;
+      table.replaceShard(index, new LongOpenHashSet(state.online()));
+    }
+
+    @Override
+    public void applyChange(OnlinePlayers.Players change) {
+      table.changeShard(index, change.online(), change.offline());
+    }
+  }
+}
