@@ -253,7 +253,7 @@ addRule("leaves a gateway that mixes up watches and subscriptions", async (fixtu
   await second.expectFrame({ type: "WATCH", channel: 2 });
   second.send({ type: "EVENT", channel: 2, cursor: "a", body: "event" });
   await first.accept();
-  await expectEvents(client, ["detached"]);
+  await expectEvents(client, ["refused unavailable", "detached", "refused unavailable"]);
 });
 
 addRule("ends a subscription when the server disconnects the player", async (fixture) => {

@@ -171,7 +171,7 @@ final class ActorCalls {
                     : new Result.Refused(
                         Reason.FORBIDDEN,
                         "the application does not let this player reach this actor")),
-        callback::accept);
+        callback);
   }
 
   /** Runs {@code onAnswer} with the result of an application's hook, or else {@code onFailure}. */
