@@ -3,5 +3,6 @@ FROM eclipse-temurin:25-jre
 COPY kinetra /opt/kinetra
 COPY game.jar /opt/game/game.jar
 USER 10001
+# The launcher must be the first process, so that the exit witness can finish: do not add --init.
 ENTRYPOINT ["/opt/kinetra/kinetra"]
 CMD ["node"]

@@ -67,6 +67,17 @@ spec:
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {app: kinetra}
+      # The OOM killer ends all processes of a container, so the exit witness has its own (Kubernetes 1.29).
+      initContainers:
+        - name: exit-witness
+          image: registry.example/game:1
+          restartPolicy: Always
+          command: [/opt/kinetra/exit-witness, /run/kinetra/witness]
+          resources:
+            requests: {cpu: 10m, memory: 16Mi}
+            limits: {memory: 16Mi}
+          volumeMounts:
+            - {name: witness, mountPath: /run/kinetra}
       containers:
         - name: node
           image: registry.example/game:1
@@ -94,7 +105,7 @@ spec:
             # Equal to the CPU request; `auto` would count every core of the machine.
             - {name: KINETRA_CONFIG_NODE_CORES, value: "4"}
             - name: JAVA_OPTS
-              value: -XX:+UseG1GC -XX:+UseTransparentHugePages -Xms1g -Xmn256m -XX:MaxRAMPercentage=60
+              value: -XX:+UseG1GC -XX:+UseTransparentHugePages -Xms1g -Xmn256m -XX:MaxRAMPercentage=60 -Dkinetra.witness_fifo=/run/kinetra/witness
           ports:
             # A network policy must also admit UDP 7400 to 7407 between the pods: two ports a core.
             - {name: admin, containerPort: 7400}
@@ -125,7 +136,10 @@ spec:
             - {name: tls, mountPath: /etc/kinetra/tls, readOnly: true}
             - {name: data, mountPath: /var/lib/kinetra}
             - {name: shared-memory, mountPath: /dev/shm}
+            - {name: witness, mountPath: /run/kinetra}
       volumes:
+        - name: witness
+          emptyDir: {medium: Memory, sizeLimit: 1Mi}
         # The cores exchange messages here: 16 MiB for each, and 16 more.
         - name: shared-memory
           emptyDir: {medium: Memory, sizeLimit: 80Mi}

@@ -1,7 +1,7 @@
 // The `kinetra` processes of one run, which end with this one.
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { closeSync, openSync, readFileSync } from "node:fs";
+import { closeSync, openSync, readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -15,6 +15,26 @@ const READY_TIMEOUT_MS = 60_000;
 
 export const APPLICATION_JAR = join(DISTRIBUTION, "application.jar");
 export const KEY_FILE = "cluster.key";
+
+/**
+ * Makes the next SIGKILL silent, as a power failure is.
+ *
+ * @param {import("node:child_process").ChildProcess | undefined} child
+ */
+function killWitness(child) {
+  if (!child?.pid || child.exitCode !== null || child.signalCode !== null) {
+    return;
+  }
+  for (const pid of readdirSync("/proc").filter((name) => /^\d+$/.test(name))) {
+    try {
+      if (readFileSync(`/proc/${pid}/status`, "utf8").includes(`\nPPid:\t${child.pid}\n`)) {
+        process.kill(Number(pid), "SIGKILL");
+      }
+    } catch {
+      // The process has ended.
+    }
+  }
+}
 
 export class Processes {
   /** @type {Map<string, {child: import("node:child_process").ChildProcess, exit: Promise<any[]>}>} */
@@ -71,6 +91,9 @@ export class Processes {
    * @param {NodeJS.Signals} signal
    */
   sendSignal(names, signal) {
+    if (signal === "SIGKILL" && !process.env.CHECK_WITNESSED_KILLS) {
+      names.forEach((name) => killWitness(this.#processes.get(name)?.child));
+    }
     names.forEach((name) => this.#processes.get(name)?.child.kill(signal));
   }
 

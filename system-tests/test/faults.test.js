@@ -103,7 +103,7 @@ test("plays on while every gateway is replaced, and says plainly when the cluste
     processes.push(startExtraNode(port));
     await waitUntilReady(port);
     assert.equal(nodePort, ownPort);
-    const action = oldPorts[index] === ownPort ? "kill" : "drain";
+    const action = oldPorts[index] === ownPort ? "kill --silent" : "drain";
     await runShell(`./kinetra cluster ${action} 127.0.0.1:${oldPorts[index]}`);
     await waitForNextSave(page);
   }

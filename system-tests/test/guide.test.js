@@ -209,7 +209,7 @@ test("both documented pages play on when the node of one's gateway is killed", a
   );
   await hostedPage.waitForFunction("window.isCached");
 
-  await runShell(`./kinetra cluster kill ${(Number(port) - 7402) / 3}`);
+  await runShell(`./kinetra cluster kill --silent ${(Number(port) - 7402) / 3}`);
 
   for (const page of pages) {
     const { frame } = await waitForFrame(page, `fencingToken > ${fencingToken}n`);

@@ -141,7 +141,7 @@ async function runFault(context, node, fault) {
   });
   const loads = groups.flat();
 
-  await cluster.runCommand(fault, cluster.getAddress(node));
+  await cluster.runCommand(fault, ...(fault === "kill" ? ["--silent"] : []), cluster.getAddress(node));
   await Promise.all(loads.map((load) => load.waitForProgress()));
   if (fault === "freeze") {
     // The node wakes with the clients' old frames in its sockets, and with its old actors.

@@ -6,6 +6,7 @@ import io.kinetra.harness.child.NodePlan;
 import io.kinetra.harness.child.NodeReport;
 import io.kinetra.node.process.JvmLauncher;
 import io.kinetra.node.support.DaemonThreads;
+import io.kinetra.node.witness.ExitWitness;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -68,6 +69,11 @@ final class NodeProcess {
       process.info().totalCpuDuration().ifPresent(duration -> cpuNanos = duration.toNanos());
     }
     return cpuNanos;
+  }
+
+  /** Makes the next {@link #kill} silent. */
+  void killWitness() {
+    ExitWitness.killWitnesses(process.toHandle());
   }
 
   /** Sends SIGKILL without waiting. */

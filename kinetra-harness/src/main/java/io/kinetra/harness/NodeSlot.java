@@ -39,6 +39,7 @@ final class NodeSlot {
   private boolean isLeaving;
   private boolean isPaused;
   private boolean isRestarting;
+  private boolean isEndRecorded;
   private long endedCpuNanos;
 
   NodeSlot(
@@ -98,6 +99,25 @@ final class NodeSlot {
   /** Keeps the present data directory for a later restart with a stale disk. */
   void copyDisk() throws IOException {
     FileTrees.copy(files.getDataDirectory(node), files.getStaleCopy(node));
+  }
+
+  /**
+   * Freezes the process and records its crash. Its witness reports the exit before this process
+   * learns of it, so a later record would follow the eviction.
+   */
+  void prepareWitnessedCrash() throws IOException, InterruptedException {
+    if (current != null && !isEndRecorded) {
+      current.sendSignal("STOP");
+      recordProcess(ProcessEvent.CRASH);
+      isEndRecorded = true;
+    }
+  }
+
+  /** Makes the next crash silent, as a power failure is. */
+  void killWitness() {
+    if (current != null) {
+      current.killWitness();
+    }
   }
 
   /** Sends SIGKILL; {@link #completeCrash} follows, so that a machine's nodes die together. */
@@ -199,6 +219,7 @@ final class NodeSlot {
   /** Asks the process to close its trace and recording; a paused one keeps what is on disk. */
   void beginFinish() {
     if (isPaused) {
+      killWitness();
       beginCrash();
     } else {
       send(ChildCommand.FINISH, 0);
@@ -217,7 +238,10 @@ final class NodeSlot {
 
   private int retire(NodeProcess process, ProcessEvent event) throws InterruptedException {
     int status = process.waitForExit();
-    recordProcess(event);
+    if (!isEndRecorded) {
+      recordProcess(event);
+    }
+    isEndRecorded = false;
     endedCpuNanos += process.readCpuNanos();
     current = null;
     isLeaving = false;

@@ -8,6 +8,7 @@ import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.trace.ProcessEvent;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -117,17 +118,24 @@ final class TimelinePlayer {
   }
 
   /** Signals the crashes at the head of the queue together, before waiting for any of them. */
-  private void killSimultaneousCrashes() {
+  private void killSimultaneousCrashes() throws IOException, InterruptedException {
     long timeNanos = steps.element().timeNanos();
+    List<NodeSlot> victims = new ArrayList<>();
     for (TimelineEvent.OnNode step : steps) {
       if (!(step instanceof TimelineEvent.Crash crash) || step.timeNanos() != timeNanos) {
         break;
       }
       NodeSlot slot = slotsByNode.get(step.node());
       if (slot != null && !crash.isExternal()) {
-        slot.beginCrash();
+        victims.add(slot);
+        if (crash.isWitnessed()) {
+          slot.prepareWitnessedCrash();
+        } else {
+          slot.killWitness();
+        }
       }
     }
+    victims.forEach(NodeSlot::beginCrash);
   }
 
   /** Every host records these, because the host of the node may be the one that is gone. */

@@ -249,6 +249,7 @@ final class CoreRuntime {
       // A caller that sees the new state then queues its task behind it.
       data.submitClusterState(state);
       clusterState = state;
+      node.exitNotice.handleClusterState(core.index(), state);
     }
 
     @Override

@@ -25,6 +25,7 @@ import io.kinetra.node.security.KeyFileWatcher;
 import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.node.support.DaemonThreads;
 import io.kinetra.node.support.Release;
+import io.kinetra.node.witness.NoticeSource;
 import io.kinetra.recording.Recorder;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -96,6 +97,7 @@ final class NodeRuntime {
   final DrainBarrier drainBarrier;
   final @Nullable DataDirectory dataDirectory;
   final ExecutorService recorderThread;
+  final NoticeSource exitNotice;
 
   static NodeRuntime start(NodeBuilder builder, NodeSettings settings) throws IOException {
     WarmUp.runOncePerProcess();
@@ -148,6 +150,9 @@ final class NodeRuntime {
     ExecutorService effectExecutor =
         Executors.newCachedThreadPool(DaemonThreads.createFactory("effect"));
     coreGroup = new CoreGroup(coreCount, effectExecutor);
+    exitNotice =
+        resources.register(
+            NoticeSource.register(settings.identity().address(), coreCount, settings.keyRing()));
     List<CoreRuntime> created = new ArrayList<>();
     for (int index = 0; index < coreCount; index++) {
       created.add(new CoreRuntime(this, builder, new Core(index, coreCount), catalogs.get(index)));

@@ -180,11 +180,30 @@ public sealed interface FaultEffect {
     }
   }
 
-  /** Kills processes; {@code restartAfterNanos} may be {@link Fault#UNBOUNDED}. */
-  record Crash(Selection nodes, long restartAfterNanos, DiskState disk) implements OnNodes {
+  /**
+   * Kills processes; {@code restartAfterNanos} may be {@link Fault#UNBOUNDED}.
+   *
+   * @param isWitnessed whether their exit witnesses survive, as with {@code kill -9}. Otherwise the
+   *     nodes fall silent, as with a power failure
+   */
+  record Crash(Selection nodes, long restartAfterNanos, DiskState disk, boolean isWitnessed)
+      implements OnNodes {
+    /** Creates a silent crash. */
+    public Crash(Selection nodes, long restartAfterNanos, DiskState disk) {
+      this(nodes, restartAfterNanos, disk, /* isWitnessed= */ false);
+    }
+
+    public Crash withRestart(long newRestartAfterNanos, DiskState newDisk) {
+      return new Crash(nodes, newRestartAfterNanos, newDisk, isWitnessed);
+    }
+
+    public Crash withWitness(boolean newIsWitnessed) {
+      return new Crash(nodes, restartAfterNanos, disk, newIsWitnessed);
+    }
+
     @Override
     public Crash withNodes(Selection newNodes) {
-      return new Crash(newNodes, restartAfterNanos, disk);
+      return new Crash(newNodes, restartAfterNanos, disk, isWitnessed);
     }
 
     @Override

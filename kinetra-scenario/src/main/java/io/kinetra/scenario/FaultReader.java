@@ -40,7 +40,7 @@ final class FaultReader {
     PAUSE("nodes length"),
     SLOW("nodes factor"),
     READ_ONLY_DISK("nodes"),
-    CRASH("nodes restart_after disk"),
+    CRASH("nodes restart_after disk witnessed"),
     LEAVE("nodes restart_after force"),
     RECOVER("nodes token_floor"),
     MAX_PAUSE("nodes value"),
@@ -193,7 +193,11 @@ final class FaultReader {
     DiskState disk =
         value.parseOrDefault(
             "disk", ValueParsers.createEnumParser(DiskState.INTACT), DiskState.INTACT);
-    return new FaultEffect.Crash(readNodes(value), readRestartDelay(value), disk);
+    return new FaultEffect.Crash(
+        readNodes(value),
+        readRestartDelay(value),
+        disk,
+        value.parseOrDefault("witnessed", ValueParsers::parseBoolean, false));
   }
 
   private FaultEffect readClock(YamlValue value) {

@@ -60,13 +60,13 @@ final class ProcessSchedule {
         });
   }
 
-  void crash(long nowNanos, int node, long restartAfterNanos, DiskState disk, boolean isExternal) {
+  void crash(long nowNanos, int node, FaultEffect.Crash crash, boolean isExternal) {
     PlannedProcess process = processes[node];
     if (process.state != State.CRASHED) {
       process.state = State.CRASHED;
       process.resumeNanos = NONE;
-      steps.emit(new TimelineEvent.Crash(nowNanos, node, isExternal));
-      planRestart(nowNanos, node, restartAfterNanos, disk, isExternal);
+      steps.emit(new TimelineEvent.Crash(nowNanos, node, isExternal, crash.isWitnessed()));
+      planRestart(nowNanos, node, crash.restartAfterNanos(), crash.disk(), isExternal);
     }
   }
 

@@ -164,6 +164,7 @@ public final class ScenarioWriter {
       addRestartDelay(mapping, crash.restartAfterNanos());
       mapping.addIf(
           crash.disk() != DiskState.INTACT, "disk", crash.disk().name().toLowerCase(Locale.ROOT));
+      mapping.addIf(crash.isWitnessed(), "witnessed", true);
     } else if (effect instanceof FaultEffect.Leave leave) {
       addRestartDelay(mapping, leave.restartAfterNanos());
       mapping.addIf(leave.isForced(), "force", true);

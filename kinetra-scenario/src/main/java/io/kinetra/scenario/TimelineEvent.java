@@ -21,7 +21,12 @@ public sealed interface TimelineEvent {
   record Resume(long timeNanos, int node, boolean isExternal) implements OnNode {}
 
   /** Kills the process, which may be paused or leaving. */
-  record Crash(long timeNanos, int node, boolean isExternal) implements OnNode {}
+  record Crash(long timeNanos, int node, boolean isExternal, boolean isWitnessed)
+      implements OnNode {
+    public Crash(long timeNanos, int node, boolean isExternal) {
+      this(timeNanos, node, isExternal, /* isWitnessed= */ false);
+    }
+  }
 
   /** Begins a graceful stop. */
   record Leave(long timeNanos, int node, boolean isExternal, boolean isForced) implements OnNode {

@@ -86,11 +86,7 @@ final class TimelineResolver {
               node -> processes.pause(nowNanos, node, pause.lengthNanos(), fault.isExternal()));
     } else if (effect instanceof FaultEffect.Crash crash) {
       recoveryNanos = crash.restartAfterNanos();
-      nodes.stream()
-          .forEach(
-              node ->
-                  processes.crash(
-                      nowNanos, node, crash.restartAfterNanos(), crash.disk(), fault.isExternal()));
+      nodes.stream().forEach(node -> processes.crash(nowNanos, node, crash, fault.isExternal()));
     } else if (effect instanceof FaultEffect.Leave leave) {
       recoveryNanos = leave.restartAfterNanos();
       processes.leave(nowNanos, nodes, leave, fault.isExternal());

@@ -178,6 +178,12 @@ public final class SimulatedCluster implements AutoCloseable {
     return call(node, (system, callback) -> system.lookup(target, callback));
   }
 
+  /** Ends the processes as {@code kill -9} does: their witnesses report the exits at once. */
+  public SimulatedCluster kill(int... nodes) {
+    return perform(nodes, node -> new TimelineEvent.Crash(0, node, false, /* isWitnessed= */ true));
+  }
+
+  /** Ends the processes as a power failure does, so that the others notice only their silence. */
   public SimulatedCluster crash(int... nodes) {
     return perform(nodes, node -> new TimelineEvent.Crash(0, node, false));
   }

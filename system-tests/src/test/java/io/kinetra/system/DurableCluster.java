@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.process.JvmLauncher;
+import io.kinetra.node.witness.ExitWitness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +77,9 @@ final class DurableCluster implements AutoCloseable {
             directory.resolve("host-" + host + "-" + ++startCount + ".log"));
   }
 
+  /** Ends the process silently, so that the others wait for its lease. */
   void kill(int host) throws InterruptedException {
+    ExitWitness.killWitnesses(hosts[host].toHandle());
     hosts[host].destroyForcibly().waitFor();
   }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.process.JvmLauncher;
+import io.kinetra.node.witness.ExitWitness;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -75,6 +76,12 @@ final class MatchCluster implements AutoCloseable {
   void awaitReady(int node) throws IOException {
     send(node, "await ready");
     assertThat(readLine(node)).isEqualTo("ready");
+  }
+
+  /** Ends the process silently, so that the others wait for its lease. */
+  void kill(int node) {
+    ExitWitness.killWitnesses(processes[node].toHandle());
+    processes[node].destroyForcibly();
   }
 
   void sendSignal(int node, String signalName) throws IOException, InterruptedException {

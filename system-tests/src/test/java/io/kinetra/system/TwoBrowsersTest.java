@@ -43,7 +43,7 @@ class TwoBrowsersTest {
       cluster.awaitReady(frozen);
 
       int crashed = cluster.findHost(MATCH);
-      cluster.sendSignal(crashed, "KILL");
+      cluster.kill(crashed);
       frame = waitForSavedProgress(browsers, frame.token());
       cluster.start(crashed);
       cluster.awaitReady(crashed);

@@ -1,5 +1,6 @@
 package io.kinetra.benchmarks.fleet;
 
+import io.kinetra.node.witness.ExitWitness;
 import io.kinetra.scenario.FaultTimeline;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.ScenarioReader;
@@ -54,18 +55,23 @@ public final class ExternalSignals {
         String signal = findSignal(event);
         if (signal != null && dueMillis >= fromMillis) {
           Thread.sleep(Math.max(0, dueMillis - System.currentTimeMillis()));
-          sendSignal(commands, signal, ((TimelineEvent.OnNode) event).node(), startMillis);
+          sendSignal(commands, signal, (TimelineEvent.OnNode) event, startMillis);
         }
       }
     }
   }
 
-  private void sendSignal(Writer commands, String signal, int node, long startMillis)
+  private void sendSignal(
+      Writer commands, String signal, TimelineEvent.OnNode step, long startMillis)
       throws IOException {
+    int node = step.node();
     ProcessHandle process =
         processesByNode.compute(
             node, (key, known) -> known != null && known.isAlive() ? known : findProcess(key));
     if (process != null) {
+      if (step instanceof TimelineEvent.Crash crash && !crash.isWitnessed()) {
+        ExitWitness.killWitnesses(process);
+      }
       commands.append("kill -" + signal + " " + process.pid() + "\n").flush();
       double seconds = (System.currentTimeMillis() - startMillis) / 1e3;
       System.out.printf(Locale.ROOT, "%.3f %d %s%n", seconds, node, signal);

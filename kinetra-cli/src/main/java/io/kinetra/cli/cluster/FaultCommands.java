@@ -3,11 +3,13 @@ package io.kinetra.cli.cluster;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.node.process.JvmLauncher;
+import io.kinetra.node.witness.ExitWitness;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -54,8 +56,14 @@ final class FaultCommands {
 
   @Command(name = "kill", description = "Crash one node of the local cluster.")
   static final class Kill extends SignalCommand {
+    @Option(names = "--silent", description = "Kill its exit witness too, as a power failure does.")
+    boolean isSilent;
+
     @Override
     String apply(int index, ProcessHandle process) throws IOException, InterruptedException {
+      if (isSilent) {
+        ExitWitness.killWitnesses(process);
+      }
       process.destroyForcibly();
       cluster.waitForExit(index, process);
       return "is killed; `kinetra cluster restart " + index + "` starts it again";

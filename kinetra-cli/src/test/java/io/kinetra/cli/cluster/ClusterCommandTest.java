@@ -290,8 +290,8 @@ class ClusterCommandTest {
           "--base-port=0",
           "--set=config.node.drain_timeout=1s",
           target);
-      runCommand(ExitStatus.SUCCESS, "cluster", "kill", "0", target);
-      runCommand(ExitStatus.SUCCESS, "cluster", "kill", "1", target);
+      runCommand(ExitStatus.SUCCESS, "cluster", "kill", "--silent", "0", target);
+      runCommand(ExitStatus.SUCCESS, "cluster", "kill", "--silent", "1", target);
 
       assertThat(runCommand(ExitStatus.FAILURE, "cluster", "down", target))
           .contains("node 2", "node.drain_timeout=1000ms");

@@ -20,6 +20,9 @@ final class SlotTable {
   /** Set beside {@link #DRAINING_FLAG} while the drain may fail, from wire version 6 on. */
   private static final int COMMANDED_FLAG = 0x20;
 
+  /** Set beside {@link #VACANT_FLAG} if the evicted process had ended, from wire version 6 on. */
+  private static final int ENDED_FLAG = 0x40;
+
   /** Set only in the encoded flags, if a pair follows the slot. */
   private static final int PAIR_FLAG = 0x80;
 
@@ -88,6 +91,14 @@ final class SlotTable {
 
   boolean hasLeft(int slot) {
     return hasFlag(slot, LEFT_FLAG);
+  }
+
+  boolean hasEnded(int slot) {
+    return hasFlag(slot, ENDED_FLAG);
+  }
+
+  void markEnded(int slot) {
+    flags[slot] |= ENDED_FLAG;
   }
 
   void admit(ViewDelta.Admission admission, int generation) {

@@ -342,6 +342,11 @@ public final class View {
     return isOccupied(slot) || slots.hasLeft(slot) ? NodeAddress.NONE : slots.addresses[slot];
   }
 
+  /** Returns whether {@code slot} was vacated without a fence, because its process had ended. */
+  public boolean hasEnded(int slot) {
+    return slot < slots.size() && slots.hasEnded(slot);
+  }
+
   /** Returns this view as a node that has lost its membership in {@code slot} sees it. */
   public View withoutMember(int slot) {
     SlotTable copy = new SlotTable(slots, slots.size());

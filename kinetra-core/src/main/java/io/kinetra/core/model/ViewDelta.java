@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * lists are ascending. A restart appears as a removal and an admission of the same slot.
  *
  * @param number the successor's number, which is higher than its parent's but need not be adjacent
- * @param evictedSlots members that are removed and may still hold a lease
+ * @param evictedSlots members that are removed without having asked for it
  * @param leftSlots members that are removed and have stopped their actors, or whose process has
  *     ended
  * @param newProfiles the profiles of admitted members that the parent does not contain
@@ -32,6 +32,8 @@ import java.util.stream.Stream;
  * @param commandedSlots members that begin a drain that may fail; it is empty before wire version 6
  * @param pairChanges new pairs of members that stay; it is empty before wire version 6
  * @param pauseSetting the successor's, or {@code NONE} for its parent's, as before wire version 6
+ * @param endedSlots those of {@code evictedSlots} whose processes have ended, so that they need no
+ *     fence; it is empty before wire version 6
  */
 public record ViewDelta(
     int number,
@@ -50,7 +52,8 @@ public record ViewDelta(
     IntList resumedSlots,
     IntList commandedSlots,
     List<PairChange> pairChanges,
-    PauseSetting pauseSetting) {
+    PauseSetting pauseSetting,
+    IntList endedSlots) {
 
   /** Set in the encoded wire version if {@code storeId} follows it. */
   private static final int STORE_ID_FLAG = 0x80;
@@ -67,8 +70,11 @@ public record ViewDelta(
   /** Set in the same count if {@code pairChanges} follows that. */
   private static final int PAIR_FLAG = 2 * DRAIN_CHANGE_FLAG;
 
-  /** Set in the same count if {@code pauseSetting} ends the delta. */
+  /** Set in the same count if {@code pauseSetting} follows that. */
   private static final int PAUSE_FLAG = 2 * PAIR_FLAG;
+
+  /** Set in the same count if {@code endedSlots} ends the delta. */
+  private static final int ENDED_FLAG = 2 * PAUSE_FLAG;
 
   /** Creates a delta that changes no zone or pair, and resumes no member. */
   public ViewDelta(
@@ -100,7 +106,8 @@ public record ViewDelta(
         IntList.of(),
         IntList.of(),
         List.of(),
-        PauseSetting.NONE);
+        PauseSetting.NONE,
+        IntList.of());
   }
 
   /**
@@ -165,7 +172,8 @@ public record ViewDelta(
         (flaggedCount & DRAIN_CHANGE_FLAG) == 0 ? IntList.of() : SlotLists.read(reader),
         (flaggedCount & DRAIN_CHANGE_FLAG) == 0 ? IntList.of() : SlotLists.read(reader),
         (flaggedCount & PAIR_FLAG) == 0 ? List.of() : reader.readList(PairChange::read),
-        (flaggedCount & PAUSE_FLAG) == 0 ? PauseSetting.NONE : PauseSetting.read(reader));
+        (flaggedCount & PAUSE_FLAG) == 0 ? PauseSetting.NONE : PauseSetting.read(reader),
+        (flaggedCount & ENDED_FLAG) == 0 ? IntList.of() : SlotLists.read(reader));
   }
 
   public WireWriter write(WireWriter writer) {
@@ -183,15 +191,20 @@ public record ViewDelta(
             | (hasSlowStart ? SLOW_START_FLAG : 0)
             | (hasDrainChange ? DRAIN_CHANGE_FLAG : 0)
             | (pauseSetting.equals(PauseSetting.NONE) ? 0 : PAUSE_FLAG)
+            | (endedSlots.isEmpty() ? 0 : ENDED_FLAG)
             | (pairChanges.isEmpty() ? 0 : PAIR_FLAG));
     newProfiles.forEach(profile -> profile.write(writer));
     if (hasSlowStart) {
       SlotLists.write(startingSlots, writer);
       SlotLists.write(promotedSlots, writer);
     }
-    if (wireVersion < WireVersions.V6) {
-      return writer;
+    if (wireVersion >= WireVersions.V6) {
+      writeVersion6Fields(writer, hasDrainChange);
     }
+    return writer;
+  }
+
+  private void writeVersion6Fields(WireWriter writer, boolean hasDrainChange) {
     writer.writeVarLong(discardViewNumber).writeList(zoneChanges, ZoneChange::write);
     if (storeEpoch.equals(StoreEpoch.NONE)) {
       writer.writeByte(0);
@@ -205,7 +218,12 @@ public record ViewDelta(
     if (!pairChanges.isEmpty()) {
       writer.writeList(pairChanges, PairChange::write);
     }
-    return pauseSetting.equals(PauseSetting.NONE) ? writer : pauseSetting.write(writer);
+    if (!pauseSetting.equals(PauseSetting.NONE)) {
+      pauseSetting.write(writer);
+    }
+    if (!endedSlots.isEmpty()) {
+      SlotLists.write(endedSlots, writer);
+    }
   }
 
   public byte[] encode() {
@@ -244,7 +262,13 @@ public record ViewDelta(
         resumedSlots,
         commandedSlots,
         pairChanges,
-        pauseSetting);
+        pauseSetting,
+        endedSlots);
+  }
+
+  /** Returns whether an evicted member may still run under its lease. */
+  public boolean needsFence() {
+    return evictedSlots.size() > endedSlots.size();
   }
 
   /** Returns whether a recovery must know of this delta, so that a quorum syncs it first. */
@@ -322,6 +346,10 @@ public record ViewDelta(
     }
     for (int slot : evictedSlots) {
       slots.vacate(requireOccupied(parent, slot), number, /* hasLeft= */ false);
+    }
+    for (int slot : endedSlots) {
+      require(evictedSlots.contains(slot), "ended slot", slot);
+      slots.markEnded(slot);
     }
     List<MemberProfile> profiles = new ArrayList<>(parent.getProfiles());
     profiles.addAll(newProfiles);

@@ -51,7 +51,8 @@ class PairChangeTest {
             none,
             none,
             List.of(changes),
-            PauseSetting.NONE);
+            PauseSetting.NONE,
+            IntList.of());
     assertThat(ViewDelta.read(new WireReader().wrap(delta.encode()))).isEqualTo(delta);
     history.append(delta, new FencedView(delta.applyTo(history.getView()), 0));
     return history.getView();

@@ -182,6 +182,8 @@ class ControlMessageTest {
         new Golden(
             new RecoveryMessages.RecoveryRequest("c", 1, 2, List.of(RECORDS.get(0).address())),
             "ed 0163 0100000000000000 02 01e8b9848080c002"),
+        new Golden(
+            new ExitNotice(List.of(new ExitNotice.EndedMember(3, 2, 5))), "d9 01 03 02 05000000"),
         new Golden(new ContractMessages.ContractRequest(3), "64 03"),
         new Golden(
             new ContractMessages.ContractPage(

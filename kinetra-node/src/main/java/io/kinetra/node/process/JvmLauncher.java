@@ -201,7 +201,7 @@ public final class JvmLauncher implements AutoCloseable {
   }
 
   /** Returns the utility's path and {@code arguments}, or nothing if it is not installed. */
-  static List<String> findUtility(String name, String... arguments) {
+  public static List<String> findUtility(String name, String... arguments) {
     Path path = Path.of("/usr/bin", name);
     return Files.isExecutable(path)
         ? Stream.concat(Stream.of(path.toString()), Stream.of(arguments)).toList()

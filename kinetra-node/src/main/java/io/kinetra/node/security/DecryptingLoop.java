@@ -76,7 +76,10 @@ public final class DecryptingLoop implements Loop {
   private @Nullable RejectReason tryDeliver(long nowNanos, byte[] buffer, int offset, int length) {
     int headerLength = Envelope.readHeaderLength(buffer, offset, length);
     if (headerLength < 0) {
-      return RejectReason.UNAUTHENTICATED;
+      byte[] decoded = Envelope.tryDecodeText(buffer, offset, length);
+      return decoded == null
+          ? RejectReason.UNAUTHENTICATED
+          : tryDeliver(nowNanos, decoded, 0, decoded.length);
     }
     ClusterKey key = keyRing.get().findKey(Envelope.readKeyId(buffer, offset));
     if (key == null) {

@@ -8,7 +8,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Base64;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The big-endian layout of an encrypted datagram.
@@ -25,6 +27,8 @@ import javax.crypto.spec.SecretKeySpec;
  * <p>The bytes before the counter and the channel select the session's key. A digest of the
  * destination and the counter form the nonce. So every field is authenticated without associated
  * data.
+ *
+ * <p>An exit witness sends the same bytes in Base64, because a shell splits binary output.
  */
 public final class Envelope {
   static final int SESSION_ID_LENGTH = 10;
@@ -43,6 +47,10 @@ public final class Envelope {
 
   private static final byte IPV4_FORMAT = (byte) 0xB2;
   private static final byte IPV6_FORMAT = (byte) 0xB3;
+
+  /** The first character of either format in Base64. */
+  private static final byte TEXT_FORMAT = 's';
+
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final VarHandle LONG =
@@ -54,7 +62,8 @@ public final class Envelope {
   public static NodeAddress readSource(byte[] buffer, int offset, int length) {
     int headerLength = readHeaderLength(buffer, offset, length);
     if (headerLength < 0) {
-      return NodeAddress.NONE;
+      byte[] decoded = tryDecodeText(buffer, offset, length);
+      return decoded == null ? NodeAddress.NONE : readSource(decoded, 0, decoded.length);
     }
     int port = (int) INT.get(buffer, offset + PORT_OFFSET) >>> Short.SIZE;
     int hostOffset = offset + HOST_OFFSET;
@@ -78,6 +87,22 @@ public final class Envelope {
     return plaintextLength >= 0 && plaintextLength <= Transport.MAX_DATAGRAM_LENGTH
         ? headerLength
         : -1;
+  }
+
+  public static String encodeAsText(byte[] buffer, int offset, int length) {
+    return Base64.getEncoder().encodeToString(Arrays.copyOfRange(buffer, offset, offset + length));
+  }
+
+  /** Reverses {@link #encodeAsText}; returns null for any other datagram. */
+  static byte @Nullable [] tryDecodeText(byte[] buffer, int offset, int length) {
+    if (length == 0 || buffer[offset] != TEXT_FORMAT) {
+      return null;
+    }
+    try {
+      return Base64.getDecoder().decode(Arrays.copyOfRange(buffer, offset, offset + length));
+    } catch (IllegalArgumentException e) {
+      return null;
+    }
   }
 
   static int readKeyId(byte[] buffer, int offset) {

@@ -1,12 +1,16 @@
 package io.kinetra.sim.fabric;
 
+import io.kinetra.core.control.PreparedExitNotice;
 import io.kinetra.core.data.migration.DrainBarrier;
 import io.kinetra.core.data.migration.DrainFailure;
 import io.kinetra.core.data.migration.DrainListener;
+import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.scenario.DiskState;
+import io.kinetra.trace.ProcessEvent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that are the cores of one process, and so start, drain and restart together. */
@@ -35,6 +39,18 @@ final class NodeGroup implements DrainListener, DrainBarrier.Cores {
 
   void cancelRestart() {
     pendingRestart = null;
+  }
+
+  /** Ends all cores at once, and lets the witness of their process report that. */
+  void killProcess() {
+    List<ClusterState> states =
+        nodes.stream()
+            .map(SimulatedNode::getProcess)
+            .filter(Objects::nonNull)
+            .map(SimulatedProcess::getClusterState)
+            .toList();
+    nodes.forEach(node -> node.endProcess(ProcessEvent.CRASH));
+    nodes.get(0).scheduleExitNotice(PreparedExitNotice.of(states));
   }
 
   void startDrain(boolean isForced) {

@@ -53,6 +53,7 @@ final class SharedViews {
     }
     for (int slot = 0; slot < left.getSlotCount(); slot++) {
       if (!left.getAddress(slot).equals(right.getAddress(slot))
+          || left.hasEnded(slot) != right.hasEnded(slot)
           || !left.getEvictedAddress(slot).equals(right.getEvictedAddress(slot))
           || left.getLastGeneration(slot) != right.getLastGeneration(slot)
           || left.getRemovalViewNumber(slot) != right.getRemovalViewNumber(slot)

@@ -2,6 +2,7 @@ package io.kinetra.sim.fabric;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.PreparedExitNotice;
 import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.data.migration.DrainFailure;
 import io.kinetra.core.model.ControlCommand;
@@ -9,6 +10,7 @@ import io.kinetra.core.model.Core;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.transport.Channel;
 import io.kinetra.scenario.DiskState;
 import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.trace.ProcessEvent;
@@ -29,6 +31,9 @@ public final class SimulatedNode {
   // Overlapping faults combine, and must neither stop a clock nor overflow a time.
   private static final int MAX_DRIFT_PPM = 900_000;
   private static final double MAX_CPU_FACTOR = 1e9;
+
+  /** The time in which the kernel frees a small process's memory, before it closes its pipes. */
+  private static final long EXIT_NANOS = 30_000_000;
 
   private final Fabric fabric;
   private final Machine machine;
@@ -101,8 +106,11 @@ public final class SimulatedNode {
       pause();
     } else if (step instanceof TimelineEvent.Resume) {
       resume();
-    } else if (step instanceof TimelineEvent.Crash) {
+    } else if (step instanceof TimelineEvent.Crash crash) {
       group.cancelRestart();
+      if (crash.isWitnessed()) {
+        group.killProcess();
+      }
       endProcess(ProcessEvent.CRASH);
     } else if (step instanceof TimelineEvent.Leave leave && isLastCore) {
       group.startDrain(leave.isForced());
@@ -254,7 +262,21 @@ public final class SimulatedNode {
     }
   }
 
-  private void endProcess(ProcessEvent event) {
+  /** Sends {@code notice} as the witness of the process that has just ended does. */
+  void scheduleExitNotice(PreparedExitNotice notice) {
+    Socket socket = fabric.getSocket(index, Channel.CONTROL);
+    byte[] datagram = notice.encode();
+    for (int round = 0; round < PreparedExitNotice.ROUND_COUNT; round++) {
+      long timeNanos = getNowNanos() + EXIT_NANOS + round * PreparedExitNotice.ROUND_INTERVAL_NANOS;
+      for (NodeAddress recipient : notice.recipients()) {
+        schedule(
+            timeNanos,
+            () -> socket.send(timeNanos, timeNanos, recipient, datagram, 0, datagram.length));
+      }
+    }
+  }
+
+  void endProcess(ProcessEvent event) {
     if (process != null) {
       process.stop();
       endedCpuNanos += process.getCpuNanos();

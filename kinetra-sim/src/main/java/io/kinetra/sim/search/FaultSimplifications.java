@@ -63,11 +63,11 @@ final class FaultSimplifications {
           .forEach(rest -> simpler.add(mapSelections(effect, unused -> new Selection.Nodes(rest))));
     }
     if (effect instanceof FaultEffect.Crash crash) {
-      simpler.add(new FaultEffect.Crash(crash.nodes(), Fault.UNBOUNDED, DiskState.INTACT));
-      simpler.add(
-          new FaultEffect.Crash(crash.nodes(), crash.restartAfterNanos(), DiskState.INTACT));
+      simpler.add(crash.withWitness(false));
+      simpler.add(crash.withRestart(Fault.UNBOUNDED, DiskState.INTACT));
+      simpler.add(crash.withRestart(crash.restartAfterNanos(), DiskState.INTACT));
       listSimplerLengths(crash.restartAfterNanos())
-          .forEach(nanos -> simpler.add(new FaultEffect.Crash(crash.nodes(), nanos, crash.disk())));
+          .forEach(nanos -> simpler.add(crash.withRestart(nanos, crash.disk())));
     } else if (effect instanceof FaultEffect.Leave leave) {
       simpler.add(new FaultEffect.Leave(leave.nodes(), Fault.UNBOUNDED, leave.isForced()));
       listSimplerLengths(leave.restartAfterNanos())

@@ -110,7 +110,7 @@ public final class ScheduleGenerator {
     long lengthNanos = Math.max(1, endNanos - fault.atNanos());
     if (fault.effect() instanceof FaultEffect.Crash crash
         && crash.restartAfterNanos() == Fault.UNBOUNDED) {
-      return fault.withEffect(new FaultEffect.Crash(crash.nodes(), lengthNanos, crash.disk()));
+      return fault.withEffect(crash.withRestart(lengthNanos, crash.disk()));
     } else if (fault.effect() instanceof FaultEffect.Leave leave
         && leave.restartAfterNanos() == Fault.UNBOUNDED) {
       return fault.withEffect(new FaultEffect.Leave(leave.nodes(), lengthNanos, leave.isForced()));

@@ -68,6 +68,8 @@ public final class SeedExplorer {
       scenario =
           MaxPauseGenerator.varyMaxPause(
               scenario, faultPeriodNanos, new Draws(Long.reverseBytes(seed)));
+      scenario =
+          KillGenerator.addKills(scenario, faultPeriodNanos, new Draws(Long.rotateLeft(~seed, 21)));
     }
     if (space.base().workload().isReplicated() || space.base().workload().inputs() != null) {
       return RelayGenerator.addStalls(scenario, faultPeriodNanos, new Draws(~seed));

@@ -157,6 +157,20 @@ class PlantedBugTest {
   }
 
   @Test
+  void delayedCallerExposesAnEarlySuccessor() throws Exception {
+    String scenario =
+        """
+        duration: 4s
+        cluster: {nodes: 5}
+        workload: {actors: 50, rate: 2000, local_share: 1}
+        faults:
+          - {at: 1s, for: 1s, type: delay, to: [4], latency: 200ms}
+          - {at: 1500ms, type: crash, nodes: [3], witnessed: true}
+        """;
+    assertThat(listViolationsOfPatch("exit-needs-no-settling", scenario)).containsOnly("S1");
+  }
+
+  @Test
   void slowHandlerExposesTheEvictionOfItsHost() throws Exception {
     String scenario = LocalFaultTest.BUSY_HANDLER_SCENARIO;
     assertThat(Trial.run(ScenarioReader.readText(scenario), List.of()).report().violations())

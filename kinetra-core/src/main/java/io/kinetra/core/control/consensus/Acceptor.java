@@ -101,6 +101,11 @@ public final class Acceptor {
     return lastChangeNanos;
   }
 
+  /** Returns the slot of the proposer whose ballot was promised last, or -1. */
+  public int getPromisedSlot() {
+    return promisedBallot == 0 ? -1 : Proposer.getProposerSlot(promisedBallot);
+  }
+
   boolean mustWait(Accept accept) {
     return isAcceptable(accept)
         && !log.trySync(view, accept.value())

@@ -31,11 +31,13 @@ final class Election {
 
   private final LeaseSender sender;
   private final ControlConfig config;
+  private final EndedMembers endedMembers;
   private IntList rankedSlots = IntList.of();
   private int selfRank;
   private long nextCampaignNanos = Durations.NEVER;
 
-  Election(LeaseSender sender) {
+  Election(LeaseSender sender, EndedMembers endedMembers) {
+    this.endedMembers = endedMembers;
     this.sender = sender;
     config = sender.context.config();
     enterView();
@@ -78,6 +80,7 @@ final class Election {
     for (RemoteIssuer issuer : issuers) {
       int order = getOrder(issuer.slot, issuer.quorumAgeNanos, issuer.isYielding);
       if (order < bestOrder
+          && !issuer.hasEnded()
           && sender.getView().isVoter(issuer.slot)
           && issuer.contactCount > 0
           && nowNanos - issuer.ackDueNanos < config.getRenewNanos() * 3 / 5) {
@@ -88,12 +91,12 @@ final class Election {
     return bestSlot;
   }
 
-  /** Returns the best ranked member besides {@code leaderSlot} that is not dead, or this one. */
-  int findSuccessorSlot(int leaderSlot) {
+  /** Returns the best ranked member that has neither ended nor is dead, or this one. */
+  int findSuccessorSlot() {
     IntSet deadSlots = sender.getDeadSlots();
     return rankedSlots
         .intStream()
-        .filter(slot -> slot != leaderSlot && !deadSlots.contains(slot))
+        .filter(slot -> !endedMembers.contains(slot) && !deadSlots.contains(slot))
         .findFirst()
         .orElse(sender.selfSlot);
   }
@@ -107,9 +110,13 @@ final class Election {
     boolean outranksLeader = selfRank >= 0 && (leaderRank < 0 || selfRank < leaderRank);
     // The first comparison spares a healthy member the count.
     return (outranksLeader && (!isYielding || sender.getView().isDraining(leaderSlot)))
-        || (stalenessNanos > config.getRenewNanos() * 3 / 2
-            && stalenessNanos
-                > config.getRenewNanos() * (15 + 3L * countBetterCandidates(leaderSlot)) / 10);
+        || (stalenessNanos > getMaxStalenessNanos(config, 0)
+            && stalenessNanos > getMaxStalenessNanos(config, countBetterCandidates(leaderSlot)));
+  }
+
+  /** Returns the staleness of all issuers above which a member campaigns. */
+  static long getMaxStalenessNanos(ControlConfig config, int betterCandidateCount) {
+    return config.getRenewNanos() * (15 + 3L * betterCandidateCount) / 10;
   }
 
   /** Returns whether a candidate polls the members now. Without hope of a quorum it never does. */
@@ -152,9 +159,13 @@ final class Election {
       return Ranking.MAX_RANK_COUNT;
     }
     IntSet deadSlots = sender.getDeadSlots();
+    // A member that follows another candidate counts the former leader instead, and so lets it
+    // finish.
+    boolean skipsEnded = endedMembers.contains(leaderSlot);
     int count = 0;
     for (int slot : rankedSlots.subList(0, selfRank)) {
-      count += slot == leaderSlot || deadSlots.contains(slot) ? 0 : 1;
+      boolean isOut = deadSlots.contains(slot) || (skipsEnded && endedMembers.contains(slot));
+      count += slot == leaderSlot || isOut ? 0 : 1;
     }
     return count;
   }

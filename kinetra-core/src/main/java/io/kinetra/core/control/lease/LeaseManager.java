@@ -41,12 +41,16 @@ public final class LeaseManager {
   private final Renewer renewer;
   private final Election election;
   private final FenceTracker fence;
+  private final EndedMembers endedMembers;
   private @Nullable Issuer issuer;
   private @Nullable SilenceDetector detector;
   private @Nullable Evidence leaderEvidence;
 
   /** When the leader's evidence last showed that a member is overdue. */
   private long overdueReportNanos = Durations.DISTANT_PAST;
+
+  /** When a view last removed a member whose process had ended. */
+  private long exitNanos = Durations.DISTANT_PAST;
 
   private Report report = Report.INITIAL;
   private boolean isRenewalDue = true;
@@ -61,7 +65,8 @@ public final class LeaseManager {
     sender = new LeaseSender(context, history.getView(), selfSlot);
     lease = new Lease(config);
     renewer = new Renewer(nowNanos, sender, lease);
-    election = new Election(sender);
+    endedMembers = new EndedMembers(sender);
+    election = new Election(sender, endedMembers);
     // A random phase spreads the members' renewals evenly, and nothing changes it afterwards.
     nextCycleNanos = nowNanos + context.random().nextLong(config.getRenewNanos());
     fence = new FenceTracker(nowNanos, config);
@@ -79,18 +84,13 @@ public final class LeaseManager {
     return renewer.getLeaderSlot();
   }
 
-  /**
-   * Returns the member that should lead, now that the leader's process has ended. If that is this
-   * one, it campaigns without waiting for an overdue ack.
-   */
-  public int replaceEndedLeader() {
-    int successorSlot = election.findSuccessorSlot(getLeaderSlot());
-    for (RemoteIssuer remote : renewer.getIssuers()) {
-      if (successorSlot == selfSlot && remote.slot == getLeaderSlot()) {
-        remote.quorumAgeNanos = config.leaseNanos();
-      }
-    }
-    return successorSlot;
+  /** Returns the leader, or the member that will lead if the leader's process has ended. */
+  public int findRunningLeaderSlot() {
+    return endedMembers.contains(getLeaderSlot()) ? election.findSuccessorSlot() : getLeaderSlot();
+  }
+
+  public EndedMembers getEndedMembers() {
+    return endedMembers;
   }
 
   /** Returns the evidence for evictions while this member leads, and otherwise null. */
@@ -245,6 +245,10 @@ public final class LeaseManager {
     leaderEvidence = null;
     sender.enterView(view);
     renewer.enterView(previous, view);
+    endedMembers.enterView(previous);
+    if (!previous.listSlots(view::hasEnded).isEmpty()) {
+      exitNanos = nowNanos;
+    }
     election.enterView();
     if (!sender.isVoter()) {
       issuer = null;
@@ -323,7 +327,13 @@ public final class LeaseManager {
     if (issuer != null) {
       issuer.poll(nowNanos);
     }
+    if (!endedMembers.isEmpty()) {
+      renewer.markEndedIssuers(nowNanos, endedMembers);
+    }
     runElection(nowNanos);
+    if (!endedMembers.isEmpty()) {
+      endedMembers.report(nowNanos, findRunningLeaderSlot());
+    }
     if (detector != null) {
       detector.poll(nowNanos);
       if (leaderEvidence != null) {
@@ -338,7 +348,8 @@ public final class LeaseManager {
     long issuerNanos = issuer == null ? Durations.NEVER : issuer.getNextDeadlineNanos();
     long leaderNanos = detector == null ? Durations.NEVER : detector.getNextDeadlineNanos();
     return Math.min(
-        Math.min(memberNanos, election.getNextDeadlineNanos()), Math.min(issuerNanos, leaderNanos));
+        Math.min(memberNanos, election.getNextDeadlineNanos()),
+        Math.min(Math.min(issuerNanos, leaderNanos), endedMembers.getNextDeadlineNanos()));
   }
 
   private void handleRelayable(
@@ -420,7 +431,8 @@ public final class LeaseManager {
 
     // A new proposer must assume that leases began until its view did, so it waits out a series of
     // evictions.
-    boolean defersToLeader = isYielding || history.getFenceNanos() > nowNanos - config.leaseNanos();
+    boolean defersToLeader =
+        isYielding || Math.max(history.getFenceNanos(), exitNanos) > nowNanos - config.leaseNanos();
     // Every leader looks stale to a starved loop, and the vouches for it would delay its own fence.
     if (report.impairment() == Impairment.CONTROL_LOOP
         || !sender.isVoter()

@@ -27,6 +27,9 @@ final class RemoteIssuer {
   /** When the next ack is expected. */
   long ackDueNanos = Durations.DISTANT_PAST;
 
+  /** From when an issuer whose process has ended counts as stale; otherwise {@code NEVER}. */
+  long staleSinceNanos = Durations.NEVER;
+
   int contactCount;
   boolean isYielding;
   boolean isAwaitingAck;
@@ -38,7 +41,12 @@ final class RemoteIssuer {
 
   /** Returns the age of the issuer's quorum plus twice the time by which its ack is overdue. */
   long getStalenessNanos(long nowNanos) {
-    return quorumAgeNanos + 2 * Math.max(0, nowNanos - ackDueNanos);
+    long stalenessNanos = quorumAgeNanos + 2 * Math.max(0, nowNanos - ackDueNanos);
+    return hasEnded() ? Math.max(stalenessNanos, nowNanos - staleSinceNanos) : stalenessNanos;
+  }
+
+  boolean hasEnded() {
+    return staleSinceNanos != Durations.NEVER;
   }
 
   /** Stores a clock reading. A relayed one is ignored while direct ones arrive in time. */

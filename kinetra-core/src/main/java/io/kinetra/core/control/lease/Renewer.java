@@ -81,6 +81,15 @@ final class Renewer {
                 && nowNanos - issuer.echoArrivalNanos > 2 * config.leaseNanos());
   }
 
+  /** Makes the ended issuers stale enough for the best ranked candidate to campaign at once. */
+  void markEndedIssuers(long nowNanos, EndedMembers endedMembers) {
+    for (RemoteIssuer issuer : issuers) {
+      if (!issuer.hasEnded() && endedMembers.contains(issuer.slot)) {
+        issuer.staleSinceNanos = nowNanos - Election.getMaxStalenessNanos(config, 0) - 1;
+      }
+    }
+  }
+
   void handlePoll(long nowNanos, int slot, int relaySlot, Poll poll, Report report) {
     RemoteIssuer issuer = findOrAdd(slot);
     if (relaySlot != LeaseSender.DIRECT

@@ -297,13 +297,17 @@ final class ChangeQueue {
   }
 
   /**
-   * Combines the batch with the eviction of {@code silentSlots}.
+   * Combines the batch with the eviction of {@code silentSlots} and {@code endedSlots}.
    *
    * @param overdueSlots the members that do not answer, {@code silentSlots} included
    */
-  ViewDelta createDelta(long nowNanos, IntList silentSlots, IntList overdueSlots) {
+  ViewDelta createDelta(
+      long nowNanos, IntList silentSlots, IntList endedSlots, IntList overdueSlots) {
     IntSortedSet evictedSlots = new IntRBTreeSet(silentSlots);
-    IntSortedSet leftSlots = selectLeavers(evictedSlots, overdueSlots);
+    evictedSlots.addAll(endedSlots);
+    IntSortedSet absentSlots = new IntRBTreeSet(overdueSlots);
+    absentSlots.addAll(endedSlots);
+    IntSortedSet leftSlots = selectLeavers(evictedSlots, absentSlots);
     List<JoinRequest> requests = selectJoins(nowNanos, evictedSlots, leftSlots);
     // All other members become voters, so each must answer and stay.
     if (leavingSlots.equals(IntSet.of(selfSlot))
@@ -336,7 +340,8 @@ final class ChangeQueue {
         new IntArrayList(resumedSlots),
         new IntArrayList(commandedSlots),
         pairChanges.selectChanges(evictedSlots, leftSlots),
-        defersNewDisks ? PauseSetting.NONE : pauseSetting);
+        defersNewDisks ? PauseSetting.NONE : pauseSetting,
+        IntArrayList.toList(endedSlots.intStream().filter(evictedSlots::contains)));
   }
 
   private int getNextWireVersion() {
@@ -351,7 +356,7 @@ final class ChangeQueue {
   }
 
   /** A voter's leave waits if it would leave the answering voters without a majority. */
-  private IntSortedSet selectLeavers(IntSet evictedSlots, IntList overdueSlots) {
+  private IntSortedSet selectLeavers(IntSet evictedSlots, IntSet overdueSlots) {
     Voters voters = Voters.of(view, getNextWireVersion());
     int evictedCount = voters.countAmong(evictedSlots);
     int remainingOverdueCount = Math.max(0, voters.countAmong(overdueSlots) - evictedCount);

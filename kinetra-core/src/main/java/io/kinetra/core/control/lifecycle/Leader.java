@@ -216,6 +216,9 @@ final class Leader implements LeaseManager.ReportListener {
 
   /** Returns why {@code delta}, which this leader has decided, evicts {@code slot}. */
   String explainEviction(long nowNanos, int slot, ViewDelta delta) {
+    if (delta.endedSlots().contains(slot)) {
+      return "its process has ended";
+    }
     if (delta.admissions().stream().anyMatch(admission -> admission.slot() == slot)) {
       return "another process has started at its address";
     }
@@ -245,7 +248,10 @@ final class Leader implements LeaseManager.ReportListener {
 
   private ViewDelta createDelta(long nowNanos) {
     return changes.createDelta(
-        nowNanos, detector.listSilentSlots(), detector.listOverdueSlots(nowNanos));
+        nowNanos,
+        detector.listSilentSlots(),
+        leases.getEndedMembers().listSlots(),
+        detector.listOverdueSlots(nowNanos));
   }
 
   /** Holds a decision back for a moment while more accepts can bring its fence forward. */
@@ -295,7 +301,8 @@ final class Leader implements LeaseManager.ReportListener {
       return Durations.NEVER;
     }
     long dueNanos = isEvictionNear() ? nowNanos : getChangeDueNanos(nowNanos, settledViewNumber);
-    long rivalNanos = acceptor.getLastChangeNanos() + getRivalTimeoutNanos();
+    boolean hasRivalEnded = leases.getEndedMembers().contains(acceptor.getPromisedSlot());
+    long rivalNanos = acceptor.getLastChangeNanos() + (hasRivalEnded ? 0 : getRivalTimeoutNanos());
     return Math.max(dueNanos, Math.max(backoffUntilNanos, rivalNanos));
   }
 
@@ -314,7 +321,7 @@ final class Leader implements LeaseManager.ReportListener {
               : PARENT_SETTLED_TIMEOUT_NANOS;
     }
     long dueNanos =
-        detector.listSilentSlots().isEmpty()
+        detector.listSilentSlots().isEmpty() && leases.getEndedMembers().listSlots().isEmpty()
             ? Math.max(changes.getDueNanos(), settledNanos)
             : nowNanos;
     // A member that has accepted no longer vouches, so an unfinished round must be completed.

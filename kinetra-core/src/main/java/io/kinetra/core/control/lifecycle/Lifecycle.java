@@ -169,7 +169,8 @@ final class Lifecycle implements RecoveryHost {
                 none,
                 none,
                 List.of(),
-                PauseSetting.NONE.withLongestLease(longestLeaseNanos))
+                PauseSetting.NONE.withLongestLease(longestLeaseNanos),
+                none)
             .applyTo(new View(0, nonce, 0, List.of()));
     long fenceNanos =
         nowNanos

@@ -30,6 +30,7 @@ import io.kinetra.core.wire.ConsensusMessages.Decision;
 import io.kinetra.core.wire.ConsensusMessages.Prepare;
 import io.kinetra.core.wire.ConsensusMessages.Promise;
 import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.ExitNotice;
 import io.kinetra.core.wire.JoinMessages.JoinRequest;
 import io.kinetra.core.wire.JoinMessages.NoticeRequest;
 import io.kinetra.core.wire.JoinMessages.SnapshotRequest;
@@ -241,6 +242,8 @@ final class MemberSession {
       notices.answer(nowNanos, source, request);
     } else if (message instanceof JoinRequest request) {
       handleJoinRequest(nowNanos, source, request);
+    } else if (message instanceof ExitNotice notice) {
+      leases.getEndedMembers().handleNotice(nowNanos, notice);
     } else if (message instanceof ViewRequest request && leader != null) {
       leader.handleViewRequest(nowNanos, request);
     } else if (message instanceof CatchUpRequest request) {
@@ -318,7 +321,8 @@ final class MemberSession {
       notices.sweepIfReturning(nowNanos, request.address());
     } else if (request.address().equals(getLeaderAddress())
         && request.provesEndOfMember(getView())) {
-      int successorSlot = leases.replaceEndedLeader();
+      leases.getEndedMembers().add(nowNanos, leases.getLeaderSlot());
+      int successorSlot = leases.findRunningLeaderSlot();
       if (isDirect && successorSlot != selfSlot) {
         context.send(getView().getAddress(successorSlot), request);
       }
@@ -502,9 +506,9 @@ final class MemberSession {
       return;
     }
     long fenceNanos =
-        delta.evictedSlots().isEmpty()
-            ? history.getFenceNanos()
-            : Math.max(history.getFenceNanos(), leaseEndNanos);
+        delta.needsFence()
+            ? Math.max(history.getFenceNanos(), leaseEndNanos)
+            : history.getFenceNanos();
     long previousLeaseNanos = context.config().leaseNanos();
     boolean hasOtherTimeouts =
         !view.getPauseSetting().equals(previous.getPauseSetting()) && applyPauseSetting(view);

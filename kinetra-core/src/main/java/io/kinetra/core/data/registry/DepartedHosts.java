@@ -11,14 +11,14 @@ import java.util.Set;
 
 /**
  * Decides when the entries of a host that has left the view expire, all at once: at the fence of
- * the view that removed it. A restarted host may have no fence, so its entries also wait until
- * every member rejects its queued output. Those of a host with backups wait in the same way, until
- * its heirs have reserved their names.
+ * the view that removed it. A host that has ended or restarted may have no fence, so its entries
+ * also wait until every member rejects its queued output. Those of a host with backups wait in the
+ * same way, until its heirs have reserved their names.
  */
 final class DepartedHosts extends DataComponent {
   private record Host(int slot, int generation) {}
 
-  private record InheritedHost(Host host, int removalViewNumber) {}
+  private record RemovedHost(Host host, int removalViewNumber) {}
 
   private final Runnable expiryListener;
 
@@ -30,8 +30,11 @@ final class DepartedHosts extends DataComponent {
   /** Those of {@link #unexpiredHosts} whose successors' admissions have not settled. */
   private final List<Host> restartedHosts = new ArrayList<>(0);
 
-  /** Those of {@link #unexpiredHosts} that had backups, and whose removals have not settled. */
-  private final List<InheritedHost> inheritedHosts = new ArrayList<>(0);
+  /**
+   * Those of {@link #unexpiredHosts} that had ended or had backups, and whose removals have not
+   * settled.
+   */
+  private final List<RemovedHost> unsettledHosts = new ArrayList<>(0);
 
   DepartedHosts(DataContext context, Runnable expiryListener) {
     super(context);
@@ -55,10 +58,10 @@ final class DepartedHosts extends DataComponent {
         hostSlots.clear(slot);
         Host host = new Host(slot, previous.getView().getGeneration(slot));
         unexpiredHosts.add(host);
-        if (previous.getView().getPair(slot).isEmpty()) {
+        if (previous.getView().getPair(slot).isEmpty() && !cluster.getView().hasEnded(slot)) {
           (cluster.getView().isOccupied(slot) ? restartedHosts : removed).add(host);
         } else {
-          inheritedHosts.add(new InheritedHost(host, cluster.getView().getNumber()));
+          unsettledHosts.add(new RemovedHost(host, cluster.getView().getNumber()));
         }
       }
     }
@@ -72,10 +75,10 @@ final class DepartedHosts extends DataComponent {
             cluster.getView().getLastGeneration(host.slot())
                     <= cluster.getState().settledViewNumber()
                 && settled.add(host));
-    inheritedHosts.removeIf(
-        inherited ->
-            inherited.removalViewNumber() <= cluster.getState().settledViewNumber()
-                && settled.add(inherited.host()));
+    unsettledHosts.removeIf(
+        removal ->
+            removal.removalViewNumber() <= cluster.getState().settledViewNumber()
+                && settled.add(removal.host()));
     expireAtFence(settled);
   }
 
@@ -83,7 +86,7 @@ final class DepartedHosts extends DataComponent {
     hostSlots.clear();
     unexpiredHosts.clear();
     restartedHosts.clear();
-    inheritedHosts.clear();
+    unsettledHosts.clear();
   }
 
   private void expireAtFence(List<Host> hosts) {

@@ -89,10 +89,10 @@ public final class Directory extends DataComponent {
     if (entry != null) {
       return entry.hasHostIn(cluster.getView())
           ? Resolution.redirectTo(entry.slot())
-          : Resolution.UNAVAILABLE;
+          : resolveDuringFailover();
     }
     if (reservedNames.isReserved(key)) {
-      return Resolution.UNAVAILABLE;
+      return resolveDuringFailover();
     }
     return canGrant(shard, key, /* isReclaim= */ false)
         ? Resolution.FREE
@@ -163,6 +163,15 @@ public final class Directory extends DataComponent {
   private boolean canGrant(Shard shard, ActorKey key, boolean isReclaim) {
     return (shard.isReady(time.getNowNanos()) || (!isReclaim && takenNames.wasFree(key)))
         && tokens.canIssue();
+  }
+
+  /** The names of a process that has ended wait only for a view to settle, so callers retry. */
+  private Resolution resolveDuringFailover() {
+    long nowNanos = time.getNowNanos();
+    boolean isWaitShort =
+        nowNanos - MAX_SETTLE_WAIT_NANOS <= shards.getExitNanos()
+            && cluster.getState().fenceNanos() <= nowNanos;
+    return isWaitShort ? Resolution.redirectTo(cluster.getSelfSlot()) : Resolution.UNAVAILABLE;
   }
 
   private Resolution resolveDuringRebuild(ActorKey key, Shard shard) {

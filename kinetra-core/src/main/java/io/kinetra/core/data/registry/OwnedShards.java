@@ -5,11 +5,11 @@ import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The shards of which this node is the primary, and the time from which each may grant names. */
@@ -20,7 +20,7 @@ final class OwnedShards extends DataComponent {
     final long viewId;
     final long startNanos;
 
-    /** The view that must settle: this one, or a later one that removed a host with backups. */
+    /** The view that must settle: this one, or a later one; see {@link #needsSettledRemoval}. */
     int requiredViewNumber;
 
     /** When every host's entries are known and no evicted host's lease remains. */
@@ -66,6 +66,7 @@ final class OwnedShards extends DataComponent {
 
   private final Int2ObjectOpenHashMap<Shard> shards = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<Acquisition> unsettled = new ArrayDeque<>();
+  private long exitNanos = Long.MIN_VALUE;
 
   OwnedShards(DataContext context) {
     super(context);
@@ -96,8 +97,12 @@ final class OwnedShards extends DataComponent {
     int selfSlot = cluster.getSelfSlot();
     List<Shard> lost = new ArrayList<>();
     Acquisition acquisition = new Acquisition(table.getView(), time.getNowNanos());
-    if (!unsettled.isEmpty() && hasRemovedHostWithBackups(previous)) {
-      // That host may not have published its names, so only its heirs' reservations protect them.
+    IntList removedSlots =
+        previous.getView().listSlots(slot -> !table.hasSameMember(slot, previous));
+    if (removedSlots.intStream().anyMatch(table.getView()::hasEnded)) {
+      exitNanos = time.getNowNanos();
+    }
+    if (removedSlots.intStream().anyMatch(slot -> needsSettledRemoval(slot, previous.getView()))) {
       unsettled.forEach(earlier -> earlier.requiredViewNumber = acquisition.viewNumber);
     }
     unsettled.add(acquisition);
@@ -115,14 +120,18 @@ final class OwnedShards extends DataComponent {
     return lost;
   }
 
-  private boolean hasRemovedHostWithBackups(ShardTable previous) {
-    View view = previous.getView();
-    return IntStream.range(0, view.getSlotCount())
-        .anyMatch(
-            slot ->
-                view.isOccupied(slot)
-                    && !view.getPair(slot).isEmpty()
-                    && !cluster.getShards().hasSameMember(slot, previous));
+  /**
+   * A removed host may not have published its names. If it had backups, only their reservations
+   * protect those. If it may have no fence, every member must first reject its queued output.
+   */
+  private boolean needsSettledRemoval(int slot, View previous) {
+    View view = cluster.getView();
+    return !previous.getPair(slot).isEmpty() || view.hasEnded(slot) || view.isOccupied(slot);
+  }
+
+  /** Returns when a view last removed a member whose process had ended. */
+  long getExitNanos() {
+    return exitNanos;
   }
 
   /** Sets the ready time of acquisitions whose view has settled; returns whether there were any. */
