@@ -91,7 +91,7 @@ class MachineReportTest {
             """
             duration: 16s
             cluster: {nodes: 4, machines: 2}
-            workload: {actors: 90, traced_share: %s, match: {size: 8, tick_rate: 5, placement: explicit}}
+            workload: {actors: 90, traced_share: %s, match: {size: 8, tick_rate: 5, placement: place_near}}
             """
                 .formatted(tracedShare));
     Report whole = run(scenario);
