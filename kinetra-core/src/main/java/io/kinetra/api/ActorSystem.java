@@ -72,6 +72,17 @@ public interface ActorSystem {
   }
 
   /**
+   * Sends a request that takes effect once, however often it is sent with {@code idempotencyKey}. A
+   * repeat gets the first outcome, so repeat the call after {@link Outcome.Unknown}. The actor
+   * keeps a key with its state for 24 hours, and a durable actor also beyond {@code deleteState}. A
+   * refusal that is not the handler's says nothing about earlier attempts.
+   *
+   * @throws IllegalArgumentException unless the key is 1 to 255 characters of well-formed text
+   */
+  <M, R> void askOnce(
+      ActorRef<M, R> target, String idempotencyKey, M message, Consumer<Outcome<R>> callback);
+
+  /**
    * Registers the name and starts an actor. Of several concurrent calls exactly one succeeds; the
    * others are refused with {@link Refusal#ALREADY_EXISTS}.
    */

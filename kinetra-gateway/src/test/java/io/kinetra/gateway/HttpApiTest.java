@@ -40,6 +40,30 @@ class HttpApiTest {
   }
 
   @Test
+  void repeatsTheFirstReplyForACallersIdempotencyKey() throws Exception {
+    assertThat(postWithKey("eve", "k1", "first").parseBody().path("value").asText())
+        .isEqualTo("eve:first");
+    assertThat(postWithKey("eve", "k1", "second").parseBody().path("value").asText())
+        .isEqualTo("eve:first");
+    assertThat(postWithKey("eve", "k2", "third").parseBody().path("value").asText())
+        .isEqualTo("eve:third");
+    assertThat(postWithKey("joe", "k1", "fourth").parseBody().path("value").asText())
+        .isEqualTo("joe:fourth");
+    assertThat(postWithKey("joe", "k".repeat(256), "fifth").status()).isEqualTo(400);
+  }
+
+  private TestGateway.Response postWithKey(String player, String key, String text)
+      throws Exception {
+    return gateway.send(
+        "POST /v1/actors/room/a/post",
+        "{\"text\":\"" + text + "\",\"repeatCount\":1}",
+        "Kinetra-Player",
+        player,
+        "Idempotency-Key",
+        key);
+  }
+
+  @Test
   void createsFindsAndCallsAnActorWithAnyName() throws Exception {
     String path = "/v1/actors/room/%C3%A9+%2F%20%3Cb%3E";
     assertThat(gateway.send("GET " + path, "").status()).isEqualTo(404);

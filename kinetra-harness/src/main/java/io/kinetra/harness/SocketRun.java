@@ -120,6 +120,9 @@ public final class SocketRun {
     if (scenario.workload().inputs() != null) {
       throw new BadInputException("workload.inputs runs only in the simulator");
     }
+    if (scenario.workload().transfers() != null) {
+      throw new BadInputException("workload.transfers runs only in the simulator");
+    }
     if (scenario.workload().alarm() != null) {
       throw new BadInputException("workload.alarm runs only in the simulator");
     }

@@ -7,6 +7,8 @@ import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Service;
+import io.kinetra.core.actor.NodeScope;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
@@ -112,6 +114,18 @@ public final class KinetraNode implements AutoCloseable {
       ActorRef<M, R> target, M message, Duration timeout) {
     ActorRef<M, R> bound = EncodedMessage.bindTo(target, message);
     return submitRequest((system, callback) -> system.ask(bound, message, timeout, callback));
+  }
+
+  /**
+   * Sends a request that takes effect once for {@code idempotencyKey}; see {@link
+   * ActorSystem#askOnce}.
+   */
+  public <M, R> CompletableFuture<Outcome<R>> askOnce(
+      ActorRef<M, R> target, String idempotencyKey, M message) {
+    StreamStamp stamp = StreamStamp.forKey("", idempotencyKey);
+    ActorRef<M, R> bound = EncodedMessage.bindTo(target, message);
+    return submitRequest(
+        (system, callback) -> ((NodeScope) system).sendRequest(bound, message, stamp, callback));
   }
 
   /** Sends a one-way message; the result is false only if it is certainly not handled. */

@@ -64,7 +64,8 @@ public final class ScenarioReader {
           "match",
           "relay",
           "alarm",
-          "inputs");
+          "inputs",
+          "transfers");
 
   private ScenarioReader() {}
 
@@ -222,7 +223,8 @@ public final class ScenarioReader {
             readMatch(workload.find("match")),
             readRelay(workload.find("relay")),
             readAlarm(workload.find("alarm")),
-            readInputs(workload.find("inputs")));
+            readInputs(workload.find("inputs")),
+            readTransfers(workload.find("transfers")));
     MatchSpec match = spec.match();
     if (match != null && spec.actorCount() < match.getActorCount()) {
       throw workload
@@ -298,6 +300,18 @@ public final class ScenarioReader {
         inputs.getRequired("rate").parse(RATE),
         inputs.parseOrDefault("failure_share", FRACTION, 0.0),
         inputs.parseOrDefault("replicated", ValueParsers::parseBoolean, false));
+  }
+
+  private static @Nullable TransferSpec readTransfers(@Nullable YamlValue transfers) {
+    if (transfers == null) {
+      return null;
+    }
+    transfers.checkKeys(List.of("wallets", "rate", "failure_share", "replicated"));
+    return new TransferSpec(
+        transfers.getRequired("wallets").parse(createIntegerParser(1, 1_000)),
+        transfers.getRequired("rate").parse(RATE),
+        transfers.parseOrDefault("failure_share", FRACTION, 0.0),
+        transfers.parseOrDefault("replicated", ValueParsers::parseBoolean, false));
   }
 
   private static @Nullable AlarmSpec readAlarm(@Nullable YamlValue alarm) {

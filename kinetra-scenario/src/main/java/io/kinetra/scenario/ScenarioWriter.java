@@ -216,6 +216,7 @@ public final class ScenarioWriter {
     RelaySpec relay = workload.relay();
     AlarmSpec alarm = workload.alarm();
     InputSpec inputs = workload.inputs();
+    TransferSpec transfers = workload.transfers();
     return new Mapping()
         .addIf(workload.actorCount() > 0, "actors", workload.actorCount())
         .addIf(workload.lifetimeNanos() > 0, "lifetime", formatTime(workload.lifetimeNanos()))
@@ -237,7 +238,8 @@ public final class ScenarioWriter {
         .addIf(match != null, "match", match == null ? "" : formatMatch(match))
         .addIf(relay != null, "relay", relay == null ? "" : formatRelay(relay))
         .addIf(alarm != null, "alarm", alarm == null ? "" : formatAlarm(alarm))
-        .addIf(inputs != null, "inputs", inputs == null ? "" : formatInputs(inputs));
+        .addIf(inputs != null, "inputs", inputs == null ? "" : formatInputs(inputs))
+        .addIf(transfers != null, "transfers", transfers == null ? "" : formatTransfers(transfers));
   }
 
   private static Mapping formatInputs(InputSpec inputs) {
@@ -246,6 +248,15 @@ public final class ScenarioWriter {
         .add("rate", formatNumber(inputs.rate()))
         .addIf(inputs.failureShare() > 0, "failure_share", formatNumber(inputs.failureShare()))
         .addIf(inputs.isReplicated(), "replicated", true);
+  }
+
+  private static Mapping formatTransfers(TransferSpec transfers) {
+    return new Mapping()
+        .add("wallets", transfers.walletCount())
+        .add("rate", formatNumber(transfers.rate()))
+        .addIf(
+            transfers.failureShare() > 0, "failure_share", formatNumber(transfers.failureShare()))
+        .addIf(transfers.isReplicated(), "replicated", true);
   }
 
   private static Mapping formatAlarm(AlarmSpec alarm) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param relay the actors that get only one-way messages, or null
  * @param alarm the durable actors that set reminders and throw, or null
  * @param inputs the clients that send numbered inputs, or null
+ * @param transfers the wallets that send durable messages, or null
  */
 public record WorkloadSpec(
     int actorCount,
@@ -35,7 +36,8 @@ public record WorkloadSpec(
     @Nullable MatchSpec match,
     @Nullable RelaySpec relay,
     @Nullable AlarmSpec alarm,
-    @Nullable InputSpec inputs) {
+    @Nullable InputSpec inputs,
+    @Nullable TransferSpec transfers) {
   /** The request rate that saturates the cluster. */
   public static final double MAX_RATE = Double.POSITIVE_INFINITY;
 
@@ -44,14 +46,16 @@ public record WorkloadSpec(
 
   /** No actors and no traffic. */
   public static final WorkloadSpec NONE =
-      new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null, null, null, null);
+      new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null, null, null, null, null);
 
   public boolean isReplicated() {
     return match != null && match.isReplicated();
   }
 
   public boolean hasReplicatedKind() {
-    return isReplicated() || (inputs != null && inputs.isReplicated());
+    return isReplicated()
+        || (inputs != null && inputs.isReplicated())
+        || (transfers != null && transfers.isReplicated());
   }
 
   public boolean hasDurableSessions() {
@@ -61,6 +65,7 @@ public record WorkloadSpec(
   public boolean needsStore() {
     return hasDurableSessions()
         || alarm != null
+        || transfers != null
         || inputs != null
         || (relay != null && relay.isDurable());
   }
@@ -90,6 +95,7 @@ public record WorkloadSpec(
     private @Nullable RelaySpec relay;
     private @Nullable AlarmSpec alarm;
     private @Nullable InputSpec inputs;
+    private @Nullable TransferSpec transfers;
 
     private Builder(WorkloadSpec spec) {
       actorCount = spec.actorCount;
@@ -107,6 +113,7 @@ public record WorkloadSpec(
       relay = spec.relay;
       alarm = spec.alarm;
       inputs = spec.inputs;
+      transfers = spec.transfers;
     }
 
     public Builder setActorCount(int value) {
@@ -184,6 +191,11 @@ public record WorkloadSpec(
       return this;
     }
 
+    public Builder setTransfers(@Nullable TransferSpec value) {
+      transfers = value;
+      return this;
+    }
+
     public WorkloadSpec build() {
       return new WorkloadSpec(
           actorCount,
@@ -200,7 +212,8 @@ public record WorkloadSpec(
           match,
           relay,
           alarm,
-          inputs);
+          inputs,
+          transfers);
     }
   }
 }

@@ -27,6 +27,7 @@ import io.kinetra.workload.AlarmChecker;
 import io.kinetra.workload.InputClients;
 import io.kinetra.workload.Instruments;
 import io.kinetra.workload.SlotSampler;
+import io.kinetra.workload.TransferChecker;
 import io.kinetra.workload.Workload;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -49,6 +50,7 @@ final class WorkloadDriver implements NodeSoftware {
   private final SlotSampler sampler;
   private final AlarmChecker alarmChecker;
   private final @Nullable InputClients inputClients;
+  private final TransferChecker transferChecker = new TransferChecker();
   private final List<Fault> storeStalls;
   private final CheckpointStore store = new InMemoryCheckpointStore();
 
@@ -140,6 +142,7 @@ final class WorkloadDriver implements NodeSoftware {
           process.getNode()::getNowNanos,
           () -> process.getClusterState().view().getWireVersion());
     }
+    workload.addTransfers(transferChecker, process.getNode()::getNowNanos);
     workloads[node] = workload;
     process.getDataTrace().addListener(createMoveListener(process.getNode()));
     if (loadStartNanos != NOT_STARTED) {

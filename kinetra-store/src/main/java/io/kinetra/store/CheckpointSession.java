@@ -157,9 +157,9 @@ final class CheckpointSession implements ActorLocal {
   }
 
   private void checkClaimOnce() {
-    claim.periodicCallCount++;
-    if (!tryCheckClaim(failure -> claim.periodicCallCount--)) {
-      claim.periodicCallCount--;
+    claim.backgroundCallCount++;
+    if (!tryCheckClaim(failure -> claim.backgroundCallCount--)) {
+      claim.backgroundCallCount--;
     }
   }
 
@@ -245,7 +245,7 @@ final class CheckpointSession implements ActorLocal {
     StoredState merged = addUnknownComponents(state);
     long maxBytes = StoreClaim.getMaxWriteBytes(context);
     // The exact size costs two more copies, so it is computed only near the limit.
-    if (merged.value().length + merged.reminders().length + merged.sessions().length
+    if (merged.value().length + merged.reminders().length + merged.streams().getLength()
         > maxBytes / 2) {
       Write write = new Write(writer, sequence + 1, merged.toBytes(), wakeUp);
       if (Codecs.toBytes(CheckpointStore.SAVE.inputCodec(), write).length > maxBytes) {
@@ -257,7 +257,7 @@ final class CheckpointSession implements ActorLocal {
   /** Writes {@code state} and {@code wakeUp}, for which null means as in {@link Write}. */
   void write(@Nullable StoredState state, @Nullable WakeUp wakeUp, WriteCallback callback) {
     StoreClaim.checkAccess(context);
-    if (state == null) {
+    if (state == null || state.streams().isDeleted()) {
       discardUnknownComponents();
     }
     checkRewritable();

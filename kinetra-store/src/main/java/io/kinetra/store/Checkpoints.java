@@ -4,6 +4,9 @@ import io.kinetra.api.ActorContext;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.StartFailedException;
+import io.kinetra.core.actor.InputSessions;
+import io.kinetra.core.actor.StoreClaim;
+import io.kinetra.core.codec.IncompatibleSchemaException;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +45,12 @@ public final class Checkpoints<S> {
    * false if the store failed, in which case the write may or may not have happened.
    */
   public void save(S state, Consumer<Boolean> callback) {
-    write(StoredState.encode(codec, state), callback);
+    write(StoredState.encode(codec, state).withStreams(encodeWatermarks()), callback);
   }
 
   /** Removes the checkpoint; the callback is as for {@link #save}. */
   public void delete(Consumer<Boolean> callback) {
-    write(null, callback);
+    write(encodeWatermarks().toDeletedState(), callback);
   }
 
   /** Returns why the latest attempt to restore, save or delete failed, if it did. */
@@ -74,12 +77,37 @@ public final class Checkpoints<S> {
       rewriter.checkReadable();
       // The state goes into the actor's memory, from where a move would take it incomplete.
       rewriter.checkRewritable();
-      S state =
-          bytes == null ? null : Codecs.fromBytes(codec, StoredState.fromBytes(bytes).value());
-      return Optional.ofNullable(state);
+      if (bytes == null) {
+        return Optional.empty();
+      }
+      StoredState stored = StoredState.fromBytes(bytes);
+      restoreWatermarks(stored.streams());
+      return stored.streams().isDeleted()
+          ? Optional.empty()
+          : Optional.ofNullable(Codecs.fromBytes(codec, stored.value()));
     } catch (RuntimeException e) {
       throw new StartFailedException(e);
     }
+  }
+
+  private void restoreWatermarks(StoredStreams streams) {
+    if (streams.outbox().length > 0) {
+      throw new IncompatibleSchemaException(
+          "the stored state has undelivered messages, which only a durable kind can send");
+    }
+    if (streams.sessions().length > 0) {
+      context.getLocal(InputSessions.class, InputSessions::new).addWatermarks(streams.sessions());
+    }
+  }
+
+  /** With them, no message of a client's earlier connection follows this write. */
+  private StoredStreams encodeWatermarks() {
+    StoreClaim.checkAccess(context);
+    InputSessions sessions = InputSessions.find(context);
+    return sessions == null
+        ? StoredStreams.NONE
+        : StoredStreams.ofSessions(
+            sessions.encodeWatermarks(context.getWallTime().getEpochSecond()));
   }
 
   private void write(@Nullable StoredState state, Consumer<Boolean> callback) {

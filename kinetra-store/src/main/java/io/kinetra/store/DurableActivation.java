@@ -183,7 +183,9 @@ final class DurableActivation<S, M, R>
     StoredState state = StoredState.fromBytes(migratedState);
     session.write(
         state,
-        WakeUps.create(context, new Reminders(state.reminders()), definition.isRestarted()),
+        WakeUps.limitTime(
+            WakeUps.create(context, new Reminders(state.reminders()), definition.isRestarted()),
+            Outbox.readWakeMillis(state.streams().outbox())),
         callback);
   }
 
@@ -304,7 +306,7 @@ final class DurableActivation<S, M, R>
         }
         if (isLost) {
           // The outputs of later inputs may have left, so none of those may be repeated.
-          state.endSessions();
+          state.endClientSessions();
         }
         restored = new RestoredActor<>(context, definition, state, actor);
         accepted.ifPresent(restored::replicate);

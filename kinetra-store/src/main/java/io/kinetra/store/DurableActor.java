@@ -40,6 +40,14 @@ public interface DurableActor<S, M, R> {
   default void onReminder(DurableContext<S, M, R> context, String name, Instant dueTime) {}
 
   /**
+   * Runs for a message of {@link DurableContext#tellDurably} that has ended without being applied
+   * for certain. The message is removed in the same write as this callback's changes, so a refund
+   * here happens exactly once. It also runs for an actor that has stopped, without {@link #onStart}
+   * or after {@link #onStop}.
+   */
+  default void onDeliveryFailure(DurableContext<S, M, R> context, DeliveryFailure failure) {}
+
+  /**
    * Runs last, if {@link #onStart} has run. Its changes are saved, unless {@code reason} is {@code
    * FAILED} or {@code LOST}. A move or a shutdown waits for up to 5 s for the write that its
    * outputs need.

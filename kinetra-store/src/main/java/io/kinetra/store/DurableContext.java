@@ -1,6 +1,7 @@
 package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorRef;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -41,7 +42,25 @@ public interface DurableContext<S, M, R> extends ActorContext<M, R> {
    */
   void saveInBackground(Consumer<Optional<String>> callback);
 
-  /** Like {@link #persist} of the initial state, but removes the checkpoint and all reminders. */
+  /**
+   * Persists {@code message} in the same write as this callback's changes, and then delivers it to
+   * the durable actor {@code target}, which applies it exactly once and after this actor's earlier
+   * ones. The delivery continues through crashes, moves, {@link #stop} and {@link #deleteState}. A
+   * message on which the receiver throws is logged and repeated, and delays only the later ones to
+   * that receiver. One that it refuses goes to {@link DurableActor#onDeliveryFailure}.
+   *
+   * @throws IllegalArgumentException if {@code target} is pinned
+   * @throws IllegalStateException if 1,024 messages or 256 KiB for {@code target} are undelivered
+   */
+  <T> void tellDurably(ActorRef<T, ?> target, T message);
+
+  /** Returns how many of this actor's durable messages {@code target} has not confirmed yet. */
+  int getUndeliveredCount(ActorRef<?, ?> target);
+
+  /**
+   * Like {@link #persist} of the initial state, but removes the stored state and all reminders.
+   * Undelivered messages and idempotency keys stay.
+   */
   void deleteState();
 
   /**

@@ -60,6 +60,11 @@ final class DurableInputs<M, R> implements NumberedInput.Host<M, R> {
   }
 
   @Override
+  public void requireStore() {
+    writer.markPersisted();
+  }
+
+  @Override
   public void runHandler(M message, Reply<R> reply) {
     handler.accept(message, reply);
   }

@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state, reminders and input sessions of a durable actor, with a version that counts their
- * changes.
+ * The state, reminders, input sessions and outbox of a durable actor, with a version that counts
+ * their changes.
  */
 final class DurableState<S> {
   final Reminders reminders;
@@ -22,6 +22,12 @@ final class DurableState<S> {
 
   /** Null until a client's stream needs it, which spares most actors half a kilobyte. */
   private @Nullable InputSessions sessions;
+
+  /** Null until the first durable message. */
+  private @Nullable Outbox outbox;
+
+  /** Whether the actor has called {@code stop}, and none of its callbacks has started it again. */
+  boolean isStopped;
 
   private S value;
   private boolean isAbsent;
@@ -38,12 +44,11 @@ final class DurableState<S> {
     this.codec = codec;
     this.initialState = initialState;
     StoredState stored = storedBytes == null ? null : StoredState.fromBytes(storedBytes);
-    isAbsent = stored == null;
-    value = stored == null ? initialState.get() : Codecs.fromBytes(codec, stored.value());
+    isAbsent = stored == null || stored.streams().isDeleted();
+    value =
+        stored == null || isAbsent ? initialState.get() : Codecs.fromBytes(codec, stored.value());
     reminders = new Reminders(stored == null ? new byte[0] : stored.reminders());
-    if (stored != null) {
-      setSessions(stored.sessions());
-    }
+    setStreams(stored == null ? StoredStreams.NONE : stored.streams());
   }
 
   S getValue() {
@@ -79,16 +84,56 @@ final class DurableState<S> {
         || getSessions().tryAdvanceEpoch(stamp, nowSeconds);
   }
 
-  void endSessions() {
-    sessions = null;
+  void endClientSessions() {
+    if (sessions != null) {
+      sessions.endClientSessions();
+    }
     markSessionsChanged();
   }
 
-  private void setSessions(byte[] bytes) {
-    sessions = null;
-    if (bytes.length > 0) {
-      getSessions().replaceAll(bytes);
+  void removeExpired(long nowSeconds) {
+    if (sessions != null) {
+      sessions.removeExpired(nowSeconds);
     }
+  }
+
+  Outbox getOutbox() {
+    outbox = Objects.requireNonNullElseGet(outbox, Outbox::new);
+    return outbox;
+  }
+
+  boolean hasOutbox() {
+    return outbox != null && !outbox.isEmpty();
+  }
+
+  /** Returns whether a durable message from or to this actor may start it without a new message. */
+  boolean hasOpenStream() {
+    return hasOutbox() || (sessions != null && sessions.hasSenders());
+  }
+
+  /** Counts a change of the outbox or of {@link #isStopped}. */
+  void markStreamsChanged() {
+    version++;
+  }
+
+  private StoredStreams encodeStreams() {
+    if (sessions == null && outbox == null) {
+      return StoredStreams.NONE;
+    }
+    return new StoredStreams(
+        sessions == null ? new byte[0] : sessions.toBytes(),
+        outbox == null ? new byte[0] : outbox.toBytes(),
+        false,
+        isStopped && hasOpenStream());
+  }
+
+  private void setStreams(StoredStreams streams) {
+    sessions = null;
+    if (streams.sessions().length > 0) {
+      getSessions().replaceAll(streams.sessions());
+    }
+    outbox = streams.outbox().length == 0 ? null : Outbox.fromBytes(streams.outbox());
+    isStopped = streams.isStopped();
   }
 
   long getSessionsVersion() {
@@ -99,11 +144,12 @@ final class DurableState<S> {
     sessionsVersion = ++version;
   }
 
-  /** The sessions end too, because nothing would ever remove a row that only they kept. */
-  void delete() {
+  /** The outbox and all that removes duplicates stay, except for the sessions of clients. */
+  void delete(long nowSeconds) {
     value = initialState.get();
     isAbsent = true;
-    endSessions();
+    endClientSessions();
+    removeExpired(nowSeconds);
     if (reminders.findEarliest() != null) {
       reminders.clear();
       markWakeUpChanged();
@@ -112,10 +158,8 @@ final class DurableState<S> {
 
   /** Returns the checkpoint, or null if there should be none. */
   @Nullable StoredState encode() {
-    return isAbsent
-            && reminders.findEarliest() == null
-            && (sessions == null || !sessions.hasSession())
-        ? null
+    return isAbsent && reminders.findEarliest() == null
+        ? encodeStreams().toDeletedState()
         : encodeValue();
   }
 
@@ -127,19 +171,19 @@ final class DurableState<S> {
         reminders.toBytes(),
         0,
         null,
-        sessions == null ? new byte[0] : sessions.toBytes());
+        encodeStreams());
   }
 
   StoredState encodeInitialValue() {
     return StoredState.encode(codec, initialState.get());
   }
 
-  /** Takes the value, the reminders and the sessions from a result of {@link #encodeValue}. */
+  /** Takes the value, the reminders and the streams from a result of {@link #encodeValue}. */
   void revertTo(StoredState stored) {
     value = Codecs.fromBytes(codec, stored.value());
     isAbsent = false;
     reminders.replaceAll(stored.reminders());
-    setSessions(stored.sessions());
+    setStreams(stored.streams());
   }
 
   void writeSnapshot(WireWriter snapshot) {

@@ -16,6 +16,7 @@ import io.kinetra.api.Tick;
 import io.kinetra.api.Watcher;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.StoreClaim;
+import io.kinetra.core.codec.StreamStamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
@@ -42,6 +43,10 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
 
   final boolean isAwaitingOutcome() {
     return pendingCallCount > 0;
+  }
+
+  final boolean isHoldingMessages() {
+    return context instanceof Activation<?, ?> activation && activation.isHoldingMessages();
   }
 
   final boolean hasWaitingCaller() {
@@ -128,6 +133,20 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
         target.kind().messageCodec(),
         message,
         bindStart(copy -> context.ask(target, copy, timeout, bound)),
+        null);
+    gate.markCall();
+  }
+
+  @Override
+  public final <T, U> void askOnce(
+      ActorRef<T, U> target, String idempotencyKey, T message, Consumer<Outcome<U>> callback) {
+    StreamStamp unusedStamp =
+        StreamStamp.forKey("", idempotencyKey); // It throws for an invalid key.
+    Consumer<Outcome<U>> bound = bindCallback(callback);
+    addOutput(
+        target.kind().messageCodec(),
+        message,
+        bindStart(copy -> context.askOnce(target, idempotencyKey, copy, bound)),
         null);
     gate.markCall();
   }

@@ -102,14 +102,19 @@ final class ReplicaRows {
         .toList();
   }
 
-  /** While a row is open, its actor runs and fires its reminders by itself. */
+  /**
+   * While a row is open, its actor runs and fires its reminders by itself. Its outbox must continue
+   * even if all copies are lost.
+   */
   private static WakeUp selectWakeUp(RowWrite write) {
-    if (write.wakeUp().length > 0) {
-      return Codecs.fromBytes(WAKE_UP_CODEC, write.wakeUp());
-    }
     Row row = write.row();
-    return WakeUps.createForStoppedActor(
-        new Reminders(row.isOpen() ? NO_BYTES : StoredState.fromBytes(row.state()).reminders()));
+    StoredState state = StoredState.fromBytes(row.state());
+    return WakeUps.limitTime(
+        write.wakeUp().length > 0
+            ? Codecs.fromBytes(WAKE_UP_CODEC, write.wakeUp())
+            : WakeUps.createForStoppedActor(
+                new Reminders(row.isOpen() ? NO_BYTES : state.reminders())),
+        Outbox.readWakeMillis(state.streams().outbox()));
   }
 
   private static Writer toWriter(RowClaim claim) {

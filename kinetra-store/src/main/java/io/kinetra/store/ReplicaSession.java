@@ -56,7 +56,7 @@ final class ReplicaSession {
       CheckpointSession.WriteCallback callback) {
     CheckpointSession session = CheckpointSession.of(context);
     StoredState state = version.state();
-    if (state == null) {
+    if (state == null || state.streams().isDeleted()) {
       session.discardUnknownComponents();
     }
     context.runEffect(

@@ -12,24 +12,18 @@ import io.kinetra.core.actor.FailureText;
 import io.kinetra.core.actor.NumberedInput;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.ThreadAbandonedError;
-import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.WakeUp;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link DurableActor} from its restore to its stop, with its reminders and idle timeout.
  */
-final class RestoredActor<S, M, R> extends GatedContext<M, R> implements DurableContext<S, M, R> {
+final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
   /** A longer wait is taken in steps, because the wall clock can be set meanwhile. */
   private static final long MAX_REMINDER_DELAY_MILLIS = 60_000;
 
@@ -38,11 +32,15 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   /** How long a move or a shutdown waits for the write that the stop callback's outputs need. */
   private static final long STOP_WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Long enough for the receivers' and senders' last steps. */
+  private static final Duration DORMANT_IDLE_TIMEOUT = Duration.ofSeconds(1);
+
+  private record HeldMessage<M, R>(M message, Reply<R> reply) {}
+
   private final DurableKind.Definition<S, M, R> definition;
-  private final DurableState<S> state;
-  private final CheckpointSession session;
+
   private final StoreClaim claim;
-  private final StateWriter writer;
+
   private final InputGate inputGate;
   private final ClaimChecks claimChecks;
   private final DurableInputs<M, R> inputs;
@@ -55,14 +53,15 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   /** The reminders that were due at the start; null once one has fired or none is near. */
   private @Nullable List<Reminders.Reminder> startReminders;
 
-  private boolean isPersistRequested;
-  private boolean isDeleteRequested;
+  /** Whether the actor had stopped, and runs only for its streams, without {@code onStart}. */
+  private boolean isDormant;
+
+  /** The message that ended the dormancy, while {@code onStart} holds messages. */
+  private @Nullable HeldMessage<M, R> heldMessage;
+
   private boolean isStopping;
   private boolean hasRunStopCallback;
   private boolean isStopPostponed;
-
-  /** Whether the callbacks that wait behind a failed write run, as part of the stop callback. */
-  private boolean isEndingBackgroundSaves;
 
   /** Throws the exception that fails this actor, once what was persisted before it is durable. */
   private @Nullable Runnable deferredFailure;
@@ -74,15 +73,11 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       DurableKind.Definition<S, M, R> definition,
       DurableState<S> state,
       DurableActor<S, M, R> actor) {
-    super(context);
+    super(context, definition, state);
     this.definition = definition;
-    this.state = state;
-    session = CheckpointSession.of(context);
+
     claim = context.getLocal(StoreClaim.class, StoreClaim::new);
     inputGate = new InputGate(context, () -> {});
-    writer =
-        new StateWriter(
-            context, state, definition, this::createWakeUp, this::updateGates, this::runGuarded);
     this.actor = actor;
     claimChecks = new ClaimChecks(context, this::updateGates);
     inputs = new DurableInputs<>(this, state, writer, this::runInputHandler);
@@ -95,13 +90,33 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     if (definition.isRestarted()) {
       requireWakeUps("withRestartAfterHostLoss");
     }
+    state.removeExpired(getWallTime().getEpochSecond());
+    isDormant =
+        state.isStopped
+            && !isReminderNear()
+            && (state.hasOutbox() || reason != StartReason.CREATED);
+    state.isStopped = isDormant;
+    if (state.hasOutbox()) {
+      getOutboxSender().resumeStreams(definition.isReplicated());
+    }
     // A wake-up with nothing to do is left over from another release, and would repeat for ever.
     if (definition.isRestarted() || (reason == StartReason.CREATED && !isReminderNear())) {
       persistWakeUp();
     }
     startReminders = isReminderNear() ? state.reminders.listDue(getWallTime()) : null;
     startIdleTimer();
-    runAsStart(() -> runCallback(() -> actor.onStart(this, reason)));
+    runAsStart(() -> runCallback(isDormant ? () -> {} : () -> actor.onStart(this, reason)));
+  }
+
+  private void endDormancy() {
+    if (isDormant && !isEnding()) {
+      isDormant = false;
+      state.isStopped = false;
+      if (definition.isRestarted()) {
+        persistWakeUp();
+      }
+      runCallback(() -> runAsStart(() -> actor.onStart(this, StartReason.ON_DEMAND)));
+    }
   }
 
   /**
@@ -122,11 +137,14 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
         });
   }
 
-  /**
-   * Returns null while a write is under way, the actor is stopping, or a first reminder is near.
-   */
+  /** Returns null while a write, a delivery or a stop is under way, or a first reminder is near. */
   byte @Nullable [] saveSnapshot() {
-    if (!writer.isIdle() || isEnding() || startReminders != null || claimChecks.isPending()) {
+    if (!writer.isIdle()
+        || isEnding()
+        || startReminders != null
+        || claimChecks.isPending()
+        || isDormant
+        || state.hasOutbox()) {
       return null;
     }
     WireWriter snapshot = new WireWriter();
@@ -144,10 +162,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   private void startIdleTimer() {
     lastActivityNanos = getNanoTime();
-    Duration idleTimeout = definition.idleTimeout();
-    if (idleTimeout != null) {
-      checkIdle(idleTimeout.toNanos());
-    }
+    checkIdle();
   }
 
   void handleMessage(M message, Reply<R> reply) {
@@ -156,6 +171,12 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       reply.refuse(Refusal.UNAVAILABLE, overdueCause);
       return;
     }
+    if (isDormant) {
+      heldMessage = new HeldMessage<>(message, reply);
+      endDormancy(); // Its callback releases the message, unless it holds messages.
+      return;
+    }
+
     lastActivityNanos = getNanoTime();
     runCallback(
         () -> {
@@ -175,6 +196,13 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   }
 
   void handleInput(NumberedInput<M, R> input) {
+    if (isDormant && input.needsActor(state.getSessions())) {
+      endDormancy();
+      if (isHoldingMessages()) {
+        input.refuseTransmission(Refusal.UNAVAILABLE, "the actor is starting");
+        return;
+      }
+    }
     String overdueCause = findOverdueCause();
     if (overdueCause == null) {
       lastActivityNanos = getNanoTime();
@@ -190,13 +218,15 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     isPersistRequested |= gate.hasUnsealedOutput();
   }
 
-  boolean tryAdvanceEpoch(StreamStamp stamp) {
-    return state.tryAdvanceEpoch(stamp, getWallTime().getEpochSecond());
-  }
-
   void handleStop(StopReason reason) {
     String cause = "the actor stopped as " + reason + " before its write was durable";
     gate.failReplies(cause);
+    if (heldMessage != null) {
+      heldMessage
+          .reply()
+          .refuse(Refusal.START_FAILED, "the actor stopped before its first message");
+      heldMessage = null;
+    }
     if (reason == StopReason.FAILED) {
       isFailing = true;
       writer.freeze(); // The state may be half changed.
@@ -254,7 +284,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   }
 
   private void runStopCallback(StopReason reason) {
-    if (!hasRunStopCallback) {
+    if (!hasRunStopCallback && !isDormant) {
       hasRunStopCallback = true;
       actor.onStop(this, reason);
     }
@@ -281,14 +311,6 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     }
   }
 
-  boolean isSaved() {
-    return writer.isSaved();
-  }
-
-  byte[] encodeUnsavedState() {
-    return writer.encodeUnsavedState();
-  }
-
   @Override
   void runCallback(Runnable callback) {
     if (!isEnding()) {
@@ -304,6 +326,25 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     }
   }
 
+  @Override
+  public void runDeliveryStep(Runnable step) {
+    if (!isStopping) {
+      runCallback(step);
+    } else if (!isFailing && !isStopPostponed) {
+      runGuarded(
+          () -> {
+            step.run();
+            writeChanges();
+          });
+    }
+  }
+
+  @Override
+  public void handleDeliveryFailure(DeliveryFailure failure) {
+    isPersistRequested = true;
+    actor.onDeliveryFailure(this, failure);
+  }
+
   private boolean isEnding() {
     return isStopping || isFailing || isStopPostponed;
   }
@@ -313,31 +354,25 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       runStartReminders();
       addStopOutput();
     }
-    requirePersistedVersion();
-    gate.sealOutputs(writer.getRequiredVersion());
-    writer.flush();
-    updateGates();
+    writeChanges();
     if (armedWakeUpVersion != state.getWakeUpVersion()) {
       armReminderTimer();
     }
   }
 
-  private void requirePersistedVersion() {
-    if (isDeleteRequested) {
-      isDeleteRequested = false;
-      session.discardUnknownComponents();
-    }
-    if (isPersistRequested) {
-      isPersistRequested = false;
-      writer.requireCurrentVersion();
-    }
+  private void writeChanges() {
+    requirePersistedVersion();
+    gate.sealOutputs(writer.getRequiredVersion());
+    writer.flush();
+    updateGates();
   }
 
   /**
    * If {@code step} throws, no further callback runs, and the actor fails once the changes of the
    * earlier ones are durable and their outputs have left. Its messages wait for the successor.
    */
-  private void runGuarded(Runnable step) {
+  @Override
+  void runGuarded(Runnable step) {
     try {
       step.run();
     } catch (ThreadAbandonedError nodeFailure) {
@@ -371,88 +406,13 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   }
 
   @Override
-  public S getState() {
-    return state.getValue();
-  }
-
-  @Override
-  public void persist(S value) {
-    replicate(value);
-    writer.markPersisted();
-  }
-
-  @Override
-  public void replicate(S value) {
-    beginChange();
-    state.setValue(value);
-    isPersistRequested = true;
-  }
-
-  @Override
-  public void setState(S value) {
-    beginChange();
-    session.checkRewritable();
-    state.setValue(value);
-  }
-
-  @Override
-  public void saveInBackground(Consumer<Optional<String>> callback) {
-    beginChange();
-    writer.addBackgroundCallback(
-        failure -> {
-          Runnable completion = () -> callback.accept(Optional.ofNullable(failure));
-          if (isEndingBackgroundSaves) {
-            completion.run();
-          } else {
-            runCallback(completion);
-          }
-        });
-  }
-
-  @Override
-  public void deleteState() {
-    beginChange();
-    state.delete();
-    writer.markPersisted();
-    isDeleteRequested = true;
-    isPersistRequested = true;
-  }
-
-  @Override
-  public void setReminder(String name, Instant dueTime) {
-    beginChange();
-    requireWakeUps("setReminder");
-    state.reminders.set(name, Objects.requireNonNull(dueTime, "dueTime"));
-    persistWakeUp();
-  }
-
-  @Override
-  public void cancelReminder(String name) {
-    beginChange();
-    if (state.reminders.remove(name)) {
-      persistWakeUp();
-    }
-  }
-
-  @Override
-  public SortedMap<String, Instant> getReminders() {
-    return state.reminders.copyDueTimes();
-  }
-
-  @Override
   public void stop() {
     beginChange();
     if (isInOwnCallback()) {
       isStopping = true;
+      state.isStopped = true;
     } else {
       context.schedule(0, (StoreClaim.Task) () -> runCallback(this::stop));
-    }
-  }
-
-  private void requireWakeUps(String methodName) {
-    if (!StoreClaim.hasWakeUps(context)) {
-      throw new UnsupportedOperationException(
-          methodName + " needs a CheckpointStore that implements takeWakeUps");
     }
   }
 
@@ -470,16 +430,23 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     }
   }
 
-  private WakeUp createWakeUp() {
-    return isStopping && startReminders != null && isReminderNear()
-        ? WakeUps.createWithoutLead(context, state.reminders)
-        : WakeUps.create(context, state.reminders, definition.isRestarted() && !isStopping);
+  @Override
+  WakeUp createWakeUp() {
+    WakeUp wakeUp =
+        isStopping && startReminders != null && isReminderNear()
+            ? WakeUps.createWithoutLead(context, state.reminders)
+            : WakeUps.create(
+                context, state.reminders, definition.isRestarted() && !isStopping && !isDormant);
+    return state.hasOutbox() ? WakeUps.limitTime(wakeUp, state.getOutbox().wakeMillis) : wakeUp;
   }
 
   private void addStopOutput() {
     // A near reminder's wake-up may have been taken, and found this activation running.
     if (definition.isRestarted() || isReminderNear()) {
       persistWakeUp();
+    }
+    if (state.isStopped && !isDormant && state.hasOpenStream()) {
+      state.markStreamsChanged();
     }
     isPersistRequested |= !isSaved();
     gate.addOutput(this::finishStop, null, 0);
@@ -490,7 +457,10 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
    */
   private void finishStop() {
     runStopCallback(StopReason.FINISHED);
-    flushBefore(context::stop);
+    flushBefore(
+        state.hasOutbox()
+            ? () -> getOutboxSender().finishBefore(() -> flushBefore(context::stop))
+            : context::stop);
   }
 
   /** Runs {@code stop} once the state is durable and all outputs have left. */
@@ -507,17 +477,16 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     return cause == null ? writer.findOverdueCause() : cause;
   }
 
-  private void persistWakeUp() {
-    state.markWakeUpChanged();
-    isPersistRequested = true;
-  }
-
-  private void updateGates() {
+  @Override
+  void updateGates() {
     if (writer.getDurableVersion() > 0) {
       claim.confirmStart(context);
     }
     runGuarded(() -> gate.releaseOutputs(writer.getDurableVersion()));
     inputs.releaseAcks();
+    if (state.hasOutbox() && !isFailing) {
+      getOutboxSender().sendSavedMessages();
+    }
     if (!writer.hasPendingVersion()) {
       throwDeferredFailure();
     }
@@ -530,10 +499,11 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     } else {
       inputGate.setClosed(isEnding() || gate.isBacklogged() || claimChecks.isPending());
     }
-  }
-
-  private boolean isReminderNear() {
-    return WakeUps.isNear(state.reminders.getEarliestMillis(), getWallTime().toEpochMilli());
+    HeldMessage<M, R> released = heldMessage;
+    if (released != null && !isDormant && !isHoldingMessages()) {
+      heldMessage = null;
+      handleMessage(released.message(), released.reply());
+    }
   }
 
   private void armReminderTimer() {
@@ -560,6 +530,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     }
     lastActivityNanos = getNanoTime();
     startReminders = null;
+    endDormancy();
     runCallback(() -> runReminder(reminder));
     // If the handler persisted nothing, its outputs leave before the removal is written.
     runCallback(() -> isPersistRequested = true);
@@ -586,13 +557,21 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     }
   }
 
-  private void checkIdle(long timeoutNanos) {
-    long remainingNanos = lastActivityNanos + timeoutNanos - getNanoTime();
-    if (remainingNanos <= 0 && !isAwaitingOutcome() && !hasWaitingCaller() && !isReminderNear()) {
-      runCallback(this::stop);
+  private void checkIdle() {
+    Duration timeout = isDormant ? DORMANT_IDLE_TIMEOUT : definition.idleTimeout();
+    if (timeout == null) {
+      return;
+    }
+    long remainingNanos = lastActivityNanos + timeout.toNanos() - getNanoTime();
+    if (remainingNanos <= 0
+        && !isAwaitingOutcome()
+        && !hasWaitingCaller()
+        && !isReminderNear()
+        && !state.hasOutbox()) {
+      runCallback(() -> isStopping = true);
     } else {
       long delayNanos = remainingNanos > 0 ? remainingNanos : IDLE_RECHECK_NANOS;
-      runAsStart(() -> context.schedule(delayNanos, () -> checkIdle(timeoutNanos)));
+      runAsStart(() -> context.schedule(delayNanos, this::checkIdle));
     }
   }
 }

@@ -135,7 +135,7 @@ final class StateRewriter {
         state.reminders(),
         computeOwnHash(),
         state.decision(),
-        state.sessions());
+        state.streams());
   }
 
   private int computeOwnHash() {
@@ -143,7 +143,7 @@ final class StateRewriter {
   }
 
   private void inspect(StoredState stored, DiscardDecision decision) {
-    if (ownSchema.length == 0) {
+    if (ownSchema.length == 0 || stored.streams().isDeleted()) {
       return;
     }
     keeperHash = stored.keeperHash();

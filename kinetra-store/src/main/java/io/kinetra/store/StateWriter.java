@@ -53,7 +53,7 @@ final class StateWriter {
   /** The latest version for which a replicated actor's copy is not enough. */
   private long persistedVersion;
 
-  /** The latest version that confirms an input. No output waits for it. */
+  /** The latest version that confirms an input or advances the outbox. No output waits for it. */
   private long requestedVersion;
 
   /** The latest such version whose write starts without a delay. */
@@ -126,8 +126,8 @@ final class StateWriter {
    * that collects further changes.
    */
   void requestVersion(long version, boolean isUrgent) {
-    requestedVersion = version;
-    urgentVersion = isUrgent ? version : urgentVersion;
+    requestedVersion = Math.max(requestedVersion, version);
+    urgentVersion = isUrgent ? Math.max(urgentVersion, version) : urgentVersion;
   }
 
   /** Makes a replicated actor's next required version wait for the store too. */
@@ -259,6 +259,7 @@ final class StateWriter {
     boolean needsWakeUp =
         state.getWakeUpVersion() > durableVersion
             || isRestarted
+            || state.hasOutbox()
             || state.reminders.findEarliest() != null;
     WakeUp wakeUp = needsWakeUp ? wakeUpSource.get() : null;
     if (pending != null && pending.version() == state.getVersion()) {

@@ -24,9 +24,8 @@ import org.jspecify.annotations.Nullable;
  *     StateRewriter#createForFirstSave}
  * @param decision what the writer knew of a decision to discard components; null until the state's
  *     session has set it. If it is present, it follows the hash, and the format version is 2
- * @param sessions the encoded input sessions of a durable actor, or empty. If there are any, the
- *     format version is 3, and they follow the hash with a length prefix, before a flag for the
- *     decision
+ * @param streams if they are not empty, the format version is 3, and they follow the hash, before a
+ *     flag for the decision
  */
 record StoredState(
     byte[] value,
@@ -34,14 +33,14 @@ record StoredState(
     byte[] reminders,
     int keeperHash,
     @Nullable DiscardDecision decision,
-    byte[] sessions) {
+    StoredStreams streams) {
   /** The version byte of an open row; see {@link ReplicaRows}. */
   static final int OPEN_VERSION = 127;
 
   private static final byte[] EMPTY = {};
   private static final int PLAIN_VERSION = 1;
   private static final int DECISION_VERSION = 2;
-  private static final int SESSIONS_VERSION = 3;
+  private static final int STREAMS_VERSION = 3;
 
   /** No string ends with this, because 0xFF is not UTF-8. */
   private static final long MAGIC = 0xFF_C0_9D_41_52_54_4E_4BL;
@@ -49,7 +48,7 @@ record StoredState(
   private static final int FOOTER_LENGTH = Integer.BYTES + Long.BYTES;
 
   StoredState(byte[] value, byte[] schema, byte[] reminders) {
-    this(value, schema, reminders, 0, null, EMPTY);
+    this(value, schema, reminders, 0, null, StoredStreams.NONE);
   }
 
   static <S> StoredState encode(Codec<S> codec, S state) {
@@ -67,7 +66,7 @@ record StoredState(
 
   static StoredState fromBytes(byte[] bytes) {
     if (!hasFooter(bytes)) {
-      return new StoredState(bytes, EMPTY, EMPTY, 0, DiscardDecision.NONE, EMPTY);
+      return new StoredState(bytes, EMPTY, EMPTY, 0, DiscardDecision.NONE, StoredStreams.NONE);
     }
     WireReader reader = openTrailer(bytes);
     int valueLength = reader.getPosition();
@@ -76,15 +75,16 @@ record StoredState(
       throw new IncompatibleSchemaException(
           "a replicated actor lost its copies, so only a kind withReplication() can accept it");
     }
-    if (version < PLAIN_VERSION || version > SESSIONS_VERSION) {
+    if (version < PLAIN_VERSION || version > STREAMS_VERSION) {
       throw new IncompatibleSchemaException(
           "the state has format version=" + version + ", but this release reads 1 to 3");
     }
     byte[] schema = reader.readBytes();
     int keeperHash = reader.readInt();
-    byte[] sessions = version == SESSIONS_VERSION ? reader.readBytes() : EMPTY;
+    StoredStreams streams =
+        version == STREAMS_VERSION ? StoredStreams.read(reader) : StoredStreams.NONE;
     boolean hasDecision =
-        version == SESSIONS_VERSION ? reader.readBoolean() : version == DECISION_VERSION;
+        version == STREAMS_VERSION ? reader.readBoolean() : version == DECISION_VERSION;
     DiscardDecision decision = hasDecision ? DiscardDecision.read(reader) : DiscardDecision.NONE;
     return new StoredState(
         Arrays.copyOf(bytes, valueLength),
@@ -92,7 +92,7 @@ record StoredState(
         reader.readRawBytes(reader.getRemaining()),
         keeperHash,
         decision,
-        sessions);
+        streams);
   }
 
   /** Returns a reader of the bytes between the value and the footer. */
@@ -116,12 +116,16 @@ record StoredState(
   /** Returns this state with {@code own}, unless another activation has encoded it. */
   StoredState withDecision(DiscardDecision own) {
     return decision == null && own.isPresent() && schema.length > 0
-        ? new StoredState(value, schema, reminders, keeperHash, own, sessions)
+        ? new StoredState(value, schema, reminders, keeperHash, own, streams)
         : this;
   }
 
+  StoredState withStreams(StoredStreams newStreams) {
+    return new StoredState(value, schema, reminders, keeperHash, decision, newStreams);
+  }
+
   StoredState withKeeperHash(int hash) {
-    return new StoredState(value, schema, reminders, hash, decision, sessions);
+    return new StoredState(value, schema, reminders, hash, decision, streams);
   }
 
   byte[] toBytes() {
@@ -132,14 +136,14 @@ record StoredState(
                 value.length
                     + schema.length
                     + reminders.length
-                    + sessions.length
+                    + streams.getLength()
                     + 3 * FOOTER_LENGTH)
             .writeRawBytes(value, 0, value.length)
-            .writeByte(sessions.length > 0 ? SESSIONS_VERSION : plainVersion)
+            .writeByte(streams.getLength() > 0 ? STREAMS_VERSION : plainVersion)
             .writeBytes(schema)
             .writeInt(keeperHash);
-    if (sessions.length > 0) {
-      writer.writeBytes(sessions).writeBoolean(hasDecision);
+    if (streams.getLength() > 0) {
+      streams.write(writer).writeBoolean(hasDecision);
     }
     return finishLayout(
         (hasDecision ? getDecision().write(writer) : writer)

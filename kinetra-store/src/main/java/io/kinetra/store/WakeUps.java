@@ -48,6 +48,14 @@ final class WakeUps {
     return new WakeUp(dueMillis, dueMillis, "");
   }
 
+  /** Returns {@code wakeUp}, but due at {@code maxMillis} at the latest. */
+  static WakeUp limitTime(WakeUp wakeUp, long maxMillis) {
+    return new WakeUp(
+        Math.min(wakeUp.dueMillis(), maxMillis),
+        Math.min(wakeUp.wakeMillis(), maxMillis),
+        wakeUp.host());
+  }
+
   private static long getDueMillis(Reminders reminders, long leadMillis) {
     long earliestMillis = reminders.getEarliestMillis();
     return earliestMillis == WakeUp.NEVER ? WakeUp.NEVER : earliestMillis - leadMillis;

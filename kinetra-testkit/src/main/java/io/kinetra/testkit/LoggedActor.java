@@ -11,13 +11,15 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.NumberedInput;
 import io.kinetra.core.actor.ReplicaEffects;
+import io.kinetra.core.actor.SessionKeeper;
+import io.kinetra.core.codec.StreamStamp;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes an actor's callbacks, messages and replies to a {@link CallLog}. */
-record LoggedActor<M, R>(Actor<M, R> actor, ActorKind<M, R> kind, int node, CallLog log)
-    implements Actor<M, R> {
+class LoggedActor<M, R> implements Actor<M, R> {
   /** A record, so that a kind that two applications add still equals itself. */
   record Factory<M, R>(ActorKind<M, R> kind, int node, CallLog log)
       implements Supplier<Actor<M, R>>, Application, ReplicaEffects.Factory {
@@ -35,8 +37,44 @@ record LoggedActor<M, R>(Actor<M, R> actor, ActorKind<M, R> kind, int node, Call
 
     @Override
     public Actor<M, R> get() {
-      return new LoggedActor<>(kind.factory().get(), kind, node, log);
+      Actor<M, R> actor = kind.factory().get();
+      return actor instanceof SessionKeeper
+          ? new Keeper<>(actor, this)
+          : new LoggedActor<>(actor, this);
     }
+  }
+
+  /** Leaves the sessions of a durable actor with its state. */
+  private static final class Keeper<M, R> extends LoggedActor<M, R> implements SessionKeeper<M, R> {
+    private final SessionKeeper<M, R> keeper;
+
+    @SuppressWarnings("unchecked") // An actor keeps the sessions of its own messages.
+    Keeper(Actor<M, R> actor, Factory<M, R> factory) {
+      super(actor, factory);
+      keeper = (SessionKeeper<M, R>) actor;
+    }
+
+    @Override
+    public void onNumberedInput(NumberedInput<M, R> input) {
+      keeper.onNumberedInput(input);
+    }
+
+    @Override
+    public boolean tryAdvanceEpoch(StreamStamp stamp) {
+      return keeper.tryAdvanceEpoch(stamp);
+    }
+  }
+
+  private final Actor<M, R> actor;
+  private final ActorKind<M, R> kind;
+  private final int node;
+  private final CallLog log;
+
+  private LoggedActor(Actor<M, R> actor, Factory<M, R> factory) {
+    this.actor = actor;
+    kind = factory.kind();
+    node = factory.node();
+    log = factory.log();
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.kinetra.core.random.SeededRandom;
 import io.kinetra.scenario.AlarmSpec;
 import io.kinetra.scenario.RelaySpec;
 import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.TransferSpec;
 import io.kinetra.scenario.WorkloadSpec;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.WorkloadNames;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The load that one process generates, and the session actors that it hosts. Instances share no
- * mutable state but a simulation's {@link AlarmChecker} and {@link InputClients}. Apart from {@link
+ * mutable state but a simulation's checkers and {@link InputClients}. Apart from {@link
  * #configure}, every method must be called on the data loop.
  */
 public final class Workload implements Application {
@@ -37,7 +38,8 @@ public final class Workload implements Application {
     RELAYS,
     ALARMS,
     SLOW_ACTOR,
-    INPUTS
+    INPUTS,
+    TRANSFERS
   }
 
   private final Scenario scenario;
@@ -52,6 +54,7 @@ public final class Workload implements Application {
   private final SlowActorLoad slowActor;
   private final LocalChecks checks;
   private @Nullable InputLoad inputs;
+  private @Nullable TransferLoad transfers;
   private @Nullable ArrivalProcess requests;
   private @Nullable ArrivalProcess lookups;
 
@@ -126,6 +129,15 @@ public final class Workload implements Application {
     inputs = new InputLoad(clients, trueClock, wireVersion, checks, createRandom(Stream.INPUTS));
   }
 
+  /**
+   * Adds the scenario's wallets, if it has any; {@code checker} and {@code trueClock} are the
+   * simulation's own.
+   */
+  public void addTransfers(TransferChecker checker, LongSupplier trueClock) {
+    TransferSpec spec = scenario.workload().transfers();
+    transfers = spec == null ? null : new TransferLoad(spec, checker, trueClock, checks);
+  }
+
   @Override
   public void configure(ApplicationBuilder builder) {
     builder.addKind(sessions.getKind());
@@ -137,6 +149,9 @@ public final class Workload implements Application {
     }
     if (inputs != null) {
       inputs.actors.addKinds(builder);
+    }
+    if (transfers != null) {
+      transfers.actors.addKinds(builder);
     }
     slowActor.addKinds(builder);
   }
@@ -245,6 +260,15 @@ public final class Workload implements Application {
           Stream.ALARMS,
           targets.getSpec().rate(),
           random -> targets.sendRequest(system, random));
+    }
+    TransferLoad wallets = transfers;
+    if (wallets != null) {
+      startArrivals(
+          system,
+          originNanos,
+          Stream.TRANSFERS,
+          wallets.spec.rate(),
+          random -> wallets.sendCalls(system, random));
     }
     slowActor.start(system, originNanos, createRandom(Stream.SLOW_ACTOR));
   }

@@ -315,7 +315,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   int getPendingCallCount() {
     return pendingCallCount
-        - (extras == null || extras.claim == null ? 0 : extras.claim.periodicCallCount);
+        - (extras == null || extras.claim == null ? 0 : extras.claim.backgroundCallCount);
   }
 
   @Override

@@ -45,7 +45,7 @@ public final class Call<T> extends Input implements Output {
   /** The encoded message or input, until it is taken. */
   public byte[] payload = NO_PAYLOAD;
 
-  /** Present if the node makes this call for a client's stream. */
+  /** Present for a client's stream, a durable message or an idempotency key. */
   public @Nullable StreamStamp stamp;
 
   /**

@@ -18,7 +18,10 @@ public record InputAck(Type type, long hostNanos, long sessionId, InputOutcome o
     OPENED,
     /** The outcome is final, and durable if the actor is. */
     DECIDED,
-    /** It had no effect, because an earlier input is missing or its expiry is on another clock. */
+    /**
+     * It had no effect, because an earlier input is missing or its refusal unconfirmed, its expiry
+     * is on another clock, or its handler has yet to reply.
+     */
     REPEAT,
     /** The handler threw, and the actor fails without what that has changed. */
     FAILED,

@@ -30,6 +30,9 @@ final class InputSession {
   long lastSequence;
   long lastUseSeconds;
 
+  /** Whether an input has reached the handler. Only {@link SenderSessions} stores it. */
+  boolean isUsed;
+
   /** Inputs up to this sequence may have had a refusal that is no longer retained. */
   private long lastForgotten;
 

@@ -1,5 +1,6 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
 import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.InputOutcome;
@@ -7,14 +8,15 @@ import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one actor knows of its clients' streams: the sessions of numbered inputs and, for a durable
- * actor, the highest epochs. It moves and is written together with the actor's state, and ends with
- * that.
+ * What one actor knows of the streams that reach it: the sessions of numbered inputs, durable
+ * messages and idempotency keys, and its clients' highest epochs. It moves and is written together
+ * with the actor's state. This class is itself the table of the clients' sessions.
  */
-public final class InputSessions implements ActorLocal {
+public final class InputSessions implements ActorLocal, SessionTable {
   private static final int MAX_SESSION_COUNT = 4_096;
   private static final int MAX_CALLER_SESSION_COUNT = 16;
   private static final int MAX_WATERMARK_COUNT = 4_096;
@@ -32,9 +34,89 @@ public final class InputSessions implements ActorLocal {
       new Long2ObjectLinkedOpenHashMap<>(0);
 
   private int retainedBytes;
+  private @Nullable SenderSessions senders;
+  private @Nullable KeySessions keys;
 
-  public boolean hasSession() {
-    return !sessions.isEmpty();
+  /** Returns those of an actor that is not durable, or null if it has none. */
+  public static @Nullable InputSessions find(ActorContext<?, ?> context) {
+    if (context instanceof Activation<?, ?> activation) {
+      for (ActorLocal local : activation.getExtras().locals) {
+        if (local instanceof InputSessions found) {
+          return found;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@code stamp} can affect what {@code activation} does. */
+  public static boolean isChecked(Activation<?, ?> activation, StreamStamp stamp) {
+    return stamp.input() != null
+        || stamp.retentionSeconds() > 0
+        || activation.hasStoreClaim()
+        || activation.getActor() instanceof SessionKeeper;
+  }
+
+  public boolean hasSenders() {
+    return senders != null && !senders.isEmpty();
+  }
+
+  SessionTable getTable(InputHeader.Origin origin) {
+    return switch (origin) {
+      case CLIENT -> this;
+      case ACTOR -> getSenders();
+      case KEY -> getKeys();
+    };
+  }
+
+  SenderSessions getSenders() {
+    senders = Objects.requireNonNullElseGet(senders, SenderSessions::new);
+    return senders;
+  }
+
+  private KeySessions getKeys() {
+    keys = Objects.requireNonNullElseGet(keys, KeySessions::new);
+    return keys;
+  }
+
+  /** Ends the sessions of numbered inputs. All else outlives the actor's state. */
+  public void endClientSessions() {
+    sessions.clear();
+    retainedBytes = 0;
+  }
+
+  /** Drops the watermarks and idempotency keys whose retention has ended. */
+  public void removeExpired(long nowSeconds) {
+    while (!watermarks.isEmpty()
+        && watermarks.get(watermarks.firstLongKey()).expirySeconds() < nowSeconds) {
+      watermarks.removeFirst();
+    }
+    if (keys != null) {
+      keys.removeExpired(nowSeconds);
+    }
+  }
+
+  /** Raises each watermark to that in {@code bytes}, a result of {@link #toBytes}. */
+  public void addWatermarks(byte[] bytes) {
+    InputSessions stored = new InputSessions();
+    stored.replaceAll(bytes);
+    for (long streamId : stored.watermarks.keySet().toLongArray()) {
+      watermarks.merge(
+          streamId,
+          stored.watermarks.get(streamId),
+          (own, other) -> own.epoch() >= other.epoch() ? own : other);
+    }
+    while (watermarks.size() > MAX_WATERMARK_COUNT) {
+      watermarks.removeFirst();
+    }
+  }
+
+  /** Like {@link #toBytes}, without any session. */
+  public byte[] encodeWatermarks(long nowSeconds) {
+    removeExpired(nowSeconds);
+    InputSessions copy = new InputSessions();
+    copy.watermarks.putAll(watermarks);
+    return copy.toBytes();
   }
 
   /**
@@ -42,10 +124,7 @@ public final class InputSessions implements ActorLocal {
    * records {@code stamp}.
    */
   public boolean tryAdvanceEpoch(StreamStamp stamp, long nowSeconds) {
-    while (!watermarks.isEmpty()
-        && watermarks.get(watermarks.firstLongKey()).expirySeconds() < nowSeconds) {
-      watermarks.removeFirst();
-    }
+    removeExpired(nowSeconds);
     Watermark current = watermarks.get(stamp.streamId());
     if (current != null && stamp.epoch() <= current.epoch()) {
       return stamp.epoch() == current.epoch();
@@ -60,12 +139,10 @@ public final class InputSessions implements ActorLocal {
     return true;
   }
 
-  /**
-   * Returns the session of the stream, which then takes no input below {@code firstSequence}, or
-   * null if there is no room. A repeated or stale open so changes nothing.
-   */
-  @Nullable InputSession openSession(
-      long streamId, int callerId, long firstSequence, long newId, long nowSeconds) {
+  @Override
+  public @Nullable InputSession openSession(
+      long streamId, InputHeader header, long newId, long nowSeconds) {
+    int callerId = (int) header.sessionId();
     InputSession session = sessions.getAndMoveToLast(streamId);
     if (session == null) {
       removeUnusedSessions(callerId, nowSeconds);
@@ -75,7 +152,7 @@ public final class InputSessions implements ActorLocal {
       session = new InputSession(newId, callerId);
       sessions.put(streamId, session);
     }
-    session.lastSequence = Math.max(session.lastSequence, firstSequence - 1);
+    session.lastSequence = Math.max(session.lastSequence, header.sequence() - 1);
     session.lastUseSeconds = nowSeconds;
     return session;
   }
@@ -96,8 +173,8 @@ public final class InputSessions implements ActorLocal {
     }
   }
 
-  /** Returns the session that {@code header} names, or null if it has ended. */
-  @Nullable InputSession findSession(long streamId, InputHeader header, long nowSeconds) {
+  @Override
+  public @Nullable InputSession findSession(long streamId, InputHeader header, long nowSeconds) {
     InputSession session = sessions.get(streamId);
     if (session == null || session.id != header.sessionId()) {
       return null;
@@ -109,8 +186,8 @@ public final class InputSessions implements ActorLocal {
     return session;
   }
 
-  /** Retains {@code outcome}, unless {@code session} has ended meanwhile. */
-  void addOutcome(long streamId, InputSession session, long sequence, InputOutcome outcome) {
+  @Override
+  public void addOutcome(long streamId, InputSession session, long sequence, InputOutcome outcome) {
     if (sessions.get(streamId) == session) {
       retainedBytes -= session.getRetainedBytes();
       session.addOutcome(sequence, outcome, MAX_RETAINED_BYTES - retainedBytes);
@@ -118,13 +195,15 @@ public final class InputSessions implements ActorLocal {
     }
   }
 
-  void removeSession(long streamId) {
+  @Override
+  public void removeSession(long streamId) {
     retainedBytes -= sessions.remove(streamId).getRetainedBytes();
   }
 
   /** Returns no bytes if there is nothing to keep. */
   public byte[] toBytes() {
-    if (sessions.isEmpty() && watermarks.isEmpty()) {
+    boolean hasKeys = keys != null && !keys.isEmpty();
+    if (sessions.isEmpty() && watermarks.isEmpty() && !hasSenders() && !hasKeys) {
       return new byte[0];
     }
     WireWriter writer = new WireWriter(16 + 32 * sessions.size()).writeVarLong(sessions.size());
@@ -138,14 +217,19 @@ public final class InputSessions implements ActorLocal {
           .writeVarLong(entry.getValue().epoch())
           .writeSignedVarLong(entry.getValue().expirySeconds());
     }
+    if (hasSenders() || hasKeys) {
+      getSenders().write(writer);
+      getKeys().write(writer);
+    }
     return writer.toByteArray();
   }
 
   /** Reverses {@link #toBytes}. */
   public void replaceAll(byte[] bytes) {
-    sessions.clear();
+    endClientSessions();
     watermarks.clear();
-    retainedBytes = 0;
+    senders = null;
+    keys = null;
     if (bytes.length == 0) {
       return;
     }
@@ -159,6 +243,10 @@ public final class InputSessions implements ActorLocal {
     for (int count = reader.readVarInt(); count > 0; count--) {
       watermarks.put(
           reader.readLong(), new Watermark(reader.readVarInt(), reader.readSignedVarLong()));
+    }
+    if (reader.getRemaining() > 0) {
+      senders = SenderSessions.read(reader);
+      keys = KeySessions.read(reader);
     }
   }
 

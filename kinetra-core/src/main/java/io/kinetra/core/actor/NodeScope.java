@@ -64,12 +64,16 @@ public final class NodeScope extends Scope {
         : port.getLastNodeRefusal();
   }
 
-  /** Like {@link #ask}, for the stream of {@code stamp} unless that is null. */
+  /** Like {@link #ask}, for the stream or idempotency key of {@code stamp} unless that is null. */
   public <M, R> void sendRequest(
       ActorRef<M, R> target,
       M message,
       @Nullable StreamStamp stamp,
       Consumer<Outcome<R>> callback) {
+    if (stamp != null && stamp.input() != null) {
+      KeyedCall.start(this, target, stamp, message, callback);
+      return;
+    }
     long timeoutNanos = executor.environment.requestTimeoutNanos();
     Call<R> call =
         new Call<>(Call.Type.ASK, target, timeoutNanos, target.kind().replyCodec(), callback);
@@ -84,21 +88,6 @@ public final class NodeScope extends Scope {
     return refusal == null
         ? new Outcome.Ok<>(executor.takeEncoded(), "", 0)
         : new Outcome.Refused<>(refusal);
-  }
-
-  /** Sends one transmission of a numbered input; {@code stamp} has its header. */
-  public void sendInput(
-      ActorRef<?, ?> target,
-      StreamStamp stamp,
-      byte[] payload,
-      Consumer<Outcome<byte[]>> callback) {
-    checkAccess();
-    Call<byte[]> call =
-        new Call<>(
-            Call.Type.ASK, target, executor.environment.requestTimeoutNanos(), null, callback);
-    call.stamp = stamp;
-    call.payload = payload;
-    emit(call);
   }
 
   /** Reads the clock only when asked, because no lease check precedes the node's callbacks. */

@@ -22,6 +22,11 @@ public final class NumberedInput<M, R> implements Reply<R> {
     /** Precedes each change of the sessions that an acknowledgement depends on. */
     void markChanged();
 
+    /**
+     * Makes the write of the changes so far wait for the store, even if the actor is replicated.
+     */
+    void requireStore();
+
     void runHandler(M message, Reply<R> reply);
 
     /**
@@ -44,6 +49,9 @@ public final class NumberedInput<M, R> implements Reply<R> {
     public void markChanged() {}
 
     @Override
+    public void requireStore() {}
+
+    @Override
     public void runHandler(M message, Reply<R> reply) {
       Objects.requireNonNull(activation.getActor()).onMessage(activation, message, reply);
     }
@@ -53,6 +61,9 @@ public final class NumberedInput<M, R> implements Reply<R> {
       sender.run();
     }
   }
+
+  private static final InputOutcome EVICTED =
+      InputOutcome.createUnknown("the receiver has evicted the sender's session after 30 days");
 
   private final Activation<M, R> activation;
   private final ReplyChannel<R> channel;
@@ -89,9 +100,25 @@ public final class NumberedInput<M, R> implements Reply<R> {
             activation, channel, payload, stamp.streamId(), Objects.requireNonNull(stamp.input()));
     if (activation.getActor() instanceof SessionKeeper<?, ?> keeper) {
       ((SessionKeeper<M, R>) keeper).onNumberedInput(input);
+    } else if (input.isFromActor()) {
+      input.refuseTransmission(
+          Refusal.UNKNOWN_KIND, "the receiver of a durable message must be a durable actor");
     } else {
       input.run(input.host);
     }
+  }
+
+  /** Returns false if this only maintains a sender's session, or repeats one of its messages. */
+  public boolean needsActor(InputSessions sessions) {
+    return !isFromActor() || sessions.getSenders().isNextInput(streamId, header);
+  }
+
+  private boolean isFromActor() {
+    return header.origin() == InputHeader.Origin.ACTOR;
+  }
+
+  private SessionTable getTable() {
+    return host.getSessions().getTable(header.origin());
   }
 
   /** Refuses this transmission, which is no outcome of the input. */
@@ -110,7 +137,11 @@ public final class NumberedInput<M, R> implements Reply<R> {
       openSession(nowSeconds);
       return;
     }
-    InputSession session = host.getSessions().findSession(streamId, header, nowSeconds);
+    InputSession session = getTable().findSession(streamId, header, nowSeconds);
+    if (session == null && header.origin() == InputHeader.Origin.KEY) {
+      refuseTransmission(Refusal.OVERLOADED, "the actor has no room for another idempotency key");
+      return;
+    }
     // A probe beyond the next sequence shows that the store has lost confirmed inputs, which nobody
     // can repeat.
     if (session == null
@@ -118,12 +149,16 @@ public final class NumberedInput<M, R> implements Reply<R> {
         || (header.isProbe() && header.sequence() > session.lastSequence + 1)) {
       host.markChanged(); // Only a write shows that no other activation has the session.
       if (session != null) {
-        host.getSessions().removeSession(streamId);
+        getTable().removeSession(streamId);
       }
-      sendWhenSaved(InputAck.Type.ENDED, InputOutcome.APPLIED);
+      boolean isInDoubt =
+          isFromActor() && host.getSessions().getSenders().mayBeEvicted(header.sessionId());
+      sendWhenSaved(InputAck.Type.ENDED, isInDoubt ? EVICTED : InputOutcome.APPLIED);
     } else if (header.sequence() <= session.lastSequence) {
       repeatOutcome(session);
-    } else if (header.sequence() > session.lastSequence + 1 || mayHaveExpired()) {
+    } else if (header.sequence() > session.lastSequence + 1
+        || (isFromActor() && session.getRetainedBytes() > 0)
+        || mayHaveExpired()) {
       sendAck(InputAck.Type.REPEAT, 0, InputOutcome.APPLIED);
     } else {
       applyInput(session);
@@ -149,11 +184,12 @@ public final class NumberedInput<M, R> implements Reply<R> {
                 SeededRandom.deriveSeed(activation.getClusterId(), activation.getFencingToken()),
                 activation.getNanoTime())
             | 1;
-    InputSession session =
-        host.getSessions()
-            .openSession(streamId, (int) header.sessionId(), header.sequence(), newId, nowSeconds);
+    InputSession session = getTable().openSession(streamId, header, newId, nowSeconds);
     if (session == null) {
       refuseTransmission(Refusal.OVERLOADED, "the actor has no room for another input session");
+    } else if (isFromActor()) {
+      // If the session is lost before its first message, the sender opens another.
+      sendAck(InputAck.Type.OPENED, session.id, InputOutcome.APPLIED);
     } else {
       host.sendWhenSaved(
           () -> sendAck(InputAck.Type.OPENED, session.id, InputOutcome.APPLIED), true);
@@ -163,19 +199,31 @@ public final class NumberedInput<M, R> implements Reply<R> {
   private void repeatOutcome(InputSession session) {
     InputOutcome recorded = session.findOutcome(header.sequence(), activation.getNanoTime());
     if (recorded == null) {
-      refuseTransmission(Refusal.UNAVAILABLE, "the handler has yet to reply");
+      sendAck(InputAck.Type.REPEAT, 0, InputOutcome.APPLIED);
     } else {
       sendWhenSaved(InputAck.Type.DECIDED, recorded);
     }
   }
 
   private void applyInput(InputSession session) {
+    M message =
+        header.type() == InputHeader.Type.INPUT
+            ? activation.tryDecode(activation.getKind().messageCodec(), payload)
+            : null;
+    if (message == null && header.origin() != InputHeader.Origin.CLIENT) {
+      // This is no outcome, because a later release may decode it.
+      refuseTransmission(Refusal.MALFORMED, describeCodecFailure());
+      return;
+    }
     host.markChanged();
     session.lastSequence++;
+    session.isUsed = true;
     if (header.type() == InputHeader.Type.SUBSTITUTE) {
       outcome = InputOutcome.read(new WireReader().wrap(payload));
+    } else if (message == null) {
+      refuse(Refusal.MALFORMED, describeCodecFailure());
     } else {
-      runHandler();
+      runHandler(message);
     }
     if (outcome == null && header.isReplyExpected()) {
       waitingSession = session;
@@ -187,14 +235,11 @@ public final class NumberedInput<M, R> implements Reply<R> {
     }
   }
 
-  private void runHandler() {
-    M message = activation.tryDecode(activation.getKind().messageCodec(), payload);
-    if (message == null) {
-      refuse(
-          Refusal.MALFORMED,
-          "the host cannot decode the message: " + activation.executor.codecFailure);
-      return;
-    }
+  private String describeCodecFailure() {
+    return "the host cannot decode the message: " + activation.executor.codecFailure;
+  }
+
+  private void runHandler(M message) {
     try {
       host.runHandler(message, this);
     } catch (ThreadAbandonedError nodeFailure) {
@@ -208,12 +253,20 @@ public final class NumberedInput<M, R> implements Reply<R> {
 
   private void decideOutcome(InputSession session, InputOutcome decided) {
     outcome = decided;
-    host.getSessions().addOutcome(streamId, session, header.sequence(), decided);
+    getTable().addOutcome(streamId, session, header.sequence(), decided);
     sendWhenSaved(InputAck.Type.DECIDED, decided);
   }
 
   private void sendWhenSaved(InputAck.Type type, InputOutcome sent) {
-    host.sendWhenSaved(() -> sendAck(type, 0, sent), header.isReplyExpected() || header.isProbe());
+    if (isFromActor()) {
+      // The sender forgets the message, so no loss of copies may take it back. That holds for a
+      // repeat too, whose first write may have reached only a copy.
+      host.markChanged();
+      host.requireStore();
+    }
+    host.sendWhenSaved(
+        () -> sendAck(type, 0, sent),
+        header.isReplyExpected() || header.isProbe() || isFromActor());
   }
 
   private void sendAck(InputAck.Type type, long sessionId, InputOutcome sent) {

@@ -32,9 +32,7 @@ final class ReplyChannel<R> implements Reply<R> {
     try {
       if (stamp != null && stamp.input() != null) {
         NumberedInput.deliver(activation, reply, message.getPayload(), stamp);
-      } else if (stamp != null
-          && activation.getActor() instanceof SessionKeeper<?, ?> keeper
-          && !keeper.tryAdvanceEpoch(stamp)) {
+      } else if (stamp != null && !tryAdvanceEpoch(activation, stamp)) {
         reply.refuse(Refusal.UNAVAILABLE, StreamStamp.SUPERSEDED_DETAIL);
       } else {
         runHandler(activation, message, reply);
@@ -45,6 +43,20 @@ final class ReplyChannel<R> implements Reply<R> {
       reply.fail(cause);
       activation.end(StopReason.FAILED, null, null, cause);
     }
+  }
+
+  /** The watermarks of an actor that is not durable go into its checkpoints, if it saves any. */
+  private static boolean tryAdvanceEpoch(Activation<?, ?> activation, StreamStamp stamp) {
+    if (activation.getActor() instanceof SessionKeeper<?, ?> keeper) {
+      return keeper.tryAdvanceEpoch(stamp);
+    }
+    if (!InputSessions.isChecked(activation, stamp)
+        || (stamp.retentionSeconds() == 0 && InputSessions.find(activation) == null)) {
+      return true;
+    }
+    return activation
+        .getLocal(InputSessions.class, InputSessions::new)
+        .tryAdvanceEpoch(stamp, activation.getWallTime().getEpochSecond());
   }
 
   private static <M, R> void runHandler(

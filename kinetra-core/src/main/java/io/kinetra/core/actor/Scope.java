@@ -12,6 +12,7 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.api.Tick;
 import io.kinetra.api.Watcher;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.ViewNumbers;
 import java.time.Duration;
@@ -98,6 +99,34 @@ abstract class Scope implements ActorSystem {
   public final <M, R> void ask(
       ActorRef<M, R> target, M message, Duration timeout, Consumer<Outcome<R>> callback) {
     askWithin(target, message, checkDuration("timeout", timeout.toNanos(), 1), callback);
+  }
+
+  @Override
+  public final <M, R> void askOnce(
+      ActorRef<M, R> target, String idempotencyKey, M message, Consumer<Outcome<R>> callback) {
+    KeyedCall.start(this, target, StreamStamp.forKey("", idempotencyKey), message, callback);
+  }
+
+  /**
+   * Sends one transmission of a numbered input; {@code stamp} has its header, and the result is an
+   * {@link InputAck}.
+   */
+  public final void sendInput(
+      ActorRef<?, ?> target,
+      StreamStamp stamp,
+      byte[] payload,
+      Consumer<Outcome<byte[]>> callback) {
+    checkAccess();
+    Call<byte[]> call =
+        new Call<>(
+            Call.Type.ASK, target, executor.environment.requestTimeoutNanos(), null, callback);
+    call.stamp = stamp;
+    call.payload = payload;
+    if (!canSend()) {
+      call.setOutcome(new Outcome.Refused<>(Refusal.UNAVAILABLE));
+    }
+    addPendingCalls(1);
+    emit(call);
   }
 
   @Override

@@ -32,8 +32,11 @@ public final class StoreClaim implements ActorLocal {
 
   public Runnable periodicChecker = () -> {};
 
-  /** The calls of periodic checks that have no outcome yet. No move waits for them. */
-  public int periodicCallCount;
+  /**
+   * The calls of periodic checks and of the outbox that have no outcome yet. No move waits for
+   * them.
+   */
+  public int backgroundCallCount;
 
   /** The loads before a durable actor's start. An urgent move need not wait for them. */
   public int startLoadCount;
@@ -102,6 +105,11 @@ public final class StoreClaim implements ActorLocal {
       activation.reportFailure(activation.toString(), failure);
       deferredFailure = deferredFailure == null ? failure : deferredFailure;
     }
+  }
+
+  /** Logs and counts {@code failure} as one of the application, without failing the actor. */
+  public static void reportFailure(Activation<?, ?> activation, Throwable failure) {
+    activation.reportFailure(activation.toString(), failure);
   }
 
   /** Makes the creator wait for {@link #confirmStart}. A move waits for it as for any caller. */

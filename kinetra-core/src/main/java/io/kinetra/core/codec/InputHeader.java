@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param isProbe whether the sender has the outcomes of all earlier inputs, and sends no later one
  *     until it has this one's
  * @param expiry null if the input never expires
+ * @param origin selects the actor's table of sessions, and so their retention
  */
 public record InputHeader(
     Type type,
@@ -21,7 +22,20 @@ public record InputHeader(
     long firstUnconfirmed,
     boolean isReplyExpected,
     boolean isProbe,
-    @Nullable Expiry expiry) {
+    @Nullable Expiry expiry,
+    Origin origin) {
+  /** Recordings store the index. */
+  public enum Origin {
+    CLIENT,
+    /** The outbox of a durable actor. */
+    ACTOR,
+    /**
+     * A call with an idempotency key: the only input of a session that it opens itself. Its {@code
+     * sessionId} is the caller's hash, or 0.
+     */
+    KEY
+  }
+
   /** Recordings store the index. */
   public enum Type {
     OPEN,
@@ -42,10 +56,35 @@ public record InputHeader(
   private static final int REPLY_FLAG = 1;
   private static final int PROBE_FLAG = 2;
   private static final int EXPIRY_FLAG = 4;
+  private static final int ORIGIN_SHIFT = 3;
+  private static final List<Origin> ORIGINS = List.of(Origin.values());
+
+  /** Creates the header of a client's input. */
+  public InputHeader(
+      Type type,
+      long sessionId,
+      long sequence,
+      long firstUnconfirmed,
+      boolean isReplyExpected,
+      boolean isProbe,
+      @Nullable Expiry expiry) {
+    this(
+        type,
+        sessionId,
+        sequence,
+        firstUnconfirmed,
+        isReplyExpected,
+        isProbe,
+        expiry,
+        Origin.CLIENT);
+  }
 
   static InputHeader read(WireReader reader) {
     Type type = reader.readChoice(TYPES);
     int flags = reader.readUnsignedByte();
+    if (flags >> ORIGIN_SHIFT >= ORIGINS.size()) {
+      throw new MalformedMessageException("input flags=" + flags + " name no origin");
+    }
     long sessionId = reader.readLong();
     long sequence = reader.readVarLong();
     return new InputHeader(
@@ -57,14 +96,16 @@ public record InputHeader(
         (flags & PROBE_FLAG) != 0,
         (flags & EXPIRY_FLAG) == 0
             ? null
-            : new Expiry(reader.readVarLong(), reader.readSignedVarLong()));
+            : new Expiry(reader.readVarLong(), reader.readSignedVarLong()),
+        ORIGINS.get(flags >> ORIGIN_SHIFT));
   }
 
   void write(WireWriter writer) {
     int flags =
         (isReplyExpected ? REPLY_FLAG : 0)
             | (isProbe ? PROBE_FLAG : 0)
-            | (expiry == null ? 0 : EXPIRY_FLAG);
+            | (expiry == null ? 0 : EXPIRY_FLAG)
+            | ORIGINS.indexOf(origin) << ORIGIN_SHIFT;
     writer
         .writeByte(type.ordinal())
         .writeByte(flags)

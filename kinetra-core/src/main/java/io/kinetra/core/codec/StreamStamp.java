@@ -1,5 +1,9 @@
 package io.kinetra.core.codec;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +21,44 @@ public record StreamStamp(
   public static final String SUPERSEDED_DETAIL =
       "a later connection of the client has overtaken it";
 
+  private static final int MAX_KEY_LENGTH = 255;
+
   public StreamStamp(long streamId, int epoch, int retentionSeconds) {
     this(streamId, epoch, retentionSeconds, null);
   }
 
   public StreamStamp(long streamId, InputHeader input) {
     this(streamId, 0, 0, input);
+  }
+
+  /**
+   * Returns the stamp of a call with an idempotency key. The keys of different callers never match;
+   * {@code callerId} is empty for the application's own code.
+   */
+  public static StreamStamp forKey(String callerId, String key) {
+    if (key.isEmpty() || key.length() > MAX_KEY_LENGTH || Wtf8.findUnpairedSurrogate(key, 0) >= 0) {
+      throw new IllegalArgumentException(
+          "the idempotency key of length="
+              + key.length()
+              + " must be 1 to "
+              + MAX_KEY_LENGTH
+              + " characters of well-formed text");
+    }
+    int callerHash = callerId.isEmpty() ? 0 : (int) computeStreamId(callerId, "") | 1;
+    return new StreamStamp(
+        computeStreamId(callerId, key),
+        new InputHeader(
+            InputHeader.Type.INPUT, callerHash, 1, 1, true, true, null, InputHeader.Origin.KEY));
+  }
+
+  /** The id depends on the caller, so that nobody can choose the id of another caller's stream. */
+  public static long computeStreamId(String callerId, String stream) {
+    byte[] text = (callerId.length() + ":" + callerId + stream).getBytes(StandardCharsets.UTF_8);
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text)).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
   }
 
   public static StreamStamp read(WireReader reader) {

@@ -1,10 +1,6 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.core.codec.StreamStamp;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +18,7 @@ final class ClientStream {
   ClientStream(String callerId, String stream, int epoch, long idleTimeoutNanos, long nowNanos) {
     retentionEndNanos = nowNanos + (epoch == 0 ? 0 : idleTimeoutNanos + RETENTION_MARGIN_NANOS);
     if (!stream.isEmpty()) {
-      long streamId = computeStreamId(callerId, stream);
+      long streamId = StreamStamp.computeStreamId(callerId, stream);
       stamp = new StreamStamp(streamId, epoch, getRetentionSeconds(nowNanos));
     }
   }
@@ -42,15 +38,5 @@ final class ClientStream {
   private int getRetentionSeconds(long nowNanos) {
     long seconds = TimeUnit.NANOSECONDS.toSeconds(retentionEndNanos - nowNanos);
     return (int) Math.max(0, Math.min(Integer.MAX_VALUE, seconds));
-  }
-
-  /** The id depends on the caller, so that no player can supersede another's connection. */
-  static long computeStreamId(String callerId, String stream) {
-    byte[] text = (callerId.length() + ":" + callerId + stream).getBytes(StandardCharsets.UTF_8);
-    try {
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text)).getLong();
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
   }
 }

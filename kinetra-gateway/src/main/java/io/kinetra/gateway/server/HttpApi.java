@@ -1,5 +1,6 @@
 package io.kinetra.gateway.server;
 
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.metrics.GatewayMetrics;
 import io.kinetra.gateway.protocol.MessageWriter;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Maps HTTP paths to actors, administration, health, metrics and static files. */
 final class HttpApi {
@@ -40,6 +42,7 @@ final class HttpApi {
   private static final AsciiString PLAYER_HEADER = AsciiString.cached("kinetra-player");
   private static final AsciiString CONTENT_TYPE_OPTIONS =
       AsciiString.cached("x-content-type-options");
+  private static final AsciiString IDEMPOTENCY_HEADER = AsciiString.cached("idempotency-key");
   private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
   private static final AsciiString ANY_ORIGIN = AsciiString.cached("*");
 
@@ -155,16 +158,12 @@ final class HttpApi {
     Target<?, ?> target =
         Target.resolve(gateway.routes, caller, segments[0] + "/" + decodePath(segments[1]));
     byte[] body = ByteBufUtil.getBytes(request.content());
+    StreamStamp stamp = isCall ? findKeyStamp(request, caller) : null;
     Runnable action =
         () -> {
           if (isCall) {
             calls.ask(
-                caller,
-                target,
-                segments[2],
-                new Payload(body, 0, body.length),
-                /* stamp= */ null,
-                callback);
+                caller, target, segments[2], new Payload(body, 0, body.length), stamp, callback);
           } else if (method.equals(HttpMethod.PUT)) {
             calls.create(caller, target, callback);
           } else {
@@ -178,6 +177,15 @@ final class HttpApi {
           refusal -> gateway.failures.runUnlessRefused(refusal, action, callback::accept));
     } else {
       action.run();
+    }
+  }
+
+  private static @Nullable StreamStamp findKeyStamp(FullHttpRequest request, Caller caller) {
+    String key = request.headers().get(IDEMPOTENCY_HEADER);
+    try {
+      return key == null ? null : StreamStamp.forKey(caller.id(), key);
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
     }
   }
 
@@ -289,7 +297,7 @@ final class HttpApi {
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT")
         .set(
             HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-            "authorization, content-type, " + PLAYER_HEADER)
+            "authorization, content-type, " + PLAYER_HEADER + ", " + IDEMPOTENCY_HEADER)
         .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 3_600);
     return response;
   }

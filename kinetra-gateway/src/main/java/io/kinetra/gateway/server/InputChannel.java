@@ -1,5 +1,6 @@
 package io.kinetra.gateway.server;
 
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.stream.InputSender;
 import io.kinetra.gateway.protocol.BinaryResult;
@@ -47,9 +48,9 @@ final class InputChannel extends ClientChannel {
     String callerId = session.getCaller().id();
     position =
         new InputSender.Position(
-            ClientStream.computeStreamId(
+            StreamStamp.computeStreamId(
                 callerId, Objects.requireNonNull(session.getStamp()).streamId() + "/" + number),
-            (int) ClientStream.computeStreamId(callerId, ""),
+            (int) StreamStamp.computeStreamId(callerId, ""),
             hasSession ? ByteBuffer.wrap(frame.session()).getLong() : 0,
             frame.firstUnconfirmed(),
             frame.firstUnsent());

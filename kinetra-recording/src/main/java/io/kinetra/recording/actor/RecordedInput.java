@@ -9,7 +9,7 @@ import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.Input;
-import io.kinetra.core.actor.SessionKeeper;
+import io.kinetra.core.actor.InputSessions;
 import io.kinetra.core.actor.StateArrival;
 import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Watch;
@@ -168,8 +168,8 @@ public record RecordedInput(
 
   static Type findType(Input input, Activation<?, ?> activation) {
     if (input instanceof Input.Message message) {
-      if (message.getInputHeader() != null
-          || (message.getStamp() != null && activation.getActor() instanceof SessionKeeper)) {
+      StreamStamp stamp = message.getStamp();
+      if (stamp != null && InputSessions.isChecked(activation, stamp)) {
         return Type.STAMPED;
       }
       return message.isRequest() ? Type.ASK : Type.TELL;

@@ -44,7 +44,7 @@ final class StepText {
       addKind(tell.target().kind());
     } else if (output instanceof Call<?> call && call.type == Call.Type.EFFECT) {
       effectsByName.put(call.getEffect().name(), call.getEffect());
-    } else if (output instanceof Call<?> call) {
+    } else if (output instanceof Call<?> call && call.stamp == null) {
       addKind(call.getTarget().kind());
     }
   }
@@ -213,6 +213,9 @@ final class StepText {
       return String.valueOf(call.outcome);
     } else if (!(ok.value() instanceof byte[] bytes)) {
       return ValueText.format(ok.value());
+    } else if (call.stamp != null) {
+      InputAck ack = InputAck.decode(bytes);
+      return ack.type() + " " + ack.outcome().type();
     } else {
 
       return decode(

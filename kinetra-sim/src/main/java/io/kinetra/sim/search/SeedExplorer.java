@@ -71,7 +71,9 @@ public final class SeedExplorer {
       scenario =
           KillGenerator.addKills(scenario, faultPeriodNanos, new Draws(Long.rotateLeft(~seed, 21)));
     }
-    if (space.base().workload().isReplicated() || space.base().workload().inputs() != null) {
+    if (space.base().workload().isReplicated()
+        || space.base().workload().inputs() != null
+        || space.base().workload().transfers() != null) {
       return RelayGenerator.addStalls(scenario, faultPeriodNanos, new Draws(~seed));
     }
     return SetupGenerator.isWorkloadOpen(space.base())

@@ -130,6 +130,8 @@ final class Simplifications {
             load.toBuilder().setRelay(null),
             load.toBuilder().setAlarm(null),
             load.toBuilder().setInputs(null),
+            load.toBuilder().setTransfers(null),
+            WorkloadSpec.NONE.toBuilder().setTransfers(load.transfers()),
             WorkloadSpec.NONE.toBuilder().setInputs(load.inputs()),
             WorkloadSpec.NONE.toBuilder().setRelay(load.relay()),
             WorkloadSpec.NONE.toBuilder().setAlarm(load.alarm()));

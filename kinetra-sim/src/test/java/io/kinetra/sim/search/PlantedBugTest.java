@@ -62,11 +62,13 @@ class PlantedBugTest {
     String base =
         Files.readString(
                 SCENARIOS.resolve(
-                    patchName.startsWith("input-")
-                        ? "search/inputs.yaml"
-                        : patchName.startsWith("replica-")
-                            ? "search/replicated.yaml"
-                            : "search/small.yaml"))
+                    patchName.startsWith("transfer-")
+                        ? "search/transfers.yaml"
+                        : patchName.startsWith("input-")
+                            ? "search/inputs.yaml"
+                            : patchName.startsWith("replica-")
+                                ? "search/replicated.yaml"
+                                : "search/small.yaml"))
             + LOSS;
     try (PatchedBuild build = new PatchedBuild(PATCHES.resolve(patchName), directory)) {
       long firstSeed = 1;
@@ -127,6 +129,19 @@ class PlantedBugTest {
         faults:
           - {at: 5s, type: crash, nodes: [0], restart_after: 6s}
           - {at: 20s, type: crash, nodes: [1], restart_after: 6s}
+        """;
+    assertThat(listViolationsOfPatch(patchName, scenario)).containsOnly("S12");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"transfer-without-wake-up", "transfer-session-not-stored"})
+  void transfersExposeTheBug(String patchName) throws Exception {
+    String scenario =
+        """
+        duration: 35s
+        cluster: {nodes: 3}
+        workload: {transfers: {wallets: 12, rate: 10}}
+        faults: [{at: 5s, type: crash, nodes: [0], restart_after: 6s}]
         """;
     assertThat(listViolationsOfPatch(patchName, scenario)).containsOnly("S12");
   }

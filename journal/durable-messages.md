@@ -1,0 +1,49 @@
+# Durable messages and idempotency keys
+
+## Problem
+
+"The match ends, so pay ten wallets" needed a hand-written outbox of 35 lines and deduplication in each wallet. A message that follows a
+`persist` was sent at most once, and a caller that got `Unknown` had to put its own ids into the state.
+
+## Decision
+
+The sender's `Outbox` is part of its checkpoint. `OutboxSender` sends it as numbered inputs, so `NumberedInput` removes the duplicates of clients,
+actors and keys alike. Only the tables of sessions differ, in their limits and retention.
+
+| How a receiver's session begins and ends | Result |
+|---|---|
+| Sequence 1 opens it if its creation time is recent, and it expires | The first design (`client-protocol.md`). It has the fewest writes, but a wrong wall clock pays twice. A leaderboard would also keep one session for each match of the retention |
+| An open whose id the sender keeps only in memory | A fenced sender under `available` opens again after the close, and its old outbox is applied twice |
+| One permanent session for each pair | Both states grow with every actor that they have ever met |
+| An open whose id the sender saves first, and a close after the sender has saved that it repeats nothing | Chosen. No clock decides, and an idle pair stores nothing |
+
+A used session ends only by its close, so a missing one has applied nothing. The open therefore needs no write, and the sender simply opens again.
+`models/outbox.pml` checks this, and fails without each of its three waits. The exception is a sender whose outbox an operator has deleted. Its session is evicted from a full table
+after 30 days, and the receiver records the highest evicted id. A sender with such an id is told `unknown`.
+
+**Writes**, counted from the protocol: a busy pair needs one at each end for a message, fewer when messages share a write. A pair's only message needs four at the sender and two at the
+receiver. The sender's are shared by all receivers of one callback, so a payout to ten wallets takes about 24.
+
+**Refusals.** A receiver takes no further message until the sender has saved a refusal. So a session holds at most one outcome, none is forgotten, and each
+acknowledgement covers all earlier messages. An exception or an undecodable message is no outcome, because a deploy may fix it.
+
+**Replication.** Both ends wait for the store. A receiver that confirmed from a copy would destroy coins in a state loss, as a sender would create them. A successor on a
+backup cannot tell whether the store has what its copy has, so it saves before it sends, and each repeat is answered after a write.
+
+**A stopped actor.** The store's wake-up continues an outbox, and a close starts its receiver. Either would run `onStart` of a finished match on a deleted state, and a kind that
+restarts would then run for ever. The checkpoint therefore records the `stop()`, and such an activation is *dormant* until a new message or a reminder. Holding all messages
+instead was rejected: a slow store never finishes a delivery within the second that a request may wait.
+
+**After `deleteState`** the row keeps a marker with the outbox, sessions, keys and watermarks. A deleted row already stays for its claim, so no wake-up removes expired keys;
+the next write does. `Checkpoints` writes a plain actor's watermarks in the same place.
+
+**Keys** open their own session, because a caller outside cannot save an id. They are the only part that expires by the wall clock. A full table refuses new keys instead of forgetting old ones.
+
+## Limits of the design
+
+- A recording has no snapshot of an actor while its outbox has a stream, so the replay of a constantly sending actor begins at its start.
+- Each write encodes the whole outbox and all sessions. That is why a receiver's backlog is limited to 1,024 messages and 256 KiB.
+
+## Evidence
+
+`workload.transfers` follows each coin: no entry twice, none out of order, none lost from a saved state, and each debit is credited or refunded within 15 s in which all calls succeed.

@@ -1,0 +1,104 @@
+package io.kinetra.core.actor;
+
+import io.kinetra.core.codec.InputHeader;
+import io.kinetra.core.codec.InputOutcome;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The idempotency keys that an actor has handled. Each is a session of one input, which lasts a
+ * day.
+ */
+final class KeySessions implements SessionTable {
+  private static final int MAX_COUNT = 4_096;
+  private static final int MAX_CALLER_COUNT = 1_024;
+  private static final int MAX_RETAINED_BYTES = 64 << 10;
+  private static final long RETENTION_SECONDS = TimeUnit.DAYS.toSeconds(1);
+
+  /** The oldest first. */
+  private final Long2ObjectLinkedOpenHashMap<InputSession> sessions =
+      new Long2ObjectLinkedOpenHashMap<>(0);
+
+  private int retainedBytes;
+
+  boolean isEmpty() {
+    return sessions.isEmpty();
+  }
+
+  void removeExpired(long nowSeconds) {
+    while (!sessions.isEmpty()
+        && sessions.get(sessions.firstLongKey()).lastUseSeconds + RETENTION_SECONDS < nowSeconds) {
+      removeSession(sessions.firstLongKey());
+    }
+  }
+
+  @Override
+  public @Nullable InputSession openSession(
+      long streamId, InputHeader header, long newId, long nowSeconds) {
+    removeExpired(nowSeconds);
+    InputSession session = sessions.get(streamId);
+    int callerId = (int) header.sessionId();
+    if (session == null && hasRoom(callerId)) {
+      session = new InputSession(newId, callerId);
+      session.lastUseSeconds = nowSeconds;
+      sessions.put(streamId, session);
+    }
+    return session;
+  }
+
+  private boolean hasRoom(int callerId) {
+    return sessions.size() < (callerId == 0 ? MAX_COUNT : MAX_CALLER_COUNT)
+        || (sessions.size() < MAX_COUNT
+            && sessions.values().stream().filter(session -> session.callerId == callerId).count()
+                < MAX_CALLER_COUNT);
+  }
+
+  /** Returns null if the key is new and there is no room for it. */
+  @Override
+  public @Nullable InputSession findSession(long streamId, InputHeader header, long nowSeconds) {
+    return openSession(streamId, header, 0, nowSeconds);
+  }
+
+  /** Past the limit, the oldest keys stay without their outcomes. */
+  @Override
+  public void addOutcome(long streamId, InputSession session, long sequence, InputOutcome outcome) {
+    if (sessions.get(streamId) != session) {
+      return;
+    }
+    session.addOutcome(sequence, outcome, MAX_RETAINED_BYTES);
+    retainedBytes += session.getRetainedBytes();
+    for (var oldest = sessions.values().iterator(); retainedBytes > MAX_RETAINED_BYTES; ) {
+      InputSession forgotten = oldest.next();
+      if (forgotten.getRetainedBytes() > 0) {
+        retainedBytes -= forgotten.getRetainedBytes();
+        forgotten.confirmOutcomes(Long.MAX_VALUE);
+      }
+    }
+  }
+
+  @Override
+  public void removeSession(long streamId) {
+    retainedBytes -= sessions.remove(streamId).getRetainedBytes();
+  }
+
+  void write(WireWriter writer) {
+    writer.writeVarLong(sessions.size());
+    for (var entry : sessions.long2ObjectEntrySet()) {
+      entry.getValue().write(writer.writeLong(entry.getLongKey()));
+    }
+  }
+
+  static KeySessions read(WireReader reader) {
+    KeySessions table = new KeySessions();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      long streamId = reader.readLong();
+      InputSession session = InputSession.read(reader);
+      table.sessions.put(streamId, session);
+      table.retainedBytes += session.getRetainedBytes();
+    }
+    return table;
+  }
+}

@@ -1,0 +1,134 @@
+package io.kinetra.core.actor;
+
+import io.kinetra.core.codec.InputHeader;
+import io.kinetra.core.codec.InputOutcome;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sessions of the durable actors that send messages to this one. A session that has taken a
+ * message lasts until its sender closes it, which the sender does only when it can never repeat
+ * one. So a sender whose session is missing knows that the session has applied nothing, and opens
+ * another. No clock is involved in that.
+ */
+final class SenderSessions implements SessionTable {
+  private static final int MAX_COUNT = 4_096;
+
+  /** For a session without a message, such as that of a stale open. */
+  private static final long UNUSED_RETENTION_SECONDS = 600;
+
+  /** In a full table, for a session whose sender has lost its outbox. */
+  private static final long USED_RETENTION_SECONDS = TimeUnit.DAYS.toSeconds(30);
+
+  private static final int MAX_DETAIL_BYTES = 200;
+
+  /** The least recently used first. The upper half of a session's id is the time of its open. */
+  private final Long2ObjectLinkedOpenHashMap<InputSession> sessions =
+      new Long2ObjectLinkedOpenHashMap<>(0);
+
+  /** The highest id of a session that was evicted with applied messages, or 0. */
+  private long highestEvictedId;
+
+  boolean isEmpty() {
+    return sessions.isEmpty() && highestEvictedId == 0;
+  }
+
+  /** Returns whether a session that is missing may have applied messages. */
+  boolean mayBeEvicted(long sessionId) {
+    return Long.compareUnsigned(sessionId, highestEvictedId) <= 0;
+  }
+
+  /** Returns whether the handler would get the input with {@code header}. */
+  boolean isNextInput(long streamId, InputHeader header) {
+    InputSession session = sessions.get(streamId);
+    return header.type() == InputHeader.Type.INPUT
+        && session != null
+        && header.sequence() > session.lastSequence;
+  }
+
+  @Override
+  public @Nullable InputSession openSession(
+      long streamId, InputHeader header, long newId, long nowSeconds) {
+    InputSession session = sessions.getAndMoveToLast(streamId);
+    if (session == null) {
+      sessions
+          .values()
+          .removeIf(
+              other ->
+                  !other.isUsed && other.lastUseSeconds + UNUSED_RETENTION_SECONDS < nowSeconds);
+      if (sessions.size() >= MAX_COUNT && !tryEvictOldest(nowSeconds)) {
+        return null;
+      }
+      session =
+          new InputSession(nowSeconds << Integer.SIZE | Integer.toUnsignedLong((int) newId), 0);
+      sessions.put(streamId, session);
+    }
+    session.lastUseSeconds = nowSeconds;
+    return session;
+  }
+
+  private boolean tryEvictOldest(long nowSeconds) {
+    if (sessions.get(sessions.firstLongKey()).lastUseSeconds + USED_RETENTION_SECONDS
+        >= nowSeconds) {
+      return false;
+    }
+    long evictedId = sessions.removeFirst().id;
+    highestEvictedId = mayBeEvicted(evictedId) ? highestEvictedId : evictedId;
+    return true;
+  }
+
+  @Override
+  public @Nullable InputSession findSession(long streamId, InputHeader header, long nowSeconds) {
+    InputSession session = sessions.getAndMoveToLast(streamId);
+    if (session == null
+        || (session.id != header.sessionId() && header.type() != InputHeader.Type.CLOSE)) {
+      return null;
+    }
+    session.lastUseSeconds = nowSeconds;
+    session.lastSequence = Math.max(session.lastSequence, header.firstUnconfirmed() - 1);
+    session.confirmOutcomes(header.firstUnconfirmed());
+    return session;
+  }
+
+  /**
+   * A session has at most one outcome, because it takes no message until its sender confirms that.
+   */
+  @Override
+  public void addOutcome(long streamId, InputSession session, long sequence, InputOutcome outcome) {
+    byte[] detail =
+        Arrays.copyOf(outcome.body(), Math.min(outcome.body().length, MAX_DETAIL_BYTES));
+    session.addOutcome(
+        sequence, new InputOutcome(outcome.type(), outcome.reason(), detail), Integer.MAX_VALUE);
+  }
+
+  @Override
+  public void removeSession(long streamId) {
+    sessions.remove(streamId);
+  }
+
+  void write(WireWriter writer) {
+    writer.writeLong(highestEvictedId).writeVarLong(sessions.size());
+    for (var entry : sessions.long2ObjectEntrySet()) {
+      entry
+          .getValue()
+          .write(writer.writeLong(entry.getLongKey()).writeBoolean(entry.getValue().isUsed));
+    }
+  }
+
+  static SenderSessions read(WireReader reader) {
+    SenderSessions table = new SenderSessions();
+    table.highestEvictedId = reader.readLong();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      long streamId = reader.readLong();
+      boolean isUsed = reader.readBoolean();
+      InputSession session = InputSession.read(reader);
+      session.isUsed = isUsed;
+      table.sessions.put(streamId, session);
+    }
+    return table;
+  }
+}

@@ -1,0 +1,85 @@
+package io.kinetra.core.actor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.codec.InputHeader;
+import io.kinetra.core.codec.InputOutcome;
+import io.kinetra.core.codec.StreamStamp;
+import org.junit.jupiter.api.Test;
+
+class InputSessionsTest {
+  private static final long NOW_SECONDS = 1_800_000_000;
+  private static final long DAY_SECONDS = 86_400;
+
+  private InputSessions sessions = new InputSessions();
+
+  private void writeAndRestore() {
+    byte[] bytes = sessions.toBytes();
+    sessions = new InputSessions();
+    sessions.replaceAll(bytes);
+  }
+
+  private InputSession findKey(String callerId, int keyIndex, long nowSeconds) {
+    StreamStamp stamp = StreamStamp.forKey(callerId, "key-" + keyIndex);
+    return sessions
+        .getTable(InputHeader.Origin.KEY)
+        .findSession(stamp.streamId(), stamp.input(), nowSeconds);
+  }
+
+  private InputSession openSender(long streamId, long nowSeconds) {
+    InputHeader header =
+        new InputHeader(
+            InputHeader.Type.OPEN, 0, 1, 1, false, false, null, InputHeader.Origin.ACTOR);
+    return sessions.getSenders().openSession(streamId, header, streamId, nowSeconds);
+  }
+
+  @Test
+  void refusesNewKeysPastTheLimitsUntilTheOldestExpire() {
+    for (int index = 0; index < 1_024; index++) {
+      findKey("ann", index, NOW_SECONDS).lastSequence = 1;
+    }
+    assertThat(findKey("ann", 1_024, NOW_SECONDS)).isNull();
+    for (int index = 0; index < 3_072; index++) {
+      assertThat(findKey("", index, NOW_SECONDS)).isNotNull();
+    }
+    writeAndRestore();
+
+    assertThat(findKey("bob", 0, NOW_SECONDS + DAY_SECONDS)).isNull();
+    assertThat(findKey("ann", 0, NOW_SECONDS + DAY_SECONDS).lastSequence).isOne();
+    assertThat(findKey("ann", 0, NOW_SECONDS + DAY_SECONDS + 1).lastSequence).isZero();
+  }
+
+  @Test
+  void keepsTheOldestKeysWithoutTheirReplies() {
+    InputOutcome reply = new InputOutcome(InputOutcome.Type.REPLIED, "", new byte[1_000]);
+    for (int index = 0; index < 100; index++) {
+      InputSession session = findKey("", index, NOW_SECONDS);
+      session.lastSequence = 1;
+      sessions
+          .getTable(InputHeader.Origin.KEY)
+          .addOutcome(StreamStamp.forKey("", "key-" + index).streamId(), session, 1, reply);
+    }
+    writeAndRestore();
+
+    assertThat(sessions.toBytes().length).isLessThan(70_000);
+    assertThat(findKey("", 0, NOW_SECONDS).lastSequence).isOne();
+    assertThat(findKey("", 0, NOW_SECONDS).findOutcome(1, 0)).isEqualTo(InputOutcome.APPLIED);
+    assertThat(findKey("", 99, NOW_SECONDS).findOutcome(1, 0).isSameAs(reply)).isTrue();
+  }
+
+  @Test
+  void evictsAUsedSessionOnlyFromAFullTableAfterThirtyDaysAndRecordsThat() {
+    long unusedId = openSender(-1, NOW_SECONDS - 601).id;
+    for (int streamId = 1; streamId <= 4_096; streamId++) {
+      openSender(streamId, NOW_SECONDS).isUsed = true;
+    }
+    assertThat(sessions.getSenders().mayBeEvicted(unusedId)).isFalse();
+    assertThat(openSender(5_000, NOW_SECONDS + 30 * DAY_SECONDS)).isNull();
+
+    long newId = openSender(5_000, NOW_SECONDS + 31 * DAY_SECONDS).id;
+    writeAndRestore();
+
+    assertThat(sessions.getSenders().mayBeEvicted(NOW_SECONDS << Integer.SIZE | 1)).isTrue();
+    assertThat(sessions.getSenders().mayBeEvicted(newId)).isFalse();
+  }
+}

@@ -1,0 +1,81 @@
+package io.kinetra.store;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable messages that an actor has sent and their receivers have not confirmed. Layout:
+ * {@link #wakeMillis} (signed varint), and then each stream.
+ */
+final class Outbox {
+  /** When the store starts the actor, unless the outbox has changed again. */
+  long wakeMillis;
+
+  /** The oldest first. */
+  private final Set<OutboxStream> streams = new LinkedHashSet<>(2);
+
+  /** The streams that are not closing. It is never iterated. */
+  private final Map<ActorKey, OutboxStream> openStreams = new HashMap<>(2);
+
+  static Outbox fromBytes(byte[] bytes) {
+    Outbox outbox = new Outbox();
+    WireReader reader = new WireReader().wrap(bytes);
+    outbox.wakeMillis = reader.readSignedVarLong();
+    while (reader.getRemaining() > 0) {
+      outbox.addStream(OutboxStream.read(reader));
+    }
+    return outbox;
+  }
+
+  static long readWakeMillis(byte[] bytes) {
+    return bytes.length == 0
+        ? CheckpointStore.WakeUp.NEVER
+        : new WireReader().wrap(bytes).readSignedVarLong();
+  }
+
+  /** Returns no bytes if it is empty. */
+  byte[] toBytes() {
+    if (isEmpty()) {
+      return new byte[0];
+    }
+    WireWriter writer = new WireWriter().writeSignedVarLong(wakeMillis);
+    streams.forEach(stream -> stream.write(writer));
+    return writer.toByteArray();
+  }
+
+  boolean isEmpty() {
+    return streams.isEmpty();
+  }
+
+  Collection<OutboxStream> getStreams() {
+    return streams;
+  }
+
+  @Nullable OutboxStream findOpenStream(ActorKey receiver) {
+    return openStreams.get(receiver);
+  }
+
+  void addStream(OutboxStream stream) {
+    streams.add(stream);
+    if (!stream.isClosing) {
+      openStreams.put(stream.target.key(), stream);
+    }
+  }
+
+  /** Makes the next message to the receiver of {@code stream} begin another stream. */
+  void beginClose(OutboxStream stream) {
+    stream.isClosing = true;
+    openStreams.remove(stream.target.key());
+  }
+
+  void removeClosedStream(OutboxStream stream) {
+    streams.remove(stream);
+  }
+}

@@ -1,0 +1,384 @@
+package io.kinetra.store;
+
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.Activation;
+import io.kinetra.core.actor.InputAck;
+import io.kinetra.core.actor.StoreClaim;
+import io.kinetra.core.codec.InputHeader;
+import io.kinetra.core.codec.InputOutcome;
+import io.kinetra.core.codec.StreamStamp;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers an actor's {@link Outbox} as numbered inputs. Each stream takes these steps, and each
+ * step is in the store before the next leaves:
+ *
+ * <ol>
+ *   <li>Its first message is added, and a session is opened.
+ *   <li>The session's id is recorded, and the messages are sent with it.
+ *   <li>It is empty and idle, and marked as closing. The session is closed.
+ *   <li>It is removed.
+ * </ol>
+ *
+ * <p>So neither a stale transmission nor a fenced sender fits a later session. A confirmed message
+ * is dropped without a write, because the session removes its duplicates until step 3.
+ */
+final class OutboxSender {
+  /** The sending actor. */
+  interface Host {
+    /** Runs {@code step} as a callback, even while the actor is stopping, unless it has failed. */
+    void runDeliveryStep(Runnable step);
+
+    void handleDeliveryFailure(DeliveryFailure failure);
+  }
+
+  private static final int MAX_PENDING_COUNT = 128;
+  private static final long MIN_BACKOFF_MILLIS = 10;
+  private static final long MAX_BACKOFF_MILLIS = 1_000;
+  private static final long MIN_FAILURE_BACKOFF_MILLIS = 500;
+  private static final long MAX_FAILURE_BACKOFF_MILLIS = 60_000;
+  private static final int FAILURES_BEFORE_REPORT = 3;
+
+  /** A stream closes after one to two of these without a message. */
+  private static final long SWEEP_INTERVAL_MILLIS = 1_000;
+
+  /** A running actor empties its outbox before that, so that the store does not wake it. */
+  private static final long WAKE_UP_DELAY_MILLIS = 3 * SWEEP_INTERVAL_MILLIS;
+
+  /** The actor's own messages wait meanwhile, so this is well below their limit in a mailbox. */
+  private static final long STOP_TIMEOUT_MILLIS = 400;
+
+  private static final byte[] NO_PAYLOAD = {};
+
+  private final Activation<?, ?> activation;
+  private final DurableState<?> state;
+  private final StateWriter writer;
+  private final StoreClaim claim;
+  private final Host host;
+  private long checkedVersion = -1;
+  private boolean isSweepArmed;
+  private boolean isEnded;
+
+  /** Set while the actor's stop waits for the outbox. */
+  private @Nullable Runnable stopTask;
+
+  OutboxSender(ActorContext<?, ?> context, DurableState<?> state, StateWriter writer, Host host) {
+    activation = (Activation<?, ?>) context;
+    this.state = state;
+    this.writer = writer;
+    this.host = host;
+    claim = context.getLocal(StoreClaim.class, StoreClaim::new);
+  }
+
+  /**
+   * Continues a restored outbox. A copy may have messages that the store lacks, so those are saved
+   * first.
+   */
+  void resumeStreams(boolean isReplicated) {
+    if (isReplicated) {
+      long version = saveChange();
+      state.getOutbox().getStreams().forEach(stream -> stream.barrierVersion = version);
+    }
+    armSweep();
+  }
+
+  /** The caller must require the write of this change. */
+  <T> void addMessage(ActorRef<T, ?> target, T message) {
+    if (target.pinnedToken() != 0) {
+      throw new IllegalArgumentException("target=" + target + " must not be pinned");
+    }
+    byte[] payload = Codecs.toBytes(target.kind().messageCodec(), message);
+    OutboxStream stream = state.getOutbox().findOpenStream(target.key());
+    if (stream == null) {
+      stream =
+          new OutboxStream(
+              target.kind().name(), target.getName(), activation.getRandom().nextLong());
+      state.getOutbox().addStream(stream);
+    }
+    stream.checkRoom();
+    stream.addMessage(payload, markChanged());
+    armSweep();
+  }
+
+  /** Sends what the writes since the last call have released. */
+  void sendSavedMessages() {
+    if (checkedVersion != writer.getDurableVersion()) {
+      checkedVersion = writer.getDurableVersion();
+      state.getOutbox().getStreams().forEach(this::sendNext);
+    }
+  }
+
+  /**
+   * Runs {@code task} once the outbox is empty or after a timeout; the store then wakes the actor
+   * for the rest.
+   */
+  void finishBefore(Runnable task) {
+    stopTask = task;
+    activation.schedule(
+        TimeUnit.MILLISECONDS.toNanos(STOP_TIMEOUT_MILLIS),
+        (StoreClaim.Task) () -> runStep(this::finishStop));
+    continueStop();
+    writer.flush();
+  }
+
+  private void continueStop() {
+    if (stopTask != null
+        && state.getOutbox().getStreams().stream().allMatch(stream -> stream.messages.isEmpty())) {
+      state.getOutbox().getStreams().forEach(this::beginClose);
+      if (!state.hasOutbox()) {
+        finishStop();
+      }
+    }
+  }
+
+  private void finishStop() {
+    isEnded = true;
+    if (state.hasOutbox()) {
+      markChanged();
+      state.getOutbox().wakeMillis = activation.getWallTime().toEpochMilli();
+    }
+    Objects.requireNonNull(stopTask).run();
+  }
+
+  private void runStep(Runnable step) {
+    if (!isEnded) {
+      host.runDeliveryStep(step);
+    }
+  }
+
+  /** Returns the new version, whose write waits for the store. */
+  private long markChanged() {
+    state.getOutbox().wakeMillis = activation.getWallTime().toEpochMilli() + WAKE_UP_DELAY_MILLIS;
+    state.markStreamsChanged();
+    writer.markPersisted();
+    return state.getVersion();
+  }
+
+  /** Like {@link #markChanged}, and requests a write for which no output waits. */
+  private long saveChange() {
+    long version = markChanged();
+    writer.requestVersion(version, true);
+    return version;
+  }
+
+  private void sendNext(OutboxStream stream) {
+    long savedVersion = writer.getDurableVersion();
+    if (isEnded || stream.isWaiting || stream.barrierVersion > savedVersion) {
+      return;
+    }
+    boolean hasSession = stream.sessionId != 0 && !stream.isClosing;
+    int maxPendingCount = hasSession && !stream.isProbing ? MAX_PENDING_COUNT : 1;
+    if (stream.isClosing && stream.pendingCount == 0) {
+      transmit(stream, InputHeader.Type.CLOSE, stream.getFirstSequence(), NO_PAYLOAD);
+    }
+    while (stream.pendingCount < maxPendingCount
+        && !stream.unsentMessages.isEmpty()
+        && stream.unsentMessages.element().version() <= savedVersion) {
+      if (hasSession) {
+        OutboxStream.Message message = stream.unsentMessages.remove();
+        transmit(stream, InputHeader.Type.INPUT, message.sequence(), message.payload());
+      } else {
+        transmit(stream, InputHeader.Type.OPEN, stream.getFirstSequence(), NO_PAYLOAD);
+      }
+    }
+  }
+
+  private void transmit(OutboxStream stream, InputHeader.Type type, long sequence, byte[] payload) {
+    InputHeader header =
+        new InputHeader(
+            type,
+            stream.sessionId,
+            sequence,
+            stream.getFirstSequence(),
+            false,
+            stream.isProbing,
+            null,
+            InputHeader.Origin.ACTOR);
+    stream.pendingCount++;
+    claim.backgroundCallCount++;
+    activation.sendInput(
+        stream.target,
+        new StreamStamp(stream.id, header),
+        payload,
+        outcome -> {
+          claim.backgroundCallCount--;
+          runStep(() -> handleOutcome(stream, header, outcome));
+        });
+  }
+
+  private void handleOutcome(OutboxStream stream, InputHeader header, Outcome<byte[]> outcome) {
+    stream.pendingCount--;
+    if (outcome instanceof Outcome.Ok<byte[]> ok) {
+      handleAck(stream, header, InputAck.decode(ok.value()));
+    } else {
+      stream.isWaiting = true;
+      boolean isFailure =
+          outcome instanceof Outcome.Refused<?> refused
+              ? refused.reason() != Refusal.UNAVAILABLE && refused.reason() != Refusal.OVERLOADED
+              : ((Outcome.Unknown<?>) outcome).isFailure() && header.isProbe();
+      stream.failure = isFailure ? outcome.toString() : stream.failure;
+    }
+    if (stream.isWaiting && stream.pendingCount == 0) {
+      scheduleRound(stream);
+    } else if (header.type() != InputHeader.Type.CLOSE) {
+      sendNext(stream);
+    }
+    if (stream.messages.isEmpty()) {
+      continueStop();
+    }
+  }
+
+  private void handleAck(OutboxStream stream, InputHeader header, InputAck ack) {
+    switch (ack.type()) {
+      case OPENED -> {
+        stream.sessionId = ack.sessionId();
+        stream.barrierVersion = saveChange();
+      }
+      case DECIDED -> handleDecision(stream, header.sequence(), ack.outcome());
+      case FAILED -> {
+        stream.isWaiting = true;
+        stream.failure = ack.outcome().getMessage();
+      }
+      case REPEAT -> stream.isWaiting = true;
+      case ENDED -> {
+        if (header.type() == InputHeader.Type.CLOSE) {
+          removeStream(stream);
+        } else {
+          handleSessionEnd(stream, ack.outcome());
+        }
+      }
+    }
+  }
+
+  /**
+   * A receiver takes no message after an unconfirmed refusal, so it has applied all earlier ones.
+   */
+  private void handleDecision(OutboxStream stream, long sequence, InputOutcome outcome) {
+    stream.isProbing = false;
+    stream.retryCount = 0;
+    stream.failureCount = 0;
+    while (stream.getFirstSequence() <= sequence) {
+      if (stream.getFirstSequence() == sequence && outcome.type() != InputOutcome.Type.APPLIED) {
+        failFirstMessage(stream, outcome);
+      } else {
+        stream.removeFirstMessage();
+      }
+    }
+  }
+
+  private void handleSessionEnd(OutboxStream stream, InputOutcome outcome) {
+    boolean isInDoubt = stream.sessionId != 0 && outcome.type() == InputOutcome.Type.UNKNOWN;
+    stream.sessionId = 0;
+    stream.isWaiting = true;
+    while (isInDoubt
+        && !stream.messages.isEmpty()
+        && stream.messages.element().version() <= writer.getDurableVersion()) {
+      failFirstMessage(stream, outcome);
+    }
+  }
+
+  /**
+   * The receiver keeps the outcome until a later transmission, which therefore waits for this
+   * write.
+   */
+  private void failFirstMessage(OutboxStream stream, InputOutcome outcome) {
+    byte[] payload = stream.removeFirstMessage().payload();
+    stream.isWaiting = true;
+    stream.barrierVersion = markChanged();
+    Outcome<?> failure = outcome.toFailure();
+    activation.dropMessage(
+        stream.target,
+        payload,
+        failure instanceof Outcome.Refused<?> refused ? refused.reason() : Refusal.UNAVAILABLE,
+        outcome.getMessage());
+    host.handleDeliveryFailure(
+        new DeliveryFailure(
+            stream.target.kind().name(), stream.target.getName(), payload, failure));
+  }
+
+  private void scheduleRound(OutboxStream stream) {
+    long delayMillis;
+    if (stream.failure == null) {
+      delayMillis = computeBackoff(stream.retryCount++, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
+    } else {
+      delayMillis =
+          computeBackoff(
+              stream.failureCount++, MIN_FAILURE_BACKOFF_MILLIS, MAX_FAILURE_BACKOFF_MILLIS);
+      stream.retryCount = 0;
+      if (stream.failureCount >= FAILURES_BEFORE_REPORT && !stream.messages.isEmpty()) {
+        StoreClaim.reportFailure(
+            activation,
+            new IllegalStateException(
+                "target="
+                    + stream.target
+                    + " has failed a durable message "
+                    + stream.failureCount
+                    + " times, and "
+                    + stream.messages.size()
+                    + " are kept for it: "
+                    + stream.failure));
+      }
+      stream.failure = null;
+    }
+    scheduleStep(
+        delayMillis,
+        () -> {
+          stream.isWaiting = false;
+          stream.isProbing = true;
+          stream.unsentMessages.clear();
+          stream.unsentMessages.addAll(stream.messages);
+          sendNext(stream);
+          continueStop();
+        });
+  }
+
+  private static long computeBackoff(int attemptCount, long minMillis, long maxMillis) {
+    return Math.min(maxMillis, minMillis << Math.min(attemptCount, Integer.SIZE));
+  }
+
+  private void armSweep() {
+    if (!isSweepArmed) {
+      isSweepArmed = true;
+      scheduleStep(SWEEP_INTERVAL_MILLIS, this::closeIdleStreams);
+    }
+  }
+
+  private void closeIdleStreams() {
+    isSweepArmed = false;
+    for (OutboxStream stream : state.getOutbox().getStreams()) {
+      if (stream.isIdle) {
+        beginClose(stream);
+      }
+      stream.isIdle = stream.messages.isEmpty();
+    }
+    if (state.getOutbox().getStreams().stream().anyMatch(stream -> !stream.isClosing)) {
+      armSweep();
+    }
+  }
+
+  /** Waits for the round's end, so that each outcome of a closing stream is that of its close. */
+  private void beginClose(OutboxStream stream) {
+    if (!stream.isClosing && stream.pendingCount == 0) {
+      state.getOutbox().beginClose(stream);
+      stream.barrierVersion = saveChange();
+    }
+  }
+
+  private void removeStream(OutboxStream stream) {
+    state.getOutbox().removeClosedStream(stream);
+    state.markWakeUpChanged();
+    saveChange();
+  }
+
+  /** A successor continues the outbox, so these timers keep the actor from no move. */
+  private void scheduleStep(long delayMillis, Runnable step) {
+    activation.runAsStart(
+        () -> activation.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), () -> runStep(step)));
+  }
+}
