@@ -36,3 +36,10 @@ Thousand replies per CPU-second in `benchmarks/run saturated`, in the same runs:
 With uniform names, a cached reference is a cache miss that costs as much as `getRef`, so tuned code gains nothing.
 
 Sets are sorted by their elements' bytes. Otherwise `Set.of`, whose order changes with each JVM, would make a replay diverge.
+
+## Generic records, arrays, times and Protobuf
+
+A type is now derived together with its arguments. A deque and an array are encoded as lists, so either can replace one.
+
+`java.time` values and Protobuf messages got no new `Schema.Kind`, because an earlier release could not parse a schema that has one, not even to skip the component.
+Each is a record with one component, which is named after the type and holds ISO 8601 text or the message's own bytes. A date so takes 15 bytes, where a number would take 3. Protobuf is called by reflection, and is a dependency only of a test.

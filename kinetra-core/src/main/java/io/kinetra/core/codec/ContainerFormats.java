@@ -1,11 +1,13 @@
 package io.kinetra.core.codec;
 
 import java.lang.reflect.Array;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,6 +83,33 @@ final class ContainerFormats {
     @Override
     public Object getDefault() {
       return new LinkedHashSet<>();
+    }
+  }
+
+  /** A deque or an array of references, encoded like a list. */
+  record SequenceFormat(ListFormat list, Class<?> type) implements ValueFormat {
+    @Override
+    public void write(Object value, WireWriter writer, int depth) {
+      list.write(value instanceof Object[] array ? Arrays.asList(array) : value, writer, depth);
+    }
+
+    @Override
+    public Object read(WireReader reader, int depth) {
+      return convertList(list.read(reader, depth));
+    }
+
+    @Override
+    public Object getDefault() {
+      return convertList(new ArrayList<>());
+    }
+
+    @SuppressWarnings("JdkObsolete") // No other deque holds null.
+    private Object convertList(List<@Nullable Object> elements) {
+      if (type.isArray()) {
+        return elements.toArray(
+            (Object[]) Array.newInstance(type.componentType(), elements.size()));
+      }
+      return containsNull(elements) ? new LinkedList<>(elements) : new ArrayDeque<>(elements);
     }
   }
 

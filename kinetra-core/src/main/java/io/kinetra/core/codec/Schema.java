@@ -27,7 +27,7 @@ public record Schema(List<Node> nodes) {
     RECORD,
     /** An enum or a sealed interface. */
     CHOICE,
-    /** A list or a primitive array. */
+    /** A list, a deque or an array. */
     LIST,
     SET,
     OPTIONAL,

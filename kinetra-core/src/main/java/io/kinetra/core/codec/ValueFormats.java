@@ -9,17 +9,17 @@ import io.kinetra.core.codec.Schema.Kind;
 import io.kinetra.core.codec.Schema.Member;
 import io.kinetra.core.codec.Schema.Node;
 import java.lang.invoke.MethodType;
-import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +47,15 @@ public final class ValueFormats {
     }
   }
 
+  private static final List<Class<?>> CONTAINER_TYPES =
+      List.of(List.class, Deque.class, Set.class, Optional.class, Map.class);
+
+  /** Ends the derivation of a record that contains itself with ever deeper arguments. */
+  private static final int MAX_ARGUMENT_DEPTH = 16;
+
   private final List<ScalarFormat<?>> scalars;
   private final Function<RecordComponent, String> formerNames;
-  private final Map<Class<?>, Integer> indexesByClass = new LinkedHashMap<>();
+  private final Map<ResolvedType, Integer> indexesByType = new LinkedHashMap<>();
 
   /** Both lists have one element for each type, at the index that the schema uses. */
   private final List<ValueFormat> formats = new ArrayList<>();
@@ -77,7 +83,7 @@ public final class ValueFormats {
     this.formerNames = formerNames;
     className = type.getName();
     try {
-      addType(type, type.getName());
+      addType(ResolvedType.of(type), type.getName());
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(type.getName() + " is not accessible by reflection", e);
     }
@@ -107,57 +113,69 @@ public final class ValueFormats {
     return cached.comparison();
   }
 
-  /** Returns the index of {@code type}, which {@code location} declares. */
-  private int addType(Type type, String location) throws ReflectiveOperationException {
-    if (type instanceof Class<?> rawType) {
-      return addClass(MethodType.methodType(rawType).wrap().returnType(), location);
+  /** Returns the index of {@code declared}, which {@code location} declares. */
+  private int addType(ResolvedType declared, String location) throws ReflectiveOperationException {
+    Class<?> rawType = MethodType.methodType(declared.rawType()).wrap().returnType();
+    if (declared.getDepth() > MAX_ARGUMENT_DEPTH) {
+      throw new IllegalArgumentException(
+          location + " nests type arguments deeper than " + MAX_ARGUMENT_DEPTH);
     }
-    if (type instanceof ParameterizedType generic) {
-      Class<?> rawType = (Class<?>) generic.getRawType();
-      if (List.of(List.class, Set.class, Optional.class, Map.class).contains(rawType)) {
-        return addContainer(rawType, generic.getActualTypeArguments(), location);
-      }
-      // An extra scalar or a record whose type arguments do not affect its encoding.
-      return addClass(rawType, location);
+    if (CONTAINER_TYPES.contains(rawType) && !declared.arguments().isEmpty()) {
+      return addContainer(declared, location);
     }
-    throw createUnsupportedTypeFailure(type, location);
-  }
-
-  private int addClass(Class<?> type, String location) throws ReflectiveOperationException {
-    Integer knownIndex = indexesByClass.get(type);
+    ScalarFormat<?> scalar =
+        scalars.stream().filter(format -> format.type() == rawType).findFirst().orElse(null);
+    ResolvedType type = scalar == null ? declared : ResolvedType.of(rawType);
+    Integer knownIndex = indexesByType.get(type);
     if (knownIndex != null) {
       return knownIndex;
     }
     int index = reserveIndex();
-    indexesByClass.put(type, index);
-    for (ScalarFormat<?> scalar : scalars) {
-      if (scalar.type() == type) {
-        return define(index, scalar, scalar.kind(), List.of());
-      }
+    indexesByType.put(type, index);
+    if (scalar != null) {
+      return define(index, scalar, scalar.kind(), List.of());
     }
-    if (type.isRecord()) {
+    if (rawType.isRecord()) {
       return defineRecord(index, type);
     }
-    if (type.isEnum() || (type.isSealed() && type.isInterface())) {
+    if (rawType.isEnum() || (rawType.isSealed() && rawType.isInterface())) {
       return defineChoice(index, type);
     }
-    if (type.isArray() && type.componentType().isPrimitive()) {
-      Member element = Member.of("", addType(type.componentType(), location));
-      return define(index, new ArrayFormat(type.componentType()), Kind.LIST, List.of(element));
+    if (rawType.isArray()) {
+      Member element = Member.of("", addType(type.getArgument(0), location));
+      ValueFormat format =
+          rawType.componentType().isPrimitive()
+              ? new ArrayFormat(rawType.componentType())
+              : new ContainerFormats.SequenceFormat(new ListFormat(getFormat(element)), rawType);
+      return define(index, format, Kind.LIST, List.of(element));
     }
-    throw createUnsupportedTypeFailure(type, location);
+    WrappedFormat<?> wrapped = WrappedFormat.find(rawType);
+    if (wrapped == null) {
+      throw createUnsupportedTypeFailure(rawType, location);
+    }
+    Member content =
+        Member.of(
+            rawType.getSimpleName(), addType(ResolvedType.of(wrapped.contentType()), location));
+    return define(index, wrapped, Kind.RECORD, List.of(content));
   }
 
-  private int addContainer(Class<?> rawType, Type[] arguments, String location)
-      throws ReflectiveOperationException {
+  private int addContainer(ResolvedType type, String location) throws ReflectiveOperationException {
     int index = reserveIndex();
+    Class<?> rawType = type.rawType();
     List<Member> members = new ArrayList<>();
-    for (Type argument : arguments) {
+    for (ResolvedType argument : type.arguments()) {
       members.add(Member.of("", addType(argument, location)));
     }
     ValueFormat first = getFormat(members.get(0));
     if (rawType == List.class) {
       return define(index, new ListFormat(first), Kind.LIST, members);
+    }
+    if (rawType == Deque.class) {
+      return define(
+          index,
+          new ContainerFormats.SequenceFormat(new ListFormat(first), rawType),
+          Kind.LIST,
+          members);
     }
     if (rawType == Set.class) {
       return define(index, new SetFormat(new ListFormat(first)), Kind.SET, members);
@@ -167,14 +185,17 @@ public final class ValueFormats {
         : define(index, new OptionalFormat(first), Kind.OPTIONAL, members);
   }
 
-  private int defineRecord(int index, Class<?> type) throws ReflectiveOperationException {
+  private int defineRecord(int index, ResolvedType resolved) throws ReflectiveOperationException {
+    Class<?> type = resolved.rawType();
     List<Member> members = new ArrayList<>();
     for (RecordComponent component : type.getRecordComponents()) {
       members.add(
           new Member(
               component.getName(),
               formerNames.apply(component),
-              addType(component.getGenericType(), type.getName() + "." + component.getName()),
+              addType(
+                  resolved.resolve(component.getGenericType()),
+                  type.getName() + "." + component.getName()),
               !component.getType().isPrimitive()));
     }
     ValueFormat format =
@@ -182,7 +203,8 @@ public final class ValueFormats {
     return define(index, format, Kind.RECORD, members);
   }
 
-  private int defineChoice(int index, Class<?> type) throws ReflectiveOperationException {
+  private int defineChoice(int index, ResolvedType resolved) throws ReflectiveOperationException {
+    Class<?> type = resolved.rawType();
     ChoiceFormat format = new ChoiceFormat(type);
     List<Member> members = new ArrayList<>();
     define(index, format, Kind.CHOICE, members);
@@ -195,18 +217,23 @@ public final class ValueFormats {
       return index;
     }
     // The order of getPermittedSubclasses is unspecified, and the schema's bytes must not vary.
-    for (Class<?> subtype :
-        listSubtypes(type).distinct().sorted(Comparator.comparing(Class::getName)).toList()) {
-      Member member = Member.of(subtype.getSimpleName(), addClass(subtype, type.getName()));
+    Map<String, ResolvedType> subtypesByName = new TreeMap<>();
+    listSubtypes(resolved)
+        .forEach(subtype -> subtypesByName.putIfAbsent(subtype.rawType().getName(), subtype));
+    for (ResolvedType subtype : subtypesByName.values()) {
+      Member member =
+          Member.of(subtype.rawType().getSimpleName(), addType(subtype, type.getName()));
       members.add(member);
-      format.addAlternative(member.name(), subtype, getFormat(member));
+      format.addAlternative(member.name(), subtype.rawType(), getFormat(member));
     }
     return index;
   }
 
-  private static Stream<Class<?>> listSubtypes(Class<?> type) {
-    return type.isSealed() && type.isInterface()
-        ? Stream.of(type.getPermittedSubclasses()).flatMap(ValueFormats::listSubtypes)
+  private static Stream<ResolvedType> listSubtypes(ResolvedType type) {
+    return type.rawType().isSealed() && type.rawType().isInterface()
+        ? Stream.of(type.rawType().getPermittedSubclasses())
+            .map(type::resolveSubtype)
+            .flatMap(ValueFormats::listSubtypes)
         : Stream.of(type);
   }
 
@@ -231,8 +258,9 @@ public final class ValueFormats {
         location
             + " has the unsupported type "
             + type.getTypeName()
-            + "; supported are primitives and their arrays, String, UUID, Instant, Duration,"
-            + " BigDecimal, ActorRef, enums, records, sealed interfaces, List, Set, Map and"
+            + (type == Object.class ? ", or a type variable without an argument" : "")
+            + "; supported are primitives, String, UUID, BigDecimal, java.time values, ActorRef, Protobuf"
+            + " messages, enums, records, sealed interfaces, arrays, List, Deque, Set, Map and"
             + " Optional");
   }
 }
