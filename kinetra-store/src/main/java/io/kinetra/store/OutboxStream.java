@@ -2,8 +2,7 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
-import io.kinetra.api.Codec;
-import io.kinetra.api.Codecs;
+import io.kinetra.core.actor.RawCodec;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.ArrayDeque;
@@ -19,10 +18,6 @@ final class OutboxStream {
 
   private static final int MAX_MESSAGE_COUNT = 1_024;
   private static final int MAX_BYTE_COUNT = 256 << 10;
-  private static final Codec<byte[]> RAW_CODEC =
-      Codecs.of(
-          (bytes, writer) -> writer.writeRawBytes(bytes, 0, bytes.length),
-          reader -> reader.readRawBytes(reader.getRemaining()));
 
   /** A restored stream knows only the name of the receiver's kind, which is enough for routing. */
   final ActorRef<byte[], byte[]> target;
@@ -73,8 +68,8 @@ final class OutboxStream {
     target =
         ActorKind.<byte[], byte[]>of(
                 kindName,
-                RAW_CODEC,
-                RAW_CODEC,
+                RawCodec.INSTANCE,
+                RawCodec.INSTANCE,
                 () -> {
                   throw new IllegalStateException(
                       "kind=" + kindName + " only addresses its actors");
