@@ -120,6 +120,9 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [gateway](gateway.md) | Clients call declared methods, and slow ones skip updates | Yes |
 | [stream-watermarks](stream-watermarks.md) | An actor's host enforces a client's order | Yes |
 | [exact-numbers](exact-numbers.md) | A number arrives exactly or is refused | Yes |
+| [durable-messages](durable-messages.md) | An outbox in the checkpoint, with sessions that open and close without a clock | Yes |
+| [async-results](async-results.md) | Composable results on top of callbacks | Yes |
+| [actor-test-kit](actor-test-kit.md) | Real activations without a cluster | Yes |
 | [client-protocol](client-protocol.md) | Binary frames, deltas and connections that resume | Partly: events, presence and revocation are not built |
 | [clients](clients.md) | Thin clients, and one conformance suite | Yes |
 | [gateway-calls](gateway-calls.md) | What a WebSocket call may cost | Yes |

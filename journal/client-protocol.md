@@ -113,9 +113,6 @@ The first 200 seeds had one failure, which was the workload's: after a merge the
 
 ## Not built
 
-**Durable messages** can use the same sessions, with the sender's outbox as the client and its host as the gateway. They cannot wait for an open, so at a durable receiver
-sequence 1 would open its own session if its creation time is within half of the retention, and be `unknown` otherwise.
-
 **Events.** `context.append(event)` adds to the actor's log, which is a ring with an id and consecutive offsets. The log is kept like the sessions: it is written or moved with the
 state, and an event leaves through `OutputGate`. A log that starts without its predecessor takes the activation's token as a new id. A topic is any actor whose route has
 `allowSubscribe`. `sendToPlayer` sends to the built-in actor `kinetra.player/ID`, which appends and is durable if there is a store; only that player may subscribe.

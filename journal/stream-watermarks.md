@@ -30,7 +30,7 @@ name's next primary before that grants the name, and the stale message precedes 
 actor's shard moves and the message arrives before the sweep's copy, or after the retention or 100,000 later watermarks. A durable actor therefore also writes its
 watermarks with its state, so a stale message never follows a change that survived. `NumberedInputTest` restarts every node in between.
 A plain actor's successor starts without the newer message's effect, and gets the stale one as its first. No copy can prevent that: the nodes that hold it may all fail,
-and only the store outlives them. What is left is a plain actor with `Checkpoints`, and a message that follows `deleteState`. Numbered inputs have no such gap.
+and only the store outlives them. `Checkpoints` and `deleteState` now write them too (`durable-messages.md`, `StoredWatermarkTest`).
 
 **At the limit, the oldest is dropped.** Refusing would let one reconnected service that calls 400 new actors a second, or a few players,
 block every reconnecting client of a node. Only a connection's first five minutes set watermarks, and a first connection sets none.

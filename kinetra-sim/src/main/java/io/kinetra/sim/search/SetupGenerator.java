@@ -71,7 +71,8 @@ final class SetupGenerator {
     return base.workload().actorCount() == 0
         && base.workload().relay() == null
         && base.workload().alarm() == null
-        && base.workload().inputs() == null;
+        && base.workload().inputs() == null
+        && base.workload().transfers() == null;
   }
 
   private static Config lowerLimits(Config base, Draws draws) {

@@ -134,16 +134,17 @@ class PlantedBugTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"transfer-without-wake-up", "transfer-session-not-stored"})
-  void transfersExposeTheBug(String patchName) throws Exception {
+  @CsvSource({"transfer-without-wake-up, 0", "transfer-session-not-stored, 0-2"})
+  void transfersExposeTheBug(String patchName, String crashedNodes) throws Exception {
     String scenario =
         """
         duration: 35s
         cluster: {nodes: 3}
         workload: {transfers: {wallets: 12, rate: 10}}
-        faults: [{at: 5s, type: crash, nodes: [0], restart_after: 6s}]
+        faults: [{at: 5s, type: crash, nodes: ["NODES"], restart_after: 6s}]
         """;
-    assertThat(listViolationsOfPatch(patchName, scenario)).containsOnly("S12");
+    assertThat(listViolationsOfPatch(patchName, scenario.replace("NODES", crashedNodes)))
+        .containsOnly("S12");
   }
 
   @ParameterizedTest
