@@ -102,10 +102,19 @@ public final class LoopFixture {
    */
   public ShardTable installView(
       int number, IntPredicate isMember, int settledViewNumber, long fenceNanos) {
+    return installView(number, isMember, slot -> false, settledViewNumber, fenceNanos);
+  }
+
+  public ShardTable installView(
+      int number,
+      IntPredicate isMember,
+      IntPredicate isDraining,
+      int settledViewNumber,
+      long fenceNanos) {
     List<Member> members =
         IntStream.range(0, peers.size())
             .filter(isMember)
-            .mapToObj(slot -> new Member(slot, getAddress(slot), 1, slot, false))
+            .mapToObj(slot -> new Member(slot, getAddress(slot), 1, slot, isDraining.test(slot)))
             .toList();
     View view = new View(number, number, peers.size(), members);
     ShardTable previous = cluster.getShards();

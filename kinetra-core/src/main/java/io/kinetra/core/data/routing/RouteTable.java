@@ -34,6 +34,9 @@ final class RouteTable extends DataComponent {
   /** Includes the members that drained before this node joined, until they say otherwise. */
   private final IntOpenHashSet leavingSlots = new IntOpenHashSet();
 
+  /** Those of them that have said so. They leave even if a view still cancels their drain. */
+  private final IntOpenHashSet announcedSlots = new IntOpenHashSet(0);
+
   /** For each slot, the id of the last message without a cached route, or 0 once it is flushed. */
   private long[] lastDefaultIds = new long[0];
 
@@ -105,10 +108,13 @@ final class RouteTable extends DataComponent {
     }
     defaults.handleView(previous);
     View view = cluster.getView();
+    announcedSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
     leavingSlots.removeIf(
         (int slot) ->
             !cluster.getShards().hasSameMember(slot, previous)
-                || (previous.getView().isDraining(slot) && !view.isDraining(slot)));
+                || (previous.getView().isDraining(slot)
+                    && !view.isDraining(slot)
+                    && !announcedSlots.contains(slot)));
     for (int slot = 0;
         previous.getView().getMemberCount() == 0 && slot < view.getSlotCount();
         slot++) {
@@ -121,6 +127,7 @@ final class RouteTable extends DataComponent {
   void setLeaving(int slot, boolean isLeaving) {
     if (isLeaving) {
       leavingSlots.add(slot);
+      announcedSlots.add(slot);
     } else {
       leavingSlots.remove(slot);
     }

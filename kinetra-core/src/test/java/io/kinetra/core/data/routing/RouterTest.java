@@ -278,6 +278,19 @@ class RouterTest {
   }
 
   @Test
+  void sendsNothingToALeavingMemberWhoseEarlierDrainIsCancelled() {
+    router.handleView(
+        fixture.installView(2, slot -> true, slot -> slot == PRIMARY, 2, ClusterState.NO_FENCE));
+    router.handleMessage(PRIMARY, new Sync(1, /* isLeaving= */ true));
+    router.handleView(fixture.installView(3, slot -> true, 3, ClusterState.NO_FENCE));
+
+    tell(7);
+
+    assertThat(router.isLeaving(PRIMARY)).isTrue();
+    assertThat(take(PRIMARY, Envelope.class)).isEmpty();
+  }
+
+  @Test
   void forgetsARouteThatWasReplacedAsTheCacheRotated() {
     RouteCache cache = new RouteCache(fixture.context);
     cache.put(SOURCE, PRIMARY, 1);
