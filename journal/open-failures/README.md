@@ -12,7 +12,6 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 11100204523 | S7 | A name moves from one very slow host to the next, and each eviction takes 7 to 10 s. 1 of 100 seeds fails |
 | `replicated-delayed-host` | S7 | A host that sends with a delay of 1 s stays a member, and a replicated reply waits for a copy over the same path. 3 of 3 seeds fail |
 | `delay-at-low-max-pause` | S2 | The timeouts derive from `cluster.max_pause` alone, so [a low value evicts a delayed node](../max-pause.md#the-delay-of-a-good-link) |
-| `one-of-two-hosts` | S11 | One of two hosts crashes, and the other has no quorum alone. The recovery after its restart ends both generations, and so drops the survivor's copies |
 | `dense-731889` | S7 | Under `available`, one of two members is behind a size filter, and stays until a third node has joined. Only its own seed of 261 fails |
 | `idle-minority-behind-size-filter` | S7 | 56 of 140 members receive only small datagrams. Each notices that only once it is called, so a name can move to another of them. 4 of 4 seeds fail |
 | 73000003611 | S7 | Five faults within 14 s, two of them at leaders, each delay the view that the last one needs. 5 of 30 seeds fail |

@@ -2,7 +2,7 @@ package io.kinetra.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kinetra.core.data.replica.AckLevel;
+import io.kinetra.core.model.AckLevel;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
+import java.util.List;
 
 /**
  * The immutable snapshot that the control loop publishes to the data loop on every change.
@@ -24,6 +25,8 @@ import it.unimi.dsi.fastutil.ints.IntSets;
  * @param deadRefutations for each slot that has been marked dead, the highest dead refutation
  * @param deadSlots the slots whose latest incarnation is marked dead
  * @param fullSlots the members that, as far as the leader knows, can start no actor
+ * @param survivors what the seal of the recovery that founded {@code view} has told this process,
+ *     or an empty list
  */
 public record ClusterState(
     long clusterId,
@@ -37,7 +40,8 @@ public record ClusterState(
     int evictionViewNumber,
     Int2IntMap deadRefutations,
     IntSet deadSlots,
-    IntSet fullSlots) {
+    IntSet fullSlots,
+    List<Survivor> survivors) {
   /** A fence so far in the past that adding any configured duration leaves it negative. */
   public static final long NO_FENCE = Long.MIN_VALUE / 2;
 
@@ -55,7 +59,8 @@ public record ClusterState(
           0,
           Int2IntMaps.EMPTY_MAP,
           IntSets.EMPTY_SET,
-          IntSets.EMPTY_SET);
+          IntSets.EMPTY_SET,
+          List.of());
 
   public boolean isMember() {
     return generation != 0;

@@ -53,6 +53,11 @@ public record StoreEpoch(
         isCommanded || isNewCommand);
   }
 
+  /** Returns the number of the first view of the founding. */
+  public int getFoundingViewNumber() {
+    return (int) (foundingId >>> FOUNDING_NONCE_BITS);
+  }
+
   /** The view's compare-and-set: of two epochs that follow this one, only the first counts. */
   public boolean canBeReplacedBy(StoreEpoch next) {
     return next.foundingId == foundingId && next.number > number && next.parentNumber >= number;

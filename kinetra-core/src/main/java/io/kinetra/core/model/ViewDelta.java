@@ -273,7 +273,13 @@ public record ViewDelta(
 
   /** Returns whether a recovery must know of this delta, so that a quorum syncs it first. */
   public boolean needsSync(View parent) {
-    return pauseSetting.isSet() || !listNewVoters(parent).isEmpty();
+    return pauseSetting.isSet() || !listNewVoters(parent).isEmpty() || weakensSeparation(parent);
+  }
+
+  /** See {@link CopySeparation}. */
+  public boolean weakensSeparation(View parent) {
+    return (!pairChanges.isEmpty() || !admissions.isEmpty())
+        && new CopySeparation(parent).isWeakenedBy(this);
   }
 
   /**

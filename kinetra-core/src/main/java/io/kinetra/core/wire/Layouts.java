@@ -11,6 +11,7 @@ import io.kinetra.core.model.PairChange;
 import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.SlotLists;
 import io.kinetra.core.model.StoreEpoch;
+import io.kinetra.core.model.Survivor;
 import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewRef;
@@ -74,6 +75,7 @@ public final class Layouts {
     addLayout(MemberEntry.class, MemberEntry::read, MemberEntry::write);
     addLayout(MemberProfile.class, MemberProfile::read, MemberProfile::write);
     addLayout(MemberRecord.class, MemberRecord::read, MemberRecord::write);
+    addLayout(Survivor.class, Survivor::read, Survivor::write);
     addLayout(NodeAddress.class, NodeAddress::read, NodeAddress::write);
     addLayout(
         ViewCompletion.class,

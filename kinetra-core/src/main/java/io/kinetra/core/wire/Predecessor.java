@@ -12,10 +12,17 @@ import static io.kinetra.core.codec.WireVersions.V6;
  * @param isInherited whether the claimant holds a copy of a replicated actor whose host was
  *     removed. Then {@code token} is that of its reservation, and with an {@code offerViewNumber}
  *     the claim succeeds only on proof that no heirs could take the actor over since that view
+ * @param rank that of the reservation. Unless it is 0, the claim waits until its view has settled,
+ *     so that every member has made its reservations
  */
 public record Predecessor(
-    int slot, int generation, long token, int offerViewNumber, @Since(V6) boolean isInherited) {
+    int slot,
+    int generation,
+    long token,
+    int offerViewNumber,
+    @Since(V6) boolean isInherited,
+    @Since(V6) long rank) {
   public Predecessor(int slot, int generation, long token, int offerViewNumber) {
-    this(slot, generation, token, offerViewNumber, false);
+    this(slot, generation, token, offerViewNumber, false, 0);
   }
 }

@@ -12,6 +12,7 @@ import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.StoreEpoch;
+import io.kinetra.core.model.Survivor;
 import java.util.List;
 
 /** The messages that select, found and recover a cluster. They are valid between any processes. */
@@ -74,6 +75,7 @@ public final class RecoveryMessages {
    * @param wireVersion the active version of the view that the sender will found
    * @param sealNumber for a seal, the highest number of the views that the receiver must not join
    * @param founders for a seal, the members of the view {@code sealNumber} + 1
+   * @param survivors for a seal's later rounds, those whose copies count, or an empty list
    * @param skipsSync for a seal, whether the receiver answers before its disk has the founders
    */
   public record StateRequest(
@@ -85,6 +87,7 @@ public final class RecoveryMessages {
       @Encoded(BYTE) int wireVersion,
       @Encoded(VIEW_NUMBER) int sealNumber,
       List<MemberRecord> founders,
+      @Since(V6) List<Survivor> survivors,
       @Encoded(TRAILING) boolean skipsSync)
       implements ControlMessage {}
 
@@ -102,6 +105,10 @@ public final class RecoveryMessages {
    * @param cannotVote the negation of its {@link MemberProfile#canVote}
    * @param isNonVoter whether it is a member, and no voter of its view
    * @param longestLeaseNanos the longest that a view or a proposal on its disk has set, or 0
+   * @param mayHaveCopies whether this process was a host in its last view, and that view has
+   *     holders
+   * @param weakenedViewNumber the last view whose {@link io.kinetra.core.model.CopySeparation} a
+   *     proposal on its disk weakens, or 0
    * @param profile empty unless it may be a founder
    */
   public record StateReport(
@@ -121,6 +128,8 @@ public final class RecoveryMessages {
       @Since(V6) boolean cannotVote,
       @Since(V6) boolean isNonVoter,
       @Since(V6) long longestLeaseNanos,
+      @Since(V6) boolean mayHaveCopies,
+      @Since(V6) int weakenedViewNumber,
       MemberProfile profile)
       implements EpochMessage {}
 

@@ -63,9 +63,15 @@ public final class RegistryMessages {
    * Keeps a name from starting without the sender's copy of its state.
    *
    * @param isTakeover whether that copy may continue without asking the store
+   * @param rank orders the copies of one token that have survived a recovery; otherwise 0
    */
   @Since(V6)
-  public record Reserve(ActorKey key, long token, boolean isTakeover) implements EntryMessage {}
+  public record Reserve(ActorKey key, long token, boolean isTakeover, long rank)
+      implements EntryMessage {
+    public Reserve(ActorKey key, long token, boolean isTakeover) {
+      this(key, token, isTakeover, 0);
+    }
+  }
 
   /** Withdraws a {@link Reserve}. */
   @Since(V6)

@@ -132,7 +132,8 @@ public final class LoopFixture {
               0,
               Int2IntMaps.EMPTY_MAP,
               IntSets.EMPTY_SET,
-              IntSets.EMPTY_SET);
+              IntSets.EMPTY_SET,
+              List.of());
       if (member.slot() == 0) {
         cluster.installState(state);
       }

@@ -167,13 +167,13 @@ class ControlMessageTest {
             "53 01630100000000000000020000000000000003020201e8b9848080c0020201e8b9848080c002"),
         new Golden(
             new RecoveryMessages.StateRequest(
-                1, RecoveryMessages.Purpose.SEAL, "c", 3, 4, 2, 5, RECORDS, false),
+                1, RecoveryMessages.Purpose.SEAL, "c", 3, 4, 2, 5, RECORDS, List.of(), false),
             "54 0100000000000000020163030000000000000004000000020501010000"
                 + "0000000000e8b9848080c00202"),
         new Golden(
             new RecoveryMessages.StateReport(
                 1, PEER, 2, RECORDS, 3, 4, true, false, true, false, 5, 6, NONE, false, false, 0,
-                profile),
+                false, 0, profile),
             "55 0100000000000000016301000000000000000200000000000000030202"
                 + "02010100000000000000e8b9848080c00202030401000100050000000600000006040600000000"),
         new Golden(

@@ -51,7 +51,7 @@ class DataMessageTest {
     MemberRef host = new MemberRef(1, 2);
     InheritanceMessages.Position position = new InheritanceMessages.Position(KEY, 3, 4);
     return List.of(
-        new Golden(new RegistryMessages.Reserve(KEY, 1, true), true, "4c KEY 01 01"),
+        new Golden(new RegistryMessages.Reserve(KEY, 1, true, 2), true, "4c KEY 01 01 02"),
         new Golden(new RegistryMessages.Unreserve(KEY, 1), true, "4d KEY 01"),
         new Golden(
             new InheritanceMessages.IndexPage(host, true, List.of(position)),

@@ -99,7 +99,8 @@ class DataDirectoryTest {
                   0,
                   StoreEpoch.NONE,
                   List.of(),
-                  PauseSetting.NONE)
+                  PauseSetting.NONE,
+                  0)
               .encode(),
           () -> {});
     }

@@ -43,7 +43,8 @@ final class SharedViews {
         state.evictionViewNumber(),
         state.deadRefutations(),
         state.deadSlots(),
-        state.fullSlots());
+        state.fullSlots(),
+        state.survivors());
   }
 
   /** Equal ids are not enough: sharing must not hide a bug that gives two views the same id. */

@@ -7,6 +7,7 @@ import io.kinetra.core.model.BackupPair;
 import io.kinetra.core.model.MemberRef;
 import io.kinetra.core.model.View;
 import io.kinetra.scenario.ClusterSpec;
+import io.kinetra.scenario.DiskState;
 import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.Scenario;
@@ -138,6 +139,15 @@ final class ReplicationFaults {
                             || (level > 0 && cluster.getMachine(other) == cluster.getMachine(node)))
             .boxed()
             .toList();
+    if (2 * nodes.size() >= cluster.nodeCount()
+        && nodes.size() < cluster.nodeCount()
+        && draws.drawChance(50)) {
+      // The quorum may be lost, and returns with the restart.
+      FaultEffect crash =
+          new FaultEffect.Crash(
+              FaultFactory.select(nodes), draws.drawMillis(100, 15_000), DiskState.INTACT);
+      return new Fault(atNanos, Fault.UNBOUNDED, 0, crash);
+    }
     return factory.createFault(
         draws.drawElement(FAILURE_KINDS),
         atNanos,

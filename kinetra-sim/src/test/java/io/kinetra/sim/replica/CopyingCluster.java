@@ -161,6 +161,8 @@ final class CopyingCluster implements AutoCloseable {
   }
 
   private void addInheritance(FrozenCopies copies) {
-    hosts.get(copies.getHost()).inheritances.add(copies);
+    if (copies.getCause() == FrozenCopies.Cause.HOST_REMOVED) {
+      hosts.get(copies.getHost()).inheritances.add(copies);
+    }
   }
 }

@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.data.replica.CopyRefusal;
-import io.kinetra.core.data.replica.FrozenCopies;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.sim.SimulatedCluster;
@@ -158,7 +157,7 @@ class CopyingTest {
       runTicks(cluster, host, 2);
       cluster.nodes.crash(0).runUntilConverged(ofSeconds(15));
 
-      assertThat(host.inheritances).hasSize(2).noneMatch(FrozenCopies::hasLeft);
+      assertThat(host.inheritances).hasSize(2);
       assertThat(cluster.getStatus(heir).heldCount()).isEqualTo(10);
       assertThat(cluster.checkInheritances()).isOne();
       host.inheritances.forEach(copies -> copies.iterateKeys().forEachRemaining(copies::release));

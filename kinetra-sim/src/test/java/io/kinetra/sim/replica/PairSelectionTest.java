@@ -3,7 +3,7 @@ package io.kinetra.sim.replica;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.core.data.replica.AckLevel;
+import io.kinetra.core.model.AckLevel;
 import io.kinetra.core.model.View;
 import io.kinetra.sim.SimulatedCluster;
 import java.util.stream.IntStream;

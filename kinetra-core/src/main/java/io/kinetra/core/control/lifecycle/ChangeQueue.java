@@ -5,6 +5,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.recovery.ContractExchange;
+import io.kinetra.core.model.CopySeparation;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.PauseSetting;
@@ -339,7 +340,8 @@ final class ChangeQueue {
         storeEpoch,
         new IntArrayList(resumedSlots),
         new IntArrayList(commandedSlots),
-        pairChanges.selectChanges(evictedSlots, leftSlots),
+        pairChanges.selectChanges(
+            evictedSlots, leftSlots, defersNewDisks ? new CopySeparation(view) : null),
         defersNewDisks ? PauseSetting.NONE : pauseSetting,
         IntArrayList.toList(endedSlots.intStream().filter(evictedSlots::contains)));
   }
@@ -382,6 +384,7 @@ final class ChangeQueue {
     List<MemberProfile> profiles = new ArrayList<>(view.getProfiles());
     Set<MemberProfile> joinerProfiles = new LinkedHashSet<>();
     int byteCount = 0;
+    CopySeparation separation = defersNewDisks ? new CopySeparation(view) : null;
     JoinLimit limit = new JoinLimit(view, getNextWireVersion(), evictedSlots, leftSlots);
     for (PendingJoin join : joins.values()) {
       int slot = view.findSlot(join.request().address());
@@ -395,7 +398,7 @@ final class ChangeQueue {
       if (nowNanos - join.receivedNanos() <= JOIN_EXPIRY_NANOS
           && join.request().profile().supportsWireVersion(getNextWireVersion())
           && joinerProfiles.stream().allMatch(join.request()::isCompatibleWith)
-          && (!defersNewDisks || (slot >= 0 && isReturning(join.request())))
+          && (separation == null || needsNoSync(join.request(), separation))
           && byteCount < MAX_ADMISSION_BYTE_COUNT
           && limit.tryAdmit(
               join.request().profile(), replacesMember ? slot : -1, hasMoved ? previousSlot : -1)) {
@@ -435,6 +438,11 @@ final class ChangeQueue {
                     && view.getJoinId(slot) == request.endedJoinId()
                     && !view.getAddress(slot).equals(request.address()));
     return slots.isEmpty() ? -1 : slots.getInt(0);
+  }
+
+  private boolean needsNoSync(JoinRequest request, CopySeparation separation) {
+    int slot = view.findSlot(request.address());
+    return slot >= 0 && isReturning(request) && separation.isKeptByRestart(slot, request.profile());
   }
 
   private int estimateLength(JoinRequest request) {

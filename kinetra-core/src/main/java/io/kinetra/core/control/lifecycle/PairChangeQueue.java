@@ -2,6 +2,7 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.model.CopySeparation;
 import io.kinetra.core.model.PairChange;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -43,11 +44,17 @@ final class PairChangeQueue {
     return dueNanos;
   }
 
-  /** Selects none for an eviction, whose failover a larger delta would delay. */
-  List<PairChange> selectChanges(IntSet evictedSlots, IntSet leftSlots) {
+  /**
+   * Selects none for an eviction, whose failover a larger delta would delay.
+   *
+   * @param separation if it is not null, the changes that weaken it are left out
+   */
+  List<PairChange> selectChanges(
+      IntSet evictedSlots, IntSet leftSlots, @Nullable CopySeparation separation) {
     hasSelectedAll = evictedSlots.isEmpty() && changesBySlot.size() <= MAX_BATCH_SIZE;
     return changesBySlot.values().stream()
         .filter(change -> !leftSlots.contains(change.host().slot()))
+        .filter(change -> separation == null || !separation.isWeakenedBy(change))
         .limit(evictedSlots.isEmpty() ? MAX_BATCH_SIZE : 0)
         .toList();
   }

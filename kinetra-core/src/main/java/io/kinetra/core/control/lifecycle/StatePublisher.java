@@ -10,6 +10,7 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.IntSets;
+import java.util.List;
 
 /** Turns the control loop's state into snapshots for the data loop. */
 final class StatePublisher {
@@ -72,7 +73,8 @@ final class StatePublisher {
             memory.getEvictionViewNumber(),
             membership.getTable().getDeadRefutations(),
             membership.getTable().getDeadSlots(),
-            lease.getFullSlots()));
+            lease.getFullSlots(),
+            memory.listSurvivors(view)));
   }
 
   void publishNonMember() {
@@ -89,7 +91,8 @@ final class StatePublisher {
             memory.getEvictionViewNumber(),
             Int2IntMaps.EMPTY_MAP,
             IntSets.EMPTY_SET,
-            IntSets.EMPTY_SET));
+            IntSets.EMPTY_SET,
+            List.of()));
   }
 
   /**

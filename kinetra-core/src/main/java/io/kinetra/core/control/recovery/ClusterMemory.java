@@ -2,6 +2,8 @@ package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.Survivor;
+import io.kinetra.core.model.View;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryReply;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryRequest;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
@@ -20,6 +22,8 @@ public final class ClusterMemory {
   private long clusterId;
   private int previousGeneration;
   private int evictionViewNumber;
+  private int survivorSealNumber;
+  private List<Survivor> survivors = List.of();
 
   /** Starts from {@code hint}, the last value passed to {@code writer} or an empty array. */
   public ClusterMemory(ControlContext context, byte[] hint, HintWriter writer) {
@@ -96,6 +100,21 @@ public final class ClusterMemory {
     }
     clusterId = newClusterId;
     context.messenger().setClusterId(newClusterId);
+  }
+
+  /** Returns the survivors of the recovery that has founded {@code view}, as far as known. */
+  public List<Survivor> listSurvivors(View view) {
+    return view.getStoreEpoch().getFoundingViewNumber() == survivorSealNumber + 1
+        ? survivors
+        : List.of();
+  }
+
+  /** The first round of a seal lists none, and its request may arrive late. */
+  void recordSurvivors(int sealNumber, List<Survivor> listed) {
+    if (!listed.isEmpty()) {
+      survivorSealNumber = sealNumber;
+      survivors = listed;
+    }
   }
 
   public int getEvictionViewNumber() {

@@ -42,7 +42,7 @@ final class HintFormats {
       writeAddresses(state.lostAddresses(), writer);
       state.storeEpoch().write(writer.writeVarLong(state.recoveryEpoch()));
       writeMembers(state.formerMembers(), writer);
-      writeHash(state.pauseSetting().write(writer));
+      writeHash(state.pauseSetting().write(writer).writeVarLong(state.weakenedViewNumber()));
     } else {
       writeHash(writer);
       writeMembers(state.formerMembers(), writer);
@@ -87,7 +87,8 @@ final class HintFormats {
         0,
         StoreEpoch.NONE,
         List.of(),
-        PauseSetting.NONE);
+        PauseSetting.NONE,
+        0);
   }
 
   private static StoredState readLaterFormat(int format, WireReader reader) {
@@ -107,6 +108,7 @@ final class HintFormats {
     List<MemberRecord> formerMembers =
         new ArrayList<>(format == 3 ? reader.readList(MemberRecord::read) : List.of());
     PauseSetting pauseSetting = format == 3 ? PauseSetting.read(reader) : PauseSetting.NONE;
+    int weakenedViewNumber = format == 3 ? ViewRef.readNumber(reader) : 0;
     checkHash(reader);
     if (format == 2) {
       lostAddresses = readExtension(reader, viewNumber, members, formerMembers);
@@ -126,7 +128,8 @@ final class HintFormats {
         recoveryEpoch,
         storeEpoch,
         members.size() == 1 ? formerMembers : List.of(),
-        pauseSetting);
+        pauseSetting,
+        weakenedViewNumber);
   }
 
   /**

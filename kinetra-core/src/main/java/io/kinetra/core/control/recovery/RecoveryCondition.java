@@ -57,6 +57,14 @@ record RecoveryCondition(ClusterMemory memory, boolean isSeedListComplete) {
     return missing.stream().distinct().toList();
   }
 
+  /**
+   * Returns whether the last view's voters, and the candidates, all answer with their own disks.
+   */
+  boolean hasEveryDisk(Object2LongMap<NodeAddress> memberIds) {
+    StateStore store = memory.getStore();
+    return findMissing(store.listMembers(), store.listCandidates(), memberIds).isEmpty();
+  }
+
   /** Returns whether a recovery should first wait for a late seed, which may know a later view. */
   boolean lacksSeedOfSingleMember(Object2LongMap<NodeAddress> memberIds) {
     return memory.getStore().listMembers().size() == 1

@@ -3,9 +3,11 @@ package io.kinetra.core.control.recovery;
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.model.CopySeparation;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.Quorums;
+import io.kinetra.core.model.Survivor;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
@@ -303,8 +305,30 @@ final class RecoveryCoordinator {
                 request.purpose(),
                 request.sealNumber(),
                 request.founders(),
+                ended.hasPurpose(Purpose.SEAL) && !isForced
+                    ? listSurvivors(ended.getReports())
+                    : List.of(),
                 !unsyncedAddresses.isEmpty()),
             addresses);
+  }
+
+  /**
+   * Returns the hosts that remember the last view. It returns none if a later view may have
+   * weakened its {@link CopySeparation}, or if a disk that would tell is missing.
+   */
+  private List<Survivor> listSurvivors(Map<NodeAddress, StateReport> reports) {
+    int viewNumber = memory.getStore().getViewNumber();
+    if (!hasNewestView(reports.values())
+        || !condition.hasEveryDisk(collectMemberIds(reports))
+        || reports.values().stream()
+            .anyMatch(report -> report.weakenedViewNumber() >= viewNumber)) {
+      return List.of();
+    }
+    return reports.entrySet().stream()
+        .filter(entry -> entry.getValue().mayHaveCopies())
+        .filter(entry -> entry.getValue().sender().viewNumber() == viewNumber)
+        .map(entry -> new Survivor(entry.getKey(), entry.getValue().joinId()))
+        .toList();
   }
 
   private void startSeal(long nowNanos, StateQuery inspection) {

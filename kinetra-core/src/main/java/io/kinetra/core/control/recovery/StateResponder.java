@@ -6,6 +6,7 @@ import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.Survivor;
 import io.kinetra.core.wire.RecoveryMessages.Purpose;
 import io.kinetra.core.wire.RecoveryMessages.StateReport;
 import io.kinetra.core.wire.RecoveryMessages.StateRequest;
@@ -54,11 +55,15 @@ final class StateResponder {
   }
 
   StateRequest createRequest(Purpose purpose, int number, List<MemberRecord> founders) {
-    return createRequest(purpose, number, founders, /* skipsSync= */ false);
+    return createRequest(purpose, number, founders, List.of(), /* skipsSync= */ false);
   }
 
   StateRequest createRequest(
-      Purpose purpose, int number, List<MemberRecord> founders, boolean skipsSync) {
+      Purpose purpose,
+      int number,
+      List<MemberRecord> founders,
+      List<Survivor> survivors,
+      boolean skipsSync) {
     return new StateRequest(
         context.random().nextLong(),
         purpose,
@@ -68,6 +73,7 @@ final class StateResponder {
         memory.getStore().getWireVersion(),
         number,
         founders,
+        survivors,
         skipsSync);
   }
 
@@ -93,6 +99,7 @@ final class StateResponder {
     if (!trySeal(nowNanos, source, request)) {
       return createReport(nowNanos, request, /* isContending= */ true);
     }
+    memory.recordSurvivors(sealNumber, request.survivors());
     return store.trySync(request.clusterId(), sealNumber, request.founders()) || request.skipsSync()
         ? createReport(nowNanos, request, /* isContending= */ false)
         : null;
@@ -182,6 +189,8 @@ final class StateResponder {
         !profile.canVote(),
         state.isMember() && !state.view().isVoter(state.selfSlot()),
         store.getLongestSetLeaseNanos(),
+        store.hasViewWithHolders() && !profile.kinds().isEmpty(),
+        store.getWeakenedViewNumber(),
         mayBeFounder ? profile : MemberProfile.EMPTY);
   }
 }

@@ -71,6 +71,7 @@ public final class StateStore implements ProposalLog {
   private long memberId;
   private long clusterId;
   private int highestViewNumber;
+  private int weakenedViewNumber;
   private boolean isYielding;
   private boolean isDirty;
   private long writeCount;
@@ -89,6 +90,7 @@ public final class StateStore implements ProposalLog {
     pauseSetting = initial.pauseSetting();
     clusterId = initial.clusterId();
     highestViewNumber = initial.highestViewNumber();
+    weakenedViewNumber = initial.weakenedViewNumber();
     if (memberId == 0) {
       drawMemberId();
     }
@@ -105,6 +107,16 @@ public final class StateStore implements ProposalLog {
 
   public int getHighestViewNumber() {
     return highestViewNumber;
+  }
+
+  /** Returns whether this process has installed a view, and some host has a holder in the last. */
+  boolean hasViewWithHolders() {
+    return !view.listSlots(slot -> !view.getPair(slot).isEmpty()).isEmpty();
+  }
+
+  /** See {@link StoredState#weakenedViewNumber}. */
+  int getWeakenedViewNumber() {
+    return weakenedViewNumber;
   }
 
   /** Returns whether this process has been a member, after which its cluster never changes. */
@@ -361,8 +373,15 @@ public final class StateStore implements ProposalLog {
       isDirty = true;
       awaitedWriteCount = writeCount + 1;
     }
+    boolean weakensSeparation = proposal.weakensSeparation(parent);
+    if (weakensSeparation && parent.getNumber() > weakenedViewNumber) {
+      weakenedViewNumber = parent.getNumber();
+      isDirty = true;
+      awaitedWriteCount = writeCount + 1;
+    }
     return (admitted.isEmpty()
             && !setting.isSet()
+            && !weakensSeparation
             && ViewNumbers.isInSameBlock(parent.getNumber(), proposal.number()))
         || trySync(clusterId, proposal.number(), admitted);
   }
@@ -407,7 +426,8 @@ public final class StateStore implements ProposalLog {
                 recoveryEpoch,
                 getStoreEpoch(),
                 listFormerMembers(),
-                pauseSetting)
+                pauseSetting,
+                weakenedViewNumber)
             .encode());
   }
 

@@ -1,5 +1,6 @@
 package io.kinetra.core.control.recovery;
 
+import io.kinetra.core.model.CopySeparation;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.PauseSetting;
@@ -27,6 +28,7 @@ import java.util.List;
  * @param formerMembers if {@code members} has one, those from which the view has lately shrunk to
  *     it
  * @param pauseSetting the last one that a view has set, with the longest lease of any proposal
+ * @param weakenedViewNumber the last view whose {@link CopySeparation} a proposal weakens, or 0
  */
 public record StoredState(
     long clusterId,
@@ -43,7 +45,8 @@ public record StoredState(
     int recoveryEpoch,
     StoreEpoch storeEpoch,
     List<MemberRecord> formerMembers,
-    PauseSetting pauseSetting) {
+    PauseSetting pauseSetting,
+    int weakenedViewNumber) {
   public static final StoredState EMPTY =
       new StoredState(
           0,
@@ -60,7 +63,8 @@ public record StoredState(
           0,
           StoreEpoch.NONE,
           List.of(),
-          PauseSetting.NONE);
+          PauseSetting.NONE,
+          0);
 
   /** Reads a hint of any release; any other content counts as {@link #EMPTY}. */
   public static StoredState decode(byte[] bytes) {
@@ -94,7 +98,8 @@ public record StoredState(
         recoveryEpoch,
         storeEpoch,
         formerMembers,
-        pauseSetting);
+        pauseSetting,
+        weakenedViewNumber);
   }
 
   public byte[] encode() {

@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,9 +130,14 @@ final class Inheritance extends DataComponent {
     }
   }
 
-  void handleGenerationEnd() {
+  /** Returns the remaining copies, for a recovery with the given proof. */
+  Function<SurvivorProof, Stream<Remnant>> handleGenerationEnd() {
+    int awaitedSlot = phase == Phase.TAKING ? NO_PEER : peerSlot;
     phase = Phase.CLOSED;
     peerSlot = NO_PEER;
+    return proof ->
+        owner.streamRemnants(
+            frozen, isProven && (awaitedSlot == NO_PEER || proof.hasSurvived(awaitedSlot)));
   }
 
   void handleMessage(HeirMessage message) {
@@ -200,8 +207,8 @@ final class Inheritance extends DataComponent {
         copy.evidence =
             header.isSufficient() && !hasLostPeer ? Evidence.SUFFICIENT : Evidence.FINAL;
       }
-      boolean isLowerHeirTaker = (header.groupHash() & 1) == 0;
-      boolean isTaker = !hasPeer() || isLowerHeirTaker == (cluster.getSelfSlot() < peerSlot);
+      boolean isTaker =
+          !hasPeer() || header.prefersLowerHolder() == (cluster.getSelfSlot() < peerSlot);
       copy.role = Role.KEEPING;
       if (isTaker || copy.isPassed) {
         takeOver(copy);
@@ -247,7 +254,7 @@ final class Inheritance extends DataComponent {
     Refusal refusal = owner.checkAdmission(copy.key, copy.isPassed || !hasPeer());
     if (local != null && local.getFencingToken() > copy.record.token()) {
       discard(copy);
-    } else if (!canHost(copy.key) && (copy.isPassed || !hasPeer())) {
+    } else if (!owner.canHost(copy.key) && (copy.isPassed || !hasPeer())) {
       discard(copy); // Its host kept the row complete, because a holder lacked the kind.
     } else if (local == null && refusal == null) {
       owner.claim(
@@ -260,10 +267,6 @@ final class Inheritance extends DataComponent {
     } else {
       time.scheduleAfter(RETRY_NANOS, () -> tryClaim(copy, /* hasWaited= */ true));
     }
-  }
-
-  private boolean canHost(ActorKey key) {
-    return cluster.getView().getProfile(cluster.getSelfSlot()).canHost(key.getKindId());
   }
 
   private void handleGrant(InheritedCopy copy, MovableActor actor) {

@@ -4,6 +4,7 @@ import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
@@ -17,6 +18,7 @@ import io.kinetra.core.data.registry.TransferQueue;
 import io.kinetra.core.data.replica.FrozenCopies;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.model.MemberRef;
+import io.kinetra.core.model.View;
 import io.kinetra.core.wire.InheritanceMessages.HeirMessage;
 import io.kinetra.core.wire.InheritanceMessages.Step;
 import io.kinetra.core.wire.InheritanceMessages.Takeover;
@@ -26,6 +28,11 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Spliterators;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The states on this node whose hosts have been removed, until their actors run again. */
@@ -36,6 +43,14 @@ public final class Inheritances extends DataComponent {
   public final MovedCopies moved;
   private final ActorHost actorHost;
   private final ReturnedCopies returned;
+  private final SurvivingCopies surviving;
+
+  // What the ended generation has left, until the next one shows whether a recovery ended it.
+  private View lastView = View.EMPTY;
+  private int selfSlot;
+  private List<Remnant> ownStates = new ArrayList<>(0);
+  private final List<Function<SurvivorProof, Stream<Remnant>>> heldCopies = new ArrayList<>(0);
+
   private final List<FrozenCopies> frozenCopies = new ArrayList<>(0);
   private final Map<MemberRef, Inheritance> inheritancesByHost =
       new Object2ObjectLinkedOpenHashMap<>(0);
@@ -53,11 +68,15 @@ public final class Inheritances extends DataComponent {
     reserver = new Reserver(context, transfers);
     moved = new MovedCopies(context, this);
     returned = new ReturnedCopies(context, this);
+    surviving = new SurvivingCopies(context, this);
   }
 
   /** Returns whether this node could leave without taking a state along. */
   public boolean isEmpty() {
-    return inheritancesByHost.isEmpty() && returned.isEmpty() && moved.isEmpty();
+    return inheritancesByHost.isEmpty()
+        && returned.isEmpty()
+        && surviving.isEmpty()
+        && moved.isEmpty();
   }
 
   public void handleView(ShardTable previous) {
@@ -70,12 +89,50 @@ public final class Inheritances extends DataComponent {
     }
     frozenCopies.forEach(this::startInheritance);
     frozenCopies.clear();
+    surviving.handleView();
     if (previous.getView().getMemberCount() == 0) {
-      returned.handleFirstView();
+      handleFirstView();
     }
+    lastView = cluster.getView();
+    selfSlot = cluster.getSelfSlot();
   }
 
-  /** Takes the copies of a host that the view of the next {@link #handleView} removes. */
+  /** After an eviction, other members have dealt with the copies that this one held. */
+  private void handleFirstView() {
+    boolean isRecovered =
+        lastView.getWireVersion() >= WireVersions.V6
+            && cluster.getView().getWireVersion() >= WireVersions.V6
+            && lastView.getStoreEpoch().foundingId()
+                != cluster.getView().getStoreEpoch().foundingId();
+    if (isRecovered) {
+      SurvivorProof proof = new SurvivorProof(lastView, cluster.getState(), time.getNowNanos());
+      surviving.addAll(proof, ownStates.stream());
+      heldCopies.forEach(source -> surviving.addAll(proof, source.apply(proof)));
+    } else {
+      ownStates.forEach(state -> returned.add(state.key(), state.record()));
+    }
+    ownStates = new ArrayList<>(0);
+    heldCopies.clear();
+    returned.handleFirstView();
+    surviving.handleFirstView();
+  }
+
+  /** Reads {@code frozen} only as the stream is consumed. */
+  Stream<Remnant> streamRemnants(FrozenCopies frozen, boolean isProvable) {
+    int slot = selfSlot;
+    boolean isLowerHolder = frozen.getHeirs().stream().allMatch(heir -> heir.slot() >= slot);
+    return StreamSupport.stream(Spliterators.spliteratorUnknownSize(frozen.iterateKeys(), 0), false)
+        .map(
+            key -> {
+              ReplicaRecord record = Objects.requireNonNull(frozen.get(key));
+              frozen.release(key);
+              return isProvable
+                  ? Remnant.ofHolder(key, record, isLowerHolder)
+                  : new Remnant(key, record, Remnant.Source.DOUBTFUL);
+            });
+  }
+
+  /** Takes the copies of a host before {@link #handleView} or {@link #handleGenerationEnd}. */
   public void addFrozenCopies(FrozenCopies frozen) {
     frozenCopies.add(frozen);
   }
@@ -95,11 +152,20 @@ public final class Inheritances extends DataComponent {
     inheritance.start();
   }
 
-  /** Drops the copies of other hosts, whose remaining heirs no longer wait for this node. */
+  /** Ends the takeovers, since the remaining heirs no longer wait for this node. */
   public void handleGenerationEnd() {
-    inheritancesByHost.values().forEach(Inheritance::handleGenerationEnd);
+    inheritancesByHost
+        .values()
+        .forEach(inheritance -> heldCopies.add(inheritance.handleGenerationEnd()));
     inheritancesByHost.clear();
-    moved.handleGenerationEnd(returned::add);
+    for (FrozenCopies frozen : frozenCopies) {
+      heldCopies.add(
+          proof ->
+              streamRemnants(frozen, frozen.getCause() == FrozenCopies.Cause.GENERATION_ENDED));
+    }
+    frozenCopies.clear();
+    moved.handleGenerationEnd(this::addOwnState);
+    surviving.handleGenerationEnd();
     reserver.handleGenerationEnd();
   }
 
@@ -107,8 +173,12 @@ public final class Inheritances extends DataComponent {
   public void retainState(MovableActor actor) {
     ReplicaRecord record = replicas.abandon(actor);
     if (record != null) {
-      returned.add(actor.getKey(), record);
+      addOwnState(actor.getKey(), record);
     }
+  }
+
+  private void addOwnState(ActorKey key, ReplicaRecord record) {
+    ownStates.add(new Remnant(key, record, Remnant.Source.HOST));
   }
 
   /** Handles a message of the other heir, which is in {@code slot}. */
@@ -131,12 +201,13 @@ public final class Inheritances extends DataComponent {
     inheritancesByHost.remove(inheritance.host);
   }
 
+  boolean canHost(ActorKey key) {
+    return cluster.getView().getProfile(cluster.getSelfSlot()).canHost(key.getKindId());
+  }
+
   /** Returns null if {@code key} may start here now; a drain then moves it on. */
   @Nullable Refusal checkAdmission(ActorKey key, boolean ignoresDrain) {
-    boolean isOnlyDraining =
-        cluster.isDraining()
-            && cluster.isLeased()
-            && cluster.getView().getProfile(cluster.getSelfSlot()).canHost(key.getKindId());
+    boolean isOnlyDraining = cluster.isDraining() && cluster.isLeased() && canHost(key);
     return ignoresDrain && isOnlyDraining ? null : actorHost.checkAdmission(key);
   }
 
@@ -148,7 +219,8 @@ public final class Inheritances extends DataComponent {
             cluster.getState().generation(),
             reservation.token(),
             proofViewNumber,
-            /* isInherited= */ true);
+            /* isInherited= */ true,
+            reservation.rank());
     actorHost.claim(reservation.key(), predecessor, start);
   }
 }

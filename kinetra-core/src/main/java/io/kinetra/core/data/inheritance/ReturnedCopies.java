@@ -22,7 +22,7 @@ final class ReturnedCopies extends DataComponent {
   private static final long RETRY_NANOS = 250_000_000;
 
   /** Several times as long as an activation refuses a lost name. A later owner is a successor. */
-  private static final long OWNER_TIMEOUT_NANOS = 10_000_000_000L;
+  static final long OWNER_TIMEOUT_NANOS = 10_000_000_000L;
 
   private static final int UNKNOWN_VIEW = -1;
 

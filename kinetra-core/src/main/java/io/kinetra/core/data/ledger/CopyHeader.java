@@ -36,6 +36,11 @@ public record CopyHeader(Use use, int groupHash) {
     return use == Use.CONTINUE;
   }
 
+  /** Returns whether the holder with the lower slot should start the actor. */
+  public boolean prefersLowerHolder() {
+    return (groupHash & 1) == 0;
+  }
+
   public byte[] encode() {
     return new WireWriter(1 + Integer.BYTES)
         .writeByte(USES.indexOf(use))

@@ -238,7 +238,7 @@ public final class Directory extends DataComponent {
     } else if (message instanceof RegistryMessages.Publish) {
       handlePublish(key, entry);
     } else if (message instanceof RegistryMessages.Reserve reservation) {
-      reservedNames.add(key, entry);
+      reservedNames.add(key, entry, reservation.rank());
       departedHosts.addEntry(entry);
       if (reservation.isTakeover()) {
         history.addTakeover(key);
@@ -290,16 +290,16 @@ public final class Directory extends DataComponent {
       sendDeny(key, claim.entry(), claim.claimView(), null);
       return true;
     }
-    Entry winner =
-        existing != null && existing.hasHostIn(cluster.getView())
-            ? existing
-            : reservedNames.findHolderAbove(key, predecessor == null ? 0 : predecessor.token());
+    long rank = predecessor == null ? 0 : predecessor.rank();
+    Entry winner = findWinner(key, existing, predecessor == null ? 0 : predecessor.token(), rank);
     if (winner != null) {
       sendDeny(key, claim.entry(), claim.claimView(), winner);
       return true;
     }
     boolean isReclaim = claim.entry().token() != 0;
-    if (existing != null || !canGrant(shard, key, isReclaim || predecessor != null)) {
+    if (existing != null
+        || !canGrant(shard, key, isReclaim || predecessor != null)
+        || (rank != 0 && cluster.getState().settledViewNumber() < claim.claimView())) {
       return false;
     }
     if (isReclaim) {
@@ -311,6 +311,14 @@ public final class Directory extends DataComponent {
     }
     grantClaim(claim);
     return true;
+  }
+
+  /** A copy with a {@code rank} learns of a newer one even while the name has an owner. */
+  private @Nullable Entry findWinner(
+      ActorKey key, @Nullable Entry existing, long token, long rank) {
+    Entry holder = reservedNames.findHolderAbove(key, token, rank);
+    boolean hasOwner = existing != null && existing.hasHostIn(cluster.getView());
+    return hasOwner && (rank == 0 || holder == null) ? existing : holder;
   }
 
   /** Grants {@code claim} only if the history is complete since {@code viewNumber}, and silent. */

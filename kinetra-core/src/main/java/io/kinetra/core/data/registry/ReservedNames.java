@@ -10,11 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The names of a primary's shards for which some member holds a removed host's state. Such a name
- * starts only from the copy with the highest token. A reservation ends with its holder.
+ * starts only from the copy with the highest token and rank. A reservation ends with its holder.
  */
 final class ReservedNames {
+  private record Holder(Entry entry, long rank) {
+    boolean isAbove(long token, long otherRank) {
+      return entry.token() != token ? entry.token() > token : rank > otherRank;
+    }
+  }
+
   private final ClusterContext cluster;
-  private final ShardedMap<List<Entry>> holdersByName = new ShardedMap<>();
+  private final ShardedMap<List<Holder>> holdersByName = new ShardedMap<>();
 
   ReservedNames(ClusterContext cluster) {
     this.cluster = cluster;
@@ -25,22 +31,25 @@ final class ReservedNames {
   }
 
   boolean isReserved(ActorKey key) {
-    return findHolderAbove(key, 0) != null;
+    return findHolderAbove(key, 0, 0) != null;
   }
 
-  /** Returns a reservation of {@code key} with a higher token than {@code token}, or null. */
-  @Nullable Entry findHolderAbove(ActorKey key, long token) {
-    List<Entry> holders = isEmpty() ? null : holdersByName.get(key);
+  /** Returns a reservation of {@code key} above {@code token} and {@code rank}, or null. */
+  @Nullable Entry findHolderAbove(ActorKey key, long token, long rank) {
+    List<Holder> holders = isEmpty() ? null : holdersByName.get(key);
     return holders == null
         ? null
         : holders.stream()
-            .filter(holder -> holder.token() > token && holder.hasHostIn(cluster.getView()))
+            .filter(holder -> holder.isAbove(token, rank))
+            .map(Holder::entry)
+            .filter(entry -> entry.hasHostIn(cluster.getView()))
             .findFirst()
             .orElse(null);
   }
 
-  void add(ActorKey key, Entry holder) {
-    List<Entry> holders = holdersByName.get(key);
+  void add(ActorKey key, Entry entry, long rank) {
+    Holder holder = new Holder(entry, rank);
+    List<Holder> holders = holdersByName.get(key);
     if (holders == null) {
       holders = new ArrayList<>(2);
       holdersByName.put(key, holders);
@@ -50,9 +59,11 @@ final class ReservedNames {
     }
   }
 
-  void remove(ActorKey key, Entry holder) {
-    List<Entry> holders = holdersByName.get(key);
-    if (holders != null && holders.remove(holder) && removeDepartedHolders(holders)) {
+  void remove(ActorKey key, Entry entry) {
+    List<Holder> holders = holdersByName.get(key);
+    if (holders != null
+        && holders.removeIf(holder -> holder.entry().equals(entry))
+        && removeDepartedHolders(holders)) {
       holdersByName.remove(key);
     }
   }
@@ -76,8 +87,8 @@ final class ReservedNames {
   }
 
   /** Returns whether no holder is left. */
-  private boolean removeDepartedHolders(List<Entry> holders) {
-    holders.removeIf(holder -> !holder.hasHostIn(cluster.getView()));
+  private boolean removeDepartedHolders(List<Holder> holders) {
+    holders.removeIf(holder -> !holder.entry().hasHostIn(cluster.getView()));
     return holders.isEmpty();
   }
 }

@@ -19,6 +19,9 @@ final class CopyReceiver extends DataComponent {
   private final LongPredicate hasCapacity;
   private int unackedCount;
 
+  /** Whether a view has removed some member since the stream was opened. */
+  boolean hasSeenRemoval;
+
   /** The record whose further pieces are expected, with its payload at full length. */
   private @Nullable Copy partial;
 

@@ -4,6 +4,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
+import io.kinetra.core.model.AckLevel;
 import io.kinetra.core.model.BackupPair;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.CopyMessages;

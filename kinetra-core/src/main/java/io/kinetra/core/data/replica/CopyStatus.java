@@ -1,5 +1,7 @@
 package io.kinetra.core.data.replica;
 
+import io.kinetra.core.model.AckLevel;
+
 /**
  * One member's copying, as a host and as a holder.
  *

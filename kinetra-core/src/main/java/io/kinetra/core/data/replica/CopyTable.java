@@ -3,6 +3,7 @@ package io.kinetra.core.data.replica;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.replica.FrozenCopies.Cause;
 import io.kinetra.core.model.MemberRef;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.CopyMessages;
@@ -21,7 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class CopyTable extends DataComponent {
   private final Int2ObjectMap<CopyReceiver> receivers = new Int2ObjectLinkedOpenHashMap<>(0);
   private CopyBudget budget = createBudget();
+
+  /** This member, or the generation that has just ended. */
+  private MemberRef self = new MemberRef(0, 0);
+
   private @Nullable Consumer<FrozenCopies> listener;
+
   private boolean isHeapLow;
 
   CopyTable(DataContext context) {
@@ -30,7 +36,8 @@ public final class CopyTable extends DataComponent {
 
   /**
    * Sets who gets the copies of each removed host whose heir this member is, even if there is no
-   * copy. It is called while the view is installed, before the registry sees it.
+   * copy. It is called while the view is installed, before the registry sees it. At the end of this
+   * member's generation, it gets the copies of every host.
    */
   public void setListener(Consumer<FrozenCopies> newListener) {
     listener = newListener;
@@ -80,16 +87,28 @@ public final class CopyTable extends DataComponent {
    */
   void handleView(View previous) {
     View view = cluster.getView();
+    self = cluster.getState().isMember() ? MemberRef.of(view, cluster.getSelfSlot()) : self;
+    boolean hasRemoval =
+        isBackup()
+            && cluster.getState().isMember()
+            && !previous.listSlots(slot -> !MemberRef.of(previous, slot).isIn(view)).isEmpty();
     for (CopyReceiver receiver : List.copyOf(receivers.values())) {
       int slot = receiver.host.slot();
+      receiver.hasSeenRemoval |= hasRemoval;
       if (receiver.host.isIn(view)) {
         continue;
       }
-      MemberRef self = MemberRef.of(view, cluster.getSelfSlot());
-      if (listener != null && previous.getPair(slot).holders().contains(self)) {
+      List<MemberRef> heirs = previous.getPair(slot).holders();
+      boolean isHeir = heirs.contains(self);
+      if (listener != null && (isHeir || !cluster.getState().isMember())) {
         receivers.remove(slot);
         receiver.close();
-        listener.accept(new FrozenCopies(slot, previous, view, receiver.records));
+        Cause endCause =
+            !isHeir && receiver.hasSeenRemoval
+                ? Cause.GENERATION_ENDED_OUTSIDE_PAIR
+                : Cause.GENERATION_ENDED;
+        Cause cause = cluster.getState().isMember() ? Cause.HOST_REMOVED : endCause;
+        listener.accept(new FrozenCopies(receiver.host, heirs, receiver.records, cause));
       } else {
         handleClose(slot);
       }

@@ -2,52 +2,51 @@ package io.kinetra.core.data.replica;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.model.MemberRef;
-import io.kinetra.core.model.View;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one heir held of a host when it installed that host's removal (rule 2). The heirs' copies
- * together contain every record that the host has confirmed, or can still confirm. Each counts
- * against {@code replication.max_copy_size} until it is released.
+ * What one heir held of a host when it installed that host's removal (rule 2), or any holder at the
+ * end of its own generation. The heirs' copies together contain every record that the host has
+ * confirmed, or can still confirm. Each counts against {@code replication.max_copy_size} until it
+ * is released.
  */
 public final class FrozenCopies {
-  private final MemberRef host;
-  private final View lastView;
-  private final int removalViewNumber;
-  private final boolean hasLeft;
-  private final HeldCopies records;
+  /** Why the stream has ended. */
+  public enum Cause {
+    HOST_REMOVED,
+    GENERATION_ENDED,
+    /**
+     * As the last, but the host's pair does not name this member, and some member has been removed
+     * since the stream began. So its names may have moved, and lost their newer copies.
+     */
+    GENERATION_ENDED_OUTSIDE_PAIR
+  }
 
-  FrozenCopies(int slot, View lastView, View removalView, HeldCopies records) {
-    host = MemberRef.of(lastView, slot);
-    this.lastView = lastView;
-    removalViewNumber = removalView.getNumber();
-    hasLeft = !removalView.isOccupied(slot) && removalView.getEvictedAddress(slot).isNone();
+  private final MemberRef host;
+  private final List<MemberRef> heirs;
+  private final HeldCopies records;
+  private final Cause cause;
+
+  FrozenCopies(MemberRef host, List<MemberRef> heirs, HeldCopies records, Cause cause) {
+    this.host = host;
+    this.heirs = heirs;
     this.records = records;
+    this.cause = cause;
   }
 
   public MemberRef getHost() {
     return host;
   }
 
-  /** Returns the last view that has the host. */
-  public View getLastView() {
-    return lastView;
-  }
-
-  public int getRemovalViewNumber() {
-    return removalViewNumber;
-  }
-
-  /** Returns whether the host left by its own request, and no new process took its slot at once. */
-  public boolean hasLeft() {
-    return hasLeft;
-  }
-
-  /** Returns the host's last pair, which has this member, and may have a removed one. */
+  /** Returns the host's last pair, which may have a removed member. */
   public List<MemberRef> getHeirs() {
-    return lastView.getPair(host.slot()).holders();
+    return heirs;
+  }
+
+  public Cause getCause() {
+    return cause;
   }
 
   public int getCount() {

@@ -177,7 +177,8 @@ final class LinkNetwork {
               0,
               deadRefutations,
               deadRefutations.keySet(),
-              IntSet.of()));
+              IntSet.of(),
+              List.of()));
       schedulePoll(nowNanos);
     }
 

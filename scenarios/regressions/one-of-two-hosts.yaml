@@ -1,6 +1,6 @@
-# S11: name=session-3 has lost its state, although at most one process, machine or zone at a time has failed since its start at time_ns=417979607
+# S11: the older of two hosts crashes, and the recovery after its restart must keep the survivor's states and copies.
 version: 1
-name: replicated
+name: one-of-two-hosts
 seed: 38000003912
 duration: 110s
 cluster: {nodes: 4, machines: 4, zones: 2}

@@ -1,0 +1,82 @@
+package io.kinetra.testkit;
+
+import static io.kinetra.testkit.ReplicatedCluster.READ;
+import static io.kinetra.testkit.ReplicatedCluster.REPLICATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
+import io.kinetra.sim.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+
+/** Replicated actors through the automatic recovery from a lost quorum. */
+class ReplicatedRecoveryTest {
+  private final ReplicatedCluster counters = new ReplicatedCluster();
+  private SimulatedCluster cluster;
+  private List<String> names;
+
+  private void startCounters(SimulationRun run, int nodeCount, int zoneCount) {
+    cluster = counters.start(run.buildCluster(nodeCount).setZoneCount(zoneCount));
+    names = counters.startCounters(10 * nodeCount);
+    counters.runSeconds(1);
+  }
+
+  private void assertContinuesAfterRestart(int... nodes) {
+    names.forEach(name -> counters.ask(name, REPLICATE));
+    cluster.crash(nodes);
+    counters.runSeconds(10);
+    counters.listHostedNames(nodes).forEach(counters.hostsByName::remove);
+    cluster.restart(nodes);
+    counters.runSeconds(15);
+
+    assertThat(counters.hostsByName).as("started without a message").containsOnlyKeys(names);
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).as(name).isEqualTo(3));
+  }
+
+  @SimulationTest(seedCount = 3)
+  void survivesTheCrashOfTheOlderOfTwoHosts(SimulationRun run) {
+    startCounters(run, 2, 1);
+    assertContinuesAfterRestart(0);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void survivesTheCrashOfTheZoneWithTheQuorum(SimulationRun run) {
+    startCounters(run, 8, 2);
+    assertContinuesAfterRestart(0, 1, 2, 3);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void reportsALossAfterTheCrashOfTwoMachinesOfThree(SimulationRun run) {
+    startCounters(run, 3, 1);
+    cluster.crash(0, 1);
+    counters.runSeconds(10);
+    cluster.restart(0, 1);
+    counters.runSeconds(15);
+
+    names.forEach(this::assertLost);
+  }
+
+  /** The survivors cannot tell this from the crash of the zone alone, but the disks can. */
+  @SimulationTest(seedCount = 3)
+  void distrustsSurvivorsThatTheFailedZoneHadEvicted(SimulationRun run) {
+    startCounters(run, 4, 2);
+    counters.store.isDown = true;
+    cluster.isolate(2, 3);
+    counters.runSeconds(12);
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+    cluster.crash(0, 1).heal().restart(0, 1);
+    counters.store.isDown = false;
+    cluster.runFor(Duration.ofSeconds(25));
+
+    names.forEach(this::assertLost);
+  }
+
+  private void assertLost(String name) {
+    assertThat(counters.tryAsk(name, READ))
+        .as(name)
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(Refusal.STATE_LOST));
+  }
+}

@@ -1,0 +1,167 @@
+/*
+ * Whether the processes that survive a lost quorum have every confirmed record of one replicated name.
+ * docs/internals/replication.md has the rules.
+ *
+ * Members install views late or never, so the failed ones may have evicted the survivors, taken the name
+ * over and confirmed changes in views that no survivor knows. It assumes what replication.pml proves
+ * of a pair change, and what recovery.pml proves: a recovery learns what a quorum has synced.
+ *
+ * Checked: the newest copy has the last confirmed version, unless it or the proof is in doubt.
+ */
+#ifndef VIEW_COUNT
+#define VIEW_COUNT 4
+#endif
+/* Nodes 0 and 1 share a machine, and so do 2 and 3 unless SEPARATE_MACHINES is defined. */
+#ifndef FIRST_MEMBERS
+#define FIRST_MEMBERS 7
+#endif
+#define NODE_COUNT 4
+#define ALL_NODES 15
+#define BIT(n) (1 << (n))
+#define HAS(set, n) (((set) & BIT(n)) != 0)
+#ifdef SEPARATE_MACHINES
+#define MACHINE(n) ((n) < 2 -> 3 : BIT(n))
+#else
+#define MACHINE(n) ((n) < 2 -> 3 : 12)
+#endif
+
+byte last, members[VIEW_COUNT], pairs[VIEW_COUNT * NODE_COUNT], syncedView;
+#define PAIR(v, h) pairs[(v) * NODE_COUNT + (h)]
+#define IS_LOCAL(v, h) (HAS(members[v], h) && (PAIR(v, h) & MACHINE(h)) != 0)
+#define HAS_LOCAL_PAIR(v) (IS_LOCAL(v, 0) || IS_LOCAL(v, 1) || IS_LOCAL(v, 2) || IS_LOCAL(v, 3))
+
+/* A node has one copy or state, which the host in source has written. */
+byte known[NODE_COUNT], version[NODE_COUNT], source[NODE_COUNT], doubtful, everAdmitted = FIRST_MEMBERS;
+byte owner, confirmed = 1, i, selected, newest, lastKnown, survivors, lost;
+bool isTrusted;
+
+inline beginView() {
+  last++; members[last] = members[last - 1];
+  for (i : 0 .. NODE_COUNT - 1) { PAIR(last, i) = PAIR(last - 1, i) }
+  i = 0
+}
+
+inline findNewest(set) {
+  newest = 0;
+  for (i : 0 .. NODE_COUNT - 1) { newest = (HAS(set, i) && version[i] > newest -> version[i] : newest) }
+  i = 0
+}
+
+#define IS_CURRENT(n) (HAS(members[last], n) && known[n] == last)
+#define ARE_CURRENT(set) ((!HAS(set, 0) || IS_CURRENT(0)) && (!HAS(set, 1) || IS_CURRENT(1)) && \
+                          (!HAS(set, 2) || IS_CURRENT(2)) && (!HAS(set, 3) || IS_CURRENT(3)))
+
+/* A holder opens a stream only in its host's view, and then catches up. */
+inline changePair(h, next) {
+  beginView(); PAIR(last, h) = next; known[h] = last;
+#ifndef MUTATE_NO_LEVEL_SYNC
+  syncedView = (HAS_LOCAL_PAIR(last) && !HAS_LOCAL_PAIR(last - 1) -> last : syncedView);
+#endif
+  for (i : 0 .. NODE_COUNT - 1) {
+    if
+    :: h == owner && HAS(next, i) -> version[i] = version[h]; source[i] = h; doubtful = doubtful & ~BIT(i)
+    :: else
+    fi
+  }
+  i = 0
+}
+
+/* A copy that no whole pair names is doubtful after any removal. */
+inline installView(n) {
+  known[n]++;
+  if
+  :: (members[known[n] - 1] & ~members[known[n]]) != 0 && n != source[n] &&
+     (!HAS(PAIR(known[n], source[n]), n) ||
+      (!HAS(members[known[n]], source[n]) && (PAIR(known[n], source[n]) & ~members[known[n]]) != 0)) ->
+#ifndef MUTATE_TRUST_FORMER_HOLDER
+    doubtful = doubtful | BIT(n)
+#else
+    doubtful = doubtful | (BIT(n) & PAIR(known[n], source[n]))
+#endif
+  :: else
+  fi
+}
+
+#define IS_BROKEN(h) (HAS(lost, h) && (PAIR(lastKnown, h) & ~members[lastKnown]) != 0)
+#define IS_ONE_PROCESS ((lost & (lost - 1)) == 0)
+#define IS_ONE_MACHINE ((lost & ~MACHINE(0)) == 0 || (lost & ~MACHINE(2)) == 0 || (lost & ~MACHINE(3)) == 0)
+
+inline recover() {
+  select (survivors : 1 .. ALL_NODES); skip;
+  d_step {
+    for (i : 0 .. NODE_COUNT - 1) {
+      lastKnown = (HAS(survivors & everAdmitted, i) && known[i] > lastKnown -> known[i] : lastKnown)
+    }
+    for (i : 0 .. NODE_COUNT - 1) {
+      survivors = (known[i] == lastKnown && HAS(members[lastKnown], i) -> survivors : survivors & ~BIT(i))
+    }
+    lost = members[lastKnown] & ~survivors;
+    isTrusted = survivors != 0 && syncedView <= lastKnown;
+#ifndef MUTATE_IGNORE_SPREAD
+    isTrusted = isTrusted && (IS_ONE_PROCESS || (IS_ONE_MACHINE && !HAS_LOCAL_PAIR(lastKnown)));
+#endif
+#ifndef MUTATE_IGNORE_BROKEN_PAIR
+    isTrusted = isTrusted && !(IS_BROKEN(0) || IS_BROKEN(1) || IS_BROKEN(2) || IS_BROKEN(3));
+#endif
+    /* An heir of a removed host needs the other heir too. */
+    for (i : 0 .. NODE_COUNT - 1) {
+      doubtful = doubtful | (!HAS(members[lastKnown], source[i]) && (PAIR(lastKnown, source[i]) & lost) != 0 -> BIT(i) : 0)
+    }
+    findNewest(survivors & ~doubtful); selected = newest; findNewest(survivors);
+    assert(!isTrusted || selected == 0 || selected < newest || selected >= confirmed);
+    /* The loss of one machine leaves no doubt. */
+    assert(last > 0 || survivors != (FIRST_MEMBERS & ~3) || isTrusted)
+  }
+}
+
+active proctype cluster() {
+  byte n;
+  d_step {
+    members[0] = FIRST_MEMBERS;
+    for (i : 0 .. NODE_COUNT - 1) {
+      PAIR(0, i) = (HAS(FIRST_MEMBERS, i) -> FIRST_MEMBERS & ~MACHINE(i) : 0)
+    }
+    i = 0
+  }
+  atomic {
+    select (owner : 0 .. 2);
+    for (i : 0 .. NODE_COUNT - 1) { version[i] = (i == owner || HAS(PAIR(0, owner), i) -> 1 : 0); source[i] = owner }
+    i = 0
+  }
+  do
+  :: atomic {
+      select (n : 0 .. NODE_COUNT - 1);
+      if
+      :: last < VIEW_COUNT - 1 && HAS(members[last], n) && members[last] != BIT(n) ->
+        beginView(); members[last] = members[last] & ~BIT(n)
+      :: last < VIEW_COUNT - 1 && !HAS(everAdmitted, n) ->
+        beginView(); members[last] = members[last] | BIT(n); everAdmitted = everAdmitted | BIT(n);
+#ifndef MUTATE_NO_ADMISSION_SYNC
+        syncedView = last;
+#endif
+        known[n] = last
+      :: last < VIEW_COUNT - 1 && IS_CURRENT(n) ->
+        select (selected : 1 .. ALL_NODES);
+        if
+        :: !HAS(selected, n) && (selected & ~members[last]) == 0 && selected != PAIR(last, n) &&
+           ARE_CURRENT(selected & ~PAIR(last, n)) -> changePair(n, selected)
+        :: else
+        fi;
+        selected = 0
+      :: known[n] < last && HAS(everAdmitted, n) && HAS(members[known[n] + 1], n) -> installView(n)
+      :: /* One holder confirms a write, unless it has frozen the host's copies. */
+        confirmed < 3 && HAS(PAIR(known[owner], owner), n) && HAS(members[known[n]], owner) ->
+        version[owner]++; version[n] = version[owner]; confirmed = version[n];
+        source[n] = owner; doubtful = doubtful & ~BIT(n)
+      :: /* An heir takes over without the store. */
+        !HAS(members[last], owner) && HAS(PAIR(last, owner), n) && ARE_CURRENT(PAIR(last, owner)) ->
+        findNewest(PAIR(last, owner));
+        for (i : 0 .. NODE_COUNT - 1) { version[i] = (HAS(PAIR(last, owner), i) -> newest : version[i]) }
+        owner = n; source[n] = n; newest = 0; i = 0
+      :: true
+      fi;
+      n = 0
+    }
+  :: atomic { recover(); break }
+  od
+}
