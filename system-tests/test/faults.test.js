@@ -41,9 +41,9 @@ process.env.KINETRA_STORE_URL = postgres.url;
 await runShell(`${findGuideCommand("./kinetra cluster up")} --base-port ${FIRST_PORTS[0]}`);
 
 /** @param {Page} page */
-async function waitForNextSave(page) {
+async function waitForProgress(page) {
   const { frame } = await waitForFrame(page);
-  return waitForFrame(page, `frame.savedTick > ${frame.arena.tick}`);
+  return waitForFrame(page, `frame.arena.tick > ${frame.arena.tick + 30}`);
 }
 
 /** @param {number} port */
@@ -57,7 +57,7 @@ async function waitUntilReady(port) {
 
 test("shows both players one notice within a second of a freeze of the host", async (context) => {
   const pages = [await openPage(`${ORIGIN}/?player=ada`), await openPage(`${ORIGIN}/?player=bob`)];
-  await Promise.all(pages.map(waitForNextSave));
+  await Promise.all(pages.map(waitForProgress));
   await Promise.all(pages.map((page) => page.evaluate(NOTICE_RECORDER)));
   const { value, fencing_token } = JSON.parse(
     await runShell(`curl ${ORIGIN}/v1/actors/match/lobby`),
@@ -68,7 +68,7 @@ test("shows both players one notice within a second of a freeze of the host", as
 
   for (const page of pages) {
     await waitForFrame(page, `fencingToken > ${fencing_token}n`);
-    await waitForNextSave(page);
+    await waitForProgress(page);
     /** @type {{notices: {text: string, timeMs: number}[], lastFrameMs: number}} */
     const { notices, lastFrameMs } = await page.evaluate("({ notices, lastFrameMs })");
     assert.deepEqual(
@@ -89,7 +89,7 @@ test("plays on while every gateway is replaced, and says plainly when the cluste
   const page = await openPage(`${ORIGIN}/?match=replaced`, {}, async (page) =>
     page.on("websocket", (socket) => (nodePort = Number(new URL(socket.url()).port) - 2)),
   );
-  await waitForNextSave(page);
+  await waitForProgress(page);
 
   // No new connection may tell the page of the replacements. So its own gateway goes last, and it
   // does not follow the match, which placement may move to a new node.
@@ -105,7 +105,7 @@ test("plays on while every gateway is replaced, and says plainly when the cluste
     assert.equal(nodePort, ownPort);
     const action = oldPorts[index] === ownPort ? "kill --silent" : "drain";
     await runShell(`./kinetra cluster ${action} 127.0.0.1:${oldPorts[index]}`);
-    await waitForNextSave(page);
+    await waitForProgress(page);
   }
   assert.ok(LATER_PORTS.includes(nodePort), `nodePort=${nodePort}`);
   await page.keyboard.down("ArrowRight");

@@ -122,8 +122,7 @@ describe("while all nodes run", { concurrency: true }, () => {
         isOffline ? socket.close() : sockets.push(socket, socket.connectToServer()),
       ),
     );
-    const { frame } = await waitForFrame(page, "frame.you?.window > 0");
-    await waitForFrame(page, `frame.savedTick > ${frame.arena.tick}`);
+    await waitForFrame(page, "frame.you?.window > 0");
     assert.equal(await page.isVisible("#seat-notice"), false);
 
     isOffline = true;
@@ -149,7 +148,7 @@ describe("while all nodes run", { concurrency: true }, () => {
       }`);
       await editUpdates(page, (value) => {
         if (value.you) {
-          value.savedTick = value.arena.tick = 5430;
+          value.arena.tick = 5430;
           value.arena.result = [
             { ...value.you, score: 4, x: 22, y: 22 },
             { ...value.you, score: 1, name: "<b>".repeat(80), x: 978, y: 978 },
@@ -191,9 +190,9 @@ test("both documented pages play on when the node of one's gateway is killed", a
     await openPage(BOB_URL),
   ];
   const states = pages.map((page) =>
-    waitForFrame(page, "frame.savedTick >= 60 && frame.arena.players.length === 2"),
+    waitForFrame(page, "frame.arena.tick >= 60 && frame.arena.players.length === 2"),
   );
-  const savedTick = (await Promise.all(states))[0]?.frame.savedTick;
+  await Promise.all(states);
   const owner = JSON.parse(await runShell(`curl ${ORIGIN}/v1/actors/match/lobby`)).value;
   const { port } = new URL(socketUrls.at(-1) ?? "");
   assert.equal(new URL(owner.gateway).port, port, "the page has moved to the match's node");
@@ -203,17 +202,17 @@ test("both documented pages play on when the node of one's gateway is killed", a
   await hostedPage.keyboard.down("ArrowDown");
   const moved = (await waitForFrame(hostedPage, `frame.you.y > ${seated.you.y}`)).frame;
   await hostedPage.keyboard.up("ArrowDown");
-  await waitForFrame(hostedPage, `frame.savedTick > ${moved.arena.tick}`);
   await hostedPage.evaluate(
     "void navigator.serviceWorker.ready.then(() => (window.isCached = true))",
   );
   await hostedPage.waitForFunction("window.isCached");
 
+  const seenTick = (await waitForFrame(hostedPage)).frame.arena.tick;
   await runShell(`./kinetra cluster kill --silent ${(Number(port) - 7402) / 3}`);
 
   for (const page of pages) {
     const { frame } = await waitForFrame(page, `fencingToken > ${fencingToken}n`);
-    assert.ok(frame.savedTick >= savedTick, `savedTick=${frame.savedTick}`);
+    assert.ok(frame.startTick >= seenTick, `startTick=${frame.startTick}, seenTick=${seenTick}`);
     await page.keyboard.down("ArrowRight");
     await waitForFrame(page, "frame.you.directionX === 1");
     await waitForText(page, "#status", "playing");

@@ -42,16 +42,15 @@ test("explains a missing, wrong, expired or insufficient token", async () => {
   }
 });
 
-test("pauses with a notice while the database is down, and plays through a restart", async () => {
+test("plays on while the database is down, and through a restart", async () => {
   const token = await issueToken("ada --kind match");
   const page = await openPage(`${ORIGIN}/?token=${token}`);
-  await waitForFrame(page, "frame.savedTick > 0");
+  await waitForFrame(page, "frame.arena.tick > 60");
 
   postgres.crash();
   const newPage = await openPage(`${ORIGIN}/?match=new&token=${token}`);
-  await waitForText(page, "#notice", "cannot be saved");
-  const { frame, fencingToken } = await waitForFrame(page);
-  assert.ok(frame.arena.tick - frame.savedTick <= 90, "a crash would lose at most three seconds");
+  const { tick } = (await waitForFrame(page)).frame.arena;
+  const { frame, fencingToken } = await waitForFrame(page, `frame.arena.tick > ${tick + 180}`);
   await waitForText(newPage, "#notice", "cannot be reached");
   await waitForError(newPage, /^\w+: /);
 
@@ -61,6 +60,6 @@ test("pauses with a notice while the database is down, and plays through a resta
   await runShell("./kinetra cluster restart");
   await waitForFrame(
     page,
-    `fencingToken > ${fencingToken}n && frame.savedTick > ${frame.arena.tick}`,
+    `fencingToken > ${fencingToken}n && frame.startTick >= ${frame.arena.tick}`,
   );
 });

@@ -8,7 +8,10 @@ import io.kinetra.trace.ProcessEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,7 +32,6 @@ final class DemoNarrator implements RunListener {
     int host = NodeAddresses.NO_NODE;
     long fencingToken;
     long tick;
-    long savedTick;
     long lastAnswerNanos;
     boolean isAnswering;
   }
@@ -40,6 +42,11 @@ final class DemoNarrator implements RunListener {
   private final List<MatchState> matches =
       Stream.generate(MatchState::new).limit(Demo.MATCH_NAMES.size()).toList();
   private boolean hasFaultStarted;
+
+  /** The matches whose node was killed or frozen, and those that have had a successor. */
+  private final Set<String> interruptedNames = new TreeSet<>();
+
+  private final Set<String> continuedNames = new TreeSet<>();
   private final List<String> failures = new ArrayList<>();
   private long lastRateNanos;
 
@@ -54,7 +61,11 @@ final class DemoNarrator implements RunListener {
             .filter(index -> !matches.get(index).isAnswering)
             .mapToObj(
                 index -> "match " + Demo.MATCH_NAMES.get(index) + " did not answer at the end");
-    return Stream.concat(failures.stream(), silent).toList();
+    Stream<String> unmoved =
+        interruptedNames.stream()
+            .filter(name -> !continuedNames.contains(name))
+            .map(name -> "match " + name + " did not go on after its node had failed");
+    return Stream.of(failures.stream(), silent, unmoved).flatMap(Function.identity()).toList();
   }
 
   @Override
@@ -68,6 +79,13 @@ final class DemoNarrator implements RunListener {
   public void onProcess(long scenarioNanos, int node, ProcessEvent event) {
     nodes.get(node).process = event;
     hasFaultStarted = true;
+    for (int index = 0; index < matches.size(); index++) {
+      if (matches.get(index).host == node
+          && (event == ProcessEvent.CRASH || event == ProcessEvent.PAUSE)) {
+        interruptedNames.add(Demo.MATCH_NAMES.get(index));
+        continuedNames.remove(Demo.MATCH_NAMES.get(index));
+      }
+    }
     screen.printEvent(
         scenarioNanos,
         event == ProcessEvent.START || event == ProcessEvent.RESUME ? Tone.ACTION : Tone.FAULT,
@@ -83,8 +101,8 @@ final class DemoNarrator implements RunListener {
   public void onNote(long scenarioNanos, int node, String text) {
     String[] fields = text.split(" ", -1);
     switch (DemoNote.valueOf(fields[0])) {
-      case ANSWERED ->
-          handleAnswer(
+      case FRAME ->
+          handleFrame(
               scenarioNanos,
               fields[1],
               Integer.parseInt(fields[2]),
@@ -114,30 +132,33 @@ final class DemoNarrator implements RunListener {
     }
   }
 
-  private void handleAnswer(
-      long scenarioNanos, String name, int host, long fencingToken, long tick, long savedTick) {
+  private void handleFrame(
+      long scenarioNanos, String name, int host, long fencingToken, long tick, long startTick) {
     MatchState match = matches.get(Demo.MATCH_NAMES.indexOf(name));
-    if (match.host != NodeAddresses.NO_NODE
-        && (fencingToken != match.fencingToken || host != match.host)) {
+    boolean isSuccessor = match.host != NodeAddresses.NO_NODE && fencingToken != match.fencingToken;
+    long continuedTick = isSuccessor ? startTick : tick;
+    if (continuedTick < match.tick) {
+      failures.add("match " + name + " went back from tick " + match.tick + " to " + continuedTick);
+    }
+    if (isSuccessor) {
+      continuedNames.add(name);
       screen.printEvent(
           scenarioNanos,
-          Tone.SUCCESS,
+          startTick < match.tick ? Tone.FAULT : Tone.SUCCESS,
           String.format(
               Locale.ROOT,
-              "match %s goes on from saved tick %d on node %d, after %.1f s",
+              "match %s goes on from tick %d on node %d after %.1f s; players last saw %d",
               name,
-              savedTick,
+              startTick,
               host,
-              (scenarioNanos - match.lastAnswerNanos) / 1e9));
+              (scenarioNanos - match.lastAnswerNanos) / 1e9,
+              match.tick));
     }
     match.host = host;
     match.fencingToken = fencingToken;
-    if (savedTick < match.savedTick) {
-      failures.add(
-          "match " + name + " went back from saved tick " + match.savedTick + " to " + savedTick);
-    }
+
     match.tick = tick;
-    match.savedTick = savedTick;
+
     match.lastAnswerNanos = scenarioNanos;
     match.isAnswering = true;
   }
@@ -148,13 +169,7 @@ final class DemoNarrator implements RunListener {
     if (match.isAnswering && scenarioNanos - match.lastAnswerNanos > RATE_INTERVAL_NANOS) {
       match.isAnswering = false;
       screen.printEvent(
-          scenarioNanos,
-          Tone.WARNING,
-          "match "
-              + name
-              + " is unavailable; tick "
-              + match.savedTick
-              + " is the last confirmed as saved");
+          scenarioNanos, Tone.WARNING, "match " + name + " stands still at tick " + match.tick);
     }
   }
 

@@ -5,8 +5,8 @@ import java.util.stream.Stream;
 
 /** The lines that the demo's nodes send to its display: the type, then fields without spaces. */
 enum DemoNote {
-  /** A match answered: name, host, fencing token, tick, saved tick. */
-  ANSWERED,
+  /** The players saw a frame: name, host, fencing token, tick, and the activation's start tick. */
+  FRAME,
   /** A request to a match was refused or timed out: name. */
   UNANSWERED,
   /** Node 0's opinion of a node changed: node, status. */

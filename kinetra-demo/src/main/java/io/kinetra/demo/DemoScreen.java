@@ -39,11 +39,12 @@ final class DemoScreen {
   void printIntroduction() {
     WorkloadSpec workload = Demo.SCENARIO.workload();
     int nodeCount = Demo.SCENARIO.cluster().nodeCount();
-    out.println(paint(Tone.ACTION, "Kinetra: every match has one owner, whatever fails"));
+    out.println(
+        paint(Tone.ACTION, "Kinetra: a match goes on from the same tick when its node fails"));
     out.printf(
         Locale.ROOT,
         "%d real processes host %,d sessions and take %,.0f requests a second over%n"
-            + "encrypted UDP. Bots play %d matches of 8 at 30 Hz, each saved once a second,%n"
+            + "encrypted UDP. Bots play %d matches of 8 at 30 Hz, each tick replicated,%n"
             + "while one node is killed and another is frozen.%n%n",
         nodeCount,
         workload.actorCount(),

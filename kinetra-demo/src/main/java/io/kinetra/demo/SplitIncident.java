@@ -3,6 +3,7 @@ package io.kinetra.demo;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kinetra.api.ActorSystem;
+import io.kinetra.example.match.Match;
 import io.kinetra.example.match.MatchApplication;
 import io.kinetra.gateway.Gateway;
 import io.kinetra.harness.RunListener;
@@ -59,7 +60,8 @@ public final class SplitIncident implements NodeExtension {
           """,
           NodeConfig.ALL_KEYS);
 
-  private final MatchApplication application = new MatchApplication(new InMemoryCheckpointStore());
+  private final MatchApplication application =
+      new MatchApplication(new InMemoryCheckpointStore(), Match.UNREPLICATED_KIND);
   private final CompletableFuture<Void> loadStart = new CompletableFuture<>();
   private Consumer<String> notes = text -> {};
   private String player = "";

@@ -14,16 +14,10 @@ import java.util.regex.Pattern;
 /** A headless Chromium on {@code observed.html}, and the frames that its page has accepted. */
 final class Browser implements AutoCloseable {
   record SeenFrame(
-      long token,
-      long sequence,
-      int tick,
-      int digest,
-      int savedTick,
-      int savedDigest,
-      int playerCount) {}
+      long token, long sequence, int tick, int digest, int startTick, int playerCount) {}
 
   private static final Pattern FRAME_LINE =
-      Pattern.compile("\"FRAME" + " (-?\\d+)".repeat(7) + "\"");
+      Pattern.compile("\"FRAME" + " (-?\\d+)".repeat(6) + "\"");
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final Process process;
@@ -96,8 +90,7 @@ final class Browser implements AutoCloseable {
               Integer.parseInt(matcher.group(3)),
               Integer.parseInt(matcher.group(4)),
               Integer.parseInt(matcher.group(5)),
-              Integer.parseInt(matcher.group(6)),
-              Integer.parseInt(matcher.group(7))));
+              Integer.parseInt(matcher.group(6))));
       notifyAll();
     }
   }

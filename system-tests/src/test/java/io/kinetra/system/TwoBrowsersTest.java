@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Two browsers play one match, saved in PostgreSQL, while its hosts fail one after another. */
+/**
+ * Two browsers play one replicated match, with PostgreSQL, while its hosts fail one after another.
+ */
 class TwoBrowsersTest {
   private static final String MATCH = "final";
 
@@ -24,19 +26,19 @@ class TwoBrowsersTest {
 
   @Test
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void agreeOnEverySavedTickThroughAFreezeACrashAndASplit() throws Exception {
+  void agreeOnEveryTickThroughAFreezeACrashAndASplit() throws Exception {
     try (PostgresServer postgres = new PostgresServer();
         MatchCluster cluster = new MatchCluster(directory, postgres.getUrl());
         Browser first = openBrowser(cluster, 0);
         Browser second = openBrowser(cluster, 1)) {
       List<Browser> browsers = List.of(first, second);
-      SeenFrame frame = waitForSavedProgress(browsers, 0);
+      SeenFrame frame = waitForProgress(browsers, 0);
 
       int frozen = cluster.findHost(MATCH);
       cluster.send(frozen, "hold save");
       assertThat(cluster.readLine(frozen)).isEqualTo("save held");
       cluster.sendSignal(frozen, "STOP");
-      frame = waitForSavedProgress(browsers, frame.token());
+      frame = waitForProgress(browsers, frame.token());
       cluster.sendSignal(frozen, "CONT");
       cluster.send(frozen, "release save");
       assertThat(cluster.readLine(frozen)).isEqualTo("save rejected");
@@ -44,17 +46,17 @@ class TwoBrowsersTest {
 
       int crashed = cluster.findHost(MATCH);
       cluster.kill(crashed);
-      frame = waitForSavedProgress(browsers, frame.token());
+      frame = waitForProgress(browsers, frame.token());
       cluster.start(crashed);
       cluster.awaitReady(crashed);
 
       int isolated = cluster.findHost(MATCH);
       cluster.send(isolated, "isolate");
-      frame = waitForSavedProgress(browsers, frame.token());
+      frame = waitForProgress(browsers, frame.token());
       cluster.send(isolated, "heal");
       cluster.awaitReady(isolated);
-      int lastSavedTick = frame.savedTick();
-      first.waitForFrame("progress after the heal", seen -> seen.savedTick() > lastSavedTick + 60);
+      int lastTick = frame.tick();
+      first.waitForFrame("progress after the heal", seen -> seen.tick() > lastTick + 60);
 
       checkHistories(first.getFrames(), second.getFrames());
     }
@@ -76,8 +78,8 @@ class TwoBrowsersTest {
             + gateways);
   }
 
-  /** Waits until both players see a newer activation, and that activation confirms a checkpoint. */
-  private static SeenFrame waitForSavedProgress(List<Browser> browsers, long previousToken)
+  /** Waits until both players see a newer activation, and that activation has run for a second. */
+  private static SeenFrame waitForProgress(List<Browser> browsers, long previousToken)
       throws InterruptedException {
     SeenFrame frame = null;
     for (Browser browser : browsers) {
@@ -89,7 +91,7 @@ class TwoBrowsersTest {
               .tick();
       frame =
           browser.waitForFrame(
-              "a saved tick above " + startTick, seen -> seen.savedTick() > startTick);
+              "a second after tick " + startTick, seen -> seen.tick() > startTick + 30);
     }
     return frame;
   }
@@ -99,29 +101,23 @@ class TwoBrowsersTest {
       assertThat(frames)
           .isSortedAccordingTo(
               Comparator.comparingLong(SeenFrame::token).thenComparingLong(SeenFrame::sequence));
-      assertThat(frames.stream().map(SeenFrame::savedTick).toList()).as("saved ticks").isSorted();
+      assertThat(frames.stream().map(SeenFrame::tick).toList()).as("ticks").isSorted();
       assertThat(frames.stream().map(SeenFrame::token).distinct()).hasSize(4);
     }
     List<SeenFrame> all = new ArrayList<>(first);
     all.addAll(second);
-    Map<Integer, Set<Integer>> savedDigests =
+    Map<Integer, Set<Integer>> digests =
         all.stream()
             .collect(
                 Collectors.groupingBy(
-                    SeenFrame::savedTick,
-                    Collectors.mapping(SeenFrame::savedDigest, Collectors.toSet())));
-    assertThat(savedDigests)
-        .hasSizeGreaterThan(6)
-        .allSatisfy((tick, digests) -> assertThat(digests).hasSize(1));
-    // What an activation showed at a tick is what it later confirmed for that tick.
-    for (SeenFrame confirming : all) {
-      assertThat(
-              all.stream()
-                  .filter(
-                      shown ->
-                          shown.token() == confirming.token()
-                              && shown.tick() == confirming.savedTick()))
-          .allSatisfy(shown -> assertThat(shown.digest()).isEqualTo(confirming.savedDigest()));
+                    SeenFrame::tick, Collectors.mapping(SeenFrame::digest, Collectors.toSet())));
+    assertThat(digests)
+        .hasSizeGreaterThan(120)
+        .allSatisfy((tick, seen) -> assertThat(seen).hasSize(1));
+    // Each activation has continued from every tick that its predecessors had shown.
+    for (SeenFrame later : all) {
+      assertThat(all)
+          .noneMatch(shown -> shown.token() < later.token() && shown.tick() > later.startTick());
     }
   }
 }

@@ -14,16 +14,23 @@ import java.util.random.RandomGenerator;
  * @param digest a hash of all ticks so far, by which two observers can compare histories
  * @param result the players as they were when the game ended, whoever leaves or joins afterwards;
  *     empty during a game
+ * @param rewindCount how often the match may have lost ticks that players had seen
  */
 public record Arena(
-    int tick, int digest, int coinX, int coinY, List<Player> players, List<Player> result) {
+    int tick,
+    int digest,
+    int coinX,
+    int coinY,
+    List<Player> players,
+    List<Player> result,
+    int rewindCount) {
   public static final int SIZE = 1_000;
   public static final int MAX_PLAYER_COUNT = 8;
   public static final int TICKS_PER_SECOND = 30;
   public static final int GAME_TICK_COUNT = 180 * TICKS_PER_SECOND;
   public static final int ROUND_TICK_COUNT = GAME_TICK_COUNT + 10 * TICKS_PER_SECOND;
 
-  static final Arena INITIAL = new Arena(0, 0, SIZE / 2, SIZE / 2, List.of(), List.of());
+  static final Arena INITIAL = new Arena(0, 0, SIZE / 2, SIZE / 2, List.of(), List.of(), 0);
 
   /** Three of the gateway's connect messages. */
   private static final int ABSENCE_TICK_COUNT = 16 * TICKS_PER_SECOND;
@@ -49,7 +56,7 @@ public record Arena(
       seat++;
     }
     next.add(Player.createAtStart(name, seat, 0, tick));
-    return new Arena(tick, digest, coinX, coinY, next, result);
+    return new Arena(tick, digest, coinX, coinY, next, result, rewindCount);
   }
 
   Arena update(String name, UnaryOperator<Player> change) {
@@ -57,7 +64,11 @@ public record Arena(
         players.stream()
             .map(player -> player.name().equals(name) ? change.apply(player) : player)
             .toList();
-    return new Arena(tick, digest, coinX, coinY, next, result);
+    return new Arena(tick, digest, coinX, coinY, next, result, rewindCount);
+  }
+
+  Arena countRewind() {
+    return new Arena(tick, digest, coinX, coinY, players, result, rewindCount + 1);
   }
 
   /**
@@ -73,7 +84,13 @@ public record Arena(
               Player.createAtStart(
                   player.name(), player.seat(), player.window(), player.lastSeenTick()));
       return new Arena(
-          tick - roundTick + ROUND_TICK_COUNT, digest, SIZE / 2, SIZE / 2, next, List.of());
+          tick - roundTick + ROUND_TICK_COUNT,
+          digest,
+          SIZE / 2,
+          SIZE / 2,
+          next,
+          List.of(),
+          rewindCount);
     }
     int totalScore = sumScores(next);
     if (roundTick < GAME_TICK_COUNT) {
@@ -91,7 +108,8 @@ public record Arena(
         isCoinTaken ? chooseCoordinate(random) : coinX,
         isCoinTaken ? chooseCoordinate(random) : coinY,
         next,
-        hasEnded && result.isEmpty() ? next : result);
+        hasEnded && result.isEmpty() ? next : result,
+        rewindCount);
   }
 
   private static int sumScores(List<Player> players) {

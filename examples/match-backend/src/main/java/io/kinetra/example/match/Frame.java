@@ -1,10 +1,9 @@
 package io.kinetra.example.match;
 
 /**
- * What players see. After a failure a match continues from its last checkpoint, so the ticks after
- * {@code savedTick} may be played again with another outcome. Those up to it are final.
+ * What players see. A frame leaves only once another machine holds its arena, so no single failure
+ * takes it back.
  *
- * @param savedDigest the arena's digest at {@code savedTick}
- * @param isPaused whether the game waits for the store
+ * @param startTick the tick from which the present activation has continued the match
  */
-public record Frame(Arena arena, int savedTick, int savedDigest, boolean isPaused) {}
+public record Frame(Arena arena, int startTick) {}

@@ -1,6 +1,7 @@
 package io.kinetra.example.match;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
@@ -8,37 +9,49 @@ import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
- * One match. It publishes a frame at each tick without waiting for the store, saves each second,
- * and pauses rather than play on unsaved.
+ * One match. Each tick and each command is replicated before a player sees it, so the match goes on
+ * from the same tick when its machine fails, also while the database is down.
  */
 public final class Match implements DurableActor<Arena, Command, Frame> {
-  public static final ActorKind<Command, Frame> KIND =
+  private static final DurableKind<Arena, Command, Frame> DEFINITION =
       DurableKind.of(
-              "match",
-              Codecs.forType(Arena.class),
-              () -> Arena.INITIAL,
-              Codecs.forType(Command.class),
-              Codecs.forType(Frame.class),
-              Match::new)
-          .toKind()
-          .withParallelExecution();
+          "match",
+          Codecs.forType(Arena.class),
+          () -> Arena.INITIAL,
+          Codecs.forType(Command.class),
+          Codecs.forType(Frame.class),
+          Match::new);
+
+  public static final ActorKind<Command, Frame> KIND =
+      DEFINITION.withReplication().toKind().withParallelExecution();
+
+  /** The same match for {@code ownership.policy=available}. Each tick then waits for the store. */
+  public static final ActorKind<Command, Frame> UNREPLICATED_KIND =
+      DEFINITION.toKind().withParallelExecution();
 
   private static final Duration TICK_PERIOD =
       Duration.ofSeconds(1).dividedBy(Arena.TICKS_PER_SECOND);
-  private static final int MAX_UNSAVED_TICK_COUNT = 3 * Arena.TICKS_PER_SECOND;
 
-  private Arena savedArena = Arena.INITIAL;
+  /** Bounds what {@link #onStateLoss} takes back while the database works. */
+  private static final int SAVE_INTERVAL_TICK_COUNT = 5 * Arena.TICKS_PER_SECOND;
+
+  private int startTick;
+  private int saveTick;
   private boolean isSaving;
+
+  /** After a greater failure, such as a power cut, players prefer a rewound match to none. */
+  @Override
+  public Optional<Arena> onStateLoss(ActorRef<Command, Frame> self, Arena newestState) {
+    return Optional.of(newestState.countRewind());
+  }
 
   @Override
   public void onStart(DurableContext<Arena, Command, Frame> context, StartReason reason) {
-    savedArena = context.getState();
-    if (reason == StartReason.MIGRATED) {
-      // A move brings unsaved ticks, so no frame may call them final before they are written.
-      context.persist(savedArena);
-    }
+    startTick = context.getState().tick();
+    saveTick = startTick;
     // Skipped ticks are not made up: the game stands still while its node does.
     context.scheduleAtFixedRate(TICK_PERIOD, (skippedCount, latenessNanos) -> runTick(context));
   }
@@ -48,44 +61,32 @@ public final class Match implements DurableActor<Arena, Command, Frame> {
       DurableContext<Arena, Command, Frame> context, Command command, Reply<Frame> reply) {
     Arena arena = context.getState();
     if (command instanceof Command.Steer steer) {
-      context.setState(
+      context.replicate(
           arena
               .admit(steer.player())
               .update(
                   steer.player(),
                   player -> player.steer(steer.directionX(), steer.directionY(), steer.window())));
     } else if (command instanceof Command.Arrive arrive) {
-      context.setState(arena.admit(arrive.player()));
+      context.replicate(arena.admit(arrive.player()));
     } else if (command instanceof Command.Leave leave) {
-      context.setState(
+      context.replicate(
           arena.update(leave.player(), player -> player.steer(0, 0, 0).markSeen(arena.tick())));
     }
-    reply.send(createFrame(context.getState()));
+    reply.send(new Frame(context.getState(), startTick));
   }
 
   private void runTick(DurableContext<Arena, Command, Frame> context) {
-    if (!context.getState().players().isEmpty()) {
-      if (!isPaused(context.getState())) {
-        context.setState(context.getState().advance(context.getRandom()));
-      }
-      context.publish(createFrame(context.getState()));
+    if (context.getState().players().isEmpty()) {
+      return;
     }
-    Arena arena = context.getState();
-    if (!isSaving && arena.tick() - savedArena.tick() >= Arena.TICKS_PER_SECOND) {
+    Arena arena = context.getState().advance(context.getRandom());
+    context.replicate(arena);
+    context.publish(new Frame(arena, startTick));
+    if (!isSaving && arena.tick() - saveTick >= SAVE_INTERVAL_TICK_COUNT) {
       isSaving = true;
-      context.saveInBackground(
-          failure -> {
-            isSaving = false;
-            savedArena = failure.isEmpty() ? arena : savedArena;
-          });
+      saveTick = arena.tick();
+      context.saveInBackground(failure -> isSaving = false);
     }
-  }
-
-  private boolean isPaused(Arena arena) {
-    return arena.tick() - savedArena.tick() >= MAX_UNSAVED_TICK_COUNT;
-  }
-
-  private Frame createFrame(Arena arena) {
-    return new Frame(arena, savedArena.tick(), savedArena.digest(), isPaused(arena));
   }
 }

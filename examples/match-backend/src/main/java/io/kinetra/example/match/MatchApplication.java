@@ -1,5 +1,6 @@
 package io.kinetra.example.match;
 
+import io.kinetra.api.ActorKind;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Service;
 import io.kinetra.gateway.GatewayApplication;
@@ -21,25 +22,37 @@ public final class MatchApplication implements GatewayApplication {
   public record Direction(int x, int y, OptionalLong window) {}
 
   /** A frame as one client gets it, with that client's own player. */
-  public record View(
-      Arena arena, int savedTick, int savedDigest, boolean isPaused, Optional<Player> you) {}
+  public record View(Arena arena, int startTick, Optional<Player> you) {}
 
   private final CheckpointStore store;
+  private final ActorKind<Command, Frame> kind;
   private final LongAdder refusalCount = new LongAdder();
 
-  /** Uses the default store; {@code --app} calls this constructor. */
+  /**
+   * Uses the default store; {@code --app} calls this constructor. {@code COIN_RACE_REPLICATION=off}
+   * in the environment selects {@link Match#UNREPLICATED_KIND}.
+   */
   public MatchApplication() {
-    this(JdbcCheckpointStore.openDefault());
+    this(
+        JdbcCheckpointStore.openDefault(),
+        "off".equals(System.getenv("COIN_RACE_REPLICATION"))
+            ? Match.UNREPLICATED_KIND
+            : Match.KIND);
   }
 
   public MatchApplication(CheckpointStore store) {
+    this(store, Match.KIND);
+  }
+
+  public MatchApplication(CheckpointStore store, ActorKind<Command, Frame> kind) {
     this.store = store;
+    this.kind = kind;
   }
 
   @Override
   public void configure(ApplicationBuilder builder) {
     store.configure(builder);
-    builder.setVersion("0.2.0").addKind(Match.KIND);
+    builder.setVersion("0.2.0").addKind(kind);
     builder.addService(
         new Service() {
           @Override
@@ -55,7 +68,7 @@ public final class MatchApplication implements GatewayApplication {
   @Override
   public void configureRoutes(Routes routes) {
     routes
-        .expose(Match.KIND)
+        .expose(kind)
         .addMethod(
             "steer",
             Direction.class,
@@ -75,7 +88,7 @@ public final class MatchApplication implements GatewayApplication {
   private CompletionStage<Boolean> checkRoom(AccessRequest access) {
     String player = access.getCaller().id();
     return access
-        .ask(Match.KIND.getRef(access.getActorName()), new Command.Show())
+        .ask(kind.getRef(access.getActorName()), new Command.Show())
         .thenApply(
             frame -> {
               if (!frame.arena().hasRoomFor(player)) {
@@ -87,11 +100,6 @@ public final class MatchApplication implements GatewayApplication {
   }
 
   private static View renderFrame(Caller caller, Frame frame) {
-    return new View(
-        frame.arena(),
-        frame.savedTick(),
-        frame.savedDigest(),
-        frame.isPaused(),
-        frame.arena().findPlayer(caller.id()));
+    return new View(frame.arena(), frame.startTick(), frame.arena().findPlayer(caller.id()));
   }
 }

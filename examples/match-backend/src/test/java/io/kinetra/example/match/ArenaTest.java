@@ -35,7 +35,14 @@ class ArenaTest {
   @Test
   void scoresAndMovesTheCoinWhenAPlayerReachesIt() {
     Arena approaching =
-        new Arena(0, 0, 500, 500, List.of(new Player("ada", 440, 500, 1, 0, 0, 0, 0, 0)), List.of())
+        new Arena(
+                0,
+                0,
+                500,
+                500,
+                List.of(new Player("ada", 440, 500, 1, 0, 0, 0, 0, 0)),
+                List.of(),
+                0)
             .advance(random);
     Arena scored = approaching.advance(random);
     assertThat(approaching.players().get(0).score()).isZero();
@@ -61,7 +68,8 @@ class ArenaTest {
             500,
             500,
             List.of(new Player("ada", 440, 500, 1, 0, 7, 0, 0, tick)),
-            List.of());
+            List.of(),
+            0);
     Arena result = play(ended, Arena.ROUND_TICK_COUNT - tick - 1, "ada");
     assertThat(result.players().get(0).score()).isEqualTo(7);
     assertThat(result.advance(random).players().get(0).score()).isZero();
@@ -77,7 +85,7 @@ class ArenaTest {
             new Player("ada", 100, 100, 0, 0, 7, 0, 0, tick),
             new Player("bob", 200, 100, 0, 0, 3, 1, 0, tick));
     Arena lastPlayed =
-        play(new Arena(tick, 0, 500, 500, players, List.of()), remainingTickCount - 1, "bob");
+        play(new Arena(tick, 0, 500, 500, players, List.of(), 0), remainingTickCount - 1, "bob");
     Arena ended = play(lastPlayed, 1, "bob");
     Arena last = play(ended, Arena.ROUND_TICK_COUNT - Arena.GAME_TICK_COUNT - 1, "eve");
 
@@ -106,6 +114,7 @@ class ArenaTest {
                 List.of(
                     new Player("ada", 1, 2, 1, 0, 7, 0, 0, 0),
                     new Player("bob", 3, 4, 0, -1, 5, 0, 0, 0)),
-                List.of()));
+                List.of(),
+                0));
   }
 }

@@ -11,8 +11,9 @@ import io.kinetra.store.InMemoryCheckpointStore;
 import io.kinetra.testkit.SimulationRun;
 import io.kinetra.testkit.SimulationTest;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 class MatchSimulationTest {
@@ -21,8 +22,10 @@ class MatchSimulationTest {
 
   private final Application backend = new MatchApplication(new InMemoryCheckpointStore());
 
-  /** Every digest that any player was told is saved, by tick. */
-  private final Map<Integer, TreeSet<Integer>> savedDigests = new TreeMap<>();
+  /** Every digest that any player has seen, by rewind count and tick. */
+  private final Map<List<Integer>, TreeSet<Integer>> seenDigests = new HashMap<>();
+
+  private int highestSeenTick;
 
   /** Runs one player on each node, which steers at random ten times a second. */
   private void play(ActorSystem system) {
@@ -37,9 +40,12 @@ class MatchSimulationTest {
               steer,
               outcome -> {
                 if (outcome instanceof Outcome.Ok<Frame> ok) {
-                  savedDigests
-                      .computeIfAbsent(ok.value().savedTick(), tick -> new TreeSet<>())
-                      .add(ok.value().savedDigest());
+                  Arena arena = ok.value().arena();
+                  seenDigests
+                      .computeIfAbsent(
+                          List.of(arena.rewindCount(), arena.tick()), key -> new TreeSet<>())
+                      .add(arena.digest());
+                  highestSeenTick = Math.max(highestSeenTick, arena.tick());
                 }
               });
         });
@@ -56,29 +62,50 @@ class MatchSimulationTest {
   }
 
   @SimulationTest(seedCount = 20)
-  void playersAgreeOnEverySavedTickUnderRandomFaults(SimulationRun run) {
+  void playersAgreeOnEveryTickUnderRandomFaultsUnlessTheMatchIsRewound(SimulationRun run) {
     SimulatedCluster cluster = startCluster(run).runFor(Duration.ofSeconds(3));
 
     run.runWithRandomFaults(cluster, Duration.ofSeconds(40));
-    int highestSavedTick = new TreeSet<>(savedDigests.keySet()).last();
     cluster.runUntilConverged(CONVERGENCE_TIMEOUT).runFor(Duration.ofSeconds(10));
 
-    assertThat(savedDigests.values()).allSatisfy(digests -> assertThat(digests).hasSize(1));
-    assertThat(showMatch(cluster, 0).value().savedTick()).isGreaterThan(highestSavedTick);
+    assertOneHistory();
+    int tick = showMatch(cluster, 0).value().arena().tick();
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(showMatch(cluster, 0).value().arena().tick()).isGreaterThan(tick);
+  }
+
+  private void assertOneHistory() {
+    assertThat(seenDigests.values()).allSatisfy(digests -> assertThat(digests).hasSize(1));
   }
 
   @SimulationTest(seedCount = 3)
-  void continuesFromItsCheckpointAfterACrash(SimulationRun run) {
+  void continuesFromTheSameTickAfterACrash(SimulationRun run) {
     SimulatedCluster cluster = startCluster(run).runFor(Duration.ofSeconds(30));
     Outcome.Ok<Frame> before = showMatch(cluster, 0);
     int host = cluster.findNode(before.host());
 
-    cluster.crash(host).runFor(Duration.ofSeconds(12));
+    cluster.crash(host).runFor(Duration.ofMillis(100));
+    int seenTick = highestSeenTick;
+    cluster.runFor(Duration.ofSeconds(12));
 
     Outcome.Ok<Frame> after = showMatch(cluster, (host + 1) % 5);
     assertThat(after.fencingToken()).isGreaterThan(before.fencingToken());
-    assertThat(after.value().arena().tick()).isGreaterThan(before.value().savedTick());
+    assertThat(after.value().arena().rewindCount()).isZero();
+    assertThat(after.value().startTick()).isBetween(seenTick, seenTick + 1);
+    assertOneHistory();
     assertThat(after.value().arena().players()).hasSize(5);
+  }
+
+  @SimulationTest(seedCount = 1)
+  void announcesARewindAfterAPowerCut(SimulationRun run) {
+    SimulatedCluster cluster = startCluster(run).runFor(Duration.ofSeconds(30));
+
+    cluster.crash(0, 1, 2, 3, 4).restart(0, 1, 2, 3, 4).runFor(Duration.ofMillis(100));
+    int seenTick = highestSeenTick;
+    Frame frame = showMatch(cluster.runFor(Duration.ofSeconds(15)), 0).value();
+
+    assertThat(frame.arena().rewindCount()).isOne();
+    assertThat(frame.startTick()).isGreaterThan(seenTick - 6 * Arena.TICKS_PER_SECOND);
   }
 
   @SimulationTest(seedCount = 3)
@@ -107,19 +134,23 @@ class MatchSimulationTest {
   }
 
   @SimulationTest(seedCount = 1)
-  void savesTheResultAndBeginsAnotherGame(SimulationRun run) {
+  void keepsTheResultThroughACrashAndBeginsAnotherGame(SimulationRun run) {
     SimulatedCluster cluster = startCluster(run).runFor(Duration.ofSeconds(185));
     Outcome.Ok<Frame> result = showMatch(cluster, 0);
     int host = cluster.findNode(result.host());
-    assertThat(result.value().savedTick()).isBetween(Arena.GAME_TICK_COUNT, Arena.ROUND_TICK_COUNT);
+    assertThat(result.value().arena().tick())
+        .isBetween(Arena.GAME_TICK_COUNT, Arena.ROUND_TICK_COUNT);
 
-    cluster.crash(host).runFor(Duration.ofSeconds(9));
+    int tick = result.value().arena().tick();
+    cluster
+        .crash(host)
+        .runUntil("the takeover", Duration.ofSeconds(9), () -> highestSeenTick > tick + 2);
 
     Arena restored = showMatch(cluster, (host + 1) % 5).value().arena();
     assertThat(restored.players().stream().map(Player::score).toList())
         .isEqualTo(result.value().arena().players().stream().map(Player::score).toList());
     cluster.runFor(Duration.ofSeconds(10));
-    assertThat(showMatch(cluster, (host + 1) % 5).value().savedTick())
+    assertThat(showMatch(cluster, (host + 1) % 5).value().arena().tick())
         .isGreaterThan(Arena.ROUND_TICK_COUNT);
   }
 }

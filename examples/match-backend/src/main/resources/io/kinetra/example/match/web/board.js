@@ -4,9 +4,8 @@
  * @typedef {{name: string, x: number, y: number, directionX: number, directionY: number,
  *   score: number, seat: number, window: number}} Player
  * @typedef {{tick: number, digest: number, coinX: number, coinY: number, players: Player[],
- *   result: Player[]}} Arena
- * @typedef {{arena: Arena, savedTick: number, savedDigest: number, isPaused: boolean,
- *   you: Player | null}} Frame
+ *   result: Player[], rewindCount: number}} Arena
+ * @typedef {{arena: Arena, startTick: number, you: Player | null}} Frame
  */
 
 export const SIZE = 1000;

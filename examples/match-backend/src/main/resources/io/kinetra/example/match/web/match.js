@@ -3,7 +3,7 @@ import { KinetraClient } from "/kinetra/index.js";
 import { describeResult, drawArena, getElement, setText, showScores } from "./board.js";
 import { getDirection, listenToControls } from "./controls.js";
 import { cachePage, listStoredGateways, storeGateway } from "./reload.js";
-import { checkSeat } from "./seat.js";
+import { checkHistory } from "./history.js";
 import { hasStatus, showError, showRefusal, showStatus } from "./status.js";
 
 /** @import { Frame } from "./board.js" */
@@ -53,7 +53,7 @@ function scheduleOutageNotice(timeoutMs) {
 }
 
 /** @param {Frame} current */
-function showProgress({ arena, savedTick, isPaused, you }) {
+function showProgress({ arena, startTick, you }) {
   const roundTick = arena.tick % ROUND_TICK_COUNT;
   const hasEnded = roundTick >= GAME_TICK_COUNT;
   const seconds = Math.ceil(
@@ -61,19 +61,15 @@ function showProgress({ arena, savedTick, isPaused, you }) {
   );
   setText("time", hasEnded ? "0:00" : new Date(seconds * 1000).toISOString().slice(15, 19));
   setText("tick", arena.tick);
-  setText("saved", savedTick);
-  if (isPaused) {
-    showStatus("paused", "The game is paused, because it cannot be saved.");
-  } else if (you === null) {
+  setText("start-tick", startTick);
+  if (you === null) {
     showStatus("waiting for a seat", "Waiting for a seat.");
   } else if (you.window > windowNumber) {
     showStatus("in another window", "You are playing in another window.");
   } else if (!hasEnded) {
     showStatus("playing", "");
-  } else if (savedTick < arena.tick - roundTick + GAME_TICK_COUNT) {
-    showStatus("ended", "Saving the result…");
   } else {
-    showStatus("ended, result saved", `${describeResult(arena.result)} New game in ${seconds} s.`);
+    showStatus("ended", `${describeResult(arena.result)} New game in ${seconds} s.`);
   }
 }
 
@@ -113,7 +109,7 @@ function watchMatch(client) {
       drawArena(frame);
       showScores(frame);
       showProgress(frame);
-      checkSeat(frame);
+      checkHistory(frame);
       if (fencingToken !== latest.fencingToken) {
         setText("token", fencingToken);
         void storeGateway(client, actor);

@@ -1,0 +1,29 @@
+// Tells a player whose score has been reset, or whose match has been rewound.
+import { getElement } from "./board.js";
+
+/** @import { Frame } from "./board.js" */
+
+const NOTICE_DURATION_MS = 15_000;
+
+let rewindCount = Infinity;
+/** Whether the player's seat has had a steering window. A new seat has none. */
+let hasSteered = false;
+
+/** @param {string} id */
+function showNotice(id) {
+  const notice = getElement(id);
+  notice.hidden = false;
+  setTimeout(() => (notice.hidden = true), NOTICE_DURATION_MS);
+}
+
+/** @param {Frame} frame */
+export function checkHistory({ arena, you }) {
+  const isSteering = you !== null && you.window > 0;
+  if (arena.rewindCount > rewindCount) {
+    showNotice("rewind-notice");
+  } else if (hasSteered && !isSteering) {
+    showNotice("seat-notice");
+  }
+  rewindCount = arena.rewindCount;
+  hasSteered = isSteering;
+}
