@@ -1,4 +1,5 @@
 package io.kinetra.core.data.inheritance;
+import io.kinetra.api.Owner;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
@@ -247,9 +248,7 @@ final class Inheritance extends DataComponent {
 
   /** An heir that drains passes a name on once, and takes it if it comes back. */
   private void tryClaim(InheritedCopy copy, boolean hasWaited) {
-    if (phase != Phase.TAKING) {
-      return;
-    }
+    if (phase != Phase.TAKING || copy.role != Role.TAKING) { return; }
     MovableActor local = owner.registrar.find(copy.key);
     Refusal refusal = owner.checkAdmission(copy.key, copy.isPassed || !hasPeer());
     if (local != null && local.getFencingToken() > copy.record.token()) {
@@ -260,12 +259,21 @@ final class Inheritance extends DataComponent {
       owner.claim(
           copy.reservation,
           0,
-          new CopyClaim(actor -> handleGrant(copy, actor), winner -> discard(copy)));
+          new CopyClaim(actor -> handleGrant(copy, actor), winner -> handleDenial(copy, winner)));
     } else if (local == null && hasPeer() && cluster.isLeased() && (hasWaited || !copy.isPassed)) {
       copy.role = Role.KEEPING;
       sendToPeer(new Takeover(host, copy.key, Step.PASS));
     } else {
       time.scheduleAfter(RETRY_NANOS, () -> tryClaim(copy, /* hasWaited= */ true));
+    }
+  }
+
+  /** The source of a move keeps its name, under the older token, until it learns the result. */
+  private void handleDenial(InheritedCopy copy, @Nullable Owner winner) {
+    if (winner != null && winner.fencingToken() < copy.record.token()) {
+      time.scheduleAfter(RETRY_NANOS, () -> tryClaim(copy, /* hasWaited= */ false));
+    } else {
+      discard(copy);
     }
   }
 
