@@ -23,7 +23,7 @@ public final class Demo {
       cluster: {nodes: 5, machines: 5}
       workload: {actors: 10000, lifetime: 5m, rate: 2000, lookup_rate: 20, zipf: 0.8, payload: 100B}
       faults:
-        - {at: 3s, type: crash, nodes: [3], restart_after: 10s}
+        - {at: 3s, type: crash, nodes: [3], restart_after: 10s, witnessed: true}
         - {at: 15s, type: pause, nodes: [1], length: 12s}
       """);
 

@@ -1,6 +1,6 @@
 package io.kinetra.core.data.inheritance;
-import io.kinetra.api.Owner;
 
+import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
@@ -248,7 +248,9 @@ final class Inheritance extends DataComponent {
 
   /** An heir that drains passes a name on once, and takes it if it comes back. */
   private void tryClaim(InheritedCopy copy, boolean hasWaited) {
-    if (phase != Phase.TAKING || copy.role != Role.TAKING) { return; }
+    if (phase != Phase.TAKING || copy.role != Role.TAKING) {
+      return;
+    }
     MovableActor local = owner.registrar.find(copy.key);
     Refusal refusal = owner.checkAdmission(copy.key, copy.isPassed || !hasPeer());
     if (local != null && local.getFencingToken() > copy.record.token()) {
