@@ -24,6 +24,27 @@ class FullHolderTest {
   private final ReplicatedCluster counters = new ReplicatedCluster();
 
   @Test
+  void continuesWithoutAMessageAnActorThatHadNoRoomForCopies() {
+    try (SimulatedCluster cluster =
+        counters.start(
+            SimulatedCluster.builder(1, 3).setConfig("replication.max_copy_size", "1KiB"))) {
+      counters.startScript = GROW;
+      for (int index = 0; index < 10; index++) {
+        cluster.create(2, counters.kind.getRef("c" + index), Placement.LOCAL);
+        counters.ask("c" + index, ReplicatedCluster.REPLICATE);
+      }
+      counters.ask("c0", context -> context.stop());
+      counters.runSeconds(1);
+
+      cluster.crash(2);
+      counters.runSeconds(6);
+
+      assertThat(counters.listHostedNames(2)).containsExactly("c0");
+      assertThat(counters.ask("c1", ReplicatedCluster.READ)).isOne();
+    }
+  }
+
+  @Test
   void goesOverToTheStoreWhenADrainingHolderRefusesAGrownState() {
     try (SimulatedCluster cluster =
         counters.start(

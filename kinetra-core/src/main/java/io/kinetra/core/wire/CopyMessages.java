@@ -99,12 +99,14 @@ public final class CopyMessages {
    * Acknowledges the next {@code pieceCount} pieces.
    *
    * @param isLastRefused whether the sender lacks the heap for the record that the last one ends
+   * @param isDelayed whether the acks for the sender's own records are late
    */
   @Since(V6)
-  public record CopyAck(int streamId, int pieceCount, boolean isLastRefused)
+  public record CopyAck(int streamId, int pieceCount, boolean isLastRefused, boolean isDelayed)
       implements DataMessage {
     public static CopyAck read(WireReader reader) {
-      return new CopyAck(reader.readVarInt(), reader.readVarInt(), reader.readBoolean());
+      return new CopyAck(
+          reader.readVarInt(), reader.readVarInt(), reader.readBoolean(), reader.readBoolean());
     }
 
     @Override
@@ -114,7 +116,11 @@ public final class CopyMessages {
 
     @Override
     public void write(WireWriter writer) {
-      writer.writeVarLong(streamId).writeVarLong(pieceCount).writeBoolean(isLastRefused);
+      writer
+          .writeVarLong(streamId)
+          .writeVarLong(pieceCount)
+          .writeBoolean(isLastRefused)
+          .writeBoolean(isDelayed);
     }
   }
 

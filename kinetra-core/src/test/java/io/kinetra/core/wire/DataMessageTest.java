@@ -87,7 +87,7 @@ class DataMessageTest {
             false,
             "49 02 KEY 01 02 00 5566"),
         new Golden(new CopyMessages.CopyPart(PAYLOAD), false, "4a 5566"),
-        new Golden(new CopyMessages.CopyAck(1, 2, true), false, "4b 01 02 01"),
+        new Golden(new CopyMessages.CopyAck(1, 2, true, false), false, "4b 01 02 01 00"),
         new Golden(new CopyMessages.DropCopy(KEY), false, "3b KEY"));
   }
 

@@ -50,6 +50,7 @@ final class Lifecycle implements RecoveryHost {
   private boolean isStopping;
   private Intent drainIntent = Intent.DRAIN;
   private boolean hasLeft;
+  private boolean isSealing;
 
   /** False while other cores of this process may need this one, unless a view has let it leave. */
   private boolean isExitAllowed;
@@ -210,6 +211,11 @@ final class Lifecycle implements RecoveryHost {
   }
 
   @Override
+  public void setSealing(boolean newIsSealing) {
+    isSealing = newIsSealing;
+  }
+
+  @Override
   public void sendNotice(long nowNanos, NodeAddress destination) {
     if (session != null) {
       session.getNotices().send(nowNanos, destination);
@@ -273,7 +279,7 @@ final class Lifecycle implements RecoveryHost {
   }
 
   private boolean mayExit() {
-    return isStopping && hostingGeneration == 0 && isExitAllowed;
+    return isStopping && hostingGeneration == 0 && isExitAllowed && !isSealing;
   }
 
   private void exitIfNonMember(long nowNanos) {

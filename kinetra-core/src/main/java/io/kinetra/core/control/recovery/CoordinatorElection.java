@@ -64,6 +64,14 @@ final class CoordinatorElection {
     return !peers.isEmpty();
   }
 
+  int countPeers() {
+    return peers.size();
+  }
+
+  boolean isAwaitingOperator(long nowNanos) {
+    return isCoordinator() && getBlocker(nowNanos).reason() == Blocker.Reason.MISSING_MEMBERS;
+  }
+
   boolean isCoordinator() {
     return coordinator.isNone();
   }

@@ -124,7 +124,7 @@ final class Initializer {
         memory.setClusterId(context.random().nextLong() | 1);
         host.foundView(
             nowNanos,
-            ended.selectFounders(viewNumber),
+            ended.selectFounders(viewNumber, List.of()),
             ended.getReports(),
             /* needsFence= */ false,
             /* isCommanded= */ true);

@@ -52,6 +52,8 @@ final class RecoveryCoordinator {
   /** Longer than an election and a recovery by another process take. */
   private static final long YIELD_NANOS = 4 * StateQuery.TIMEOUT_NANOS;
 
+  private static final long SURVEY_DELAY_NANOS = 3 * Durations.SECOND;
+
   private final ControlContext context;
   private final ClusterMemory memory;
   private final RecoveryHost host;
@@ -63,6 +65,15 @@ final class RecoveryCoordinator {
   private @Nullable StateQuery previousQuery;
   private int roundCount;
   private List<NodeAddress> unsyncedAddresses = List.of();
+
+  /** The processes whose disks made the last seal fail. */
+  private List<NodeAddress> unwritableAddresses = List.of();
+
+  /** The number of peers for which {@link #isSurveyDue} has been, or will be, true once. */
+  private int surveyedCount;
+
+  private long surveyNanos = Durations.NEVER;
+
   private boolean isForced;
   private boolean isCommanded;
 
@@ -147,6 +158,7 @@ final class RecoveryCoordinator {
     if (isIdle || mayBeSuperseded || responder.isPromisedToOther(nowNanos, context.selfAddress())) {
       query = null;
       previousQuery = null;
+      host.setSealing(false);
       retryNanos = keepsCommand(nowNanos) ? host.getState().leaseExpiryNanos() : Durations.NEVER;
       return;
     }
@@ -162,12 +174,43 @@ final class RecoveryCoordinator {
             listAddresses(isCommanded));
       }
     }
-    while (query != null && query.poll(nowNanos)) {
+    advanceQuery(nowNanos);
+  }
+
+  private void advanceQuery(long nowNanos) {
+    if (query == null && isSurveyDue(nowNanos)) {
+      isCommanded = false;
+      isForced = false;
+      startStep(
+          nowNanos, responder.createRequest(Purpose.INSPECT, 0, List.of()), listAddresses(false));
+    }
+    while (query != null && pollQuery(nowNanos, query)) {
       StateQuery ended = query;
       query = null;
       retryNanos = retryNanos == Durations.NEVER ? retryNanos : nowNanos + RETRY_NANOS;
       finishRound(nowNanos, ended);
     }
+    host.setSealing(query != null && query.hasPurpose(Purpose.SEAL));
+  }
+
+  private boolean pollQuery(long nowNanos, StateQuery running) {
+    host.setSealing(running.hasPurpose(Purpose.SEAL));
+    return running.poll(nowNanos);
+  }
+
+  /**
+   * A coordinator that waits for an operator inspects the others once, because their candidates are
+   * missing too. Otherwise it would refuse a command that names all nodes that it has listed.
+   */
+  private boolean isSurveyDue(long nowNanos) {
+    int peerCount = election.isAwaitingOperator(nowNanos) ? election.countPeers() : 0;
+    if (peerCount != surveyedCount) {
+      surveyedCount = peerCount;
+      surveyNanos = peerCount == 0 ? Durations.NEVER : nowNanos + SURVEY_DELAY_NANOS;
+    }
+    boolean isDue = nowNanos >= surveyNanos;
+    surveyNanos = isDue ? Durations.NEVER : surveyNanos;
+    return isDue;
   }
 
   long getNextDeadlineNanos() {
@@ -336,7 +379,8 @@ final class RecoveryCoordinator {
     if (highestNumber != unusedSealNumber || highestNumber == 0) {
       unusedSealNumber = ViewNumbers.jumpForRecovery(highestNumber, context.random());
     }
-    List<MemberRecord> founders = inspection.selectFounders(unusedSealNumber + 1);
+    List<MemberRecord> founders =
+        inspection.selectFounders(unusedSealNumber + 1, unwritableAddresses);
     if (unusedSealNumber < View.MAX_NUMBER
         && !founders.isEmpty()
         && founders.get(0).address().equals(context.selfAddress())) {
@@ -365,11 +409,13 @@ final class RecoveryCoordinator {
         && (isHalfUnsynced(memory.getStore().listMembers(), seal)
             || isHalfUnsynced(request.founders(), seal))) {
       election.reportUnwritableDisks(unsyncedAddresses);
+      unwritableAddresses = unsyncedAddresses;
       nextAutomaticNanos = nowNanos + DISK_RETRY_NANOS;
     } else if (hasSameFounders
         && responder.isSealedBy(context.selfAddress(), request.sealNumber())) {
       retryNanos = Durations.NEVER;
       previousQuery = null;
+      unwritableAddresses = List.of();
       if (isCommanded) {
         epochs.beginNextEpoch();
       }

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /** One request to this process and a set of others, repeated until all report or it times out. */
 final class StateQuery {
@@ -92,11 +93,22 @@ final class StateQuery {
    * Returns this node and the first compatible responders, as members of {@code viewNumber}. If
    * some of them can vote, the others join later.
    */
-  List<MemberRecord> selectFounders(int viewNumber) {
+  List<MemberRecord> selectFounders(int viewNumber, Collection<NodeAddress> unwritableAddresses) {
+    // Their disks could not be a quorum of the first view, so they join it afterwards.
+    Predicate<NodeAddress> isExcluded =
+        address -> !address.equals(selfAddress) && unwritableAddresses.contains(address);
+    boolean hasWritableVoter =
+        reports.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getValue().isCompatible()
+                        && canVote(entry.getValue())
+                        && !unwritableAddresses.contains(entry.getKey()));
     boolean hasVoter =
         reports.values().stream().anyMatch(report -> report.isCompatible() && canVote(report));
     return getReports().entrySet().stream()
         .filter(entry -> entry.getValue().isCompatible())
+        .filter(entry -> !hasWritableVoter || !isExcluded.test(entry.getKey()))
         .filter(
             entry -> !hasVoter || canVote(entry.getValue()) || entry.getKey().equals(selfAddress))
         .limit(MAX_FOUNDER_COUNT)

@@ -20,6 +20,7 @@ import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.inheritance.Inheritances;
+import io.kinetra.core.data.inheritance.TakeoverPacer;
 import io.kinetra.core.data.ledger.Replicas;
 import io.kinetra.core.data.migration.Drain;
 import io.kinetra.core.data.migration.HostSelector;
@@ -86,6 +87,7 @@ public final class ActorRuntime extends DataComponent {
   volatile DiscardDecision discardDecision = DiscardDecision.NONE;
 
   private final LeaseTerms leaseTerms;
+  private final DelayEvacuator evacuator;
   private boolean hasRunStartTasks;
 
   public ActorRuntime(
@@ -122,7 +124,8 @@ public final class ActorRuntime extends DataComponent {
 
     kinds = new HostedKinds(cluster, catalog, this);
     replicas = new Replicas(context, copies.sender, effects::start, environment.nodeAddress());
-    inheritances = new Inheritances(context, kinds, registrar, replicas, transfers);
+    TakeoverPacer pacer = new TakeoverPacer(driver.getMaxHeapBytes(), driver::tryStartHeapCheck);
+    inheritances = new Inheritances(context, kinds, registrar, replicas, transfers, pacer);
     copies.sender.enable(
         catalog.listReplicatedKindNames(),
         () -> replicas.areRowsComplete() && inheritances.moved.isEmpty());
@@ -157,6 +160,7 @@ public final class ActorRuntime extends DataComponent {
     outputs = new OutputDispatcher(context, this);
     scheduler = new Scheduler(context, driver, environment, this);
     leaseTerms = new LeaseTerms(context, this);
+    evacuator = new DelayEvacuator(context, this, copies.sender);
     router.setLocalReceiver(deliveries::receiveLocally);
     router.getDeadLetters().setListener(this::scheduleDeadLetterHandlers);
   }
@@ -273,6 +277,7 @@ public final class ActorRuntime extends DataComponent {
     admission.setHeapLow(isHeapLow);
     effects.setHeapLow(isHeapLow);
     drain.setHeapLow(isHeapLow);
+    inheritances.pacer.handleHeapCheck();
   }
 
   /** Tells the control loop if this node has become full, or has room again. */
@@ -331,6 +336,7 @@ public final class ActorRuntime extends DataComponent {
   /** Advances moves and stops. */
   public void poll() {
     replicas.poll();
+    evacuator.poll();
     placement.poll();
     drain.poll();
     outbound.poll();

@@ -13,9 +13,21 @@ import org.jspecify.annotations.Nullable;
  * state, whatever becomes of the actor's start.
  *
  * @param denialListener receives the owner or the holder of a newer copy, if there is one
+ * @param endListener runs once, when the actor has started or cannot
  */
-record CopyClaim(Consumer<MovableActor> grantListener, Consumer<@Nullable Owner> denialListener)
+record CopyClaim(
+    Consumer<MovableActor> grantListener,
+    Consumer<@Nullable Owner> denialListener,
+    Runnable endListener)
     implements PendingStart {
+  CopyClaim(Consumer<MovableActor> grantListener, Consumer<@Nullable Owner> denialListener) {
+    this(grantListener, denialListener, () -> {});
+  }
+
+  CopyClaim withEndListener(Runnable listener) {
+    return new CopyClaim(grantListener, denialListener, listener);
+  }
+
   @Override
   public StartReason getReason() {
     return StartReason.MIGRATED;
@@ -32,8 +44,12 @@ record CopyClaim(Consumer<MovableActor> grantListener, Consumer<@Nullable Owner>
   }
 
   @Override
-  public void onStarted(MovableActor actor) {}
+  public void onStarted(MovableActor actor) {
+    endListener.run();
+  }
 
   @Override
-  public void onRefused(Refusal refusal) {}
+  public void onRefused(Refusal refusal) {
+    endListener.run();
+  }
 }

@@ -258,10 +258,11 @@ final class Inheritance extends DataComponent {
     } else if (!owner.canHost(copy.key) && (copy.isPassed || !hasPeer())) {
       discard(copy); // Its host kept the row complete, because a holder lacked the kind.
     } else if (local == null && refusal == null) {
-      owner.claim(
-          copy.reservation,
-          0,
-          new CopyClaim(actor -> handleGrant(copy, actor), winner -> handleDenial(copy, winner)));
+      CopyClaim start =
+          new CopyClaim(actor -> handleGrant(copy, actor), winner -> handleDenial(copy, winner));
+      if (!owner.tryClaimInherited(copy.reservation, copy.record, start)) {
+        time.scheduleAfter(RETRY_NANOS, () -> tryClaim(copy, hasWaited));
+      }
     } else if (local == null && hasPeer() && cluster.isLeased() && (hasWaited || !copy.isPassed)) {
       copy.role = Role.KEEPING;
       sendToPeer(new Takeover(host, copy.key, Step.PASS));

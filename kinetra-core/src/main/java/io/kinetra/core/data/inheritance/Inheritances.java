@@ -41,6 +41,7 @@ public final class Inheritances extends DataComponent {
   final Replicas replicas;
   final Reserver reserver;
   public final MovedCopies moved;
+  public final TakeoverPacer pacer;
   private final ActorHost actorHost;
   private final ReturnedCopies returned;
   private final SurvivingCopies surviving;
@@ -60,8 +61,10 @@ public final class Inheritances extends DataComponent {
       ActorHost actorHost,
       Registrar<? extends MovableActor> registrar,
       Replicas replicas,
-      TransferQueue transfers) {
+      TransferQueue transfers,
+      TakeoverPacer pacer) {
     super(context);
+    this.pacer = pacer;
     this.actorHost = actorHost;
     this.registrar = registrar;
     this.replicas = replicas;
@@ -209,6 +212,15 @@ public final class Inheritances extends DataComponent {
   @Nullable Refusal checkAdmission(ActorKey key, boolean ignoresDrain) {
     boolean isOnlyDraining = cluster.isDraining() && cluster.isLeased() && canHost(key);
     return ignoresDrain && isOnlyDraining ? null : actorHost.checkAdmission(key);
+  }
+
+  /** Like {@link #claim} for a copy of another host, unless the heap must be checked first. */
+  boolean tryClaimInherited(Reserve reservation, ReplicaRecord record, CopyClaim start) {
+    if (!pacer.tryStartClaim(time.getNowNanos(), record.state().length)) {
+      return false;
+    }
+    claim(reservation, 0, start.withEndListener(() -> pacer.finishClaim(time.getNowNanos())));
+    return true;
   }
 
   /** See {@link Predecessor#isInherited} for {@code proofViewNumber}, which may be 0. */

@@ -110,14 +110,14 @@ final class SurvivingCopies extends DataComponent {
       retryClaim(copy, generation);
     } else if (owner.registrar.find(key) != null || isVoid(copy)) {
       awaitOwner(copy, generation);
-    } else if (owner.checkAdmission(key, /* ignoresDrain= */ true) != null) {
-      retryClaim(copy, generation);
     } else {
-      owner.claim(
-          copy.reservation,
-          0,
+      CopyClaim start =
           new CopyClaim(
-              actor -> start(copy, actor), winner -> handleDenial(copy, generation, winner)));
+              actor -> start(copy, actor), winner -> handleDenial(copy, generation, winner));
+      if (owner.checkAdmission(key, /* ignoresDrain= */ true) != null
+          || !owner.tryClaimInherited(copy.reservation, copy.remnant.record(), start)) {
+        retryClaim(copy, generation);
+      }
     }
   }
 

@@ -21,8 +21,12 @@ public record CopyHeader(Use use, int groupHash) {
     ASK_STORE,
     /** The actor has stopped by itself, so they only complete its row. */
     FINISH,
-    /** The actor has moved, and its successor has copies of its own. */
-    DISCARD
+    /**
+     * The actor has moved, and its successor has copies of its own; or its row is all it leaves.
+     */
+    DISCARD,
+    /** The record has no state, for lack of room. They start the actor from its complete row. */
+    IN_STORE
   }
 
   private static final List<Use> USES = List.of(Use.values());

@@ -164,6 +164,10 @@ final class Replica implements RowClient.Listener, CopyListener {
     advance();
   }
 
+  int getGroupHash() {
+    return groupHash;
+  }
+
   void setGroupHash(int hash) {
     groupHash = hash;
     advance();
@@ -307,7 +311,10 @@ final class Replica implements RowClient.Listener, CopyListener {
    */
   private void compareWithOrigin(Row stored) {
     ReplicaRecord copy = origin == null ? null : origin.record();
-    if (origin == null || copy == null || copy.token() < stored.token()) {
+    if (origin == null
+        || copy == null
+        || copy.token() < stored.token()
+        || CopyHeader.decode(copy.metadata()).use() == Use.IN_STORE) {
       setPhase(Phase.LOST);
       return;
     }
@@ -428,7 +435,11 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private boolean needsCompleteRow() {
-    return isEnded || isFinished || isRejected || copies.isStoreRequired(key.getKindId());
+    return needsCompleteRowItself() || copies.isStoreRequired(key.getKindId());
+  }
+
+  private boolean needsCompleteRowItself() {
+    return isEnded || isFinished || isRejected;
   }
 
   private boolean canCopiesConfirm() {
@@ -451,21 +462,23 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private void sendCopy() {
-    if (isRejected && mark == Mark.COMPLETE) {
-      answeredState = NO_BYTES; // The row stays complete, and any copy refers to it.
-      return;
-    }
     CopyHeader header = createHeader();
-    if (!header.equals(sentHeader)) {
+    boolean isInStore = isRejected && mark == Mark.COMPLETE;
+    if (isInStore) {
+      answeredState = NO_BYTES; // The row stays complete, so heirs need only the name.
+      header = new CopyHeader(isFinished ? Use.DISCARD : Use.IN_STORE, groupHash);
+    }
+    boolean isSent = header.equals(sentHeader);
+    if (!isSent) {
       sentHeader = header;
       sentMetadata = header.encode();
       lastSequence = Math.max(lastSequence, sentSequence + 1);
     }
-    if (sentSequence < lastSequence) {
+    if (sentSequence < lastSequence && !(isInStore && isSent)) {
       sentSequence = lastSequence;
       sufficientSequence = header.isSufficient() ? sentSequence : sufficientSequence;
       // The holders had room for the last confirmed state, which replaces a rejected one.
-      byte[] copied = isRejected && answeredSequence > 0 ? answeredState : state;
+      byte[] copied = isInStore || (isRejected && answeredSequence > 0) ? answeredState : state;
       copies.write(key, new ReplicaRecord(token, sentSequence, sentMetadata, copied), this);
     }
   }
@@ -476,7 +489,10 @@ final class Replica implements RowClient.Listener, CopyListener {
       return;
     }
     if (needsCompleteRow()) {
-      if (!isStoredCompletely() && !canHeirsBypassStore()) {
+      // A write that has begun keeps the copies from confirming until the store answers.
+      boolean mayStayOpen =
+          mark == Mark.OPEN && !needsCompleteRowItself() && copies.isAwaitingFirstPair();
+      if (!isStoredCompletely() && !canHeirsBypassStore() && !mayStayOpen) {
         writeRow(Mark.COMPLETE, new Row(0, 0, state), completeWakeUp);
       }
     } else if (mark == Mark.OPEN

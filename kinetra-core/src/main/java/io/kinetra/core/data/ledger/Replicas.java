@@ -45,6 +45,7 @@ public final class Replicas extends DataComponent {
   private BiConsumer<ActorKey, ReplicaRecord> handOverListener = (key, record) -> {};
   private boolean isStoreRequired;
   private boolean canBeInherited;
+  private boolean isAwaitingFirstPair;
 
   private IntSet unhostedKinds = IntSet.of();
 
@@ -130,6 +131,12 @@ public final class Replicas extends DataComponent {
     }
   }
 
+  /** Returns a number that the actors of one anchor share. */
+  public int getGroupHash(MovableActor actor) {
+    Replica replica = find(actor);
+    return replica == null ? 0 : replica.getGroupHash();
+  }
+
   /** Sets what keeps the state of an actor that has moved, until its successor has copies. */
   public void setHandOverListener(BiConsumer<ActorKey, ReplicaRecord> listener) {
     handOverListener = listener;
@@ -195,12 +202,14 @@ public final class Replicas extends DataComponent {
   public void poll() {
     if (isStoreRequired != copies.isStoreRequired()
         || canBeInherited != copies.canBeInherited()
+        || isAwaitingFirstPair != copies.isAwaitingFirstPair()
         || storeEpochNumber != cluster.getView().getStoreEpoch().number()
         || !unhostedKinds.equals(copies.getUnhostedKinds())) {
       storeEpochNumber = cluster.getView().getStoreEpoch().number();
       unhostedKinds = copies.getUnhostedKinds();
       isStoreRequired = copies.isStoreRequired();
       canBeInherited = copies.canBeInherited();
+      isAwaitingFirstPair = copies.isAwaitingFirstPair();
       if (replicasByName.getCount() > 0 && cluster.getState().isMember()) {
         sweep.addShards(replicasByName.listShards());
       }

@@ -8,6 +8,7 @@ import io.kinetra.core.model.MemberRef;
 import io.kinetra.core.wire.CopyMessages;
 import io.kinetra.core.wire.CopyMessages.Copy;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class CopyReceiver extends DataComponent {
   final HeldCopies records;
   private final int streamId;
   private final LongPredicate hasCapacity;
+  private final BooleanSupplier isDelayed;
   private int unackedCount;
 
   /** Whether a view has removed some member since the stream was opened. */
@@ -32,12 +34,14 @@ final class CopyReceiver extends DataComponent {
       MemberRef host,
       int streamId,
       HeldCopies records,
-      LongPredicate hasCapacity) {
+      LongPredicate hasCapacity,
+      BooleanSupplier isDelayed) {
     super(context);
     this.host = host;
     this.streamId = streamId;
     this.records = records;
     this.hasCapacity = hasCapacity;
+    this.isDelayed = isDelayed;
   }
 
   void handleCopy(Copy copy) {
@@ -88,8 +92,8 @@ final class CopyReceiver extends DataComponent {
             ? DeltaCodec.applyInPlace(base.state(), copy.payload(), ReplicaRecord.MAX_STATE_LENGTH)
             : copy.payload();
     ReplicaRecord record = new ReplicaRecord(copy.token(), copy.sequence(), metadata, state);
-    // Metadata may grow beyond the budget, so that a host can always mark or close a record.
-    if ((base != null && state.length <= base.state().length)
+    // Metadata may grow beyond the budget, so that a host can always name, mark or close a record.
+    if (state.length <= (base == null ? 0 : base.state().length)
         || hasCapacity.test(
             ReplicaRecord.estimateSize(record) - ReplicaRecord.estimateSize(base))) {
       records.put(copy.key(), record);
@@ -108,7 +112,10 @@ final class CopyReceiver extends DataComponent {
 
   private void sendAck(boolean isLastRefused) {
     if (unackedCount > 0) {
-      sender.send(host.slot(), new CopyMessages.CopyAck(streamId, unackedCount, isLastRefused));
+      sender.send(
+          host.slot(),
+          new CopyMessages.CopyAck(
+              streamId, unackedCount, isLastRefused, isDelayed.getAsBoolean()));
       unackedCount = 0;
     }
   }

@@ -8,6 +8,8 @@ import io.kinetra.core.model.AckLevel;
 import io.kinetra.core.model.BackupPair;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.CopyMessages;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Comparator;
 import java.util.List;
@@ -81,6 +83,27 @@ public final class CopySender extends DataComponent {
   /** Also returns true if a holder could not start an actor of the kind with {@code kindId}. */
   public boolean isStoreRequired(int kindId) {
     return isStoreRequired() || getUnhostedKinds().contains(kindId);
+  }
+
+  /** Returns whether the store need not be asked yet, because the first pair is on its way. */
+  public boolean isAwaitingFirstPair() {
+    return changer != null && changer.isAwaitingFirstPair();
+  }
+
+  /** Returns whether this host's own links delay its confirmations, as far as it can tell. */
+  public boolean isDelayed() {
+    return changer != null && changer.wasDelayed();
+  }
+
+  /** Returns the slots of the holders whose own confirmations are timely. */
+  public IntList listTimelyHolders() {
+    IntList slots = new IntArrayList(0);
+    for (CopyStream stream : changer == null ? List.<CopyStream>of() : changer.listPairStreams()) {
+      if (!stream.isHolderDelayed()) {
+        slots.add(stream.holder.slot());
+      }
+    }
+    return slots;
   }
 
   /** Returns the ids of the kinds that some holder does not host; the set never changes. */

@@ -2,6 +2,7 @@ package io.kinetra.core.data.replica;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.link.LinkConfig;
 import io.kinetra.core.data.replica.CopyProgress.Phase;
@@ -27,6 +28,14 @@ final class CopyStream extends DataComponent {
   /** The writes that may pass the next repair. */
   private static final int MAX_WRITE_STREAK_LENGTH = 16;
 
+  /** A request may wait for two acks, and its reply takes the same path. */
+  private static final int LATE_ACK_DIVISOR = 4;
+
+  /** Longer than the burst of acks after a pause. */
+  private static final long MIN_LATE_NANOS = 1_000_000_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
   /** OPENING to OPEN when the holder accepts; either to CLOSED. */
   enum State {
     OPENING,
@@ -35,7 +44,8 @@ final class CopyStream extends DataComponent {
   }
 
   /** A message in flight; {@code isLast} if it ends {@code record}. */
-  private record Piece(CopyProgress progress, ReplicaRecord record, int length, boolean isLast) {}
+  private record Piece(
+      CopyProgress progress, ReplicaRecord record, int length, boolean isLast, long sentNanos) {}
 
   /** A record of which the pieces from {@code offset} on remain to be sent. */
   private record Remainder(
@@ -49,6 +59,7 @@ final class CopyStream extends DataComponent {
 
   private final DeltaCache deltas;
   private final long writeWindowBytes;
+  private final long maxAckNanos;
   private final ArrayDeque<CopyProgress> writes = new ArrayDeque<>();
   private final ArrayDeque<CopyProgress> repairs = new ArrayDeque<>();
   private final ArrayDeque<Piece> inFlight = new ArrayDeque<>();
@@ -56,6 +67,12 @@ final class CopyStream extends DataComponent {
   private @Nullable Remainder remainder;
   private long inFlightBytes;
   private long waitStartNanos;
+
+  /** When the first and the last of the latest series of late acks arrived. */
+  private long firstLateNanos = NEVER;
+
+  private long lastLateNanos;
+  private boolean isHolderDelayed;
   private long sentByteCount;
   private int barrierCount;
   private int refusedCount;
@@ -67,6 +84,7 @@ final class CopyStream extends DataComponent {
     this.id = id;
     this.index = index;
     this.deltas = deltas;
+    maxAckNanos = config.get(DataConfig.REQUEST_TIMEOUT) / LATE_ACK_DIVISOR;
     writeWindowBytes = Math.min(MAX_WRITE_WINDOW_BYTES, config.get(LinkConfig.PEER_QUEUE) / 4);
     waitStartNanos = time.getNowNanos();
   }
@@ -82,6 +100,18 @@ final class CopyStream extends DataComponent {
   /** Returns for how long the holder has owed an answer without giving any. */
   long getSilenceNanos() {
     return state == State.OPEN && inFlight.isEmpty() ? 0 : time.getNowNanos() - waitStartNanos;
+  }
+
+  boolean isLate() {
+    return firstLateNanos != NEVER && lastLateNanos - firstLateNanos >= MIN_LATE_NANOS;
+  }
+
+  boolean isHolderDelayed() {
+    return isHolderDelayed;
+  }
+
+  void setHolderDelayed(boolean isDelayed) {
+    isHolderDelayed = isDelayed;
   }
 
   long getSentByteCount() {
@@ -149,6 +179,9 @@ final class CopyStream extends DataComponent {
     }
     inFlightBytes -= piece.length();
     waitStartNanos = time.getNowNanos();
+    boolean isLate = waitStartNanos - piece.sentNanos() > maxAckNanos;
+    firstLateNanos = isLate ? Math.min(firstLateNanos, waitStartNanos) : NEVER;
+    lastLateNanos = waitStartNanos;
     if (!piece.isLast()) {
       return null;
     }
@@ -231,7 +264,7 @@ final class CopyStream extends DataComponent {
     boolean isLast = rest.offset() == rest.payload().length;
     remainder = isLast ? null : rest;
     waitStartNanos = inFlight.isEmpty() ? time.getNowNanos() : waitStartNanos;
-    inFlight.add(new Piece(rest.progress(), rest.record(), length, isLast));
+    inFlight.add(new Piece(rest.progress(), rest.record(), length, isLast, time.getNowNanos()));
     inFlightBytes += length;
     sentByteCount += length;
   }

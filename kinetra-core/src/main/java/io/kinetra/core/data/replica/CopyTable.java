@@ -11,6 +11,7 @@ import io.kinetra.core.wire.CopyMessages.OpenResult;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CopyTable extends DataComponent {
   private final Int2ObjectMap<CopyReceiver> receivers = new Int2ObjectLinkedOpenHashMap<>(0);
+  private final BooleanSupplier isDelayed;
   private CopyBudget budget = createBudget();
 
   /** This member, or the generation that has just ended. */
@@ -30,8 +32,10 @@ public final class CopyTable extends DataComponent {
 
   private boolean isHeapLow;
 
-  CopyTable(DataContext context) {
+  /** {@code isDelayed} tells whether this member's own records are confirmed late. */
+  CopyTable(DataContext context, BooleanSupplier isDelayed) {
     super(context);
+    this.isDelayed = isDelayed;
   }
 
   /**
@@ -69,7 +73,12 @@ public final class CopyTable extends DataComponent {
       receivers.put(
           slot,
           new CopyReceiver(
-              context, host, request.streamId(), new HeldCopies(budget), this::hasCapacity));
+              context,
+              host,
+              request.streamId(),
+              new HeldCopies(budget),
+              this::hasCapacity,
+              isDelayed));
     }
     sender.send(slot, new CopyMessages.CopiesOpened(request.streamId(), result, receivers.size()));
   }

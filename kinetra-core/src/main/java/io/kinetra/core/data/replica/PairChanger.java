@@ -34,6 +34,9 @@ final class PairChanger extends DataComponent {
   /** A holder that answers nothing for longer than a tolerated pause is replaced. */
   private static final long SILENCE_TIMEOUT_NANOS = 3_000_000_000L;
 
+  /** Several times as long as a first pair takes. */
+  private static final long FIRST_PAIR_TIMEOUT_NANOS = 1_000_000_000;
+
   private enum State {
     STABLE,
     OPENING,
@@ -46,6 +49,7 @@ final class PairChanger extends DataComponent {
   private final PairPlanner planner;
   private final List<String> kindNames;
   private final BooleanSupplier isStoreComplete;
+  private final long startNanos = time.getNowNanos();
   private State state = State.STABLE;
   private BackupPair pair = BackupPair.INITIAL;
 
@@ -58,6 +62,8 @@ final class PairChanger extends DataComponent {
   private BackupPair checkedPair = BackupPair.INITIAL;
 
   private Cancellable timer;
+  private boolean wasDelayed;
+  private boolean hasPlanned;
   private long unleasedNanos;
   private long retryRefusedNanos;
 
@@ -77,6 +83,13 @@ final class PairChanger extends DataComponent {
 
   BackupPair getPair() {
     return pair;
+  }
+
+  /** Returns whether this host has only just joined, and is about to get its first holders. */
+  boolean isAwaitingFirstPair() {
+    return pair.revision() == 0
+        && !(hasPlanned && nextPair.isEmpty())
+        && time.getNowNanos() - startNanos < FIRST_PAIR_TIMEOUT_NANOS;
   }
 
   /** Returns the next pair once its acks are needed, and else the installed one. */
@@ -112,6 +125,16 @@ final class PairChanger extends DataComponent {
   /** Returns the streams to the holders of the installed pair that are in the view. */
   List<CopyStream> listPairStreams() {
     return streams.listStreams(pair.holders());
+  }
+
+  /** Returns whether every holder's acks have been too late for the requests that wait for them. */
+  boolean wasDelayed() {
+    return wasDelayed;
+  }
+
+  private boolean isDelayed() {
+    List<CopyStream> pairStreams = listPairStreams();
+    return !pairStreams.isEmpty() && pairStreams.stream().allMatch(CopyStream::isLate);
   }
 
   long getSentByteCount() {
@@ -165,6 +188,7 @@ final class PairChanger extends DataComponent {
     if (stream == null || stream.id != ack.streamId()) {
       return;
     }
+    stream.setHolderDelayed(ack.isDelayed());
     for (int remaining = ack.pieceCount(); remaining > 0; remaining--) {
       boolean isRefused = remaining == 1 && ack.isLastRefused();
       HostedCopy copy = stream.handleAck(isRefused);
@@ -189,6 +213,7 @@ final class PairChanger extends DataComponent {
     boolean awaitsStore = state == State.CATCHING_UP && nextPair.isEmpty();
     if ((state == State.STABLE || awaitsStore) && planner.isReviewDue()) {
       List<MemberRef> holders = planner.planHolders(pair, copies.getCount() > 0);
+      hasPlanned = true;
       if (awaitsStore && !holders.isEmpty()) {
         becomeStable();
       }
@@ -210,10 +235,14 @@ final class PairChanger extends DataComponent {
     timer = time.scheduleAfter(POLL_INTERVAL_NANOS, this::poll);
     // The links deliver nothing without a lease, which is no holder's fault.
     unleasedNanos = cluster.isLeased() ? unleasedNanos : nowNanos;
+    wasDelayed = isDelayed();
     for (CopyStream stream : listNextStreams()) {
       if (Math.min(stream.getSilenceNanos(), nowNanos - unleasedNanos) > SILENCE_TIMEOUT_NANOS) {
         exclude(stream);
       }
+    }
+    if (wasDelayed) {
+      listPairStreams().stream().filter(CopyStream::isHolderDelayed).forEach(this::exclude);
     }
     if (nowNanos >= retryRefusedNanos
         && listPairStreams().stream().anyMatch(stream -> stream.getRefusedCount() > 0)) {

@@ -109,6 +109,21 @@ class ReadOnlyDiskTest {
   }
 
   @Test
+  void recoversWithoutAReturningNodeWhoseDiskIsReadOnly() {
+    ControlCluster cluster = startThreeMembers(Config.DEFAULT, 2);
+    cluster.get(2).crash();
+    cluster.waitUntilConverged(6 * SECOND);
+    cluster.get(1).crash();
+    cluster.waitUntilConverged(7 * SECOND);
+    cluster.runFor(SECOND);
+
+    IntStream.range(0, 3).forEach(index -> cluster.start(index, cluster.get(index).hint));
+    IntStream.of(1, 2).forEach(index -> cluster.get(index).isDiskReadOnly = true);
+
+    cluster.waitUntil("a lease", 25 * SECOND, () -> cluster.get(0).isLeased());
+  }
+
+  @Test
   void namesTheDisksIfMostAreReadOnlyAndRecoversOnCommand() {
     ControlCluster cluster = startThreeMembers(Config.DEFAULT, 1);
     cluster.get(2).isDiskReadOnly = true;

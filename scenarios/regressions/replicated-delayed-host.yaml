@@ -1,4 +1,4 @@
-# S7: a replicated request crosses its host's delay twice, so its names fail although it stays a member.
+# S7: a replicated reply crosses its host's delay up to three times, so the actors must leave a member that stays.
 name: replicated-delayed-host
 duration: 30s
 cluster: {nodes: 5}
