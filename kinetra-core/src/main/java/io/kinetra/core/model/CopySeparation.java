@@ -1,6 +1,8 @@
 package io.kinetra.core.model;
 
 import io.kinetra.core.model.ViewDelta.Admission;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +39,23 @@ public final class CopySeparation {
             && delta.admissions().stream().anyMatch(admission -> isAddedHost(delta, admission)));
   }
 
+  /**
+   * Returns what a view can grant of {@code change} without a sync. A pair that has lost a holder
+   * protects nothing, so its host goes over to the store instead of waiting for the disks.
+   */
+  public Optional<PairChange> selectUnsyncedChange(PairChange change) {
+    if (!isWeakenedBy(change)) {
+      return Optional.of(change);
+    }
+    BackupPair present = view.getPair(change.host().slot());
+    return present.isEmpty() || present.isWholeIn(view)
+        ? Optional.empty()
+        : Optional.of(
+            new PairChange(change.host(), new BackupPair(change.pair().revision(), List.of())));
+  }
+
   /** Returns whether {@code change} has the first holder, or the first of a worse level. */
-  public boolean isWeakenedBy(PairChange change) {
+  private boolean isWeakenedBy(PairChange change) {
     return change.pair().holders().stream()
         .anyMatch(
             holder ->

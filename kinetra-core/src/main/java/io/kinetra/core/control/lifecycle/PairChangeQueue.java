@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Batches the pair changes that the leader has been asked for, longer where a view costs more. */
@@ -47,14 +48,18 @@ final class PairChangeQueue {
   /**
    * Selects none for an eviction, whose failover a larger delta would delay.
    *
-   * @param separation if it is not null, the changes that weaken it are left out
+   * @param separation if it is not null, no change may weaken it
    */
   List<PairChange> selectChanges(
       IntSet evictedSlots, IntSet leftSlots, @Nullable CopySeparation separation) {
     hasSelectedAll = evictedSlots.isEmpty() && changesBySlot.size() <= MAX_BATCH_SIZE;
     return changesBySlot.values().stream()
         .filter(change -> !leftSlots.contains(change.host().slot()))
-        .filter(change -> separation == null || !separation.isWeakenedBy(change))
+        .flatMap(
+            change ->
+                separation == null
+                    ? Stream.of(change)
+                    : separation.selectUnsyncedChange(change).stream())
         .limit(evictedSlots.isEmpty() ? MAX_BATCH_SIZE : 0)
         .toList();
   }

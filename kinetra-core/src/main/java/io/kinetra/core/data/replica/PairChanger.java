@@ -24,7 +24,8 @@ import java.util.function.BooleanSupplier;
  * OPENING     to CATCHING_UP  when each has accepted a stream; acks are joint from here (rule 6)
  * CATCHING_UP to REQUESTED    when each has acknowledged every name's barrier (rule 7), or the
  *                             store has every name and the next pair is empty (rule 8)
- * REQUESTED   to STABLE       on the view with the next pair; a request cannot be withdrawn
+ * REQUESTED   to STABLE       on the view with the next pair, or with none in place of a broken
+ *                             one; a request cannot be withdrawn
  * OPENING or CATCHING_UP to STABLE  when one refuses, is silent or is no longer eligible
  * </pre>
  */
@@ -153,7 +154,7 @@ final class PairChanger extends DataComponent {
     boolean hasLostHolder = streams.closeIf(holder -> !holder.isIn(view));
     BackupPair installed = view.getPair(cluster.getSelfSlot());
     if (!installed.equals(pair)) {
-      if (state != State.REQUESTED || !installed.equals(nextPair)) {
+      if (state != State.REQUESTED || !(installed.equals(nextPair) || installed.isEmpty())) {
         throw new IllegalStateException(
             "view has pair=" + installed + ", but state=" + state + " and nextPair=" + nextPair);
       }
