@@ -152,10 +152,8 @@ public final class OutboundMigrations extends DataComponent {
       throw new IllegalStateException("actor=" + actor + " is already in transit");
     }
     pending.add(migration, targetSlot);
-    IntSet failedSlots = pending.failedSlotsByName.get(actor.getKey());
-    if (failedSlots != null) {
-      migration.rejectingSlots.addAll(failedSlots);
-    }
+    migration.rejectingSlots.addAll(
+        pending.failedSlotsByName.getOrDefault(actor.getKey(), IntSet.of()));
     if (migration.cause != MoveCause.DRAIN) {
       // The wait below then also covers what this node has sent to the primary.
       outputs.addAnswer(actor.getKey(), cluster.getPrimary(actor.getKey()));
