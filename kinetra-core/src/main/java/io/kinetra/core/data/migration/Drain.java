@@ -46,7 +46,7 @@ public final class Drain extends DataComponent {
     List<Candidate> planMoves(List<MovableActor> actors);
   }
 
-  private static final int MAX_PENDING_COUNT = 1_024;
+  private static final int MAX_PENDING_COUNT = 1_536;
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
   /** The actors that one turn visits. */

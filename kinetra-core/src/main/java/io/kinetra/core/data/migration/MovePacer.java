@@ -7,7 +7,7 @@ import java.util.Collection;
 final class MovePacer {
   static final long POLL_INTERVAL_NANOS = 2_000_000;
 
-  private static final int MAX_ACTIVE_COUNT = 512;
+  private static final int MAX_ACTIVE_COUNT = 768;
 
   /** This many states of any size may be in transit, so that the link is not idle between them. */
   private static final int MIN_TRANSFER_COUNT = 2;

@@ -41,6 +41,13 @@ public final class OutboundMigrations extends DataComponent {
   private static final HandOverRequest RETRY_REQUEST =
       new HandOverRequest(
           HandOverRequest.Mode.MOVE_WITH_BACKLOG, HandOverRequest.Urgency.NORMAL, 0, false);
+
+  /**
+   * A small part of the window, so that the targets work on one part while this node stops the
+   * next.
+   */
+  private static final int MAX_STOP_COUNT_PER_POLL = 128;
+
   private static final long RETRY_PREPARATION_NANOS = 1_000_000_000;
 
   private final ActorHost host;
@@ -62,6 +69,7 @@ public final class OutboundMigrations extends DataComponent {
 
   private final MovePacer pacer = new MovePacer();
   private final TimerGroups preparationTimers = new TimerGroups(time);
+  private boolean hasDueStop;
 
   public OutboundMigrations(
       DataContext context,
@@ -301,12 +309,16 @@ public final class OutboundMigrations extends DataComponent {
   }
 
   public long getNextDeadlineNanos() {
+    if (hasDueStop) {
+      return time.getNowNanos();
+    }
     return active.isEmpty() && prepared.isEmpty()
         ? Long.MAX_VALUE
         : time.getNowNanos() + MovePacer.POLL_INTERVAL_NANOS;
   }
 
   public void poll() {
+    hasDueStop = false;
     if ((active.isEmpty() && prepared.isEmpty()) || !cluster.isLeased()) {
       return;
     }
@@ -316,7 +328,11 @@ public final class OutboundMigrations extends DataComponent {
         cluster.isDraining()
             && pacer.mustAwaitEffects(time.getNowNanos(), host.hasWaitingFinalEffect());
     long stopLimit = pacer.computeStopLimit(time.getNowNanos(), active);
-    for (; stopLimit > 0 && !prepared.isEmpty(); stopLimit--) {
+    for (int stopCount = 0; stopCount < stopLimit && !prepared.isEmpty(); stopCount++) {
+      if (stopCount == MAX_STOP_COUNT_PER_POLL) {
+        hasDueStop = true;
+        return;
+      }
       if (mustAwaitEffects && !prepared.element().isForced()) {
         return;
       }
