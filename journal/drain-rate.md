@@ -1,7 +1,7 @@
 # The rate of a large node's drain
 
 **Problem.** A node drained 19,000 to 36,000 small actors a second, so SIGTERM's 30 s lost the states beyond about half a million. The target is
-100,000 a second with 2 million actors, and no turn over 50 ms. **Both are still missed.**
+100,000 a second with 2 million actors, and no turn over 50 ms. **The rate is met in two of three runs on an idle machine, and the longest turn is missed.**
 
 ## Method
 
@@ -34,6 +34,18 @@ misses the cache. The first seconds are slowest, because the scan and the compil
 - **The guess that the moves wait for the view to settle** was wrong. A claim with a predecessor is granted at once.
 
 Untried: no hints from a draining host (6% of the samples), a planning pass over anchored actors only (4%), and one offer for a batch of actors.
+
+## On an idle machine
+
+Three hosts with 2 million idle actors each ran on a virtual machine of 32 AMD EPYC cores, with JDK 17. Each change alternated with its parent three times.
+
+| Change | Thousand actors a second, before | After |
+|---|---|---|
+| Only the event sinks that handle an event are called, without access checks | 90, 105, 87 | 80, 87, 99. Undone, although a profile gave those calls 5% |
+| A window of 768, and at most 128 stops in a turn | 106, 76, 62 | 123, 100, 83 |
+
+The hypervisor took more CPU time with each pair of the second series. All 512 moves of the former window advanced in step, so the source waited while its targets worked.
+A window of 1,024 alone changed nothing on a busy machine. The default limit of 2 million actors now drains in 16 to 25 s of the default 30.
 
 ## Turns
 

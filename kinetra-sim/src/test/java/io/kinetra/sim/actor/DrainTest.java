@@ -178,6 +178,19 @@ class DrainTest {
   }
 
   @Test
+  void refusesAKindAsUnavailableWhileItsOnlyHostDrains() {
+    try (SimulatedCluster cluster = createBuilder(1, 3, node -> node == 0).start()) {
+      ActorRef<Command, Long> busy = ledger.createOn(cluster, 0, "busy-", 1).get(0);
+      getValue(cluster.ask(0, busy, ledger.createScript(ActorContext::holdMigration)));
+
+      cluster.leave(0).runFor(Duration.ofSeconds(2));
+
+      assertThat(cluster.ask(1, getCounters(1).get(0), 0L))
+          .isEqualTo(new Outcome.Refused<>(Refusal.UNAVAILABLE));
+    }
+  }
+
+  @Test
   void rollsBackAKindWithoutLosingOtherActors() {
     boolean[] hasCounters = {true, true, true};
     try (SimulatedCluster cluster = createBuilder(1, 3, node -> hasCounters[node]).start()) {

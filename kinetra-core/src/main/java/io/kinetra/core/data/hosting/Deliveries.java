@@ -278,7 +278,9 @@ public final class Deliveries extends DataComponent {
     host =
         host >= 0 ? host : hosts.selectHost(envelope.key(), slot -> !cluster.isUnresponsive(slot));
     if (!hosts.hasHost(envelope.key().getKindId())) {
-      return Refusal.UNKNOWN_KIND;
+      return hosts.isUnknownKind(envelope.key().getKindId())
+          ? Refusal.UNKNOWN_KIND
+          : Refusal.UNAVAILABLE;
     }
     if (mustWait) {
       bounce(message, host);

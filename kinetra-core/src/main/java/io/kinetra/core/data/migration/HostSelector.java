@@ -17,6 +17,7 @@ public final class HostSelector {
 
   private final ClusterContext cluster;
   private final Int2ObjectOpenHashMap<int[]> slotsByKindId = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<Boolean> unknownByKindId = new Int2ObjectOpenHashMap<>(0);
   private ShardTable cachedShards = ShardTable.EMPTY;
 
   public HostSelector(ClusterContext cluster) {
@@ -34,6 +35,20 @@ public final class HostSelector {
 
   public boolean hasHost(int kindId) {
     return getHosts(kindId).length > 0;
+  }
+
+  /**
+   * Returns whether the members show that no application has the kind. They do not while one that
+   * runs it drains, or while every host is gone.
+   */
+  public boolean isUnknownKind(int kindId) {
+    return !hasHost(kindId) && unknownByKindId.computeIfAbsent(kindId, this::computeIsUnknown);
+  }
+
+  private boolean computeIsUnknown(int kindId) {
+    View view = cluster.getView();
+    return view.listSlots(slot -> view.getProfile(slot).canHost(kindId)).isEmpty()
+        && !view.listSlots(slot -> view.getProfile(slot).canVote()).isEmpty();
   }
 
   boolean isEveryMemberDraining() {
@@ -59,11 +74,16 @@ public final class HostSelector {
     return -1;
   }
 
-  private int[] getHosts(int kindId) {
+  private void refreshCache() {
     if (!cachedShards.equals(cluster.getShards()) || slotsByKindId.size() > MAX_CACHED_KIND_COUNT) {
       cachedShards = cluster.getShards();
       slotsByKindId.clear();
+      unknownByKindId.clear();
     }
+  }
+
+  private int[] getHosts(int kindId) {
+    refreshCache();
     return slotsByKindId.computeIfAbsent(
         kindId, unused -> cluster.getView().listSlots(slot -> canHost(slot, kindId)).toIntArray());
   }
