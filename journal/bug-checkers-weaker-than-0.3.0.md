@@ -39,7 +39,8 @@ turns passes within the clock error into inconclusive results. `Electorate` give
 - `SeedRangeTest` settles seeds 20 to 999 again, on eight cores. All of the 580 added ones pass.
 - Two tests of edited rows are back, in `StandaloneStoreTest`. One deletes the counters with the rows, as it deleted 0.3.0's markers, and passes. The other leaves the counters, which [no system can detect](store-witnesses.md), and is gone.
 - The client of 0.3.0 has its 28 tests again, unchanged but for their imports.
-- The independent check first requires the refusal of another cluster's store, and then accepts it.
+- The independent check first requires the refusal of another cluster's store, and then accepts it. That showed that `cluster recover --accept-store` ignored the option, with status 0,
+  if the cluster had already recovered by itself. It now accepts the store then too.
 
 Two tests passed by their seed, and now have expected failures over further ones:
 

@@ -171,9 +171,12 @@ export class DurabilityRun {
     );
     const appends = this.#writers.appends.slice(firstIndex);
     const answer = appends.find(({ outcome }) => outcome === "ok");
+    const status = await deployment.tryClusterCommand("status");
     const digestAfter = await deployment.postgres.runSql(STATE_DIGEST_SQL);
     return [
-      [result.exitStatus !== 0 && result.output.includes("--accept-store"), result],
+      // Complete disks recover without the command, which then has nothing to do.
+      [command === "recover" || result.exitStatus === 3, result],
+      [status.output.includes("kinetra store accept"), status],
       [!readiness.includes(true), { readiness }],
       [appends.length > 0 && !answer, { appendCount: appends.length, answer }],
       [digestBefore === digestAfter, { digestBefore, digestAfter }],

@@ -74,6 +74,7 @@ final class RecoverCommand implements Callable<Integer> {
     if (ClusterClient.isLeased(contact.status())
         && ClusterClient.getViewNumber(contact.status()) > floor.getViewNumber()) {
       spec.commandLine().getOut().println("The cluster has a quorum; there is nothing to recover");
+      store.acceptIfConfirmed(client, contact.address(), spec.commandLine().getOut());
       return ExitStatus.SUCCESS;
     }
     if (!ClusterClient.remembersCluster(contact.status())) {
