@@ -22,7 +22,7 @@ class ReplicationHazardTest {
   private static final int NODE_COUNT = 7;
   private static final int HOST = NODE_COUNT - 1;
   private static final String NAME = "match";
-  private static final Effect<Long, Long> PAY = Effect.of("pay", Codecs.LONG, Codecs.LONG);
+  private static final Effect<Long, Long> PAY = new Effect<>("pay", Codecs.LONG, Codecs.LONG);
 
   private final ReplicatedCluster counters = new ReplicatedCluster();
 

@@ -208,6 +208,35 @@ class ReplicationTest {
   }
 
   @SimulationTest(seedCount = 3)
+  void refusesNoNameWhileAFormerHostReturnsWithItsStates(SimulationRun run) {
+    List<String> names = startCounters(run, 3, 1);
+    cluster.pause(2);
+    counters.runSeconds(8);
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+    int message = counters.createMessage(READ);
+
+    cluster.resume(2);
+    for (int step = 0; step < 500; step++) {
+      for (int node = 0; node < 3; node++) {
+        if (cluster.getProcess(node).getClusterState().view().getMemberCount() == 3
+            && cluster.getProcess(node).isLeased()) {
+          cluster.execute(
+              node,
+              system ->
+                  names.forEach(
+                      name -> system.ask(counters.kind.getRef(name), message, outcomes::add)));
+        }
+      }
+      cluster.runFor(Duration.ofMillis(3));
+    }
+
+    assertThat(outcomes)
+        .isNotEmpty()
+        .filteredOn(outcome -> !(outcome instanceof Outcome.Ok))
+        .isEmpty();
+  }
+
+  @SimulationTest(seedCount = 3)
   void reportsALossAfterEveryNodeHasCrashed(SimulationRun run) {
     List<String> names = startCounters(run, 3, 1);
     counters.ask("c0", context -> context.stop());

@@ -91,12 +91,11 @@ public final class Directory extends DataComponent {
           ? Resolution.redirectTo(entry.slot())
           : resolveDuringFailover();
     }
-    if (reservedNames.isReserved(key)) {
-      return resolveDuringFailover();
+    // A returning host reserves names whose successors have yet to publish their entries.
+    if (!canGrant(shard, key, /* isReclaim= */ false)) {
+      return resolveDuringRebuild(key, shard);
     }
-    return canGrant(shard, key, /* isReclaim= */ false)
-        ? Resolution.FREE
-        : resolveDuringRebuild(key, shard);
+    return reservedNames.isReserved(key) ? resolveDuringFailover() : Resolution.FREE;
   }
 
   /** Grants this node a name that {@link #resolve} has just reported free; returns its token. */
