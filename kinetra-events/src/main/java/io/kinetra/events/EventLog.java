@@ -27,6 +27,8 @@ final class EventLog {
    */
   private static final int TRIM_DIVISOR = 4;
 
+  private static final int PADDING_DIVISOR = 8;
+
   private static final Cursor UNOPENED = new Cursor(0, 0);
 
   /** The encoded schema of the events up to {@code lastOffset}, and after those of the previous. */
@@ -145,7 +147,12 @@ final class EventLog {
         /* isLast= */ endIndex == entries.size());
   }
 
+  /**
+   * Zeros follow the entries, so that an append seldom changes the length. A backup's delta then
+   * needs no search, which took a millisecond for each event of a full log.
+   */
   private void write(WireWriter writer) {
+    int startLength = writer.getLength();
     writer.writeByte(FORMAT_VERSION).writeBoolean(hasLoss).writeBytes(start.toBytes());
     writer.writeList(
         schemas,
@@ -160,6 +167,9 @@ final class EventLog {
         writer.writeBytes(entry.event());
       }
     }
+    int length = writer.getLength() - startLength;
+    int paddingSize = Math.floorMod(-length, Integer.highestOneBit(length) / PADDING_DIVISOR + 1);
+    writer.writeInt(paddingSize).writeRawBytes(new byte[paddingSize], 0, paddingSize);
   }
 
   private static EventLog read(WireReader reader) {
@@ -178,6 +188,7 @@ final class EventLog {
       fencingToken += reader.readSignedVarLong();
       log.addEntry(fencingToken, reader.readBoolean() ? reader.readBytes() : null);
     }
+    reader.skip(reader.readInt());
     return log;
   }
 }

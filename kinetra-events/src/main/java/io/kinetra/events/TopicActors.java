@@ -26,15 +26,18 @@ record TopicActors(byte[] eventSchema, int retentionSize, Duration idleTimeout) 
     return new DurableTopic(this);
   }
 
-  /** Returns whether {@code log} has changed. */
+  /** Returns whether the outputs depend on a write of {@code log}. */
   private boolean handleMessage(
       ActorContext<TopicMessage, EventPage> context,
       EventLog log,
       TopicMessage message,
       Reply<EventPage> reply) {
     if (!(message instanceof TopicMessage.Append append)) {
-      reply.send(log.readPage((TopicMessage.Read) message));
-      return false;
+      TopicMessage.Read read = (TopicMessage.Read) message;
+      EventPage page = log.readPage(read);
+      reply.send(page);
+      // A duplicate under the policy available lacks later events too, but it cannot write.
+      return read.cursor() != null && page.start().compareTo(read.cursor()) < 0;
     }
     if (append.event().length > TopicKind.MAX_EVENT_SIZE) {
       reply.refuse(
