@@ -294,12 +294,13 @@ public final class ScenarioReader {
     if (inputs == null) {
       return null;
     }
-    inputs.checkKeys(List.of("clients", "rate", "failure_share", "replicated"));
+    inputs.checkKeys(List.of("clients", "rate", "failure_share", "replicated", "subscribers"));
     return new InputSpec(
         inputs.getRequired("clients").parse(createIntegerParser(1, 10_000)),
         inputs.getRequired("rate").parse(RATE),
         inputs.parseOrDefault("failure_share", FRACTION, 0.0),
-        inputs.parseOrDefault("replicated", ValueParsers::parseBoolean, false));
+        inputs.parseOrDefault("replicated", ValueParsers::parseBoolean, false),
+        inputs.parseOrDefault("subscribers", createIntegerParser(0, 10_000), 0));
   }
 
   private static @Nullable TransferSpec readTransfers(@Nullable YamlValue transfers) {

@@ -247,7 +247,8 @@ public final class ScenarioWriter {
         .add("clients", inputs.clientCount())
         .add("rate", formatNumber(inputs.rate()))
         .addIf(inputs.failureShare() > 0, "failure_share", formatNumber(inputs.failureShare()))
-        .addIf(inputs.isReplicated(), "replicated", true);
+        .addIf(inputs.isReplicated(), "replicated", true)
+        .addIf(inputs.subscriberCount() > 0, "subscribers", inputs.subscriberCount());
   }
 
   private static Mapping formatTransfers(TransferSpec transfers) {

@@ -49,6 +49,7 @@ final class InputActors {
 
   void addKinds(ApplicationBuilder builder) {
     kinds.forEach(builder::addKind);
+    load.events.clients.kinds.forEach(kind -> kind.configure(builder));
   }
 
   ActorRef<Message, long[]> getRef(InputClient client) {

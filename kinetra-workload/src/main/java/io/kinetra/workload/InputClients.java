@@ -26,10 +26,12 @@ public final class InputClients {
   final InputSpec spec;
   final List<InputClient> clients = new ArrayList<>();
   final InputChecker checker;
+  final EventClients events;
 
-  private InputClients(InputSpec spec, boolean allowsDuplicates) {
+  private InputClients(Scenario scenario, InputSpec spec, boolean allowsDuplicates) {
     this.spec = spec;
     checker = new InputChecker(allowsDuplicates);
+    events = new EventClients(scenario, spec, allowsDuplicates);
     int typeCount = ActorType.values().length - (spec.isReplicated() ? 0 : 1);
     for (int index = 0; index < spec.clientCount(); index++) {
       int actorIndex = index / CLIENTS_PER_ACTOR;
@@ -47,6 +49,8 @@ public final class InputClients {
     return spec == null
         ? null
         : new InputClients(
-            spec, scenario.config().get(ControlConfig.POLICY) == OwnershipPolicy.AVAILABLE);
+            scenario,
+            spec,
+            scenario.config().get(ControlConfig.POLICY) == OwnershipPolicy.AVAILABLE);
   }
 }

@@ -26,6 +26,7 @@ final class InputLoad {
   final InputChecker checker;
   final InputSpec spec;
   final SeededRandom random;
+  final EventLoad events;
 
   private final List<InputClient> clients;
   private final LongSupplier trueClock;
@@ -46,6 +47,7 @@ final class InputLoad {
     clients = shared.clients;
     checker = shared.checker;
     spec = shared.spec;
+    events = new EventLoad(this, shared.events, checks);
     actors = new InputActors(this, spec.isReplicated());
   }
 
@@ -80,20 +82,26 @@ final class InputLoad {
     }
   }
 
+  /** Draws whether a client that was last served at {@code lastHeardNanos} connects here now. */
+  boolean tryAdopt(long lastHeardNanos) {
+    return getTrueNanos() - lastHeardNanos > SILENCE_TIMEOUT_NANOS
+        && random.nextInt(TICKS_PER_ADOPTION) == 0;
+  }
+
   /** Serves clients until {@code endNanos} on this node's clock. */
   void start(ActorSystem system, long endNanos) {
     if (system.getNanoTime() >= endNanos) {
       connections.forEach(InputConnection::close);
+      events.stop();
       return;
     }
     for (InputClient client : clients) {
-      if (getTrueNanos() - client.lastHeardNanos > SILENCE_TIMEOUT_NANOS
-          && canServe(system)
-          && random.nextInt(TICKS_PER_ADOPTION) == 0) {
+      if (canServe(system) && tryAdopt(client.lastHeardNanos)) {
         connections.add(new InputConnection(this, system, client));
       }
     }
     connections.removeIf(connection -> !connection.runTick());
+    events.runTick(system);
     system.schedule(TICK_NANOS, () -> start(system, endNanos));
   }
 }

@@ -62,13 +62,13 @@ class PlantedBugTest {
     String base =
         Files.readString(
                 SCENARIOS.resolve(
-                    patchName.startsWith("transfer-")
-                        ? "search/transfers.yaml"
-                        : patchName.startsWith("input-")
-                            ? "search/inputs.yaml"
-                            : patchName.startsWith("replica-")
-                                ? "search/replicated.yaml"
-                                : "search/small.yaml"))
+                    switch (patchName.substring(0, patchName.indexOf('-'))) {
+                      case "transfer" -> "search/transfers.yaml";
+                      case "input" -> "search/inputs.yaml";
+                      case "event" -> "search/events.yaml";
+                      case "replica" -> "search/replicated.yaml";
+                      default -> "search/small.yaml";
+                    }))
             + LOSS;
     try (PatchedBuild build = new PatchedBuild(PATCHES.resolve(patchName), directory)) {
       long firstSeed = 1;

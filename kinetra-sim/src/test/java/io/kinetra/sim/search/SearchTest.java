@@ -64,7 +64,7 @@ class SearchTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"replicated", "inputs", "replicated-inputs"})
+  @ValueSource(strings = {"replicated", "inputs", "replicated-inputs", "replicated-events"})
   void findsNoViolationWithOtherWorkloads(String name) throws InterruptedException {
     SearchSpace space =
         new SearchSpace(
