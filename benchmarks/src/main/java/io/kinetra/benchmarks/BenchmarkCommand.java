@@ -3,6 +3,7 @@ package io.kinetra.benchmarks;
 import io.kinetra.benchmarks.BenchmarkCase.Setup;
 import io.kinetra.benchmarks.ResultTable.Goal;
 import io.kinetra.benchmarks.clients.ClientBenchmarks;
+import io.kinetra.benchmarks.players.PlayerBenchmarks;
 import io.kinetra.benchmarks.worker.WorkerSettings.SystemName;
 import java.io.IOException;
 import java.net.NetworkInterface;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Parameters;
     name = "benchmarks/run",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    subcommands = ClientBenchmarks.class,
+    subcommands = {ClientBenchmarks.class, PlayerBenchmarks.class},
     description =
         "Runs Pekko Cluster Sharding and Kinetra alternately, checks every reply and prints a table.")
 public final class BenchmarkCommand implements Callable<Integer> {

@@ -1,0 +1,2 @@
+/** Measures the binary protocol with thousands of players, from another process. */
+package io.kinetra.benchmarks.players;
