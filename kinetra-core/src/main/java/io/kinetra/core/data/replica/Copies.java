@@ -13,7 +13,7 @@ public final class Copies {
 
   public Copies(DataContext context) {
     sender = new CopySender(context);
-    table = new CopyTable(context, sender::isDelayed);
+    table = new CopyTable(context, sender::hasLateAcks);
   }
 
   /** Handles the installed view, which is empty at the end of a generation. */

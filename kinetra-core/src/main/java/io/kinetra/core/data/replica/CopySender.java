@@ -92,14 +92,22 @@ public final class CopySender extends DataComponent {
 
   /** Returns whether this host's own links delay its confirmations, as far as it can tell. */
   public boolean isDelayed() {
-    return changer != null && changer.wasDelayed();
+    return changer != null && changer.getDelays().isLastinglyLate() && !isStoreOnly();
   }
 
-  /** Returns the slots of the holders whose own confirmations are timely. */
+  /** Returns whether the latest record has had only late acks. */
+  boolean hasLateAcks() {
+    return changer != null && changer.getDelays().isLate();
+  }
+
+  /**
+   * Returns the slots of the holders whose own confirmations are timely, while those of this host
+   * are late.
+   */
   public IntList listTimelyHolders() {
     IntList slots = new IntArrayList(0);
     for (CopyStream stream : changer == null ? List.<CopyStream>of() : changer.listPairStreams()) {
-      if (!stream.isHolderDelayed()) {
+      if (stream.isHolderTimely()) {
         slots.add(stream.holder.slot());
       }
     }

@@ -2,7 +2,6 @@ package io.kinetra.core.data.replica;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.data.DataComponent;
-import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.link.LinkConfig;
 import io.kinetra.core.data.replica.CopyProgress.Phase;
@@ -28,14 +27,6 @@ final class CopyStream extends DataComponent {
   /** The writes that may pass the next repair. */
   private static final int MAX_WRITE_STREAK_LENGTH = 16;
 
-  /** A request may wait for two acks, and its reply takes the same path. */
-  private static final int LATE_ACK_DIVISOR = 4;
-
-  /** Longer than the burst of acks after a pause. */
-  private static final long MIN_LATE_NANOS = 1_000_000_000;
-
-  private static final long NEVER = Long.MAX_VALUE;
-
   /** OPENING to OPEN when the holder accepts; either to CLOSED. */
   enum State {
     OPENING,
@@ -59,7 +50,7 @@ final class CopyStream extends DataComponent {
 
   private final DeltaCache deltas;
   private final long writeWindowBytes;
-  private final long maxAckNanos;
+  private final AckDelayMeter delays;
   private final ArrayDeque<CopyProgress> writes = new ArrayDeque<>();
   private final ArrayDeque<CopyProgress> repairs = new ArrayDeque<>();
   private final ArrayDeque<Piece> inFlight = new ArrayDeque<>();
@@ -68,23 +59,31 @@ final class CopyStream extends DataComponent {
   private long inFlightBytes;
   private long waitStartNanos;
 
-  /** When the first and the last of the latest series of late acks arrived. */
-  private long firstLateNanos = NEVER;
-
-  private long lastLateNanos;
+  /**
+   * What the holder has last said of its own acks, and when the piece that it answered was sent.
+   */
   private boolean isHolderDelayed;
+
+  private long ackedSentNanos = Long.MIN_VALUE;
+
   private long sentByteCount;
   private int barrierCount;
   private int refusedCount;
   private int writeStreakLength;
 
-  CopyStream(DataContext context, MemberRef holder, int id, int index, DeltaCache deltas) {
+  CopyStream(
+      DataContext context,
+      MemberRef holder,
+      int id,
+      int index,
+      DeltaCache deltas,
+      AckDelayMeter delays) {
     super(context);
     this.holder = holder;
     this.id = id;
     this.index = index;
     this.deltas = deltas;
-    maxAckNanos = config.get(DataConfig.REQUEST_TIMEOUT) / LATE_ACK_DIVISOR;
+    this.delays = delays;
     writeWindowBytes = Math.min(MAX_WRITE_WINDOW_BYTES, config.get(LinkConfig.PEER_QUEUE) / 4);
     waitStartNanos = time.getNowNanos();
   }
@@ -102,12 +101,13 @@ final class CopyStream extends DataComponent {
     return state == State.OPEN && inFlight.isEmpty() ? 0 : time.getNowNanos() - waitStartNanos;
   }
 
-  boolean isLate() {
-    return firstLateNanos != NEVER && lastLateNanos - firstLateNanos >= MIN_LATE_NANOS;
-  }
-
   boolean isHolderDelayed() {
     return isHolderDelayed;
+  }
+
+  /** A holder that shares this host's delay may have noticed it later. */
+  boolean isHolderTimely() {
+    return !isHolderDelayed && delays.wasLateAt(ackedSentNanos);
   }
 
   void setHolderDelayed(boolean isDelayed) {
@@ -179,9 +179,8 @@ final class CopyStream extends DataComponent {
     }
     inFlightBytes -= piece.length();
     waitStartNanos = time.getNowNanos();
-    boolean isLate = waitStartNanos - piece.sentNanos() > maxAckNanos;
-    firstLateNanos = isLate ? Math.min(firstLateNanos, waitStartNanos) : NEVER;
-    lastLateNanos = waitStartNanos;
+    ackedSentNanos = piece.sentNanos();
+    delays.addAck(waitStartNanos, piece.sentNanos());
     if (!piece.isLast()) {
       return null;
     }

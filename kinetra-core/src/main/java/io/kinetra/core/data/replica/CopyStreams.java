@@ -1,6 +1,7 @@
 package io.kinetra.core.data.replica;
 
 import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.model.BackupPair;
 import io.kinetra.core.model.MemberRef;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class CopyStreams extends DataComponent {
   static final int MAX_STREAM_COUNT = 2 * BackupPair.MAX_HOLDER_COUNT;
 
+  final AckDelayMeter delays = new AckDelayMeter(config.get(DataConfig.REQUEST_TIMEOUT));
   private final DeltaCache deltas = new DeltaCache();
   private final @Nullable CopyStream[] streams = new CopyStream[MAX_STREAM_COUNT];
   private int nextId;
@@ -56,7 +58,7 @@ final class CopyStreams extends DataComponent {
   void open(MemberRef holder, int maxHostCount, long byteCount) {
     if (find(holder.slot()) == null) {
       int index = Arrays.asList(streams).indexOf(null);
-      streams[index] = new CopyStream(context, holder, nextId, index, deltas);
+      streams[index] = new CopyStream(context, holder, nextId, index, deltas, delays);
       sender.send(holder.slot(), new CopyMessages.OpenCopies(nextId++, maxHostCount, byteCount));
     }
   }

@@ -63,7 +63,6 @@ final class PairChanger extends DataComponent {
   private BackupPair checkedPair = BackupPair.INITIAL;
 
   private Cancellable timer;
-  private boolean wasDelayed;
   private boolean hasPlanned;
   private long unleasedNanos;
   private long retryRefusedNanos;
@@ -128,14 +127,8 @@ final class PairChanger extends DataComponent {
     return streams.listStreams(pair.holders());
   }
 
-  /** Returns whether every holder's acks have been too late for the requests that wait for them. */
-  boolean wasDelayed() {
-    return wasDelayed;
-  }
-
-  private boolean isDelayed() {
-    List<CopyStream> pairStreams = listPairStreams();
-    return !pairStreams.isEmpty() && pairStreams.stream().allMatch(CopyStream::isLate);
+  AckDelayMeter getDelays() {
+    return streams.delays;
   }
 
   long getSentByteCount() {
@@ -236,14 +229,15 @@ final class PairChanger extends DataComponent {
     timer = time.scheduleAfter(POLL_INTERVAL_NANOS, this::poll);
     // The links deliver nothing without a lease, which is no holder's fault.
     unleasedNanos = cluster.isLeased() ? unleasedNanos : nowNanos;
-    wasDelayed = isDelayed();
     for (CopyStream stream : listNextStreams()) {
       if (Math.min(stream.getSilenceNanos(), nowNanos - unleasedNanos) > SILENCE_TIMEOUT_NANOS) {
         exclude(stream);
       }
     }
-    if (wasDelayed) {
-      listPairStreams().stream().filter(CopyStream::isHolderDelayed).forEach(this::exclude);
+    if (streams.delays.isLastinglyLate()
+        && state == State.STABLE
+        && listPairStreams().stream().allMatch(CopyStream::isHolderDelayed)) {
+      listPairStreams().forEach(this::exclude);
     }
     if (nowNanos >= retryRefusedNanos
         && listPairStreams().stream().anyMatch(stream -> stream.getRefusedCount() > 0)) {
