@@ -23,11 +23,13 @@
     <module>kinetra-recording</module>
     <module>kinetra-node</module>
     <module>kinetra-protocol</module>
+    <module>kinetra-client</module>
     <module>kinetra-gateway</module>
     <module>kinetra-store</module>
     <module>kinetra-events</module>
     <module>examples/match-backend</module>
     <module>examples/spring-boot</module>
+    <module>examples/java-client</module>
     <module>kinetra-harness</module>
     <module>kinetra-demo</module>
     <module>kinetra-replay</module>

@@ -8,12 +8,13 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>client-conformance</artifactId>
-  <description>The actors that the clients' conformance suite calls.</description>
+  <description>The actors that the clients' conformance suite calls, and its adapter for the Java client.</description>
   <properties>
     <maven.install.skip>true</maven.install.skip>
   </properties>
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-gateway</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-store</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-client</artifactId><version>${project.version}</version></dependency>
   </dependencies>
 </project>

@@ -5,18 +5,30 @@ import { fileURLToPath } from "node:url";
 export const resolvePath = (path) => fileURLToPath(new URL(`../${path}`, import.meta.url));
 
 const CSHARP_ADAPTER = resolvePath("target/csharp/Adapter.dll");
+const JAVA = [
+  process.env.JAVA_HOME ? `${process.env.JAVA_HOME}/bin/java` : "java",
+  ...["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:-UsePerfData"],
+  ...["-cp", `${resolvePath("target/java/classes")}:${resolvePath("target/java/lib")}/*`],
+];
+
+/** @type {Record<string, string[]>} The command of each client's bot for the example game. */
+export const EXAMPLES = {
+  csharp: [resolvePath("../../scripts/dotnet"), resolvePath("target/csharp/Example.dll")],
+  java: [...JAVA, "io.kinetra.example.client.CoinRaceBot"],
+};
 
 /** @type {Record<string, string[]>} The command of each adapter. */
 const COMMANDS = {
   javascript: [process.execPath, resolvePath("lib/javascript-adapter.js")],
   csharp: [resolvePath("../../scripts/dotnet"), CSHARP_ADAPTER],
   "csharp-on-mono": ["mono", CSHARP_ADAPTER],
+  java: [...JAVA, "io.kinetra.conformance.adapter.JavaAdapter"],
 };
 
 /** @typedef {{ name: string, command: string[] }} Adapter */
 
 /** @type {Adapter[]} */
-export const ADAPTERS = (process.env.CLIENTS ?? "javascript,csharp").split(",").map((name) => {
+export const ADAPTERS = (process.env.CLIENTS ?? "javascript,csharp,java").split(",").map((name) => {
   const command = COMMANDS[name];
   if (command === undefined) {
     throw new RangeError(`CLIENTS has name=${name}; accepted: ${Object.keys(COMMANDS)}`);

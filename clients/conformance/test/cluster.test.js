@@ -5,7 +5,7 @@ import { randomBytes } from "node:crypto";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
-import { ADAPTERS, resolvePath } from "../lib/adapters.js";
+import { ADAPTERS, EXAMPLES } from "../lib/adapters.js";
 import { listNumbers, parseLog } from "../lib/checks.js";
 import { Cluster } from "../lib/cluster.js";
 import { Driver } from "../lib/driver.js";
@@ -141,7 +141,11 @@ async function runFault(context, node, fault) {
   });
   const loads = groups.flat();
 
-  await cluster.runCommand(fault, ...(fault === "kill" ? ["--silent"] : []), cluster.getAddress(node));
+  await cluster.runCommand(
+    fault,
+    ...(fault === "kill" ? ["--silent"] : []),
+    cluster.getAddress(node),
+  );
   await Promise.all(loads.map((load) => load.waitForProgress()));
   if (fault === "freeze") {
     // The node wakes with the clients' old frames in its sockets, and with its old actors.
@@ -229,6 +233,23 @@ for (const adapter of ADAPTERS) {
       client.watch("plain/forbidden");
       await waitUntil(() =>
         client.events.some(({ type, status }) => type === "ended" && status === "forbidden"),
+      );
+    });
+
+    test("reaches and creates only the kinds of a service token", async (context) => {
+      const token = cluster.issueToken(createName("shop"), { role: "service", kinds: ["plain"] });
+      const client = startClient(context, adapter, { getToken: () => token });
+      const actor = createName("plain/a");
+      const outcomes = [
+        await client.create(actor),
+        await client.call(actor, "append", "1"),
+        await client.create(createName("echo/a")),
+        await client.sendInput(createName("durable/a"), "append", "1"),
+        await client.call("kinetra.revocations/all", "disconnect", '{"player":"nobody"}'),
+      ];
+      assert.deepEqual(
+        outcomes.map(({ status }) => status),
+        ["ok", "ok", "forbidden", "forbidden", "forbidden"],
       );
     });
 
@@ -422,11 +443,12 @@ for (const adapter of ADAPTERS) {
       assert.equal((await input).status, "ok");
     });
 
-    if (adapter.name === "csharp") {
+    const [exampleFile, ...exampleArguments] = EXAMPLES[adapter.name] ?? [];
+    if (exampleFile) {
       test("has an example that plays the example game", async () => {
         const { stdout } = await promisify(execFile)(
-          resolvePath("../../scripts/dotnet"),
-          [resolvePath("target/csharp/Example.dll"), healthyUrl],
+          exampleFile,
+          [...exampleArguments, healthyUrl, adapter.name],
           { env: { ...process.env, KINETRA_TOKEN: cluster.issueToken("bot") }, timeout: 60_000 },
         );
         assert.match(stdout, /^score=3$/m);

@@ -21,6 +21,13 @@ public final class FrameInput {
     this.message = message;
   }
 
+  /** Returns a reader of {@code fields}, which no header precedes. */
+  static FrameInput wrapFields(byte[] fields) {
+    FrameInput input = new FrameInput(fields);
+    input.limit = fields.length;
+    return input;
+  }
+
   public boolean hasFrame() {
     return limit < message.length;
   }
@@ -118,8 +125,18 @@ public final class FrameInput {
     }
   }
 
+  /** Passes {@code length} bytes, and returns the offset of the first. */
+  int skipBytes(long length) {
+    int start = offset;
+    offset += checkLength(length);
+    return start;
+  }
+
   private int readLength() {
-    long length = readUint();
+    return checkLength(readUint());
+  }
+
+  private int checkLength(long length) {
     if (length > limit - offset) {
       throw new MalformedFrameException(
           "length=" + length + " exceeds the remaining " + (limit - offset) + " bytes");

@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A frame that a gateway sends. */
 public sealed interface GatewayFrame extends Frame {
+  /** A frame that belongs to one channel. */
+  interface OfChannel {
+    long channel();
+  }
+
   /** Accepts a hello. {@code url} is the public URL of this gateway, or empty. */
   record Welcome(
       String caller,
@@ -68,7 +73,7 @@ public sealed interface GatewayFrame extends Frame {
 
   /** A whole update. */
   record State(long channel, long fencingToken, long sequence, byte[] body)
-      implements GatewayFrame {
+      implements GatewayFrame, OfChannel {
     static final int TYPE = 0x45;
 
     @Override
@@ -83,7 +88,7 @@ public sealed interface GatewayFrame extends Frame {
   }
 
   /** An update as edits of the last one on this channel and connection. */
-  record Delta(long channel, long sequenceStep, byte[] edits) implements GatewayFrame {
+  record Delta(long channel, long sequenceStep, byte[] edits) implements GatewayFrame, OfChannel {
     static final int TYPE = 0x46;
 
     @Override
@@ -98,7 +103,7 @@ public sealed interface GatewayFrame extends Frame {
   }
 
   /** The watched actor has no activation at the moment. */
-  record Detached(long channel) implements GatewayFrame {
+  record Detached(long channel) implements GatewayFrame, OfChannel {
     static final int TYPE = 0x47;
 
     @Override
@@ -113,7 +118,7 @@ public sealed interface GatewayFrame extends Frame {
   }
 
   /** The session that the inputs of a channel belong to. */
-  record Session(long channel, byte[] session) implements GatewayFrame {
+  record Session(long channel, byte[] session) implements GatewayFrame, OfChannel {
     static final int TYPE = 0x48;
 
     @Override
@@ -128,7 +133,8 @@ public sealed interface GatewayFrame extends Frame {
   }
 
   /** Ends the input {@code sequence}, and every earlier unconfirmed one as OK. */
-  record Outcome(long channel, long sequence, Status status, byte[] body) implements GatewayFrame {
+  record Outcome(long channel, long sequence, Status status, byte[] body)
+      implements GatewayFrame, OfChannel {
     static final int TYPE = 0x49;
 
     @Override
@@ -144,7 +150,7 @@ public sealed interface GatewayFrame extends Frame {
 
   /** Ends a channel. Its inputs from {@code firstUnapplied} on were certainly not applied. */
   record Closed(long channel, Status status, long firstUnapplied, String message)
-      implements GatewayFrame {
+      implements GatewayFrame, OfChannel {
     static final int TYPE = 0x4A;
 
     @Override
@@ -163,7 +169,7 @@ public sealed interface GatewayFrame extends Frame {
   }
 
   /** Leading bytes of the next body on {@code channel}; the channel of results is 0. */
-  record Part(long channel, byte[] bytes) implements GatewayFrame {
+  record Part(long channel, byte[] bytes) implements GatewayFrame, OfChannel {
     static final int TYPE = 0x4B;
 
     @Override
@@ -178,7 +184,7 @@ public sealed interface GatewayFrame extends Frame {
   }
 
   /** Where a subscription continues; with {@code isGap}, events before it were missed. */
-  record Position(long channel, boolean isGap, byte[] cursor) implements GatewayFrame {
+  record Position(long channel, boolean isGap, byte[] cursor) implements GatewayFrame, OfChannel {
     static final int TYPE = 0x4E;
 
     @Override
@@ -193,7 +199,7 @@ public sealed interface GatewayFrame extends Frame {
   }
 
   /** The next event of a subscription, and the cursor that follows it. */
-  record Event(long channel, byte[] cursor, byte[] body) implements GatewayFrame {
+  record Event(long channel, byte[] cursor, byte[] body) implements GatewayFrame, OfChannel {
     static final int TYPE = 0x4F;
 
     @Override
