@@ -35,8 +35,11 @@ The comparison is between two members and not at the leader, because the member 
 idle one must be asked. It must answer three probes while the own store answers nothing. Forwarding in vain costs one hop, so a read suffices as the probe,
 which a move could not have relied on. The calls that hang are then failed, and their callers repeat them; the store ignores a late one by its sequence number.
 
+A successful probe first ended the forwarding, so a node whose database only refused its writes never began it. Such a probe now lets one real call run as a
+trial, and only its success counts. A failed trial is forwarded: left to its caller, one actor's repetitions were the trial each time. A probe that writes was rejected: an application's own store has no such call.
+
 **Tests.** `UnusableStoreTest`, and `HungStoreTest` on real nodes.
-**Cost and limits.** One member carries the calls of another. A node whose reads succeed while only its writes fail does not forward. Its peer's departure costs about 3 s more.
+**Cost and limits.** One member carries the calls of another. Its peer's departure costs about 3 s more.
 
 ## A member without memory
 

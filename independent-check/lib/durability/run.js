@@ -176,7 +176,7 @@ export class DurabilityRun {
     return [
       // Complete disks recover without the command, which then has nothing to do.
       [command === "recover" || result.exitStatus === 3, result],
-      [status.output.includes("kinetra store accept"), status],
+      [status.exitStatus === 1 && status.output.includes("kinetra store accept"), status],
       [!readiness.includes(true), { readiness }],
       [appends.length > 0 && !answer, { appendCount: appends.length, answer }],
       [digestBefore === digestAfter, { digestBefore, digestAfter }],

@@ -9,6 +9,7 @@ import java.util.List;
 final class FailingStore implements CheckpointStore {
   InMemoryCheckpointStore rows;
   boolean isDown;
+  boolean isReadOnly;
   long clockErrorMillis;
   long storeId;
   int transferCount;
@@ -34,19 +35,20 @@ final class FailingStore implements CheckpointStore {
 
   @Override
   public Loaded load(Writer writer) throws IOException {
-    return getRows().load(writer);
+    // The check of the epoch reads its row with a load.
+    return (writer.kind().startsWith("kinetra.") ? getRows() : getWritableRows()).load(writer);
   }
 
   @Override
   public boolean save(Write write) throws IOException {
     saveCount++;
-    return getRows().save(write);
+    return getWritableRows().save(write);
   }
 
   @Override
   public List<Boolean> transferAll(List<Transfer> transfers) throws IOException {
     transferCount += transfers.size();
-    return getRows().transferAll(transfers);
+    return getWritableRows().transferAll(transfers);
   }
 
   @Override
@@ -61,7 +63,14 @@ final class FailingStore implements CheckpointStore {
 
   @Override
   public List<String> takeWakeUps(Poll poll) throws IOException {
-    return getRows().takeWakeUps(poll);
+    return getWritableRows().takeWakeUps(poll);
+  }
+
+  private InMemoryCheckpointStore getWritableRows() throws IOException {
+    if (isReadOnly) {
+      throw new IOException("the store is read-only");
+    }
+    return getRows();
   }
 
   private InMemoryCheckpointStore getRows() throws IOException {

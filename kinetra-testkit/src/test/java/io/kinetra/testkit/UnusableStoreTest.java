@@ -137,6 +137,27 @@ class UnusableStoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void savesThroughAnotherMemberWhileOnlyItsOwnWritesFail(long seed) {
+    try (SimulatedCluster cluster = startCluster(seed)) {
+      addToCounters(cluster, 1);
+      storeOfNode3.isReadOnly = true;
+      for (int index = 0; index < 40; index++) {
+        ActorRef<Long, Long> counter = COUNTER.getRef("c" + index);
+        cluster.execute(0, system -> system.tell(counter, 1L));
+      }
+
+      cluster.runFor(Duration.ofSeconds(8));
+
+      for (long expected = 3; expected < 13; expected++) {
+        assertThat(addToCounters(cluster.runFor(Duration.ofMillis(700)), 1))
+            .extracting(Outcome.Ok::value)
+            .containsOnly(expected);
+      }
+    }
+  }
+
   @Test
   void movesAndEvictsNothingInAnOutageOfAllMembers() {
     try (SimulatedCluster cluster = startCluster(1)) {

@@ -48,7 +48,7 @@ public final class ClusterCommand {
   @Command(
       name = "status",
       description =
-          "Show the members. The status is 1 if the cluster is not serving, or if there are two.")
+          "Show the members. The status is 1 if the cluster is not serving or refuses its store, or if there are two.")
   int showStatus(
       @Mixin ClusterTarget target,
       @Option(names = "--json", description = "Print one JSON object.") boolean isJson)
@@ -59,7 +59,7 @@ public final class ClusterCommand {
     } else {
       report.print(getOut());
     }
-    return report.isServing() && report.otherClusters().isEmpty()
+    return report.isServing() && !report.isStoreRefused() && report.otherClusters().isEmpty()
         ? ExitStatus.SUCCESS
         : ExitStatus.VIOLATION;
   }

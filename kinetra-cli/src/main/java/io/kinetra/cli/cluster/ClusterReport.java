@@ -105,6 +105,10 @@ record ClusterReport(
     return ClusterClient.isLeased(contact);
   }
 
+  boolean isStoreRefused() {
+    return AcceptStoreOption.isRefused(contact);
+  }
+
   ObjectNode toJson() {
     ObjectNode report =
         JsonNodeFactory.instance

@@ -16,6 +16,7 @@ import io.kinetra.core.wire.StoreMessages.StoreResult;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends this node's calls to the checkpoint store through another member, while that member's store
@@ -24,13 +25,17 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  *
  * <p>Transitions: LOCAL to SEARCHING when calls have had no answer for a while; SEARCHING to
  * FORWARDING when a peer has answered consecutive probes; back when that peer stops answering; and
- * both to LOCAL with any answer of the own store.
+ * both to LOCAL when a call to the own store succeeds. A probe only reads, so its success only lets
+ * the next call run here as a trial.
  */
 public final class StoreForwarder extends DataComponent {
   private static final long CHECK_INTERVAL_NANOS = 500_000_000;
 
   /** The time without an answer after which the own store, or a peer, counts as failed. */
   private static final long SILENCE_NANOS = 3 * CHECK_INTERVAL_NANOS;
+
+  /** Above the longest delay between two attempts of a call, so the node is idle after it. */
+  private static final long IDLE_NANOS = 8 * CHECK_INTERVAL_NANOS;
 
   /** At the end of a shared outage, one member is always first. */
   private static final int REQUIRED_ANSWER_COUNT = 3;
@@ -47,6 +52,9 @@ public final class StoreForwarder extends DataComponent {
   interface Listener {
     void handleResult(long effectId, EffectResult result);
   }
+
+  /** A call that runs here while the others are forwarded, and is forwarded if it fails. */
+  private record Trial(long effectId, String effectName, byte[] input) {}
 
   private enum Phase {
     LOCAL,
@@ -72,6 +80,12 @@ public final class StoreForwarder extends DataComponent {
   /** The running probe of the own store, or 0. */
   private long ownProbeId;
 
+  /** When the first probe since the latest local call has succeeded, or {@code MAX_VALUE}. */
+  private long readableNanos = Long.MAX_VALUE;
+
+  private long localCallNanos;
+  private @Nullable Trial trial;
+
   private int peerSlot = -1;
   private int peerGeneration;
   private long peerProbeId;
@@ -95,11 +109,18 @@ public final class StoreForwarder extends DataComponent {
   void startEffect(long effectId, String effectName, byte[] input) {
     if (!isStoreCall(effectName)) {
       output.startEffect(effectId, effectName, input);
-    } else if (phase == Phase.FORWARDING && input.length <= StoreCallServer.MAX_PAYLOAD_LENGTH) {
+      return;
+    }
+    boolean isForwarded =
+        phase == Phase.FORWARDING && input.length <= StoreCallServer.MAX_PAYLOAD_LENGTH;
+    if (isForwarded && !isTrialDue()) {
       forwardedIds.add(effectId);
       sendCall(effectId, effectName, input);
     } else {
+      trial = isForwarded ? new Trial(effectId, effectName, input) : trial;
       localIds.add(effectId);
+      readableNanos = Long.MAX_VALUE;
+      localCallNanos = time.getNowNanos();
       unansweredNanos = Math.min(unansweredNanos, time.getNowNanos());
       scheduleCheck();
       output.startEffect(effectId, effectName, input);
@@ -111,11 +132,24 @@ public final class StoreForwarder extends DataComponent {
     boolean isAbandoned = abandonedIds.remove(effectId);
     boolean isProbe = effectId == ownProbeId;
     ownProbeId = isProbe ? 0 : ownProbeId;
-    if ((localIds.remove(effectId) || isProbe) && result.isSuccess()) {
+    if (isProbe && result.isSuccess()) {
+      readableNanos = Math.min(readableNanos, time.getNowNanos());
+    }
+    boolean isIdle =
+        isProbe
+            && localIds.isEmpty()
+            && abandonedIds.isEmpty()
+            && readableNanos <= time.getNowNanos() - IDLE_NANOS;
+    if ((localIds.remove(effectId) || isIdle) && result.isSuccess()) {
       phase = Phase.LOCAL;
       unansweredNanos = localIds.isEmpty() ? Long.MAX_VALUE : time.getNowNanos();
     }
-    if (!isAbandoned && !isProbe && !server.tryHandleResult(effectId, result)) {
+    Trial ended = trial != null && trial.effectId() == effectId ? trial : null;
+    trial = ended == null ? trial : null;
+    if (ended != null && !isAbandoned && phase == Phase.FORWARDING) {
+      forwardedIds.add(effectId);
+      sendCall(effectId, ended.effectName(), ended.input());
+    } else if (!isAbandoned && !isProbe && !server.tryHandleResult(effectId, result)) {
       listener.handleResult(effectId, result);
     }
   }
@@ -144,6 +178,11 @@ public final class StoreForwarder extends DataComponent {
     if (peerSlot >= 0 && cluster.getView().getGeneration(peerSlot) != peerGeneration) {
       dropPeer();
     }
+  }
+
+  /** A store whose earlier calls still hang would delay the trial too. */
+  private boolean isTrialDue() {
+    return readableNanos != Long.MAX_VALUE && localIds.isEmpty() && abandonedIds.isEmpty();
   }
 
   private boolean isStoreCall(String effectName) {
@@ -203,7 +242,9 @@ public final class StoreForwarder extends DataComponent {
   private void probePeer() {
     if (peerSlot < 0) {
       selectPeer();
-    } else if (phase == Phase.SEARCHING && peerAnswerCount >= REQUIRED_ANSWER_COUNT) {
+    } else if (phase == Phase.SEARCHING
+        ? peerAnswerCount >= REQUIRED_ANSWER_COUNT
+        : localCallNanos <= time.getNowNanos() - SILENCE_NANOS) {
       startForwarding();
     }
     if (peerSlot >= 0 && peerProbeId == 0) {
