@@ -56,3 +56,9 @@ restarted one under a new token, so it now skips them too.
 
 The promise counts a node as healthy if it runs for a twentieth of each pause, and `ProgressReporter` required 100 ms. No comparison is missing here: the control loop has already
 shown that the whole process paused. The reporter now uses the promise's ratio; [the earlier experiment](bug-repeated-pauses.md) has the figures. Both of its schedules now pass 20 of 20 seeds.
+
+## A full stop beside a member without the store
+
+An independent model-run test stopped a cluster 1 s after one node had lost its database. That node never completed its rows, and a quarter of the matches
+came back as `STATE_LOST`. It had looked only for a peer that does not drain. It now takes a draining one if there is no other, and its backups stay until it is done
+(`UnusableStoreTest`, which failed before for three of four delays).

@@ -9,6 +9,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.DurableKind;
+import io.kinetra.store.InMemoryCheckpointStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,6 +20,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One node has another store than the cluster's, or cannot reach it. */
 class UnusableStoreTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final ActorKind<Long, Long> REPLICATED_COUNTER =
+      DurableKind.<Long, Long, Long>of(
+              "replicated-counter",
+              Codecs.LONG,
+              () -> 0L,
+              Codecs.LONG,
+              Codecs.LONG,
+              () ->
+                  (context, amount, reply) -> {
+                    context.replicate(context.getState() + amount);
+                    reply.send(context.getState());
+                  })
+          .withReplication()
+          .toKind();
   private static final ActorKind<Long, Long> COUNTER =
       DurableKind.<Long, Long, Long>of(
               "counter",
@@ -39,7 +54,7 @@ class UnusableStoreTest {
   private SimulatedCluster startCluster(long seed) {
     return SimulatedCluster.builder(seed, 4)
         .addNodeApplication(node -> node == 3 ? storeOfNode3 : store)
-        .addApplication(builder -> builder.addKind(COUNTER))
+        .addApplication(builder -> builder.addKind(COUNTER).addKind(REPLICATED_COUNTER))
         .start()
         .runFor(Duration.ofSeconds(10));
   }
@@ -154,6 +169,32 @@ class UnusableStoreTest {
         assertThat(addToCounters(cluster.runFor(Duration.ofMillis(700)), 1))
             .extracting(Outcome.Ok::value)
             .containsOnly(expected);
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "delaySeconds={0}")
+  @ValueSource(ints = {0, 1, 3, 12})
+  void keepsReplicatedStatesThroughAFullStopWhileOneMemberLacksTheStore(int delaySeconds) {
+    List<ActorRef<Long, Long>> refs =
+        IntStream.range(0, 40).mapToObj(index -> REPLICATED_COUNTER.getRef("r" + index)).toList();
+    for (long seed = 1; seed <= 5; seed++) {
+      store.rows = storeOfNode3.rows = new InMemoryCheckpointStore();
+      try (SimulatedCluster cluster = startCluster(seed)) {
+        refs.forEach(ref -> cluster.ask(0, ref, 1L));
+        storeOfNode3.isDown = true;
+        refs.forEach(ref -> cluster.ask(0, ref, 1L));
+
+        cluster.runFor(Duration.ofSeconds(delaySeconds)).forceLeave(0, 1, 2, 3);
+        cluster.runUntil(
+            "the stop",
+            Duration.ofSeconds(20),
+            () -> IntStream.range(0, 4).noneMatch(cluster::isRunning));
+        storeOfNode3.isDown = false;
+        cluster.restart(0, 1, 2, 3).runFor(TIMEOUT);
+
+        assertThat(refs.stream().map(ref -> cluster.ask(0, ref, 1L)))
+            .allMatch(outcome -> outcome instanceof Outcome.Ok<Long> ok && ok.value() == 3);
       }
     }
   }

@@ -13,6 +13,7 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.StoreMessages.StoreCall;
 import io.kinetra.core.wire.StoreMessages.StoreResult;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -261,8 +262,11 @@ public final class StoreForwarder extends DataComponent {
             slot ->
                 slot != cluster.getSelfSlot()
                     && view.getProfile(slot).hasStore()
-                    && !view.isDraining(slot)
                     && !cluster.isUnresponsive(slot));
+    // In a stop of the cluster, the backups stay until this node's rows are complete.
+    if (!slots.intStream().allMatch(view::isDraining)) {
+      slots = IntArrayList.toList(slots.intStream().filter(slot -> !view.isDraining(slot)));
+    }
     if (!slots.isEmpty()) {
       long index = cluster.getSelfSlot() + drawCount++ * DataPathProber.SLOT_STRIDE;
       peerSlot = slots.getInt((int) (index % slots.size()));
