@@ -6,7 +6,6 @@ import io.kinetra.harness.child.NodePlan;
 import io.kinetra.harness.child.NodeReport;
 import io.kinetra.node.process.JvmLauncher;
 import io.kinetra.node.support.DaemonThreads;
-import io.kinetra.node.witness.ExitWitness;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -29,6 +28,8 @@ final class NodeProcess {
   private final Queue<String> notes = new ConcurrentLinkedQueue<>();
   private volatile NodeReport report = NodeReport.INITIAL;
   private long cpuNanos;
+  private List<ProcessHandle> witnesses = List.of();
+  private boolean isKilled;
 
   NodeProcess(JvmLauncher launcher, List<String> jvmOptions, NodePlan plan) throws IOException {
     process =
@@ -71,15 +72,21 @@ final class NodeProcess {
     return cpuNanos;
   }
 
-  /** Makes the next {@link #kill} silent. */
-  void killWitness() {
-    ExitWitness.killWitnesses(process.toHandle());
+  /** Makes the next {@link #kill} silent. The search reads all processes, and so can be slow. */
+  void findWitnesses() {
+    if (!isKilled) {
+      witnesses = process.toHandle().children().toList();
+    }
   }
 
   /** Sends SIGKILL without waiting. */
   void kill() {
-    readCpuNanos();
-    process.toHandle().destroyForcibly();
+    if (!isKilled) {
+      isKilled = true;
+      readCpuNanos();
+      witnesses.forEach(ProcessHandle::destroyForcibly);
+      process.toHandle().destroyForcibly();
+    }
   }
 
   /** Returns the exit status. */

@@ -114,9 +114,9 @@ final class NodeSlot {
   }
 
   /** Makes the next crash silent, as a power failure is. */
-  void killWitness() {
+  void prepareSilentCrash() {
     if (current != null) {
-      current.killWitness();
+      current.findWitnesses();
     }
   }
 
@@ -219,7 +219,7 @@ final class NodeSlot {
   /** Asks the process to close its trace and recording; a paused one keeps what is on disk. */
   void beginFinish() {
     if (isPaused) {
-      killWitness();
+      prepareSilentCrash();
       beginCrash();
     } else {
       send(ChildCommand.FINISH, 0);

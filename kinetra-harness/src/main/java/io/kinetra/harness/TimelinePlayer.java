@@ -131,7 +131,7 @@ final class TimelinePlayer {
         if (crash.isWitnessed()) {
           slot.prepareWitnessedCrash();
         } else {
-          slot.killWitness();
+          slot.prepareSilentCrash();
         }
       }
     }
