@@ -22,10 +22,16 @@ final class DurableCluster implements AutoCloseable {
   private final Process[] hosts = new Process[HOST_COUNT];
   private final Path directory;
   private final String storeUrl;
+  private final int firstRelease;
   private KinetraNode client;
   private int startCount;
 
   DurableCluster(Path directory, String storeUrl) throws Exception {
+    this(directory, storeUrl, 1);
+  }
+
+  DurableCluster(Path directory, String storeUrl, int firstRelease) throws Exception {
+    this.firstRelease = firstRelease;
     this.directory = Files.createDirectories(directory);
     this.storeUrl = storeUrl;
     startAll();
@@ -45,7 +51,7 @@ final class DurableCluster implements AutoCloseable {
 
   void startAll() throws IOException {
     for (int host = 0; host < HOST_COUNT; host++) {
-      start(host, 1);
+      start(host, firstRelease);
     }
     client =
         KinetraNode.builder()

@@ -11,6 +11,9 @@ import java.util.List;
  * release.
  */
 final class DurableNode {
+  /** The release that has the example's wallets in place of the tests' own. */
+  static final int TRADE_RELEASE = 3;
+
   private DurableNode() {}
 
   public static void main(String[] arguments) throws Exception {
@@ -21,7 +24,11 @@ final class DurableNode {
         .seeds(List.of(arguments[1].split(",")))
         .dataDirectory(Path.of(arguments[3]))
         .addApplication(JdbcCheckpointStore.open(arguments[2]))
-        .addApplication(builder -> builder.addKind(Wallet.KIND).addKind(Alarm.KIND))
+        .addApplication(
+            Integer.parseInt(arguments[4]) == TRADE_RELEASE
+                ? builder ->
+                    builder.addKind(io.kinetra.example.match.Wallet.KIND).addKind(TradeLoad.GAME)
+                : builder -> builder.addKind(Wallet.KIND).addKind(Alarm.KIND))
         .addApplication(
             arguments[4].equals("1") ? Releases.First.APPLICATION : Releases.Second.APPLICATION)
         .start()

@@ -9,7 +9,9 @@ import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * One match. Each tick and each command is replicated before a player sees it, so the match goes on
@@ -76,12 +78,26 @@ public final class Match implements DurableActor<Arena, Command, Frame> {
     reply.send(new Frame(context.getState(), startTick));
   }
 
+  /** The payout is saved with this tick, so a game's last tick does wait for the database. */
+  private static void payPlayers(DurableContext<Arena, Command, Frame> context, Arena arena) {
+    Map<String, Integer> scores = new TreeMap<>();
+    arena.result().forEach(player -> scores.put(player.name(), player.score()));
+    Wallet.payOut(
+        context,
+        context.getSelf().getName() + " #" + (arena.tick() / Arena.ROUND_TICK_COUNT + 1),
+        scores);
+  }
+
   private void runTick(DurableContext<Arena, Command, Frame> context) {
     if (context.getState().players().isEmpty()) {
       return;
     }
+    boolean wasPlaying = context.getState().result().isEmpty();
     Arena arena = context.getState().advance(context.getRandom());
     context.replicate(arena);
+    if (wasPlaying && !arena.result().isEmpty()) {
+      payPlayers(context, arena);
+    }
     context.publish(new Frame(arena, startTick));
     if (!isSaving && arena.tick() - saveTick >= SAVE_INTERVAL_TICK_COUNT) {
       isSaving = true;

@@ -16,7 +16,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.LongAdder;
 
-/** The match actor, its store, and what browsers may do with it. */
+/** The matches and wallets, their store, and what browsers may do with them. */
 public final class MatchApplication implements GatewayApplication {
   /** The body of a client's {@code steer} call. The player's name comes from its token. */
   public record Direction(int x, int y, OptionalLong window) {}
@@ -52,7 +52,7 @@ public final class MatchApplication implements GatewayApplication {
   @Override
   public void configure(ApplicationBuilder builder) {
     store.configure(builder);
-    builder.setVersion("0.2.0").addKind(kind);
+    builder.setVersion("0.2.0").addKind(kind).addKind(Wallet.KIND);
     builder.addService(
         new Service() {
           @Override
@@ -81,6 +81,7 @@ public final class MatchApplication implements GatewayApplication {
         .sendOnDisconnect(caller -> new Command.Leave(caller.id()))
         .renderForCaller(MatchApplication::renderFrame)
         .allowWatch();
+    Wallet.addRoute(routes);
     routes.serveStaticFiles(MatchApplication.class, "web");
   }
 
