@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * {@link #wakeMillis} (signed varint), and then each stream.
  */
 final class Outbox {
+  /** A running actor has usually emptied its outbox by then, so that the store does not wake it. */
+  static final long WAKE_UP_DELAY_MILLIS = 3_500;
+
+  private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
+
   /** When the store starts the actor, unless the outbox has changed again. */
   long wakeMillis;
 
@@ -48,6 +53,15 @@ final class Outbox {
     WireWriter writer = new WireWriter().writeSignedVarLong(wakeMillis);
     streams.forEach(stream -> stream.write(writer));
     return writer.toByteArray();
+  }
+
+  /**
+   * Returns false while the wake-up is so recent that a write need not repeat it, which would cost
+   * a second row.
+   */
+  boolean needsRenewal(long nowMillis) {
+    long ageMillis = nowMillis + WAKE_UP_DELAY_MILLIS - wakeMillis;
+    return ageMillis < 0 || ageMillis >= RENEWAL_INTERVAL_MILLIS;
   }
 
   boolean isEmpty() {

@@ -48,9 +48,6 @@ final class OutboxSender {
   /** A stream closes after one to two of these without a message. */
   private static final long SWEEP_INTERVAL_MILLIS = 1_000;
 
-  /** A running actor empties its outbox before that, so that the store does not wake it. */
-  private static final long WAKE_UP_DELAY_MILLIS = 3 * SWEEP_INTERVAL_MILLIS;
-
   /** The actor's own messages wait meanwhile, so this is well below their limit in a mailbox. */
   private static final long STOP_TIMEOUT_MILLIS = 400;
 
@@ -140,7 +137,8 @@ final class OutboxSender {
   private void finishStop() {
     isEnded = true;
     if (state.hasOutbox()) {
-      markChanged();
+      state.markWakeUpChanged();
+      writer.markPersisted();
       state.getOutbox().wakeMillis = activation.getWallTime().toEpochMilli();
     }
     Objects.requireNonNull(stopTask).run();
@@ -154,8 +152,13 @@ final class OutboxSender {
 
   /** Returns the new version, whose write waits for the store. */
   private long markChanged() {
-    state.getOutbox().wakeMillis = activation.getWallTime().toEpochMilli() + WAKE_UP_DELAY_MILLIS;
-    state.markStreamsChanged();
+    long nowMillis = activation.getWallTime().toEpochMilli();
+    if (state.getOutbox().needsRenewal(nowMillis)) {
+      state.getOutbox().wakeMillis = nowMillis + Outbox.WAKE_UP_DELAY_MILLIS;
+      state.markWakeUpChanged();
+    } else {
+      state.markStreamsChanged();
+    }
     writer.markPersisted();
     return state.getVersion();
   }
@@ -372,8 +375,13 @@ final class OutboxSender {
 
   private void removeStream(OutboxStream stream) {
     state.getOutbox().removeClosedStream(stream);
-    state.markWakeUpChanged();
     saveChange();
+    if (!state.hasOutbox()) {
+      state.getOutbox().wakeMillis = 0;
+      state.markWakeUpChanged();
+      writer.markPersisted();
+      writer.requestVersion(state.getVersion(), true);
+    }
   }
 
   /** A successor continues the outbox, so these timers keep the actor from no move. */

@@ -259,7 +259,8 @@ final class StateWriter {
     boolean needsWakeUp =
         state.getWakeUpVersion() > durableVersion
             || isRestarted
-            || state.hasOutbox()
+            || (state.hasOutbox()
+                && state.getOutbox().needsRenewal(context.getWallTime().toEpochMilli()))
             || state.reminders.findEarliest() != null;
     WakeUp wakeUp = needsWakeUp ? wakeUpSource.get() : null;
     if (pending != null && pending.version() == state.getVersion()) {
