@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isFromFirstRelease whether release 0.1.0 was the last to use {@code dataDirectory}
  * @param address the node's advertised {@code host:port}
  * @param seeds the {@code host:port} of each seed whose address is known at the start
+ * @param actorDirectory null outside a node
  */
 public record NodeEnvironment(
     @Nullable Path dataDirectory,
@@ -24,14 +25,15 @@ public record NodeEnvironment(
     LongSupplier storeId,
     boolean isFromFirstRelease,
     String address,
-    List<String> seeds) {
+    List<String> seeds,
+    @Nullable ActorDirectory actorDirectory) {
   public NodeEnvironment(
       @Nullable Path dataDirectory,
       boolean isLoopback,
       LongSupplier clusterId,
       LongSupplier storeId,
       boolean isFromFirstRelease) {
-    this(dataDirectory, isLoopback, clusterId, storeId, isFromFirstRelease, "", List.of());
+    this(dataDirectory, isLoopback, clusterId, storeId, isFromFirstRelease, "", List.of(), null);
   }
 
   public NodeEnvironment(@Nullable Path dataDirectory, boolean isLoopback, LongSupplier clusterId) {

@@ -133,6 +133,7 @@ public final class AdminCommands {
             response.write(StatusJson.write(runtime.firstCore.storeEpochs.checkStore())));
     handlers.put(ACCEPT_STORE, (argument, response) -> runtime.firstCore.storeEpochs.acceptStore());
     addDrainCommands(runtime, handlers);
+    handlers.putAll(new NodeDirectory(runtime).createHandlers());
     handlers.putAll(runtime.createStateCommands().createHandlers());
     return handlers;
   }

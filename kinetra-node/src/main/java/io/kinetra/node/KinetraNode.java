@@ -1,5 +1,6 @@
 package io.kinetra.node;
 
+import io.kinetra.api.ActorDirectory;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
@@ -188,6 +189,11 @@ public final class KinetraNode implements AutoCloseable {
               runtime.stopRequest.isDone() ? Refusal.UNAVAILABLE : Refusal.OVERLOADED));
     }
     return future;
+  }
+
+  /** Returns what lists the cluster's running and stored actors. */
+  public ActorDirectory getActorDirectory() {
+    return new NodeDirectory(runtime);
   }
 
   /** Returns the advertised address. */

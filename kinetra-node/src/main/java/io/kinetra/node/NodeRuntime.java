@@ -188,7 +188,8 @@ final class NodeRuntime {
             storeIds::getClusterStoreId,
             StoredState.isFormat1(hint),
             settings.identity().address().toString(),
-            settings.seeds().getAddresses().stream().map(NodeAddress::toString).toList());
+            settings.seeds().getAddresses().stream().map(NodeAddress::toString).toList(),
+            new NodeDirectory(this));
     for (Service service : services) {
       service.start(environment);
       resources.register(() -> service.stop(environment));

@@ -11,10 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -201,6 +203,30 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
   public OpenNames listOpenNames(String kind, String afterName) throws SQLException {
     return database.executeForCluster(
         (dialect, connection) -> JdbcStateScan.listOpenNames(connection, kind, afterName));
+  }
+
+  @Override
+  public List<String> listStoredNames(String kind, String prefix, String afterName, int limit)
+      throws SQLException {
+    List<String> names = new ArrayList<>();
+    String lastName = afterName;
+    do {
+      String pageStart = lastName;
+      lastName =
+          database
+              .executeForCluster(
+                  (dialect, connection) ->
+                      JdbcStateScan.listStoredNames(connection, kind, prefix, pageStart))
+              .addNamesTo(names, limit);
+    } while (!lastName.isEmpty());
+    return names;
+  }
+
+  @Override
+  public Optional<Map<String, Object>> describeState(String kind, String name) throws SQLException {
+    return database
+        .executeForCluster((dialect, connection) -> JdbcStateScan.findState(connection, kind, name))
+        .map(StoredState::describe);
   }
 
   private static long readHighestTokenBeforeJoin(DefaultStore defaultStore) throws SQLException {

@@ -5,9 +5,13 @@ import io.kinetra.api.Codecs;
 import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.Schema;
+import io.kinetra.core.codec.ValueTree;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,6 +111,29 @@ record StoredState(
   /** Appends the footer, and returns all bytes of {@code writer}. */
   static byte[] finishLayout(WireWriter writer, int valueLength) {
     return writer.writeInt(valueLength).writeLong(MAGIC).toByteArray();
+  }
+
+  /** Returns a tree for JSON. A value without a schema stays bytes. */
+  Map<String, Object> describe() {
+    Map<String, Object> tree = new LinkedHashMap<>();
+    if (!streams.isDeleted()) {
+      tree.put(
+          "state", schema.length == 0 ? value : ValueTree.decode(Schema.fromBytes(schema), value));
+    }
+    Map<String, String> dueTimes = new TreeMap<>();
+    new Reminders(reminders)
+        .copyDueTimes()
+        .forEach((name, time) -> dueTimes.put(name, time.toString()));
+    tree.put("reminders", dueTimes);
+    Map<String, Integer> undeliveredCounts = new TreeMap<>();
+    if (streams.outbox().length > 0) {
+      Outbox.fromBytes(streams.outbox()).getStreams().stream()
+          .filter(stream -> !stream.messages.isEmpty())
+          .forEach(
+              stream -> undeliveredCounts.put(stream.target.toString(), stream.messages.size()));
+    }
+    tree.put("undelivered", undeliveredCounts);
+    return tree;
   }
 
   DiscardDecision getDecision() {

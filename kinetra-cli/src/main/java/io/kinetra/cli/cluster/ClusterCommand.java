@@ -30,6 +30,7 @@ import picocli.CommandLine.Spec;
       UpgradeCommand.class,
       MaxPauseCommand.class,
       TopCommand.class,
+      ActorsCommand.class,
       LostCommand.class,
       FaultCommands.Kill.class,
       FaultCommands.Freeze.class,

@@ -2,8 +2,10 @@ package io.kinetra.core.actor;
 
 import io.kinetra.core.codec.DiscardDecision;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
-/** A checkpoint store that can search its states for components that a release would lose. */
+/** A checkpoint store that can search its states. */
 public interface StateScan {
   /**
    * The result for a few consecutive names.
@@ -24,4 +26,14 @@ public interface StateScan {
 
   /** Finds the replicated actors of {@code kind} after {@code afterName} that run or are lost. */
   OpenNames listOpenNames(String kind, String afterName) throws Exception;
+
+  /**
+   * Returns the first {@code limit} names after {@code afterName} that begin with {@code prefix}
+   * and have a checkpoint.
+   */
+  List<String> listStoredNames(String kind, String prefix, String afterName, int limit)
+      throws Exception;
+
+  /** Returns a checkpoint as a tree of maps, lists and scalars. */
+  Optional<Map<String, Object>> describeState(String kind, String name) throws Exception;
 }

@@ -129,6 +129,23 @@ public final class ActorKey {
     return hash;
   }
 
+  /** Compares the names by their UTF-8 bytes. */
+  public int compareName(ActorKey other) {
+    if (word0 != other.word0) {
+      return compareWords(word0, other.word0);
+    } else if (word1 != other.word1) {
+      return compareWords(word1, other.word1);
+    } else if (word2 != other.word2) {
+      return compareWords(word2, other.word2);
+    }
+    int order = Arrays.compareUnsigned(suffix, other.suffix);
+    return order == 0 ? Integer.compare(length, other.length) : order;
+  }
+
+  private static int compareWords(long word, long otherWord) {
+    return Long.compareUnsigned(Long.reverseBytes(word), Long.reverseBytes(otherWord));
+  }
+
   /** Reads the first and the last field, which may lie in different cache lines. */
   public int prefetchFields() {
     return kindId + suffix.length;

@@ -19,9 +19,20 @@ public final class AdminClient {
   private static final int RESPONSE_TIMEOUT_MILLIS = 660_000;
 
   private final KeyRing keyRing;
+  private final int responseTimeoutMillis;
 
   public AdminClient(KeyRing keyRing) {
+    this(keyRing, RESPONSE_TIMEOUT_MILLIS);
+  }
+
+  private AdminClient(KeyRing keyRing, int responseTimeoutMillis) {
     this.keyRing = keyRing;
+    this.responseTimeoutMillis = responseTimeoutMillis;
+  }
+
+  /** Returns a client that gives up on a response which is silent for {@code timeoutMillis}. */
+  public AdminClient withResponseTimeout(int timeoutMillis) {
+    return new AdminClient(keyRing, timeoutMillis);
   }
 
   /** Runs {@code command} and returns its whole response as text. */
@@ -42,7 +53,7 @@ public final class AdminClient {
       SecureConnection connection = openConnection(socket, address);
       byte[] request = (command + " " + argument).getBytes(StandardCharsets.UTF_8);
       connection.writeFrame(SecureConnection.REQUEST, request, 0, request.length);
-      socket.setSoTimeout(RESPONSE_TIMEOUT_MILLIS);
+      socket.setSoTimeout(responseTimeoutMillis);
       copyResponse(connection, output);
     } catch (OtherReleaseException e) {
       throw new OtherReleaseException(address + " " + e.getMessage());

@@ -22,6 +22,7 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -175,20 +177,31 @@ public final class DataDriver {
 
   /** Finds at most {@code count} actors, by descending handler time in the last few seconds. */
   public CompletableFuture<List<ActorLoad>> requestHottestActors(int count) {
+    return scanActors(scan -> scan.findHottestActors(count));
+  }
+
+  /** Finds the running actors of one kind, in several parts. */
+  public CompletableFuture<List<List<ActorKey>>> requestRunningKeys(int kindId) {
+    List<List<ActorKey>> steps = new ArrayList<>();
+    return scanActors(scan -> steps.add(scan.listRunningKeys(kindId))).thenApply(unused -> steps);
+  }
+
+  /** Returns the result of the last {@code step}, on another thread than the loop's. */
+  private <T> CompletableFuture<T> scanActors(Function<ActorScan, T> step) {
     return stack
         .runQuery(nowNanos -> loop.startActorScan())
-        .thenCompose(scan -> continueScan(scan, count));
+        .thenCompose(scan -> continueScan(scan, step));
   }
 
   /** The delay puts each step into a turn of its own. */
-  private CompletableFuture<List<ActorLoad>> continueScan(ActorScan scan, int count) {
+  private <T> CompletableFuture<T> continueScan(ActorScan scan, Function<ActorScan, T> step) {
     return stack
-        .runQuery(nowNanos -> scan.findHottestActors(count))
+        .runQuery(nowNanos -> step.apply(scan))
         .thenComposeAsync(
-            hottest ->
+            result ->
                 scan.isComplete()
-                    ? CompletableFuture.completedFuture(hottest)
-                    : continueScan(scan, count),
+                    ? CompletableFuture.completedFuture(result)
+                    : continueScan(scan, step),
             CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run));
   }
 

@@ -1,9 +1,11 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.registry.RegistrationScan;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -61,6 +63,18 @@ public final class ActorScan {
     return hottest.stream()
         .sorted(Comparator.comparingDouble(ActorLoad::coreShare).reversed())
         .toList();
+  }
+
+  /** Takes a step, and returns the keys of its running actors of one kind. */
+  public List<ActorKey> listRunningKeys(int kindId) {
+    List<ActorKey> keys = new ArrayList<>();
+    takeStep(
+        actor -> {
+          if (actor.getKey().getKindId() == kindId && actor.isRunning()) {
+            keys.add(actor.getKey());
+          }
+        });
+    return keys;
   }
 
   private void takeStep(Consumer<HostedActor> visitor) {
