@@ -27,6 +27,7 @@
     <module>kinetra-gateway</module>
     <module>kinetra-store</module>
     <module>kinetra-events</module>
+    <module>kinetra-opentelemetry</module>
     <module>examples/match-backend</module>
     <module>examples/spring-boot</module>
     <module>examples/java-client</module>

@@ -122,6 +122,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [exact-numbers](exact-numbers.md) | A number arrives exactly or is refused | Yes |
 | [durable-messages](durable-messages.md) | An outbox in the checkpoint, with sessions that open and close without a clock | Yes |
 | [actor-listing](actor-listing.md) | Listing through the admin endpoints | Yes |
+| [tracing](tracing.md) | A trace travels in the stamp, and the SDK stays outside the core | Yes |
 | [async-results](async-results.md) | Composable results on top of callbacks | Yes |
 | [actor-test-kit](actor-test-kit.md) | Real activations without a cluster | Yes |
 | [client-protocol](client-protocol.md) | Binary frames, deltas and connections that resume | Partly: events, presence and revocation are not built |

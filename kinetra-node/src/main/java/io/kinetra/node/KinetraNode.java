@@ -8,8 +8,11 @@ import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Service;
+import io.kinetra.api.Tracer;
 import io.kinetra.core.actor.NodeScope;
+import io.kinetra.core.actor.Tracing;
 import io.kinetra.core.codec.StreamStamp;
+import io.kinetra.core.codec.TraceParent;
 import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
@@ -66,11 +69,13 @@ public final class KinetraNode implements AutoCloseable {
   final NodeRuntime runtime;
   private final Set<PendingCall<?>> pendingCalls = ConcurrentHashMap.newKeySet();
 
+  private final @Nullable Tracer tracer;
   private volatile boolean isDrainRequested;
   private volatile boolean drainsOnShutdown;
 
   KinetraNode(NodeRuntime runtime) {
     this.runtime = runtime;
+    tracer = Tracing.findTracer(runtime.services);
     new LossCommands(this, runtime.catalog).register();
     var unused =
         runtime.termination.whenComplete(
@@ -171,12 +176,17 @@ public final class KinetraNode implements AutoCloseable {
           future.complete(result);
         };
     pendingCalls.add(pendingCall);
+    TraceParent trace = tracer == null ? null : tracer.findCurrentParent();
+    BiConsumer<ActorSystem, Consumer<T>> traced =
+        trace == null
+            ? call
+            : (system, next) -> Tracing.runInTrace(system, trace, () -> call.accept(system, next));
     boolean isQueued =
         execute(
             system -> {
               try {
                 if (!pendingCall.isTaken().getAndSet(true)) {
-                  call.accept(system, callback);
+                  traced.accept(system, callback);
                 }
               } catch (RuntimeException e) {
                 pendingCalls.remove(pendingCall);

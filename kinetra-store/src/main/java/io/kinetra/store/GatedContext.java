@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** A context that puts every output into an {@link OutputGate}, and wraps every callback. */
 abstract class GatedContext<M, R> implements ActorContext<M, R> {
   final ActorContext<M, R> context;
-  final OutputGate gate = new OutputGate(this::beginChange);
+  final OutputGate gate;
   private int pendingCallCount;
   private boolean isStarting;
 
@@ -36,6 +36,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
 
   GatedContext(ActorContext<M, R> context) {
     this.context = context;
+    gate = new OutputGate(context, this::beginChange);
   }
 
   /** Runs application code, and then decides on the outputs that it has added to the gate. */

@@ -8,6 +8,7 @@ import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.InputAck;
 import io.kinetra.core.actor.StoreClaim;
+import io.kinetra.core.actor.Tracing;
 import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.StreamStamp;
@@ -99,7 +100,7 @@ final class OutboxSender {
       state.getOutbox().addStream(stream);
     }
     stream.checkRoom();
-    stream.addMessage(payload, markChanged());
+    stream.addMessage(payload, markChanged(), Tracing.getTrace(activation));
     armSweep();
   }
 
@@ -178,26 +179,26 @@ final class OutboxSender {
     boolean hasSession = stream.sessionId != 0 && !stream.isClosing;
     int maxPendingCount = hasSession && !stream.isProbing ? MAX_PENDING_COUNT : 1;
     if (stream.isClosing && stream.pendingCount == 0) {
-      transmit(stream, InputHeader.Type.CLOSE, stream.getFirstSequence(), NO_PAYLOAD);
+      transmit(stream, InputHeader.Type.CLOSE, null);
     }
     while (stream.pendingCount < maxPendingCount
         && !stream.unsentMessages.isEmpty()
         && stream.unsentMessages.element().version() <= savedVersion) {
       if (hasSession) {
-        OutboxStream.Message message = stream.unsentMessages.remove();
-        transmit(stream, InputHeader.Type.INPUT, message.sequence(), message.payload());
+        transmit(stream, InputHeader.Type.INPUT, stream.unsentMessages.remove());
       } else {
-        transmit(stream, InputHeader.Type.OPEN, stream.getFirstSequence(), NO_PAYLOAD);
+        transmit(stream, InputHeader.Type.OPEN, null);
       }
     }
   }
 
-  private void transmit(OutboxStream stream, InputHeader.Type type, long sequence, byte[] payload) {
+  private void transmit(
+      OutboxStream stream, InputHeader.Type type, OutboxStream.@Nullable Message message) {
     InputHeader header =
         new InputHeader(
             type,
             stream.sessionId,
-            sequence,
+            message == null ? stream.getFirstSequence() : message.sequence(),
             stream.getFirstSequence(),
             false,
             stream.isProbing,
@@ -207,8 +208,8 @@ final class OutboxSender {
     claim.backgroundCallCount++;
     activation.sendInput(
         stream.target,
-        new StreamStamp(stream.id, header),
-        payload,
+        new StreamStamp(stream.id, 0, 0, header, message == null ? null : message.trace()),
+        message == null ? NO_PAYLOAD : message.payload(),
         outcome -> {
           claim.backgroundCallCount--;
           runStep(() -> handleOutcome(stream, header, outcome));

@@ -3,6 +3,7 @@ package io.kinetra.store;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.core.actor.RawCodec;
+import io.kinetra.core.codec.TraceParent;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.ArrayDeque;
@@ -12,9 +13,12 @@ import org.jspecify.annotations.Nullable;
  * The numbered messages of an {@link Outbox} for one receiver, and the progress of their delivery.
  */
 final class OutboxStream {
-  /** {@code version} is that of the sender's state which first contains the message. */
+  /**
+   * {@code version} is that of the sender's state which first contains the message. The trace is
+   * not stored.
+   */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  record Message(long sequence, byte[] payload, long version) {}
+  record Message(long sequence, byte[] payload, long version, @Nullable TraceParent trace) {}
 
   private static final int MAX_MESSAGE_COUNT = 1_024;
   private static final int MAX_BYTE_COUNT = 256 << 10;
@@ -98,8 +102,8 @@ final class OutboxStream {
     }
   }
 
-  void addMessage(byte[] payload, long version) {
-    Message message = new Message(nextSequence++, payload, version);
+  void addMessage(byte[] payload, long version, @Nullable TraceParent trace) {
+    Message message = new Message(nextSequence++, payload, version, trace);
     messages.add(message);
     unsentMessages.add(message);
     byteCount += payload.length;
@@ -131,7 +135,7 @@ final class OutboxStream {
     stream.isClosing = reader.readBoolean();
     stream.nextSequence = reader.readVarLong();
     for (int count = reader.readVarInt(); count > 0; count--) {
-      stream.addMessage(reader.readBytes(), 0);
+      stream.addMessage(reader.readBytes(), 0, null);
     }
     return stream;
   }

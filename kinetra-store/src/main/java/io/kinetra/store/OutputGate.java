@@ -1,6 +1,9 @@
 package io.kinetra.store;
 
+import io.kinetra.api.ActorContext;
 import io.kinetra.api.Reply;
+import io.kinetra.core.actor.Tracing;
+import io.kinetra.core.codec.TraceParent;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,7 @@ final class OutputGate {
     long version = UNSEALED;
     boolean isCall;
     @Nullable Consumer<String> drop;
+    @Nullable TraceParent trace;
 
     Output(Runnable release, @Nullable Reply<?> reply, int byteCount) {
       this.release = release;
@@ -33,11 +37,13 @@ final class OutputGate {
   }
 
   private final ArrayDeque<Output> outputs = new ArrayDeque<>(2);
+  private final ActorContext<?, ?> context;
   private final Runnable accessCheck;
   private long heldBytes;
 
   /** {@code accessCheck} throws on a thread that must not add outputs. */
-  OutputGate(Runnable accessCheck) {
+  OutputGate(ActorContext<?, ?> context, Runnable accessCheck) {
+    this.context = context;
     this.accessCheck = accessCheck;
   }
 
@@ -47,6 +53,7 @@ final class OutputGate {
   void addOutput(Runnable release, @Nullable Reply<?> reply, int payloadLength) {
     accessCheck.run();
     Output output = new Output(release, reply, payloadLength + OUTPUT_OVERHEAD_BYTES);
+    output.trace = Tracing.getTrace(context);
     outputs.add(output);
     heldBytes += output.byteCount;
     if (heldBytes > MAX_HELD_BYTES) {
@@ -85,7 +92,7 @@ final class OutputGate {
     while (!outputs.isEmpty() && outputs.element().version <= durableVersion) {
       Output output = outputs.remove();
       heldBytes -= output.byteCount;
-      output.release.run();
+      Tracing.runInTrace(context, output.trace, output.release);
     }
   }
 

@@ -3,11 +3,13 @@ package io.kinetra.store;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Cancellable;
 import io.kinetra.core.actor.StoreClaim;
+import io.kinetra.core.actor.Tracing;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.WakeUp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -46,6 +48,7 @@ final class StateWriter {
   /** The required version until it is durable. A later callback may change the value, and throw. */
   private @Nullable EncodedVersion pending;
 
+  private @Nullable WriteSpans spans;
   private String failure = NO_ANSWER;
   private long requiredVersion;
   private long durableVersion;
@@ -187,6 +190,19 @@ final class StateWriter {
    * Starts the next write if one is needed; it must not run inside a callback that may yet throw.
    */
   void flush() {
+    if (Tracing.getTrace(context) == null) {
+      startNeededWrites();
+      return;
+    }
+    long version = Math.max(requiredVersion, urgentVersion);
+    if (version > durableVersion) {
+      spans = Objects.requireNonNullElseGet(spans, WriteSpans::new);
+      spans.startWait(context, isReplicated && !needsStore() ? "replicate" : "save", version);
+    }
+    Tracing.runInTrace(context, null, this::startNeededWrites);
+  }
+
+  private void startNeededWrites() {
     boolean isRequired = requiredVersion > durableVersion;
     if (isRequired && migrationHold == null) {
       migrationHold = context.holdMigration();
@@ -310,6 +326,9 @@ final class StateWriter {
       return;
     }
     durableVersion = Math.max(durableVersion, version);
+    if (spans != null) {
+      spans.endWaits(durableVersion, null);
+    }
     pending = version >= requiredVersion ? null : pending;
     failure = NO_ANSWER;
     isOverdue = false;
@@ -348,6 +367,9 @@ final class StateWriter {
       armTimer();
     } else {
       isOverdue = true;
+      if (spans != null) {
+        spans.endWaits(Long.MAX_VALUE, failure);
+      }
       listener.run();
     }
   }

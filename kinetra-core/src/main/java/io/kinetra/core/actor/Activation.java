@@ -13,6 +13,7 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.ValueFormats;
 import io.kinetra.core.random.SeededRandom;
 import java.time.Duration;
@@ -221,7 +222,9 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     checkAccess();
     Refusal refusal = canSend ? encode(target.kind().messageCodec(), message) : Refusal.UNAVAILABLE;
     if (refusal == null) {
-      emit(new Output.Tell(target, executor.takeEncoded(), true));
+      emit(
+          new Output.Tell(
+              target, executor.takeEncoded(), true, StreamStamp.addTrace(null, executor.trace)));
     } else {
       dropMessage(target, message, refusal, canSend ? "" : "the sender has no lease or is fenced");
     }

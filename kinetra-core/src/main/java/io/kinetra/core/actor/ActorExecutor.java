@@ -1,6 +1,7 @@
 package io.kinetra.core.actor;
 
 import io.kinetra.core.codec.CodecInterceptor;
+import io.kinetra.core.codec.TraceParent;
 import io.kinetra.core.codec.ValueFormats;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -35,6 +36,9 @@ public final class ActorExecutor {
 
   /** The scope that runs the callback of a restartable {@link Call}. */
   @Nullable Scope restartableScope;
+
+  /** The sampled trace of the running code; always null without a tracer. */
+  @Nullable TraceParent trace;
 
   /** When the running handler began. */
   long nowNanos;

@@ -8,6 +8,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.core.codec.StreamStamp;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,6 +162,10 @@ public final class Call<T> extends Input implements Output {
       setOutcome(result);
       Objects.requireNonNull(listener).accept(this);
     }
+  }
+
+  void wrapCallback(UnaryOperator<Consumer<Outcome<T>>> wrapper) {
+    callback = wrapper.apply(callback);
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.api.Tracer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the executors of one node share.
  *
@@ -18,4 +21,31 @@ public record ExecutorEnvironment(
     NodeClock clock,
     ActivationObserver.Factory observers,
     ThreadSupport threads,
-    boolean hasWakeUps) {}
+    boolean hasWakeUps,
+    @Nullable Tracer tracer) {
+  /** Creates an environment without a tracer. */
+  public ExecutorEnvironment(
+      String nodeAddress,
+      long requestTimeoutNanos,
+      long maxMessageBytes,
+      long maxDrainedStateBytes,
+      long maxOutputBytes,
+      long randomSeed,
+      NodeClock clock,
+      ActivationObserver.Factory observers,
+      ThreadSupport threads,
+      boolean hasWakeUps) {
+    this(
+        nodeAddress,
+        requestTimeoutNanos,
+        maxMessageBytes,
+        maxDrainedStateBytes,
+        maxOutputBytes,
+        randomSeed,
+        clock,
+        observers,
+        threads,
+        hasWakeUps,
+        null);
+  }
+}

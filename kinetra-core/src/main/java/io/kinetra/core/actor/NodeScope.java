@@ -64,12 +64,23 @@ public final class NodeScope extends Scope {
         : port.getLastNodeRefusal();
   }
 
-  /** Like {@link #ask}, for the stream or idempotency key of {@code stamp} unless that is null. */
+  /**
+   * Like {@link #ask}, for the stream, idempotency key or trace of {@code stamp} unless that is
+   * null.
+   */
   public <M, R> void sendRequest(
       ActorRef<M, R> target,
       M message,
       @Nullable StreamStamp stamp,
       Consumer<Outcome<R>> callback) {
+    if (stamp != null && stamp.trace() != null) {
+      StreamStamp untraced =
+          new StreamStamp(
+              stamp.streamId(), stamp.epoch(), stamp.retentionSeconds(), stamp.input(), null);
+      Tracing.runInTrace(
+          this, stamp.trace(), () -> sendRequest(target, message, untraced, callback));
+      return;
+    }
     if (stamp != null && stamp.input() != null) {
       KeyedCall.start(this, target, stamp, message, callback);
       return;

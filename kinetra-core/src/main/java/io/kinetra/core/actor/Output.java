@@ -16,11 +16,7 @@ public interface Output {
   /** A one-way message; {@code isAccepted} if its sender does not learn of a refusal. */
   record Tell(
       ActorRef<?, ?> target, byte[] payload, boolean isAccepted, @Nullable StreamStamp stamp)
-      implements Output {
-    Tell(ActorRef<?, ?> target, byte[] payload, boolean isAccepted) {
-      this(target, payload, isAccepted, null);
-    }
-  }
+      implements Output {}
 
   /** The reply to {@code request}. */
   record Answer(Input.Message request, byte[] payload) implements Output {}

@@ -30,18 +30,36 @@ final class ReplyChannel<R> implements Reply<R> {
     ReplyChannel<R> reply = new ReplyChannel<>(activation, message);
     StreamStamp stamp = message.getStamp();
     try {
-      if (stamp != null && stamp.input() != null) {
-        NumberedInput.deliver(activation, reply, message.getPayload(), stamp);
-      } else if (stamp != null && !tryAdvanceEpoch(activation, stamp)) {
-        reply.refuse(Refusal.UNAVAILABLE, StreamStamp.SUPERSEDED_DETAIL);
-      } else {
+      if (stamp == null) {
         runHandler(activation, message, reply);
+      } else if (stamp.trace() == null) {
+        deliverStamped(activation, message, stamp, reply);
+      } else {
+        Tracing.runHandler(
+            activation,
+            message,
+            stamp.trace(),
+            () -> deliverStamped(activation, message, stamp, reply));
       }
       reply.handleReturn();
     } catch (Throwable failure) {
       String cause = activation.reportFailure(activation.toString(), failure);
       reply.fail(cause);
       activation.end(StopReason.FAILED, null, null, cause);
+    }
+  }
+
+  private static <M, R> void deliverStamped(
+      Activation<M, R> activation,
+      Input.Message message,
+      StreamStamp stamp,
+      ReplyChannel<R> reply) {
+    if (stamp.input() != null) {
+      NumberedInput.deliver(activation, reply, message.getPayload(), stamp);
+    } else if (!tryAdvanceEpoch(activation, stamp)) {
+      reply.refuse(Refusal.UNAVAILABLE, StreamStamp.SUPERSEDED_DETAIL);
+    } else {
+      runHandler(activation, message, reply);
     }
   }
 

@@ -87,7 +87,9 @@ abstract class Scope implements ActorSystem {
     checkAccess();
     return canSend()
         && encode(target.kind().messageCodec(), message) == null
-        && emit(new Output.Tell(target, executor.takeEncoded(), false));
+        && emit(
+            new Output.Tell(
+                target, executor.takeEncoded(), false, StreamStamp.addTrace(null, executor.trace)));
   }
 
   @Override
@@ -268,12 +270,19 @@ abstract class Scope implements ActorSystem {
 
   final <P> void startCall(Call<?> call, Codec<P> codec, P payload) {
     checkAccess();
+    traceCall(call);
     long maxBytes = executor.environment.maxMessageBytes() + call.getExtraBytes();
     Refusal refusal = canSend() ? encode(codec, payload, maxBytes) : Refusal.UNAVAILABLE;
     if (refusal == null) {
       call.payload = executor.takeEncoded();
     }
     emitCall(call, refusal);
+  }
+
+  private void traceCall(Call<?> call) {
+    if (executor.trace != null) {
+      Tracing.traceCall(this, call, executor.trace);
+    }
   }
 
   private void emitCall(Call<?> call, @Nullable Refusal refusal) {
@@ -295,6 +304,7 @@ abstract class Scope implements ActorSystem {
     checkAccess();
     Call<Owner> call =
         new Call<>(type, target, executor.environment.requestTimeoutNanos(), null, callback);
+    traceCall(call);
     emitCall(call, canSend() ? null : Refusal.UNAVAILABLE);
   }
 

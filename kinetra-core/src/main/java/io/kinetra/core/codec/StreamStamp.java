@@ -15,20 +15,40 @@ import org.jspecify.annotations.Nullable;
  * @param retentionSeconds for how long messages of lower epochs may still arrive; with 0, this
  *     stamp is only checked, and sets no watermark
  * @param input present for a numbered input, which its session orders in place of the epoch
+ * @param trace present if the message belongs to a sampled trace. A message of no stream then has
+ *     the stream id and epoch 0
  */
 public record StreamStamp(
-    long streamId, int epoch, int retentionSeconds, @Nullable InputHeader input) {
+    long streamId,
+    int epoch,
+    int retentionSeconds,
+    @Nullable InputHeader input,
+    @Nullable TraceParent trace) {
   public static final String SUPERSEDED_DETAIL =
       "a later connection of the client has overtaken it";
 
   private static final int MAX_KEY_LENGTH = 255;
 
+  /** Lies above the epoch. */
+  private static final long HAS_TRACE = 1L << 33;
+
   public StreamStamp(long streamId, int epoch, int retentionSeconds) {
-    this(streamId, epoch, retentionSeconds, null);
+    this(streamId, epoch, retentionSeconds, null, null);
   }
 
   public StreamStamp(long streamId, InputHeader input) {
-    this(streamId, 0, 0, input);
+    this(streamId, 0, 0, input, null);
+  }
+
+  /** Returns {@code stamp} with {@code trace}, or null if both are null. */
+  public static @Nullable StreamStamp addTrace(
+      @Nullable StreamStamp stamp, @Nullable TraceParent trace) {
+    if (trace == null) {
+      return stamp;
+    }
+    return stamp == null
+        ? new StreamStamp(0, 0, 0, null, trace)
+        : new StreamStamp(stamp.streamId, stamp.epoch, stamp.retentionSeconds, stamp.input, trace);
   }
 
   /**
@@ -64,17 +84,25 @@ public record StreamStamp(
   public static StreamStamp read(WireReader reader) {
     long streamId = reader.readLong();
     long bits = reader.readVarLong();
+    TraceParent trace = (bits & HAS_TRACE) == 0 ? null : TraceParent.read(reader);
     return (bits & 1) == 0
-        ? new StreamStamp(streamId, (int) (bits >>> 1), reader.readVarInt())
-        : new StreamStamp(streamId, InputHeader.read(reader));
+        ? new StreamStamp(streamId, (int) (bits >>> 1), reader.readVarInt(), null, trace)
+        : new StreamStamp(streamId, 0, 0, InputHeader.read(reader), trace);
   }
 
   public void write(WireWriter writer) {
-    writer.writeLong(streamId);
+    writer
+        .writeLong(streamId)
+        .writeVarLong(
+            (input == null ? Integer.toUnsignedLong(epoch) << 1 : 1)
+                | (trace == null ? 0 : HAS_TRACE));
+    if (trace != null) {
+      trace.write(writer);
+    }
     if (input == null) {
-      writer.writeVarLong((long) epoch << 1).writeVarLong(retentionSeconds);
+      writer.writeVarLong(retentionSeconds);
     } else {
-      input.write(writer.writeVarLong(1));
+      input.write(writer);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.core.codec.StreamStamp;
+import io.kinetra.core.codec.TraceParent;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.metrics.GatewayMetrics;
 import io.kinetra.gateway.protocol.MessageWriter;
@@ -43,6 +44,7 @@ final class HttpApi {
   private static final AsciiString CONTENT_TYPE_OPTIONS =
       AsciiString.cached("x-content-type-options");
   private static final AsciiString IDEMPOTENCY_HEADER = AsciiString.cached("idempotency-key");
+  private static final AsciiString TRACE_HEADER = AsciiString.cached("traceparent");
   private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
   private static final AsciiString ANY_ORIGIN = AsciiString.cached("*");
 
@@ -158,7 +160,12 @@ final class HttpApi {
     Target<?, ?> target =
         Target.resolve(gateway.routes, caller, segments[0] + "/" + decodePath(segments[1]));
     byte[] body = ByteBufUtil.getBytes(request.content());
-    StreamStamp stamp = isCall ? findKeyStamp(request, caller) : null;
+    StreamStamp stamp =
+        isCall
+            ? StreamStamp.addTrace(
+                findKeyStamp(request, caller),
+                TraceParent.parse(request.headers().get(TRACE_HEADER)))
+            : null;
     Runnable action =
         () -> {
           if (isCall) {
@@ -297,7 +304,13 @@ final class HttpApi {
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT")
         .set(
             HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-            "authorization, content-type, " + PLAYER_HEADER + ", " + IDEMPOTENCY_HEADER)
+            "authorization, content-type, "
+                + PLAYER_HEADER
+                + ", "
+                + IDEMPOTENCY_HEADER
+                + ", "
+                + TRACE_HEADER
+                + ", tracestate")
         .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 3_600);
     return response;
   }

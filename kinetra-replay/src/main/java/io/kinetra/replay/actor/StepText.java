@@ -44,7 +44,7 @@ final class StepText {
       addKind(tell.target().kind());
     } else if (output instanceof Call<?> call && call.type == Call.Type.EFFECT) {
       effectsByName.put(call.getEffect().name(), call.getEffect());
-    } else if (output instanceof Call<?> call && call.stamp == null) {
+    } else if (output instanceof Call<?> call && !isNumbered(call)) {
       addKind(call.getTarget().kind());
     }
   }
@@ -208,12 +208,16 @@ final class StepText {
             : "");
   }
 
+  private static boolean isNumbered(Call<?> call) {
+    return call.stamp != null && call.stamp.input() != null;
+  }
+
   private static String describeOutcome(Call<?> call) {
     if (!(call.outcome instanceof Outcome.Ok<?> ok)) {
       return String.valueOf(call.outcome);
     } else if (!(ok.value() instanceof byte[] bytes)) {
       return ValueText.format(ok.value());
-    } else if (call.stamp != null) {
+    } else if (isNumbered(call)) {
       InputAck ack = InputAck.decode(bytes);
       return ack.type() + " " + ack.outcome().type();
     } else {

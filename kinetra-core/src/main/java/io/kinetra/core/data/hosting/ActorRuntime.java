@@ -10,6 +10,7 @@ import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.Tracing;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.DiscardDecision;
@@ -198,7 +199,8 @@ public final class ActorRuntime extends DataComponent {
         driver,
         driver.getObservers(),
         driver,
-        catalog.fencedStores.hasWakeUps());
+        catalog.fencedStores.hasWakeUps(),
+        Tracing.findTracer(catalog.getServices()));
   }
 
   /** Runs {@code task} outside any actor; an exception is reported and has no other effect. */
