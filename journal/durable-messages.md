@@ -41,9 +41,11 @@ the next write does. `Checkpoints` writes a plain actor's watermarks in the same
 
 ## Limits of the design
 
-- A recording has no snapshot of an actor while its outbox has a stream, so the replay of a constantly sending actor begins at its start.
+- A recording has no snapshot of an actor while it has an undelivered message.
 - Each write encodes the whole outbox and all sessions. That is why a receiver's backlog is limited to 1,024 messages and 256 KiB.
 
 ## Evidence
 
 `workload.transfers` follows each coin: no entry twice, none out of order, none lost from a saved state, and each debit is credited or refunded within 15 s in which all calls succeed.
+Of 1,000 new seeds on 3 to 12 nodes, none violated S12; two failed S7 and P5, as their schedules do without wallets. The search found three planted bugs at its seeds 1, 8 and 14: sessions that are not
+stored, a message that leaves before its write, and a replicated receiver that skips the store. One node's crash did not show the first, because a duplicate needs both ends to forget.

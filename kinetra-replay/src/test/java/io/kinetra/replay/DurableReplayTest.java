@@ -164,6 +164,54 @@ class DurableReplayTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"sender", "receiver"})
+  void replaysDurableMessagesAndKeysAlsoFromASnapshot(String name, @TempDir Path directory)
+      throws IOException {
+    ActorKind<Long, Long> kind =
+        DurableKind.<Long, Long, Long>of(
+                "wallet",
+                Codecs.LONG,
+                () -> 0L,
+                Codecs.LONG,
+                Codecs.LONG,
+                () ->
+                    (context, value, reply) -> {
+                      context.persist(context.getState() + value);
+                      if (context.getSelf().getName().equals("sender")) {
+                        context.tellDurably(context.getSelf().kind().getRef("receiver"), value);
+                      }
+                      reply.send(value);
+                    })
+            .toKind();
+    Application application =
+        builder ->
+            builder
+                .addKind(kind)
+                .addStartTask(
+                    system ->
+                        system.scheduleAtFixedRate(
+                            Duration.ofMillis(700),
+                            (skippedCount, latenessNanos) ->
+                                system.askOnce(
+                                    kind.getRef("sender"),
+                                    "key-" + system.getRandom().nextInt(1_000),
+                                    7L)));
+    Recordings.record(
+        directory,
+        SCENARIO.replace("visit", "wallet, recording.segment_duration: 5s"),
+        application,
+        new InMemoryCheckpointStore());
+
+    for (Period period : List.of(Period.WHOLE, new Period("28s", null))) {
+      ActorReport report =
+          new ActorReplay(List.of(application), new ActorSelector("wallet/" + name))
+              .run(List.of(directory), period);
+      assertThat(report.toText().contains("restored from a snapshot")).isEqualTo(!period.isWhole());
+      assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replaysNumberedInputsThroughMoves(boolean isDurable, @TempDir Path directory)
       throws IOException {

@@ -86,6 +86,25 @@ final class OutboxSender {
     armSweep();
   }
 
+  /** Returns whether the sweep's timer is all that a snapshot of the outbox lacks. */
+  boolean isQuiet() {
+    return state.getOutbox().getStreams().stream()
+        .allMatch(
+            stream ->
+                stream.messages.isEmpty()
+                    && stream.pendingCount == 0
+                    && !stream.isClosing
+                    && !stream.isWaiting
+                    && !stream.isProbing);
+  }
+
+  void resumeFromSnapshot() {
+    isSweepArmed &= state.hasOutbox();
+    if (state.hasOutbox()) {
+      armSweep();
+    }
+  }
+
   /** The caller must require the write of this change. */
   <T> void addMessage(ActorRef<T, ?> target, T message) {
     if (target.pinnedToken() != 0) {

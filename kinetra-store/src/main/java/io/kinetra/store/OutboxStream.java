@@ -35,6 +35,9 @@ final class OutboxStream {
   /** Whether no message will be added or repeated, so that the receiver may drop its session. */
   boolean isClosing;
 
+  /** Whether it has had no message since the last sweep. */
+  boolean isIdle;
+
   private long nextSequence = 1;
   private long byteCount;
 
@@ -53,9 +56,6 @@ final class OutboxStream {
 
   /** Whether only one message is sent at a time, so that a failure is known to be its own. */
   boolean isProbing;
-
-  /** Whether it has had no message since the last sweep. */
-  boolean isIdle;
 
   /**
    * The rounds since a message was last decided, and those of them that the receiver has failed.
@@ -123,6 +123,7 @@ final class OutboxStream {
         .writeLong(id)
         .writeLong(sessionId)
         .writeBoolean(isClosing)
+        .writeBoolean(isIdle)
         .writeVarLong(getFirstSequence())
         .writeVarLong(messages.size());
     messages.forEach(message -> writer.writeBytes(message.payload()));
@@ -133,6 +134,7 @@ final class OutboxStream {
         new OutboxStream(reader.readString(), reader.readString(), reader.readLong());
     stream.sessionId = reader.readLong();
     stream.isClosing = reader.readBoolean();
+    stream.isIdle = reader.readBoolean();
     stream.nextSequence = reader.readVarLong();
     for (int count = reader.readVarInt(); count > 0; count--) {
       stream.addMessage(reader.readBytes(), 0, null);

@@ -133,6 +133,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
           writer.readSnapshot(reader);
           lastActivityNanos = reader.readSignedVarLong();
           ActorFields.restoreFields(actor, reader.readBytes());
+          getOutboxSender().resumeFromSnapshot();
           isPersistRequested = false;
         });
   }
@@ -144,7 +145,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
         || startReminders != null
         || claimChecks.isPending()
         || isDormant
-        || state.hasOutbox()) {
+        || (state.hasOutbox() && !getOutboxSender().isQuiet())) {
       return null;
     }
     WireWriter snapshot = new WireWriter();
