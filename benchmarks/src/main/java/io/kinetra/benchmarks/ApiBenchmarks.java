@@ -91,7 +91,7 @@ public final class ApiBenchmarks {
     try (EmbeddedCluster cluster =
         new EmbeddedCluster(1, builder -> builder.addKind(ECHO).addKind(CALLER))) {
       startActors(cluster.startAll(builder -> builder).get(0), CALLER);
-      compareForms(List.of(Form.CALLBACK, Form.COMPOSED), 1_000);
+      compareForms(List.of(Form.CALLBACK, Form.COMPOSED), 20, 25);
     }
   }
 
@@ -128,7 +128,7 @@ public final class ApiBenchmarks {
                   builder -> builder.addApplication(JdbcCheckpointStore.open(database.getUrl())))
               .get(0),
           WALLET);
-      compareForms(List.of(Form.SAVE, Form.MESSAGE, Form.PAYOUT), 4_000);
+      compareForms(List.of(Form.SAVE, Form.MESSAGE, Form.PAYOUT), 4_000, 1);
     }
   }
 
@@ -174,22 +174,31 @@ public final class ApiBenchmarks {
   }
 
   /**
-   * The first round only warms up. Each form runs for {@code millis} before it is measured for as
-   * long.
+   * The first round only warms up. In a round, each form has {@code sliceCount} turns, in which it
+   * runs for {@code millis} and is then measured for as long.
    */
-  private static void compareForms(List<Form> forms, long millis) throws InterruptedException {
+  private static void compareForms(List<Form> forms, long millis, int sliceCount)
+      throws InterruptedException {
     for (int round = 0; round <= ROUND_COUNT; round++) {
-      StringBuilder line = new StringBuilder(round == 0 ? "warm-up:" : "round " + round + ":");
-      double firstRate = 0;
-      for (Form next : forms) {
-        form = next;
+      double[] rates = new double[forms.size()];
+      for (int slice = 0; slice < sliceCount * forms.size(); slice++) {
+        form = forms.get(slice % forms.size());
         Thread.sleep(millis);
         long startCount = COUNT.sum();
         long startNanos = System.nanoTime();
         Thread.sleep(millis);
-        double rate = (COUNT.sum() - startCount) * 1e9 / (System.nanoTime() - startNanos);
-        firstRate = firstRate == 0 ? rate : firstRate;
-        line.append(String.format(Locale.ROOT, "  %s %.0f/s (%.2f)", next, rate, rate / firstRate));
+        rates[slice % forms.size()] +=
+            (COUNT.sum() - startCount) * 1e9 / (System.nanoTime() - startNanos) / sliceCount;
+      }
+      StringBuilder line = new StringBuilder(round == 0 ? "warm-up:" : "round " + round + ":");
+      for (int index = 0; index < forms.size(); index++) {
+        line.append(
+            String.format(
+                Locale.ROOT,
+                "  %s %.0f/s (%.2f)",
+                forms.get(index),
+                rates[index],
+                rates[index] / rates[0]));
       }
       System.out.println(line);
     }
