@@ -49,3 +49,14 @@ the next write does. `Checkpoints` writes a plain actor's watermarks in the same
 `workload.transfers` follows each coin: no entry twice, none out of order, none lost from a saved state, and each debit is credited or refunded within 15 s in which all calls succeed.
 Of 1,000 new seeds on 3 to 12 nodes, none violated S12; two failed S7 and P5, as their schedules do without wallets. The search found three planted bugs at its seeds 1, 8 and 14: sessions that are not
 stored, a message that leaves before its write, and a replicated receiver that skips the store. One node's crash did not show the first, because a duplicate needs both ends to forget.
+
+## Figures
+
+`ApiBenchmarks messages`: three nodes and PostgreSQL share three cores of a loaded machine, with 2,000 senders and one message for each write. Two writes for a message bound the ratio at 0.5.
+
+| Version | Messages to a fixed receiver, as a share of plain saves | Payouts of ten by a new actor |
+|---|---|---|
+| The wake-up in each write | 0.30 to 0.35 | 0.13 to 0.15 |
+| The wake-up once a second | 0.34 to 0.39; in a second run 0.43 and 0.45 | 0.10 to 0.14 |
+
+The target was 0.4. The profile has no hot spot left in the outbox. A payout also pays for its actor's start, its deletion, and the open and close of each session.
