@@ -29,7 +29,12 @@ public interface DurableActor<S, M, R> {
   /** Runs once, after the restore and before the first message. */
   default void onStart(DurableContext<S, M, R> context, StartReason reason) {}
 
-  /** Handles one message; {@code reply} may be completed now or from a later callback. */
+  /**
+   * Handles one message; {@code reply} may be completed now or from a later callback. A message of
+   * {@link DurableContext#tellDurably} must take effect or be refused now. If this starts a call, a
+   * timer or a watch for one, without a change or an answer, the actor fails and the sender keeps
+   * the message.
+   */
   void onMessage(DurableContext<S, M, R> context, M message, Reply<R> reply);
 
   /**

@@ -93,7 +93,9 @@ class DurableMessageTest {
           runCommand(context, command, reply);
         }
       }
-      reply.send(context.getState());
+      if (!message.endsWith("later")) {
+        reply.send(context.getState());
+      }
     }
 
     private void runCommand(
@@ -103,6 +105,9 @@ class DurableMessageTest {
         case "count" -> reply.send(Integer.toString(context.getUndeliveredCount(kind.getRef("b"))));
         case "delete" -> context.deleteState();
         case "stop" -> context.stop();
+        case "later" ->
+            context.schedule(
+                Duration.ofMillis(10), () -> reply.refuse(Refusal.NOT_FOUND, "too late"));
         case "throw" -> throw new IllegalStateException("planned");
         case "refuse" -> reply.refuse(Refusal.NOT_FOUND, "no such item");
         default -> {
@@ -282,6 +287,33 @@ class DurableMessageTest {
     waitForEvent("b 2");
     assertThat(ask("b", "?")).isEqualTo("1 poison 2 ");
     assertThat(events).doesNotContain("plain 3");
+  }
+
+  @Test
+  void keepsAMessageThatItsHandlerLeavesToALaterCallback() {
+    start(Mode.DURABLE);
+
+    ask("a", "b<later ?");
+    runSeconds(10);
+
+    assertThat(ask("a", "count")).isEqualTo("1");
+    assertThat(cluster.getEvents().getApplicationFailures().toString())
+        .contains("takes effect in onMessage itself");
+  }
+
+  @Test
+  void reportsTheRefusalOfAMessageThatHasTakenEffect() {
+    start(Mode.DURABLE);
+
+    ask("a", "b<1+later ?");
+    runSeconds(10);
+
+    assertThat(ask("b", "?")).isEqualTo("1 ");
+    assertThat(ask("a", "?")).isEmpty();
+    assertThat(cluster.getEvents().getApplicationFailures())
+        .singleElement()
+        .asString()
+        .contains("does not get the later", "too late");
   }
 
   @Test

@@ -75,6 +75,9 @@ public final class NumberedInput<M, R> implements Reply<R> {
   /** The first answer of the handler. */
   private @Nullable InputOutcome outcome;
 
+  /** Whether the handler has called a method of this reply, even without an effect. */
+  private boolean isAnswered;
+
   /** Set while the handler has returned and still owes its reply. */
   private @Nullable InputSession waitingSession;
 
@@ -111,6 +114,11 @@ public final class NumberedInput<M, R> implements Reply<R> {
   /** Returns false if this only maintains a sender's session, or repeats one of its messages. */
   public boolean needsActor(InputSessions sessions) {
     return !isFromActor() || sessions.getSenders().isNextInput(streamId, header);
+  }
+
+  /** Returns whether this is a durable message that its handler has not answered. */
+  public boolean isUnansweredMessage() {
+    return isFromActor() && !isAnswered;
   }
 
   private boolean isFromActor() {
@@ -274,6 +282,14 @@ public final class NumberedInput<M, R> implements Reply<R> {
   }
 
   private void setOutcome(InputOutcome answer) {
+    if (isFromActor() && outcome != null && !isAnswered) {
+      activation.reportFailure(
+          activation.toString(),
+          new IllegalStateException(
+              "a durable message was applied when onMessage returned, so its sender does not get the later "
+                  + answer.toFailure()));
+    }
+    isAnswered = true;
     InputSession session = waitingSession;
     waitingSession = null;
     if (session != null && !activation.isEnded() && session.tryEndWait(header.sequence())) {
@@ -287,6 +303,7 @@ public final class NumberedInput<M, R> implements Reply<R> {
   @Override
   public void send(R value) {
     activation.checkAccess();
+    isAnswered = true;
     if (!isRequest() || outcome != null) {
       return;
     }
