@@ -58,6 +58,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [forwarding](forwarding.md) | A primary forwards requests to the host | No: removed, with no measured gain in CPU time |
 | [moves](moves.md) | Each actor moves by itself, to any node | Yes; [endings](endings.md) replaced its wait for the whole node's output |
 | [placement](placement.md) | Sampled traffic and a cost model decide moves | Yes |
+| [anchors](anchors.md) | An actor starts beside its anchor, or beside the restarted actor that calls it | Yes; a machine that is saturated by ticks still fails its names |
 | [actor-executors](actor-executors.md) | The data loop owns the mailboxes, and slow turns run on workers | Yes |
 | [derived-codecs](derived-codecs.md) | Derived codecs are compiled, not interpreted | Yes |
 | [type-contracts](type-contracts.md) | A joiner compares its schemas with the members' | Yes |

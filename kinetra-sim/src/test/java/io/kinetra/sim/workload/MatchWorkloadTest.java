@@ -66,14 +66,20 @@ class MatchWorkloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"explicit, false", "explicit, true", "automatic, false"})
-  void restartsEachMatchInOnePiece(String placement, boolean isReplicated) {
+  @CsvSource({
+    "explicit, false, false",
+    "explicit, true, false",
+    "automatic, false, false",
+    "explicit, false, true",
+    "automatic, false, true"
+  })
+  void restartsEachMatchInOnePiece(String placement, boolean isReplicated, boolean isWitnessed) {
     Report report =
         run(
             "30s",
             "rate: 10, match: {size: 8, tick_rate: 2, state_size: 100B, placement: %s, replicated: %b}"
                 .formatted(placement, isReplicated),
-            "{at: 16s, type: crash, nodes: {machines: [1]}}");
+            "{at: 16s, type: crash, nodes: {machines: [1]}, witnessed: " + isWitnessed + "}");
 
     // About 300 actors restart.
     Map<String, Long> moves = report.placement().moves();
