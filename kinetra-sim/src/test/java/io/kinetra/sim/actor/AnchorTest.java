@@ -225,6 +225,22 @@ class AnchorTest {
   }
 
   @Test
+  void holdsTheMessagesOfTheAnchorsNodeUntilItHasClaimedTheName() {
+    try (SimulatedCluster cluster = createBuilder(6).start()) {
+      getValue(cluster.create(5, ledger.onDemandKind.getRef("match"), Placement.LOCAL));
+      List<ActorRef<Command, Long>> players = listRefs(playerKind, "match/", 12);
+
+      cluster.execute(5, system -> players.forEach(player -> system.tell(player, new Append(1))));
+      cluster.runFor(Duration.ofMillis(20));
+
+      players.forEach(player -> assertThat(ledger.getAppendedValues(player)).containsExactly(1L));
+      // By the name's primary, the anchor's primary and this node.
+      assertThat(cluster.getProcess(5).getDataLoop().getStatus().routing().bounceCount())
+          .isLessThanOrEqualTo(3 * players.size());
+    }
+  }
+
+  @Test
   void startsTheReceiversOfANewActorOnTheirPrimariesLongAfterAFailover() {
     try (SimulatedCluster cluster = createBuilder(6).start()) {
       List<ActorRef<Command, Long>> members = listRefs(ledger.onDemandKind, "member", 50);

@@ -2,6 +2,7 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
@@ -81,6 +82,7 @@ public final class Deliveries extends DataComponent {
     mailboxes = runtime.mailboxes;
     admission = runtime.admission;
     streamWatermarks = runtime.streamWatermarks;
+    runtime.router.setClaimTest(this::isAwaitingGrant);
   }
 
   public void handleEnvelope(int slot, Envelope envelope) {
@@ -150,6 +152,11 @@ public final class Deliveries extends DataComponent {
       bounce(message, cluster.getSelfSlot());
     }
     return null;
+  }
+
+  private boolean isAwaitingGrant(ActorKey key) {
+    HostedActor actor = registrar.find(key);
+    return actor != null && awaitsFirstGrant(actor);
   }
 
   /** Returns whether a message has started {@code actor} here, and its grant is expected soon. */

@@ -151,11 +151,13 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   @Override
   protected void onGranted() {
     hostedKind.runtime.activations.handleGrant(this);
+    hostedKind.runtime.router.handleClaimEnd(getKey());
   }
 
   @Override
   protected void onDenied(@Nullable Owner winner) {
     hostedKind.runtime.activations.handleDenial(this, winner);
+    hostedKind.runtime.router.handleClaimEnd(getKey());
   }
 
   @Override

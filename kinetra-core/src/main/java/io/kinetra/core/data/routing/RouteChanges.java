@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the messages of names whose route is changing, and sends them again in order. */
@@ -73,6 +74,9 @@ final class RouteChanges extends DataComponent {
     int suggestedSlot = -1;
     int suggestedGeneration;
 
+    /** Whether the messages wait for this node to be granted the name. */
+    boolean isAwaitingClaim;
+
     RouteChange(ActorKey key, int oldSlot, long startNanos, ArrayDeque<Held> unsent) {
       this.key = key;
       this.oldSlot = oldSlot;
@@ -101,6 +105,10 @@ final class RouteChanges extends DataComponent {
   private final Object2ObjectOpenHashMap<ActorKey, RouteChange> routeChanges =
       new Object2ObjectOpenHashMap<>();
   private final MessageAges ages = new MessageAges();
+
+  /** Tells whether this node waits for the grant of a name that a message starts here. */
+  Predicate<ActorKey> isClaimed = key -> false;
+
   private long heldBytes;
   private long bounceCount;
 
@@ -298,11 +306,25 @@ final class RouteChanges extends DataComponent {
     sender.send(slot, new RoutingMessages.Flush(id, key, expectsAnswer));
   }
 
+  /** Sends the messages that wait for this node's own claim of {@code key}, which has ended. */
+  void handleClaimEnd(ActorKey key) {
+    RouteChange change = routeChanges.isEmpty() ? null : routeChanges.get(key);
+    if (change != null && change.isAwaitingClaim) {
+      time.defer(() -> release(change));
+    }
+  }
+
   private void scheduleRelease(RouteChange change) {
+    change.isAwaitingClaim =
+        change.suggestedSlot == cluster.getSelfSlot()
+            && !change.isStartPassedOn()
+            && isClaimed.test(change.key);
     int shift =
-        Math.min(
-            change.attempt - IMMEDIATE_ATTEMPT_COUNT,
-            change.isStartPassedOn() ? MAX_START_BACKOFF_SHIFT : MAX_BACKOFF_SHIFT);
+        change.isAwaitingClaim
+            ? MAX_BACKOFF_SHIFT
+            : Math.min(
+                change.attempt - IMMEDIATE_ATTEMPT_COUNT,
+                change.isStartPassedOn() ? MAX_START_BACKOFF_SHIFT : MAX_BACKOFF_SHIFT);
     if (shift < 0) {
       time.defer(() -> release(change));
     } else {

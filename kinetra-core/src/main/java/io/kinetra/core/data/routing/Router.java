@@ -59,6 +59,16 @@ public final class Router extends DataComponent {
     localReceiver = receiver;
   }
 
+  /** Sets the test for the names whose messages wait for {@link #handleClaimEnd}. */
+  public void setClaimTest(Predicate<ActorKey> isClaimed) {
+    routeChanges.isClaimed = isClaimed;
+  }
+
+  /** Notes that this node has been granted or denied the name {@code key}. */
+  public void handleClaimEnd(ActorKey key) {
+    routeChanges.handleClaimEnd(key);
+  }
+
   /**
    * Sends a one-way message from the actor {@code source} or the node; returns null, or why not.
    */
