@@ -7,7 +7,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>kinetra-benchmarks</artifactId>
-  <description>Kinetra beside Pekko Cluster Sharding, on the same workloads.</description>
+  <description>Kinetra beside Pekko Cluster Sharding and Hazelcast, on the same workloads.</description>
 
   <dependencyManagement>
     <dependencies>

@@ -5,9 +5,10 @@ import java.io.IOException;
 
 /** The selectable cases, in the order in which they run on a shared cluster. */
 enum BenchmarkCase {
+  EFFICIENCY(Setup.REPEATED, ThroughputCases::measureEfficiency),
   SATURATED(Setup.REPEATED, ThroughputCases::measureSaturation),
   LATENCY(Setup.REPEATED, ThroughputCases::measureLatency),
-  RATE(Setup.REPEATED, ThroughputCases::measureRateAtLatencyLimit),
+
   CREATION(Setup.REPEATED, ThroughputCases::measureCreation),
   LOSS(Setup.FAULTED, FaultCases::measureLoss),
   HOT(Setup.FAULTED, FaultCases::measureHotName),
@@ -38,8 +39,8 @@ enum BenchmarkCase {
 
     boolean isApplicable(SystemName system) {
       if (this == OWN_CLUSTERS) {
-        return system == SystemName.KINETRA;
-      } else if (system.isTuned()) {
+        return !system.isTuned();
+      } else if (system.isTuned() || system == SystemName.HAZELCAST) {
         return this == REPEATED;
       }
       return !system.isPekko() || (this != KINETRA_ONLY && this != NO_CLUSTER);

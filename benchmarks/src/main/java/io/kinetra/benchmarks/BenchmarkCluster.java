@@ -3,7 +3,6 @@ package io.kinetra.benchmarks;
 import io.kinetra.benchmarks.worker.Load;
 import io.kinetra.benchmarks.worker.Measurement;
 import io.kinetra.benchmarks.worker.StateSettings;
-import io.kinetra.benchmarks.worker.StateSettings.Confirmation;
 import io.kinetra.benchmarks.worker.Step;
 import io.kinetra.benchmarks.worker.Worker;
 import io.kinetra.benchmarks.worker.WorkerSettings;
@@ -104,7 +103,10 @@ final class BenchmarkCluster implements AutoCloseable {
     options.addAll(hostOptions);
     startWorker(ports, options, /* isHost= */ true, hostConfig);
     // A caller's full collection would count as the host's latency.
-    List<String> callerOptions = List.of("-XX:ActiveProcessorCount=1", "-Xms768m", "-Xmn64m");
+    List<String> callerOptions =
+        system.isKinetra()
+            ? List.of("-XX:ActiveProcessorCount=1", "-Xms768m", "-Xmn64m")
+            : getJvmOptions(/* isSmall= */ true, 2);
     for (int index = 0; index < callerCount; index++) {
       startWorker(ports, callerOptions, /* isHost= */ false, kinetraConfig);
     }
@@ -139,8 +141,7 @@ final class BenchmarkCluster implements AutoCloseable {
     List<String> options =
         new ArrayList<>(
             List.of("-XX:ActiveProcessorCount=" + (isSmall || !system.isPekko() ? coreCount : 2)));
-    boolean isHazelcast = state != null && state.confirmation() == Confirmation.HAZELCAST;
-    if (isHazelcast || (system.isPekko() && isSmall)) {
+    if (!system.isKinetra() && isSmall) {
       options.addAll(
           List.of(
               "-XX:+UseParallelGC",

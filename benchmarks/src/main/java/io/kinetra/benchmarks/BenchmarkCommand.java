@@ -1,7 +1,6 @@
 package io.kinetra.benchmarks;
 
 import io.kinetra.benchmarks.BenchmarkCase.Setup;
-import io.kinetra.benchmarks.ResultTable.Goal;
 import io.kinetra.benchmarks.clients.ClientBenchmarks;
 import io.kinetra.benchmarks.players.PlayerBenchmarks;
 import io.kinetra.benchmarks.worker.WorkerSettings.SystemName;
@@ -28,18 +27,18 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true,
     subcommands = {ClientBenchmarks.class, PlayerBenchmarks.class},
     description =
-        "Runs Pekko Cluster Sharding and Kinetra alternately, checks every reply and prints a table.")
+        "Runs Pekko Cluster Sharding, Hazelcast and Kinetra alternately, checks every reply and prints a table.")
 public final class BenchmarkCommand implements Callable<Integer> {
   @Parameters(paramLabel = "CASE", description = "Any of ${COMPLETION-CANDIDATES}.")
   List<BenchmarkCase> cases = List.of(BenchmarkCase.values());
 
   @Option(names = "--systems", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
-  List<SystemName> systems = List.of(SystemName.values());
+  List<SystemName> systems = List.of(SystemName.PEKKO, SystemName.HAZELCAST, SystemName.KINETRA);
 
   @Option(
       names = "--repeats",
       description =
-          "Runs of the saturated, latency, rate, creation, scale, ticks and replicated cases.")
+          "Runs of the efficiency, saturated, latency, creation, scale, ticks and replicated cases.")
   int repeatCount = 3;
 
   @Option(names = "--fault-repeats", description = "Runs of the other cases.")
@@ -109,7 +108,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
             + Runtime.getRuntime().availableProcessors()
             + " cores\n");
     table.printMarkdown(System.out);
-    double headline = table.getKinetraMedian(ThroughputCases.HEADLINE, Goal.HIGH);
+    double headline = table.getKinetraMedian(ThroughputCases.HEADLINE);
     if (!Double.isNaN(headline)) {
       System.out.printf(Locale.ROOT, "%nKinetra: %.0f replies per CPU-second%n", headline);
     }
@@ -125,17 +124,17 @@ public final class BenchmarkCommand implements Callable<Integer> {
     return true;
   }
 
-  private void runOwnClusters(List<BenchmarkCase> selected)
+  private void runOwnClusters(SystemName system, List<BenchmarkCase> selected)
       throws IOException, InterruptedException {
     ReplicationCases replication =
-        new ReplicationCases(kinetraConfig, logDirectory, firstCore, coreCount, table);
+        new ReplicationCases(system, kinetraConfig, logDirectory, firstCore, coreCount, table);
     if (selected.contains(BenchmarkCase.SCALE)) {
-      scale.measure(kinetraConfig, logDirectory, firstCore, table);
+      scale.measure(system, kinetraConfig, logDirectory, firstCore, table);
     }
-    if (selected.contains(BenchmarkCase.TICKS)) {
+    if (selected.contains(BenchmarkCase.TICKS) && system.isKinetra()) {
       replication.measureTicks();
     }
-    if (selected.contains(BenchmarkCase.REPLICATED)) {
+    if (selected.contains(BenchmarkCase.REPLICATED) && !system.isPekko()) {
       replication.measureRequests();
     }
   }
@@ -144,7 +143,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
       throws InterruptedException {
     try (BenchmarkCluster cluster = new BenchmarkCluster(system, kinetraConfig, logDirectory)) {
       if (setup == Setup.OWN_CLUSTERS) {
-        runOwnClusters(selected);
+        runOwnClusters(system, selected);
         return true;
       }
       Trial trial = new Trial(cluster, table);

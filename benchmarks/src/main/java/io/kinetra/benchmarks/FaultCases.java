@@ -1,7 +1,5 @@
 package io.kinetra.benchmarks;
 
-import static io.kinetra.benchmarks.ResultTable.Goal.HIGH;
-import static io.kinetra.benchmarks.ResultTable.Goal.LOW;
 import static io.kinetra.benchmarks.Trial.NAME_COUNT;
 import static io.kinetra.benchmarks.Trial.PEAK_RATE;
 import static io.kinetra.benchmarks.Trial.STEP_SECONDS;
@@ -48,8 +46,8 @@ final class FaultCases {
         result.unrecoveredNameCount > 0
             ? Double.POSITIVE_INFINITY
             : (result.recoveryNanos - faultNanos) / 1e9;
-    trial.report("Silent crash: until the last name answers, s", LOW, seconds);
-    trial.report("Healthy names before the crash: p99, ms", LOW, normal.getLatencyMillis(99));
+    trial.report("Silent crash: until the last name answers, s", seconds);
+    trial.report("Healthy names before the crash: p99, ms", normal.getLatencyMillis(99));
     trial.reportService("Healthy names during the crash", result);
   }
 
@@ -93,11 +91,12 @@ final class FaultCases {
   static void measureOverload(Trial trial) throws IOException {
     int nodeCount = trial.cluster.getNodeCount();
     Load everywhere =
-        Load.createOpen(Names.ZIPF, NAME_COUNT, (int) (2 * trial.getCapacity()), STEP_SECONDS);
+        Load.createOpen(
+            Names.ZIPF, NAME_COUNT, (int) (2 * trial.getCapacity(Names.ZIPF)), STEP_SECONDS);
     reportOverload(
         trial,
         "All nodes overloaded",
-        trial.getCapacity() * nodeCount,
+        trial.getCapacity(Names.ZIPF) * nodeCount,
         trial.cluster.run(everywhere));
     Load saturating = Load.createClosed(Names.IMPAIRED, NAME_COUNT, 1_000, 1.5);
     double capacity = runAgainstLastNode(trial, saturating, OVERLOAD_HANDLER_NANOS).getReplyRate();
@@ -114,14 +113,13 @@ final class FaultCases {
   private static void reportOverload(
       Trial trial, String label, double capacity, Measurement result) {
     double seconds = result.elapsedNanos / 1e9;
-    trial.report(
-        label + ": sent, % of the peak", HIGH, 100 * result.sentCount / seconds / capacity);
-    trial.report(label + ": replies, % of the peak", HIGH, 100 * result.getReplyRate() / capacity);
-    trial.report(label + ": p99, ms", LOW, result.getLatencyMillis(99));
+    trial.report(label + ": sent, % of the peak", 100 * result.sentCount / seconds / capacity);
+    trial.report(label + ": replies, % of the peak", 100 * result.getReplyRate() / capacity);
+    trial.report(label + ": p99, ms", result.getLatencyMillis(99));
     long silentCount = result.sentCount - result.replyCount - result.refusedCount;
     trial.report(
-        label + ": neither answered nor refused, %", LOW, 100.0 * silentCount / result.sentCount);
-    trial.report(label + ": most resident MB", LOW, result.maxResidentBytes / 1e6);
+        label + ": neither answered nor refused, %", 100.0 * silentCount / result.sentCount);
+    trial.report(label + ": most resident MB", result.maxResidentBytes / 1e6);
   }
 
   /** Three nodes send one name three times what a core can handle. */
@@ -149,7 +147,6 @@ final class FaultCases {
     runAgainstLastNode(trial, load, BUSY_HANDLER_NANOS);
     trial.report(
         "Handlers of 20 us: replies per second of one node",
-        HIGH,
         runAgainstLastNode(trial, load, BUSY_HANDLER_NANOS).getReplyRate());
   }
 

@@ -1,6 +1,5 @@
 package io.kinetra.benchmarks;
 
-import io.kinetra.benchmarks.ResultTable.Goal;
 import io.kinetra.benchmarks.worker.Load;
 import io.kinetra.benchmarks.worker.Measurement;
 import io.kinetra.benchmarks.worker.Operation;
@@ -40,7 +39,7 @@ final class OperationCases {
                   kind.name().toLowerCase(Locale.ROOT),
                   isRemote ? "remote" : "local",
                   hasPayload ? ", " + length + " B" : "");
-          trial.report(name, Goal.LOW, 1e6 / result.getRepliesPerCpuSecond());
+          trial.report(name, 1e6 / result.getRepliesPerCpuSecond());
         }
       }
     }

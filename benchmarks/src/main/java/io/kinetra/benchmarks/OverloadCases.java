@@ -1,8 +1,5 @@
 package io.kinetra.benchmarks;
 
-import static io.kinetra.benchmarks.ResultTable.Goal.HIGH;
-import static io.kinetra.benchmarks.ResultTable.Goal.LOW;
-
 import io.kinetra.benchmarks.overload.CallStream;
 import io.kinetra.benchmarks.overload.CallStream.Interval;
 import io.kinetra.benchmarks.overload.OverloadCluster;
@@ -67,7 +64,7 @@ final class OverloadCases {
     for (int window : CAPACITY_WINDOWS) {
       capacity = Math.max(capacity, slow.measureClosedLoop(window, STEP_SECONDS));
     }
-    trial.report(label + ": capacity, replies/s", HIGH, capacity);
+    trial.report(label + ": capacity, replies/s", capacity);
     slow.setRate(capacity / 3);
     TimeUnit.SECONDS.sleep(RECOVERY_SECONDS);
 
@@ -82,8 +79,8 @@ final class OverloadCases {
       TimeUnit.SECONDS.sleep(DRAIN_SECONDS);
       String prefix = label + ", " + factor + "x: ";
       reportExcess(trial, prefix, excess, capacity);
-      trial.report(prefix + "answered from 5 s later, %", HIGH, recovered.getAnsweredPercent());
-      trial.report(prefix + "other names answered, %", HIGH, bystanders.getAnsweredPercent());
+      trial.report(prefix + "answered from 5 s later, %", recovered.getAnsweredPercent());
+      trial.report(prefix + "other names answered, %", bystanders.getAnsweredPercent());
     }
 
     CallStream lost = cluster.createStream(SMALL_PAYLOAD_LENGTH, VICTIM_NODE);
@@ -97,10 +94,9 @@ final class OverloadCases {
     Interval bystanders = others.endInterval();
     TimeUnit.SECONDS.sleep(DRAIN_SECONDS);
     String prefix = label + ", 4x and a silent crash: ";
-    trial.report(
-        prefix + "until the last name answers, s", LOW, lost.getFailoverSeconds(faultNanos));
-    trial.report(prefix + "other names answered, %", HIGH, bystanders.getAnsweredPercent());
-    trial.report(label + ": live nodes marked dead", LOW, cluster.countFalseDeaths(VICTIM_NODE));
+    trial.report(prefix + "until the last name answers, s", lost.getFailoverSeconds(faultNanos));
+    trial.report(prefix + "other names answered, %", bystanders.getAnsweredPercent());
+    trial.report(label + ": live nodes marked dead", cluster.countFalseDeaths(VICTIM_NODE));
   }
 
   /** One node offers two others three times the large requests that they can answer. */
@@ -117,18 +113,17 @@ final class OverloadCases {
       Interval excess = large.measure(EXCESS_SECONDS);
       Interval bystanders = small.endInterval();
       TimeUnit.SECONDS.sleep(DRAIN_SECONDS);
-      trial.report("1 MiB requests: capacity, replies/s", HIGH, capacity);
+      trial.report("1 MiB requests: capacity, replies/s", capacity);
       String prefix = "1 MiB requests, 3x: ";
       reportExcess(trial, prefix, excess, capacity);
-      trial.report(prefix + "small requests answered, %", HIGH, bystanders.getAnsweredPercent());
+      trial.report(prefix + "small requests answered, %", bystanders.getAnsweredPercent());
     }
   }
 
   private static void reportExcess(Trial trial, String prefix, Interval excess, double capacity) {
-    trial.report(prefix + "sent, % of the capacity", HIGH, 100 * excess.getSentRate() / capacity);
-    trial.report(
-        prefix + "replies, % of the capacity", HIGH, 100 * excess.getReplyRate() / capacity);
-    trial.report(prefix + "neither answered nor refused, %", LOW, excess.getUnknownPercent());
+    trial.report(prefix + "sent, % of the capacity", 100 * excess.getSentRate() / capacity);
+    trial.report(prefix + "replies, % of the capacity", 100 * excess.getReplyRate() / capacity);
+    trial.report(prefix + "neither answered nor refused, %", excess.getUnknownPercent());
   }
 
   private static void slowDownMachine(OverloadCluster cluster)

@@ -1,6 +1,5 @@
 package io.kinetra.benchmarks;
 
-import io.kinetra.benchmarks.ResultTable.Goal;
 import io.kinetra.benchmarks.worker.Load;
 import io.kinetra.benchmarks.worker.Load.Names;
 import io.kinetra.benchmarks.worker.Measurement;
@@ -14,6 +13,7 @@ import java.util.Map;
 
 /** What a confirmed change costs on three nodes, with a PostgreSQL server of its own. */
 record ReplicationCases(
+    SystemName system,
     Map<String, String> config,
     Path logDirectory,
     int firstCore,
@@ -27,8 +27,6 @@ record ReplicationCases(
   private static final int WINDOW = 500;
   private static final double WARM_UP_SECONDS = 25;
   private static final double STEP_SECONDS = 5;
-  private static final double MAX_P99_MILLIS = 5;
-  private static final double[] CAPACITY_SHARES = {0.8, 0.6, 0.45, 0.33, 0.24, 0.16, 0.1, 0.05};
 
   private interface Procedure {
     void run(BenchmarkCluster cluster, DatabaseServer database) throws IOException;
@@ -48,8 +46,7 @@ record ReplicationCases(
   /** Each request changes a twentieth of the state of one of 3,000 names. */
   void measureRequests() throws IOException, InterruptedException {
     for (int length : List.of(100, LARGE_LENGTH)) {
-      measureRequest("Hazelcast", Confirmation.HAZELCAST, length);
-      measureRequest("Kinetra", Confirmation.COPY, length);
+      measureRequest(length);
     }
   }
 
@@ -64,49 +61,34 @@ record ReplicationCases(
           Measurement result = cluster.run(Load.createIdle(2 * STEP_SECONDS));
           long cpuNanos = result.cpuNanos + database.readCpuNanos() - startNanos;
           String label = "Tick with " + method;
-          report(label + ": CPU µs", Goal.LOW, cpuNanos / 1e3 / result.timelyReplyCount);
+          report(label + ": CPU µs", cpuNanos / 1e3 / result.timelyReplyCount);
           report(
               label + ": ticks per second",
-              Goal.HIGH,
               result.getReplyRate() / (NODE_COUNT * MATCHES_PER_NODE));
         });
   }
 
-  private void measureRequest(String system, Confirmation confirmation, int length)
-      throws IOException, InterruptedException {
+  private void measureRequest(int length) throws IOException, InterruptedException {
     runCluster(
-        new StateSettings(confirmation, length, length / CHANGED_DIVISOR, 0, ""),
+        new StateSettings(Confirmation.COPY, length, length / CHANGED_DIVISOR, 0, ""),
         (cluster, database) -> {
           Load closedLoop = Load.createClosed(Names.UNIFORM, NAME_COUNT, WINDOW, STEP_SECONDS);
           cluster.run(Load.createClosed(Names.UNIFORM, NAME_COUNT, WINDOW, WARM_UP_SECONDS));
           Measurement saturated = Trial.runUntilCompiled(6, () -> cluster.run(closedLoop));
-          String label = system + ", replicated state of " + length + " bytes";
-          report(
-              label + ": saturated, per CPU-second", Goal.HIGH, saturated.getRepliesPerCpuSecond());
-          Measurement result = findRateAtLatencyLimit(cluster, saturated.getReplyRate());
-          report(label + ": p99 <= 5 ms, per second", Goal.HIGH, result.getReplyRate());
-          report(
-              label + ": p99 <= 5 ms, per CPU-second", Goal.HIGH, result.getRepliesPerCpuSecond());
+          String label = "Replicated state of " + length + " bytes";
+          report(label + ": saturated, per CPU-second", saturated.getRepliesPerCpuSecond());
+          Measurement result =
+              Trial.findRateAtLatencyLimit(
+                  cluster, Names.UNIFORM, NAME_COUNT, saturated.getReplyRate() / NODE_COUNT);
+          report(label + ": p99 <= 5 ms, per second", result.getReplyRate());
+          report(label + ": p99 <= 5 ms, per CPU-second", result.getRepliesPerCpuSecond());
         });
-  }
-
-  /** Returns an empty measurement if no rate meets the limit. */
-  private static Measurement findRateAtLatencyLimit(BenchmarkCluster cluster, double capacity)
-      throws IOException {
-    for (double share : CAPACITY_SHARES) {
-      int rate = (int) (share * capacity / NODE_COUNT);
-      Measurement result = cluster.run(Load.createOpen(Names.UNIFORM, NAME_COUNT, rate, 3));
-      if (result.getLatencyMillis(99) <= MAX_P99_MILLIS && result.replyCount == result.sentCount) {
-        return result;
-      }
-    }
-    return new Measurement();
   }
 
   private void runCluster(StateSettings state, Procedure procedure)
       throws IOException, InterruptedException {
     try (DatabaseServer database = DatabaseServer.start();
-        BenchmarkCluster cluster = new BenchmarkCluster(SystemName.KINETRA, config, logDirectory)) {
+        BenchmarkCluster cluster = new BenchmarkCluster(system, config, logDirectory)) {
       cluster.setState(
           new StateSettings(
               state.confirmation(),
@@ -119,7 +101,7 @@ record ReplicationCases(
     }
   }
 
-  private void report(String name, Goal goal, double value) {
-    table.addSample(SystemName.KINETRA, name, goal, value);
+  private void report(String name, double value) {
+    table.addSample(system, name, value);
   }
 }

@@ -6,29 +6,21 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.text.NumberFormat;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Every run's figures, and the ratio of Kinetra's median to Pekko's best run. */
+/** Every run's figures, with a column for each system. */
 final class ResultTable {
-  /** Which values of a metric are better. */
-  enum Goal {
-    HIGH,
-    LOW
-  }
+  private final Map<String, Map<SystemName, List<Double>>> samples = new LinkedHashMap<>();
 
-  private record Metric(String name, Goal goal) {}
-
-  private final Map<Metric, Map<SystemName, List<Double>>> samples = new LinkedHashMap<>();
-
-  void addSample(SystemName system, String name, Goal goal, double value) {
+  void addSample(SystemName system, String name, double value) {
     samples
-        .computeIfAbsent(new Metric(name, goal), metric -> new EnumMap<>(SystemName.class))
+        .computeIfAbsent(name, unused -> new EnumMap<>(SystemName.class))
         .computeIfAbsent(system, unused -> new ArrayList<>())
         .add(value);
     System.err.println(
@@ -36,56 +28,34 @@ final class ResultTable {
   }
 
   /** Returns Kinetra's median for {@code name}, or NaN if it was not measured. */
-  double getKinetraMedian(String name, Goal goal) {
+  double getKinetraMedian(String name) {
     return computeMedian(
-        samples
-            .getOrDefault(new Metric(name, goal), Map.of())
-            .getOrDefault(SystemName.KINETRA, List.of()));
+        samples.getOrDefault(name, Map.of()).getOrDefault(SystemName.KINETRA, List.of()));
   }
 
   void printMarkdown(PrintStream output) {
-    output.println(
-        "| Figure | Pekko, each run | Kinetra, each run | Kinetra's median is better than Pekko's best by |");
-    output.println("|---|---|---|---|");
+    List<SystemName> systems =
+        samples.values().stream()
+            .flatMap(values -> values.keySet().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    printRow(
+        output,
+        "Figure, in each run",
+        systems.stream().map(system -> system.name().toLowerCase(Locale.ROOT)));
+    printRow(output, "---", systems.stream().map(system -> "---"));
     samples.forEach(
-        (metric, values) -> {
-          printRow(
-              output,
-              metric,
-              "",
-              values.getOrDefault(SystemName.PEKKO, List.of()),
-              values.getOrDefault(SystemName.KINETRA, List.of()));
-          printRow(
-              output,
-              metric,
-              " (tuned code)",
-              values.getOrDefault(SystemName.PEKKO_TUNED, List.of()),
-              values.getOrDefault(SystemName.KINETRA_TUNED, List.of()));
-        });
+        (name, values) ->
+            printRow(
+                output,
+                name,
+                systems.stream()
+                    .map(system -> formatValues(values.getOrDefault(system, List.of())))));
   }
 
-  private static void printRow(
-      PrintStream output, Metric metric, String suffix, List<Double> pekko, List<Double> kinetra) {
-    if (!pekko.isEmpty() || !kinetra.isEmpty()) {
-      output.println(
-          String.join(
-              " | ",
-              "| " + metric.name() + suffix,
-              formatValues(pekko),
-              formatValues(kinetra),
-              formatRatio(metric.goal(), pekko, computeMedian(kinetra)) + " |"));
-    }
-  }
-
-  private static String formatRatio(Goal goal, List<Double> pekko, double kinetraMedian) {
-    if (pekko.isEmpty()) {
-      return "";
-    }
-    double ratio =
-        goal == Goal.HIGH
-            ? kinetraMedian / Collections.max(pekko)
-            : Collections.min(pekko) / kinetraMedian;
-    return Double.isFinite(ratio) ? String.format(Locale.ROOT, "%.1fx", ratio) : "";
+  private static void printRow(PrintStream output, String label, Stream<String> cells) {
+    output.println(cells.collect(Collectors.joining(" | ", "| " + label + " | ", " |")));
   }
 
   private static double computeMedian(List<Double> values) {

@@ -1,8 +1,5 @@
 package io.kinetra.benchmarks;
 
-import static io.kinetra.benchmarks.ResultTable.Goal.HIGH;
-import static io.kinetra.benchmarks.ResultTable.Goal.LOW;
-
 import io.kinetra.benchmarks.worker.Load;
 import io.kinetra.benchmarks.worker.Measurement;
 import io.kinetra.benchmarks.worker.Step;
@@ -26,9 +23,9 @@ final class ScaleCase {
   /** The requests in flight wait for at most this long, which is below the limit of admission. */
   private static final long MAX_QUEUE_NANOS = 10_000_000;
 
-  private static final double WARM_UP_SECONDS = 20;
-  private static final double STEP_SECONDS = 5;
-  private static final double LATENCY_SECONDS = 10;
+  private static final double WARM_UP_SECONDS = 15;
+  private static final double STEP_SECONDS = 3;
+  private static final double LATENCY_SECONDS = 5;
 
   @Option(
       names = "--scale-cores",
@@ -52,7 +49,12 @@ final class ScaleCase {
   private record Result(Measurement host, Measurement callers) {}
 
   /** Runs each configuration once, so that repeated calls alternate them. */
-  void measure(Map<String, String> config, Path logDirectory, int firstCore, ResultTable table)
+  void measure(
+      SystemName system,
+      Map<String, String> config,
+      Path logDirectory,
+      int firstCore,
+      ResultTable table)
       throws IOException, InterruptedException {
     baseRates.clear();
     for (int coreCount : coreCounts) {
@@ -61,13 +63,16 @@ final class ScaleCase {
         System.out.println("Skipped node.cores=" + coreCount + ": the machine has too few cores.");
         continue;
       }
-      for (String collector : coreCount == 1 ? List.of("default") : collectors) {
-        try (BenchmarkCluster cluster =
-            new BenchmarkCluster(SystemName.KINETRA, config, logDirectory)) {
+      for (String collector :
+          coreCount == 1 || !system.isKinetra() ? List.of("default") : collectors) {
+        try (BenchmarkCluster cluster = new BenchmarkCluster(system, config, logDirectory)) {
           cluster.startHostAndCallers(
-              firstCore, coreCount, chooseOptions(coreCount, collector), callerCount);
+              firstCore,
+              coreCount,
+              system.isKinetra() ? chooseOptions(coreCount, collector) : listPeerOptions(coreCount),
+              callerCount);
           String label =
-              "node.cores=" + coreCount + (collector.equals("default") ? "" : ", " + collector);
+              coreCount + " cores" + (collector.equals("default") ? "" : ", " + collector);
           measureHost(new Trial(cluster, table), label, coreCount);
         }
       }
@@ -81,6 +86,15 @@ final class ScaleCase {
       options.add("-XX:+Use" + collector + "GC");
     }
     return options;
+  }
+
+  /**
+   * Pekko decodes on one thread unless it has more inbound lanes. Hazelcast sizes its own pools.
+   */
+  private static List<String> listPeerOptions(int coreCount) {
+    return List.of(
+        "-Dpekko.remote.artery.advanced.inbound-lanes=" + Math.max(1, coreCount / 2),
+        "-Dpekko.actor.default-dispatcher.fork-join-executor.parallelism-max=" + coreCount);
   }
 
   private void measureHost(Trial trial, String hostLabel, int coreCount) throws IOException {
@@ -100,12 +114,12 @@ final class ScaleCase {
           run(cluster, createSaturatingLoad(coreCount, callerCount, micros, STEP_SECONDS));
       double rate = saturated.callers().getReplyRate();
       baseRates.putIfAbsent(micros, rate);
-      trial.report(label + "replies per second", HIGH, rate);
-      trial.report(label + "ratio to the base", HIGH, rate / baseRates.getOrDefault(micros, rate));
-      trial.report(label + "host cores used", HIGH, saturated.host().getCoreCount());
-      trial.report(label + "caller cores used", LOW, saturated.callers().getCoreCount());
+      trial.report(label + "replies per second", rate);
+      trial.report(label + "ratio to the base", rate / baseRates.getOrDefault(micros, rate));
+      trial.report(label + "host cores used", saturated.host().getCoreCount());
+      trial.report(label + "caller cores used", saturated.callers().getCoreCount());
       if (micros > 0) {
-        trial.report(label + "% of the handlers' limit", HIGH, rate * micros / 1e4 / coreCount);
+        trial.report(label + "% of the handlers' limit", rate * micros / 1e4 / coreCount);
       }
       Load open =
           Load.createOpen(
@@ -116,7 +130,7 @@ final class ScaleCase {
               .withImpairment(0, micros * 1_000L);
       Measurement third = run(cluster, open).callers();
       trial.reportService(label + "a third of that rate", third);
-      trial.report(label + "a third of that rate: p99.9, ms", LOW, third.getLatencyMillis(99.9));
+      trial.report(label + "a third of that rate: p99.9, ms", third.getLatencyMillis(99.9));
     }
   }
 

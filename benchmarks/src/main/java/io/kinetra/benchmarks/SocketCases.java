@@ -1,6 +1,5 @@
 package io.kinetra.benchmarks;
 
-import io.kinetra.benchmarks.ResultTable.Goal;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.process.FreePorts;
@@ -96,7 +95,7 @@ final class SocketCases {
   }
 
   private static void report(Trial trial, String label, double micros) {
-    trial.report("Datagram, " + label + ": CPU microseconds", Goal.LOW, micros);
+    trial.report("Datagram, " + label + ": CPU microseconds", micros);
   }
 
   private static boolean isAvailable(Implementation implementation) {

@@ -56,7 +56,7 @@ final class DurableSessions {
       switch (settings.confirmation()) {
         case NOTHING -> context.setState(next);
         case STORE -> context.persist(next);
-        case COPY, HAZELCAST -> context.replicate(next);
+        case COPY -> context.replicate(next);
       }
       return counter;
     }

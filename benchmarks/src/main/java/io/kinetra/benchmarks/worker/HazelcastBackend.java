@@ -22,8 +22,9 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Hazelcast map with two synchronous backups, in its cheapest form: values stay objects, the
- * serialization is written by hand, and the backups run the entry processor, so no state is sent.
+ * A Hazelcast map in its cheapest form: values stay objects, and the serialization is written by
+ * hand. It has backups only if the sessions have a state, and they run the entry processor, so no
+ * state is sent.
  */
 final class HazelcastBackend implements Backend {
   private static final int FACTORY_ID = 1;
@@ -32,7 +33,7 @@ final class HazelcastBackend implements Backend {
   private static final int BACKUP_COUNT = 2;
 
   private final WorkerSettings settings;
-  private final StateSettings state;
+  private final @Nullable StateSettings state;
   private final Session session;
   private final LoadGenerator generator;
   private final HazelcastInstance member;
@@ -80,10 +81,12 @@ final class HazelcastBackend implements Backend {
       Value previous = entry.getValue();
       Value next = new Value();
       next.counter = previous == null ? 1 : previous.counter + 1;
-      next.bytes =
-          state.applyChange(
-              previous == null ? DurableSessions.createInitialBytes(state) : previous.bytes,
-              next.counter);
+      if (state != null) {
+        next.bytes =
+            state.applyChange(
+                previous == null ? DurableSessions.createInitialBytes(state) : previous.bytes,
+                next.counter);
+      }
       entry.setValue(next);
       Response response =
           session.handleRequest(Session.parseNameIndex(entry.getKey()), next.counter, request);
@@ -115,10 +118,9 @@ final class HazelcastBackend implements Backend {
     }
   }
 
-  HazelcastBackend(
-      WorkerSettings settings, StateSettings state, Session session, LoadGenerator generator) {
+  HazelcastBackend(WorkerSettings settings, Session session, LoadGenerator generator) {
     this.settings = settings;
-    this.state = state;
+    state = settings.state();
     this.session = session;
     this.generator = generator;
     member = Hazelcast.newHazelcastInstance(createConfig());
@@ -129,6 +131,7 @@ final class HazelcastBackend implements Backend {
     Config config =
         new Config()
             .setClusterName("benchmark-" + settings.ports().get(0))
+            .setLiteMember(!settings.isHost())
             .setProperty("hazelcast.phone.home.enabled", "false")
             .setProperty("hazelcast.socket.bind.any", "false");
     NetworkConfig network =
@@ -149,7 +152,7 @@ final class HazelcastBackend implements Backend {
             FACTORY_ID, classId -> classId == VALUE_ID ? new Value() : new Processor(empty));
     config
         .getMapConfig("sessions")
-        .setBackupCount(BACKUP_COUNT)
+        .setBackupCount(state == null ? 0 : BACKUP_COUNT)
         .setInMemoryFormat(InMemoryFormat.OBJECT)
         .setStatisticsEnabled(false);
     return config;

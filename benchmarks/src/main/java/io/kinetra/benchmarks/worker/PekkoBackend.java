@@ -33,6 +33,7 @@ final class PekkoBackend implements Backend {
   private static final String SYSTEM_NAME = "benchmark";
   private static final EntityTypeKey<Call> SESSION_KEY =
       EntityTypeKey.create(Call.class, "session");
+  private static final String HOST_ROLE = "host";
   private static final int LANE_COUNT = 2;
   private static final int MIN_SHARD_COUNT = 60;
   private static final int SHARDS_PER_NODE = 5;
@@ -114,7 +115,9 @@ final class PekkoBackend implements Backend {
                 "pekko.cluster.sharding.number-of-shards",
                 shardCount,
                 "pekko.cluster.min-nr-of-members",
-                nodeCount));
+                nodeCount,
+                "pekko.cluster.roles",
+                List.of(settings.isHost() ? HOST_ROLE : "caller")));
     ActorSystem<Void> actorSystem =
         ActorSystem.create(
             Behaviors.empty(),
@@ -123,7 +126,8 @@ final class PekkoBackend implements Backend {
     system = actorSystem;
     sharding = ClusterSharding.get(actorSystem);
     Entity<Call, ShardingEnvelope<Call>> entity =
-        Entity.of(SESSION_KEY, context -> new SessionBehavior(session, context.getEntityId()));
+        Entity.of(SESSION_KEY, context -> new SessionBehavior(session, context.getEntityId()))
+            .withRole(HOST_ROLE);
     if (isTuned) {
       region = sharding.init(entity.withMessageExtractor(new CallExtractor(shardCount)));
     } else {

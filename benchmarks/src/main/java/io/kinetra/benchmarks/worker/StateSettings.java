@@ -12,9 +12,8 @@ public record StateSettings(
   public enum Confirmation {
     NOTHING,
     STORE,
-    COPY,
-    /** Two synchronous backups of a Hazelcast map, in place of Kinetra. */
-    HAZELCAST
+    /** A copy on another machine; in Hazelcast, two synchronous backups. */
+    COPY
   }
 
   private static final int FIELD_LENGTH = 16;

@@ -3,7 +3,6 @@ package io.kinetra.benchmarks.worker;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.kinetra.benchmarks.worker.StateSettings.Confirmation;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -36,12 +35,11 @@ public final class Worker {
         new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     WorkerSettings settings = JSON.readValue(input.readLine(), WorkerSettings.class);
     Session session = new Session(settings.index());
-    StateSettings state = settings.state();
-    boolean isHazelcast = state != null && state.confirmation() == Confirmation.HAZELCAST;
+    boolean isHazelcast = settings.system() == WorkerSettings.SystemName.HAZELCAST;
     LoadGenerator generator = new LoadGenerator(/* checksOrder= */ !isHazelcast);
     Backend backend;
-    if (state != null && isHazelcast) {
-      backend = new HazelcastBackend(settings, state, session, generator);
+    if (isHazelcast) {
+      backend = new HazelcastBackend(settings, session, generator);
     } else if (settings.system().isPekko()) {
       backend = new PekkoBackend(settings, session, generator);
     } else {

@@ -16,12 +16,17 @@ public record WorkerSettings(
   /** The systems under test: with ordinary code, and with hand-written codecs and cached names. */
   public enum SystemName {
     PEKKO,
+    HAZELCAST,
     KINETRA,
     PEKKO_TUNED,
     KINETRA_TUNED;
 
     public boolean isPekko() {
       return this == PEKKO || this == PEKKO_TUNED;
+    }
+
+    public boolean isKinetra() {
+      return this == KINETRA || this == KINETRA_TUNED;
     }
 
     public boolean isTuned() {
