@@ -1,15 +1,34 @@
 package io.kinetra.node.loop;
 
+import java.util.function.Supplier;
+
 /**
  * Decides for how long a loop with steady traffic ignores its socket and timers, like a network
  * card's interrupt moderation. A wake-up finds the CPU's caches cold, so it costs several times as
- * much as a datagram; journal/sparse-traffic.md has the measurements.
+ * much as a datagram; journal/sparse-traffic.md and journal/latency-budget.md have the
+ * measurements.
  *
- * <p>Each cycle begins with an epoch without batching. Batching follows only if it would have saved
- * wake-ups in that epoch, and ends for the cycle if the traffic then halves: callers that wait for
- * each reply are limited by latency, so batching would slow them down.
+ * <p>A call waits for three loops at worst: for its timer, its host and its reply. So each loop has
+ * a third of the latency budget, of which the interval gets the share that the loop is idle: the
+ * rest is for its work and for catching up after a pause. Calls through routers or backups wait for
+ * more loops, whose interval ends as soon as it fills a datagram.
+ *
+ * <p>Each cycle begins with a reference epoch, which batches little or not at all. Batching follows
+ * only if it would have saved wake-ups in that epoch. If the traffic then falls, the interval is
+ * shortened or ends for the cycle: callers that wait for each reply are limited by latency, so
+ * batching would slow them down.
  */
 final class BatchPolicy {
+  /**
+   * Totals of the loop since its start.
+   *
+   * @param messageCount the messages that it has received
+   * @param detourCount the messages that it has exchanged with routers or backups, or as one
+   */
+  record Traffic(long messageCount, long detourCount) {
+    static final Traffic NONE = new Traffic(0, 0);
+  }
+
   private static final long MIN_EPOCH_NANOS = 20_000_000;
   private static final long MAX_EPOCH_NANOS = 200_000_000;
 
@@ -25,30 +44,47 @@ final class BatchPolicy {
   /** More than callers that wait for each reply produce while the loop batches. */
   private static final double MIN_BUSY_DATAGRAMS_PER_INTERVAL = 3;
 
-  /** Heavier traffic shortens the interval, since it fills a batch sooner. */
+  /** A short interval ends once this much is expected to have arrived. */
   private static final long TARGET_BATCH_BYTES = 1_024;
 
   private static final long MIN_INTERVAL_NANOS = 250_000;
+
+  /** The share of the reference epoch's messages below which the intervals become short. */
+  private static final double MIN_THROUGHPUT_SHARE = 0.8;
 
   /** Stays below {@code link.ack_delay}, so that a sleeping loop causes no retransmission. */
   private static final long MAX_CROWDED_INTERVAL_NANOS = 3_000_000;
 
   private final long configuredIntervalNanos;
+  private Supplier<Traffic> trafficSource = () -> Traffic.NONE;
   private long maxIntervalNanos;
   private double nodesPerCore = 1;
   private long intervalNanos;
   private long epochStartNanos;
+  private Traffic epochStartTraffic = Traffic.NONE;
   private long epochNanos = MIN_EPOCH_NANOS;
   private int epochIndex;
   private long iterationCount;
   private long datagramCount;
   private long byteCount;
-  private double unbatchedBytesPerNano;
+  private long busyNanos;
+  private double referenceBytesPerNano;
+  private double referenceMessagesPerNano;
+
+  /** The messages by which the epochs of this cycle have fallen below their required share. */
+  private double missingMessageCount;
+
+  /** Whether long intervals have lowered the traffic in this cycle. */
+  private boolean isLatencyBound;
 
   /** Creates a policy; a {@code maxIntervalNanos} of 0 never batches. */
   BatchPolicy(long maxIntervalNanos) {
     configuredIntervalNanos = maxIntervalNanos;
     this.maxIntervalNanos = maxIntervalNanos;
+  }
+
+  void setTrafficSource(Supplier<Traffic> source) {
+    trafficSource = source;
   }
 
   /**
@@ -67,16 +103,26 @@ final class BatchPolicy {
     byteCount += length;
   }
 
-  /** Counts an iteration, and returns the least time from its start to that of the next, or 0. */
-  long updateInterval(long nowNanos) {
+  /**
+   * Counts an iteration that took {@code durationNanos}, and returns the least time from its start
+   * to that of the next, or 0.
+   */
+  long updateInterval(long nowNanos, long durationNanos) {
     iterationCount++;
+    busyNanos += durationNanos;
     long elapsedNanos = nowNanos - epochStartNanos;
     if (elapsedNanos >= epochNanos && (epochIndex > 0 || isSampleComplete(elapsedNanos))) {
-      finishEpoch(elapsedNanos);
+      Traffic traffic = trafficSource.get();
+      finishEpoch(
+          elapsedNanos,
+          traffic.messageCount() - epochStartTraffic.messageCount(),
+          traffic.detourCount() != epochStartTraffic.detourCount());
       epochStartNanos = nowNanos;
+      epochStartTraffic = traffic;
       iterationCount = 0;
       datagramCount = 0;
       byteCount = 0;
+      busyNanos = 0;
     }
     return intervalNanos;
   }
@@ -85,38 +131,58 @@ final class BatchPolicy {
     return datagramCount >= SAMPLE_DATAGRAM_COUNT || elapsedNanos >= MAX_EPOCH_NANOS;
   }
 
-  private void finishEpoch(long elapsedNanos) {
+  private void finishEpoch(long elapsedNanos, long messageCount, boolean hasDetours) {
     double bytesPerNano = (double) byteCount / elapsedNanos;
-    boolean isHalved = bytesPerNano < unbatchedBytesPerNano / 2;
-    boolean isBatching;
-    boolean isCycleComplete;
+    double fillNanos = Math.max(TARGET_BATCH_BYTES / bytesPerNano, (double) MIN_INTERVAL_NANOS);
+    long shortNanos = Math.min((long) (fillNanos * nodesPerCore), maxIntervalNanos);
     if (nodesPerCore > 1
         && datagramCount >= MIN_BUSY_DATAGRAMS_PER_INTERVAL * elapsedNanos / maxIntervalNanos
         && maxIntervalNanos > 0) {
       // On a busy machine an epoch without batching would itself cause a backlog.
-      epochIndex = 0;
-      unbatchedBytesPerNano = 0;
+      referenceBytesPerNano = 0;
       epochNanos = MIN_EPOCH_NANOS;
-      isBatching = true;
-      isCycleComplete = false;
-    } else if (epochIndex == 0) {
-      unbatchedBytesPerNano = bytesPerNano;
+      epochIndex = 1;
+      intervalNanos = shortNanos;
+      return;
+    }
+    boolean isBatching;
+    if (epochIndex == 0) {
+      referenceBytesPerNano = bytesPerNano;
+      referenceMessagesPerNano = (double) messageCount / elapsedNanos;
+      missingMessageCount = 0;
+      isLatencyBound = false;
       epochNanos = Math.min(elapsedNanos, MAX_EPOCH_NANOS);
       isBatching = canSaveWakeUps(elapsedNanos);
-      isCycleComplete = !isBatching; // So batching begins as soon as there is more traffic.
+      epochIndex = isBatching ? 1 : 0; // So batching begins as soon as there is more traffic.
     } else {
-      isBatching = intervalNanos > 0 && !isHalved;
-      // Traffic that is also halved without batching has simply fallen.
-      isCycleComplete = epochIndex == EPOCHS_PER_CYCLE - 1 || (intervalNanos == 0 && isHalved);
+      isBatching = tryContinueCycle(elapsedNanos, messageCount, bytesPerNano);
     }
-    epochIndex = isCycleComplete ? 0 : epochIndex + 1;
-    if (isBatching && !isCycleComplete) {
-      double fillNanos = Math.max(TARGET_BATCH_BYTES / bytesPerNano, (double) MIN_INTERVAL_NANOS);
-      intervalNanos = Math.min((long) (fillNanos * nodesPerCore), maxIntervalNanos);
+    // A long interval only follows a short one, which costs waiting callers less.
+    boolean isShort = hasDetours || isLatencyBound || nodesPerCore > 1 || intervalNanos == 0;
+    if (isBatching && epochIndex > 0) {
+      double idleShare = 1 - (double) busyNanos / elapsedNanos;
+      intervalNanos =
+          isShort ? shortNanos : Math.max(shortNanos, (long) (maxIntervalNanos * idleShare));
     } else {
-      intervalNanos = 0;
+      // Heavy traffic needs no costlier reference than the shortest interval.
+      boolean isHeavy = isBatching && !isShort && intervalNanos > 2 * shortNanos;
+      intervalNanos = isHeavy ? shortNanos : 0;
       epochNanos = MIN_EPOCH_NANOS;
     }
+  }
+
+  /** Advances {@link #epochIndex}, and returns whether batching has left the traffic as it was. */
+  private boolean tryContinueCycle(long elapsedNanos, long messageCount, double bytesPerNano) {
+    double referenceCount = referenceMessagesPerNano * elapsedNanos;
+    missingMessageCount += MIN_THROUGHPUT_SHARE * referenceCount - messageCount;
+    // A collection moves some messages to the next epoch.
+    isLatencyBound |= missingMessageCount > (1 - MIN_THROUGHPUT_SHARE) * referenceCount / 2;
+    missingMessageCount = Math.max(missingMessageCount, -referenceCount);
+    boolean isHalved = bytesPerNano < referenceBytesPerNano / 2;
+    // Traffic that is also halved without batching has simply fallen.
+    boolean isComplete = epochIndex == EPOCHS_PER_CYCLE - 1 || (intervalNanos == 0 && isHalved);
+    epochIndex = isComplete ? 0 : epochIndex + 1;
+    return intervalNanos > 0 && !isHalved;
   }
 
   private boolean canSaveWakeUps(long elapsedNanos) {

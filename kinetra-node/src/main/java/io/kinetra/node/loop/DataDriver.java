@@ -15,6 +15,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.hosting.ActorLoad;
 import io.kinetra.core.data.hosting.ActorScan;
+import io.kinetra.core.data.link.LinkCounters;
 import io.kinetra.core.data.migration.DrainListener;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
@@ -102,6 +103,7 @@ public final class DataDriver {
             nowNanos);
     cores.addMember(identity.address(), catalog, output, threads, loop::getActorCount);
     stack.getEventLoop().setIterationHook(this::switchThreadIfNeeded);
+    stack.getEventLoop().setTrafficSource(this::readTraffic);
   }
 
   /** Starts the thread that drives the loop until its event loop is stopped. */
@@ -237,6 +239,13 @@ public final class DataDriver {
       threads.loopThreads.switchThread(() -> startLoopThread(false));
     }
     loop.bindThread();
+  }
+
+  private BatchPolicy.Traffic readTraffic() {
+    LinkCounters links = loop.getLinkCounters();
+    return new BatchPolicy.Traffic(
+        links.receivedMessageCount,
+        links.routedMessageCount + links.forwardedFrameCount + loop.getCopyMessageCount());
   }
 
   private void submitInput(LongConsumer input) {

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jctools.queues.atomic.MpscChunkedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +112,11 @@ public final class EventLoop {
     batchPolicy.setNodesPerCore(ratio);
   }
 
+  /** Sets what the batch policy reads, on the loop's thread. */
+  void setTrafficSource(Supplier<BatchPolicy.Traffic> source) {
+    batchPolicy.setTrafficSource(source);
+  }
+
   /** Returns whether the present iteration has left datagrams unread. */
   boolean hasUnreadInput() {
     return !isSocketEmpty;
@@ -138,7 +144,8 @@ public final class EventLoop {
     boolean unused = Thread.interrupted();
     socket.flush();
     iterationCount.incrementAndGet();
-    long intervalNanos = batchPolicy.updateInterval(nowNanos);
+    nowNanos = clock.getAsLong();
+    long intervalNanos = batchPolicy.updateInterval(nowNanos, nowNanos - receiveStartNanos);
     if (isSocketEmpty) {
       sleepUntil(loop.getNextDeadlineNanos(), intervalNanos);
     }

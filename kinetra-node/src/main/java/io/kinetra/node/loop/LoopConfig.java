@@ -15,7 +15,7 @@ public final class LoopConfig {
           "1400us",
           "0ms",
           "2ms",
-          "Longest time for which a data loop with steady traffic lets datagrams and timers accumulate, to save CPU time.");
+          "Longest time for which a data loop with steady traffic lets datagrams and timers accumulate and then handles them, to save CPU time. A call waits for three at worst.");
   public static final ConfigKey<Long> DRAIN_TIMEOUT = Timeouts.DRAIN_TIMEOUT;
   public static final ConfigKey<Long> BLOCKED_LOOP_THRESHOLD =
       ConfigKey.ofDuration(
