@@ -36,6 +36,7 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   private static final int CHEAP_INPUT_NANOS = 5_000;
   private static final int COST_WEIGHT_SHIFT = 3;
   private static final long OUTLIER_RATIO = 8;
+  private static final byte DISCARD_INTERVAL_TURN_COUNT = 64;
 
   /** The load's history is halved after each epoch of about two seconds. */
   private static final int EPOCH_SHIFT = 31;
@@ -60,8 +61,8 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   private float recentMessageCount;
   private short epoch;
 
-  /** Whether a cheap turn has once discarded an estimate; see {@link #addCostSample}. */
-  private boolean hasDiscardedCost;
+  /** The cheap turns before another may discard an estimate; see {@link #addCostSample}. */
+  private byte turnsUntilDiscard;
 
   HostedActor(HostedKind hostedKind, ActorKey key, ActorExecutor serialExecutor) {
     super(key);
@@ -182,13 +183,20 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
 
   /**
    * A preemption, a collection or interpreted code makes one turn slow, and the average would send
-   * the next dozens to workers. So a cheap turn discards a far higher estimate, but only once: an
-   * actor whose slow turns recur keeps it.
+   * the next dozens to workers. So a cheap turn discards an estimate that would do so, but not
+   * again before the average would have forgotten it too: an actor whose slow turns recur keeps it.
    */
   private void addCostSample(int sampleNanos) {
-    boolean isOutlier =
-        !hasDiscardedCost && costNanos > OUTLIER_RATIO * Math.max(sampleNanos, CHEAP_INPUT_NANOS);
-    hasDiscardedCost |= isOutlier;
+    boolean isOutlier = false;
+    if (sampleNanos < RunQueues.FAST_LIMIT_NANOS
+        ? costNanos >= RunQueues.FAST_LIMIT_NANOS
+        : costNanos > OUTLIER_RATIO * sampleNanos) {
+      isOutlier = turnsUntilDiscard == 0;
+      turnsUntilDiscard = DISCARD_INTERVAL_TURN_COUNT;
+    } else if (turnsUntilDiscard > 0 && sampleNanos < CHEAP_INPUT_NANOS) {
+      turnsUntilDiscard--;
+    }
+
     costNanos += (sampleNanos - costNanos) >> (costNanos == 0 || isOutlier ? 0 : COST_WEIGHT_SHIFT);
   }
 

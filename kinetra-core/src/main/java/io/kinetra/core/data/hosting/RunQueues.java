@@ -13,7 +13,7 @@ final class RunQueues {
   private static final int COST_CLASS_COUNT = 5;
   static final int QUEUES_PER_KIND = 2 * COST_CLASS_COUNT;
 
-  private static final int FAST_LIMIT_NANOS = 4_000;
+  static final int FAST_LIMIT_NANOS = 4_000;
   private static final int CLASS_RATIO = 8;
 
   // The classes of work, as bits. Each can have another thread.
