@@ -15,6 +15,7 @@ public final class ActorKey {
   public static final int MAX_NAME_LENGTH = 255;
 
   private static final int MAX_SHORT_LENGTH = 255;
+  private static final int MAX_PREFIX_LENGTH = 7;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   /** The leading bytes of a name are fields, which saves a cache miss on each use of a key. */
@@ -97,6 +98,11 @@ public final class ActorKey {
   public void write(WireWriter writer) {
     writer.writeInt(kindId);
     writeName(hasLongName() ? writer.writeByte(0).writeVarLong(length) : writer.writeByte(length));
+  }
+
+  /** Returns the room that {@link #write} needs at most. */
+  public int getMaxEncodedLength() {
+    return MAX_PREFIX_LENGTH + Math.max(length, INLINE_LENGTH);
   }
 
   /** Returns whether the name has over 255 bytes, which release 0.3.0 cannot read. */

@@ -28,6 +28,12 @@ public class WireWriter {
     buffer = new byte[initialCapacity];
   }
 
+  /** Continues in {@code target}, which is not copied. */
+  public WireWriter wrap(byte[] target) {
+    buffer = target;
+    return this;
+  }
+
   /** Returns the version in which messages are written. */
   public int getWireVersion() {
     return wireVersion;

@@ -6,6 +6,7 @@ import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.QueueTime;
+import io.kinetra.core.wire.RoutingMessages;
 
 /** Encodes the data loop's messages and queues them on their links. */
 public final class DataSender {
@@ -34,6 +35,9 @@ public final class DataSender {
    * @param hasPriority whether a request gets the larger admit share of one-way messages
    */
   public boolean trySendRequest(int slot, Envelope envelope, boolean hasPriority) {
+    if (trySendInPlace(slot, envelope, envelope.payload(), envelope.payload().length)) {
+      return true;
+    }
     int length = encode(envelope);
     boolean isAdmitted =
         hasPriority || envelope.type() == DataMessageType.TELL
@@ -46,6 +50,33 @@ public final class DataSender {
   }
 
   /**
+   * Encodes a new message straight into its link's queue, if that is clear; {@code header}'s
+   * payload is ignored.
+   */
+  public boolean trySendInPlace(int slot, Envelope header, byte[] payload, int length) {
+    WireWriter target = links.tryBeginMessage(slot, header.getMaxHeaderLength() + length);
+    if (target == null) {
+      return false;
+    }
+    header.writeHeader(writeType(header.type(), target)).writeRawBytes(payload, 0, length);
+    links.endMessage(slot, /* isReply= */ false);
+    return true;
+  }
+
+  /** The same for the reply to request {@code id}. */
+  public boolean tryReplyInPlace(int slot, long id, long token, byte[] payload, int length) {
+    WireWriter target =
+        links.tryBeginMessage(slot, RoutingMessages.Reply.MAX_HEADER_LENGTH + length);
+    if (target == null) {
+      return false;
+    }
+    RoutingMessages.Reply.writeHeader(writeType(DataMessageType.REPLY, target), id, token)
+        .writeRawBytes(payload, 0, length);
+    links.endMessage(slot, /* isReply= */ true);
+    return true;
+  }
+
+  /**
    * Returns whether a message to {@code slot} may skip the link, because it would overtake none.
    */
   public boolean canDeliverDirectly(int slot) {
@@ -53,15 +84,18 @@ public final class DataSender {
   }
 
   private int encode(DataMessage message) {
-    DataMessageType type = message.type();
-    writer.clear().setWireVersion(cluster.getView().getWireVersion());
-    if (type == DataMessageType.ASK) {
-      QueueTime.writeWithType(writer, time.getNowNanos());
-    } else {
-      type.write(writer);
-    }
-    message.write(
-        type.isViewStamped() ? writer.writeVarLong(cluster.getView().getNumber()) : writer);
+    message.write(writeType(message.type(), writer.clear()));
     return writer.getLength();
+  }
+
+  /** Writes what precedes the body of a message. */
+  private WireWriter writeType(DataMessageType type, WireWriter target) {
+    target.setWireVersion(cluster.getView().getWireVersion());
+    if (type == DataMessageType.ASK) {
+      QueueTime.writeWithType(target, time.getNowNanos());
+      return target;
+    }
+    type.write(target);
+    return type.isViewStamped() ? target.writeVarLong(cluster.getView().getNumber()) : target;
   }
 }

@@ -52,6 +52,8 @@ public record Envelope(
 
   private static final int HAS_TIMEOUT = 1;
   private static final int FLAG_BITS = 5;
+  private static final int MAX_FIELDS_LENGTH = 48;
+  private static final int MAX_STAMP_LENGTH = 128;
 
   /** Lies above the attempt, which stays below 2^15. */
   private static final int HAS_STAMP = 1 << 20;
@@ -102,6 +104,16 @@ public record Envelope(
 
   @Override
   public void write(WireWriter writer) {
+    writeHeader(writer).writeRawBytes(payload, 0, payload.length);
+  }
+
+  /** Returns the room that the type and {@link #writeHeader} usually need. */
+  public int getMaxHeaderLength() {
+    return MAX_FIELDS_LENGTH + key.getMaxEncodedLength() + (stamp == null ? 0 : MAX_STAMP_LENGTH);
+  }
+
+  /** Writes what precedes the payload. */
+  public WireWriter writeHeader(WireWriter writer) {
     int optionalFields = (timeoutMillis == 0 ? 0 : HAS_TIMEOUT) | (stamp == null ? 0 : HAS_STAMP);
     writer.writeVarLong(id).writeVarLong(attempt << FLAG_BITS | flags | optionalFields);
     if (attempt != 0) {
@@ -114,7 +126,7 @@ public record Envelope(
       stamp.write(writer);
     }
     key.write(writer.writeVarLong(pinnedToken));
-    writer.writeRawBytes(payload, 0, payload.length);
+    return writer;
   }
 
   /** Returns whether this message starts an actor whose kind is activated on demand. */

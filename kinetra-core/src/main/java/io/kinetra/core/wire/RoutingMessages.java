@@ -14,6 +14,9 @@ public final class RoutingMessages {
 
   /** The reply to request {@code id}; a creation, lookup or watch gets no payload. */
   public record Reply(long id, long token, byte[] payload) implements DataMessage {
+    /** The room that the type and the fields before the payload need at most. */
+    public static final int MAX_HEADER_LENGTH = 21;
+
     public static Reply read(WireReader reader) {
       return new Reply(
           reader.readVarLong(), reader.readVarLong(), reader.readRawBytes(reader.getRemaining()));
@@ -26,9 +29,11 @@ public final class RoutingMessages {
 
     @Override
     public void write(WireWriter writer) {
-      writer.writeVarLong(id);
-      writer.writeVarLong(token);
-      writer.writeRawBytes(payload, 0, payload.length);
+      writeHeader(writer, id, token).writeRawBytes(payload, 0, payload.length);
+    }
+
+    public static WireWriter writeHeader(WireWriter writer, long id, long token) {
+      return writer.writeVarLong(id).writeVarLong(token);
     }
   }
 

@@ -50,6 +50,40 @@ final class AdmissionGate {
     turnLevel = (int) Math.min(excessNanos / TURN_NANOS_PER_LEVEL, MAX_TURN_LEVEL);
   }
 
+  /**
+   * Returns the link to {@code slot} if it is <em>clear</em>: neither end sheds, no router is
+   * involved, and it is neither stalled nor limited by its window. Only an input changes that, so
+   * it is decided once for all the messages between two inputs.
+   */
+  @Nullable Link findClearLink(int slot) {
+    Link link = table.findLink(slot);
+    if (link == null) {
+      return null;
+    }
+    if (link.checkedInputCount != table.inputCount) {
+      link.checkedInputCount = table.inputCount;
+      link.isClear = table.inputCount % 2 == 0 && isClear(link);
+    }
+    return link.isClear && !routed.mayRoute(link) ? link : null;
+  }
+
+  private boolean isClear(Link link) {
+    return turnLevel == 0
+        && !link.isWindowLimited
+        && !link.isStalled
+        && !isSilent(link)
+        && routed.isDirect(link.slot)
+        && getLevel(link.slot, link) == 0
+        && !table.isShedding(link.slot)
+        && !selector.isMachineBehind(link.slot);
+  }
+
+  /** Returns whether both limits on queues leave room for {@code length} bytes on {@code link}. */
+  boolean hasRoom(Link link, int length) {
+    return link.getQueuedBytes() + length <= table.config.peerQueueBytes()
+        && table.counters.queuedBytes + length <= table.config.totalQueueBytes();
+  }
+
   boolean tryAdmit(int slot, int length, long flow, boolean isOneWay) {
     if (!table.getState().view().isOccupied(slot)) {
       return hasCapacity(slot, length);

@@ -53,6 +53,12 @@ final class Link {
   /** The share of the peer's network queue; null while the peer admits everything. */
   @Nullable AdmitShare peerNetworkShare;
 
+  /** The {@link LinkTable#inputCount} for which {@link #isClear} holds. */
+  long checkedInputCount;
+
+  /** See {@link AdmissionGate#findClearLink}. */
+  boolean isClear;
+
   boolean isDropped;
   boolean isFlushScheduled;
   boolean hasNearTimer;

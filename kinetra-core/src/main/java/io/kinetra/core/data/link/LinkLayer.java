@@ -1,5 +1,6 @@
 package io.kinetra.core.data.link;
 
+import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
@@ -10,11 +11,13 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.link.Frames;
 import io.kinetra.core.wire.link.Records;
 import io.kinetra.core.wire.link.StreamHeader;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One reliable FIFO stream of messages per pair of generations; peers are named by view slot.
@@ -66,7 +69,7 @@ public final class LinkLayer implements Loop {
 
   /** Drops the links of removed generations, and all links when the own generation changes. */
   public void applyClusterState(long nowNanos, ClusterState state) {
-    table.nowNanos = nowNanos;
+    beginInput(nowNanos);
     ClusterState previous = table.getState();
     table.setState(state);
     selector.handleClusterState();
@@ -87,14 +90,16 @@ public final class LinkLayer implements Loop {
     if (state.refutation() != previous.refutation()) {
       outgoing.suspendBackoffs(); // Peers have been rejecting the previous incarnation.
     }
+    endInput();
   }
 
   @Override
   public void handleDatagram(
       long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
-    table.nowNanos = nowNanos;
+    beginInput(nowNanos);
     table.counters.receivedDatagramCount++;
     RejectReason reason = receiver.receive(nowNanos, source, buffer, offset, length);
+    endInput();
     if (reason != null) {
       table.counters.rejectedDatagramCount++;
       events.onDatagramRejected(nowNanos, source, reason);
@@ -120,6 +125,30 @@ public final class LinkLayer implements Loop {
     } else if (!routed.trySend(slot, buffer, offset, length)) {
       outgoing.enqueue(table.getOrCreateLink(slot), buffer, offset, length);
     }
+  }
+
+  /**
+   * Returns a writer into the queue for {@code slot}, or null unless that admits any message of up
+   * to {@code maxLength} bytes at once. {@link #endMessage} must be the next call.
+   */
+  public @Nullable WireWriter tryBeginMessage(int slot, int maxLength) {
+    Link link = gate.findClearLink(slot);
+    return link == null || maxLength > Frames.MAX_MESSAGE_LENGTH || !gate.hasRoom(link, maxLength)
+        ? null
+        : outgoing.beginMessage(link, maxLength);
+  }
+
+  /** Sends what was written since {@link #tryBeginMessage}. */
+  public void endMessage(int slot, boolean isReply) {
+    Link link = table.getOrCreateLink(slot);
+    table.counters.sentMessageCount++;
+    routed.addDirectMessage(link, isReply);
+    outgoing.endMessage(link);
+  }
+
+  /** Returns true only if {@code slot} is another member that neither sheds nor is stalled. */
+  public boolean isClear(int slot) {
+    return gate.findClearLink(slot) != null;
   }
 
   /** Asks the member in {@code slot} for a {@link LinkListener#onRoundTrip} on the direct path. */
@@ -166,7 +195,9 @@ public final class LinkLayer implements Loop {
 
   /** Sets how long the data loop's turns take at present. */
   public void setTurnNanos(long turnNanos) {
+    beginInput(table.nowNanos);
     gate.setTurnNanos(turnNanos);
+    endInput();
   }
 
   /** Sets how long requests wait for their handlers after this layer has delivered them. */
@@ -259,11 +290,24 @@ public final class LinkLayer implements Loop {
 
   @Override
   public void poll(long nowNanos) {
-    table.nowNanos = nowNanos;
+    beginInput(nowNanos);
     table.backlog.addTurn(nowNanos, table.transport.hasUnreadInput());
-    if (!table.getState().isLeased(nowNanos)) {
-      return;
+    if (table.getState().isLeased(nowNanos)) {
+      sendDue(nowNanos);
     }
+    endInput();
+  }
+
+  private void beginInput(long nowNanos) {
+    table.nowNanos = nowNanos;
+    table.inputCount = (table.inputCount + 1) | 1;
+  }
+
+  private void endInput() {
+    table.inputCount++;
+  }
+
+  private void sendDue(long nowNanos) {
     loopback.deliverMessages(table.getState(), table.counters);
     selector.poll();
     routed.poll();

@@ -29,6 +29,9 @@ final class LinkTable {
   final BufferPool pool = new BufferPool();
   final BacklogMonitor backlog = new BacklogMonitor(counters);
 
+  /** Counts the beginnings and the ends of inputs, so it is odd while one is being handled. */
+  long inputCount;
+
   /** The time of the latest input. */
   long nowNanos;
 

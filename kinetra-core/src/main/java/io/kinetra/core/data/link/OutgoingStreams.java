@@ -48,7 +48,6 @@ final class OutgoingStreams {
     SendQueue queue = getOrCreateQueue(link);
     table.counters.queuedBytes +=
         queue.append(buffer, offset, length, Records.getMaxPayloadLength(link.getMaxBodyLength()));
-    queue.canWait = false;
     if (length > Frames.MAX_MESSAGE_LENGTH
         && link.delayWindow == null
         && queue.getQueuedBytes() > AdmissionGate.EMPTY_QUEUE_BYTES) {
@@ -59,7 +58,24 @@ final class OutgoingStreams {
                   Math.min(link.path.getMinRttTicks(), link.path.getSmoothedRttTicks())),
               totalAckedBytes);
     }
-    link.messageEndPosition = link.getEndPosition();
+    finishMessage(link, queue);
+  }
+
+  /** Returns the writer of a message that fits one record; {@link #endMessage} must follow. */
+  WireWriter beginMessage(Link link, int maxLength) {
+    return getOrCreateQueue(link).beginRecord(maxLength);
+  }
+
+  void endMessage(Link link) {
+    SendQueue queue = getOrCreateQueue(link);
+    table.counters.queuedBytes +=
+        queue.endRecord(Records.getMaxPayloadLength(Records.BASE_BODY_LENGTH));
+    finishMessage(link, queue);
+  }
+
+  private void finishMessage(Link link, SendQueue queue) {
+    queue.canWait = false;
+    link.messageEndPosition = link.ackedBytes + queue.getQueuedBytes();
     table.scheduleFlush(link);
   }
 

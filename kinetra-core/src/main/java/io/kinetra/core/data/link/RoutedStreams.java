@@ -129,6 +129,24 @@ final class RoutedStreams {
     return false;
   }
 
+  /** Returns whether all messages to {@code slot} so far are on its own link. */
+  boolean isDirect(int slot) {
+    RoutedStream stream = findStream(slot);
+    return stream == null || (stream.isDirect && findRetainingStream(slot) == null);
+  }
+
+  /** Returns whether small messages on {@code link} may have to go through routers instead. */
+  boolean mayRoute(Link link) {
+    return link.isRemote && demand.isActive();
+  }
+
+  /** Counts a message that has not passed {@link #trySend}. */
+  void addDirectMessage(Link link, boolean isReply) {
+    if (link.isRemote) {
+      demand.addMessage(isReply);
+    }
+  }
+
   /** Returns whether a message of {@code length} bytes would go through routers now. */
   boolean willRoute(int slot, int length) {
     return isRoutable(length)

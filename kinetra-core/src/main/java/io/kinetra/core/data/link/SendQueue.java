@@ -2,6 +2,7 @@ package io.kinetra.core.data.link;
 
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.wire.link.Records;
+import java.util.Arrays;
 
 /**
  * The unacknowledged records of one link: first the segments in flight, then unsent records. A link
@@ -57,6 +58,7 @@ final class SendQueue {
   boolean isBackoffSuspended;
 
   private final BufferPool pool;
+  private final WireWriter recordWriter = new WireWriter(0);
   private byte[] buffer;
   private int headOffset;
   private int unsentOffset;
@@ -84,6 +86,7 @@ final class SendQueue {
   SendQueue(BufferPool pool) {
     this.pool = pool;
     buffer = pool.acquire(BufferPool.MIN_LENGTH);
+    recordWriter.wrap(buffer);
   }
 
   int getQueuedBytes() {
@@ -136,6 +139,31 @@ final class SendQueue {
     hasFragments |= length > maxPayloadLength;
     tailOffset += encodedLength;
     return encodedLength;
+  }
+
+  /**
+   * Returns a writer for one message, which it writes in place if that has at most {@code
+   * maxLength} bytes.
+   */
+  WireWriter beginRecord(int maxLength) {
+    if (buffer.length - tailOffset < Records.HEADER_LENGTH + maxLength) {
+      relocate(Records.HEADER_LENGTH + maxLength);
+    }
+    return recordWriter.truncate(tailOffset + Records.HEADER_LENGTH);
+  }
+
+  /** Appends what was written since {@link #beginRecord}, and returns its encoded length. */
+  int endRecord(int maxPayloadLength) {
+    int length = recordWriter.getLength() - tailOffset - Records.HEADER_LENGTH;
+    byte[] written = recordWriter.getBuffer();
+    if (written != buffer || length > maxPayloadLength) {
+      byte[] message =
+          Arrays.copyOfRange(written, recordWriter.getLength() - length, recordWriter.getLength());
+      recordWriter.wrap(buffer);
+      return append(message, 0, length, maxPayloadLength);
+    }
+    tailOffset = Records.writeHeader(Records.WHOLE, length, buffer, tailOffset) + length;
+    return Records.HEADER_LENGTH + length;
   }
 
   /** Appends a frame that consists of {@code header} and the given bytes; returns its length. */
@@ -232,6 +260,7 @@ final class SendQueue {
     if (buffer.length > 2 * BufferPool.MIN_LENGTH) {
       pool.release(buffer);
       buffer = pool.acquire(BufferPool.MIN_LENGTH);
+      recordWriter.wrap(buffer);
     }
     headOffset = 0;
     unsentOffset = 0;
@@ -293,6 +322,7 @@ final class SendQueue {
     if (!isSuitable) {
       pool.release(buffer);
       buffer = target;
+      recordWriter.wrap(buffer);
     }
     basePosition += headOffset;
     unsentOffset -= headOffset;

@@ -154,8 +154,9 @@ final class DefaultRoutes extends DataComponent {
 
   private boolean isBehind(int slot) {
     long nowNanos = time.getNowNanos();
-    return cluster.isUnresponsive(slot)
-        || cluster.isShedding(slot)
+    return (links.isClear(slot)
+            ? cluster.isMarkedDead(slot)
+            : cluster.isUnresponsive(slot) || cluster.isShedding(slot))
         || (nowNanos < lastRefusalExpiryNanos && nowNanos < refusalExpiryNanos[slot]);
   }
 }

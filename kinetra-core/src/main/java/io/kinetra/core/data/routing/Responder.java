@@ -55,6 +55,9 @@ public final class Responder extends DataComponent {
     if (sender.canDeliverDirectly(slot)) {
       requests.handleReply(
           id, slot, cluster.getState().refutation(), source.getFencingToken(), payload);
+    } else if (sender.tryReplyInPlace(
+        slot, id, source.getFencingToken(), payload, payload.length)) {
+      outputs.addAnswer(source.getKey(), slot);
     } else if (links.hasReplyCapacity(slot)) {
       sendAnswer(source, slot, new RoutingMessages.Reply(id, source.getFencingToken(), payload));
     }
