@@ -109,6 +109,7 @@ public final class DataLoop implements Loop {
       long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     advanceTime(nowNanos);
     links.handleDatagram(time.getNowNanos(), source, buffer, offset, length);
+
     actors.scheduler.runFastTurns();
   }
 

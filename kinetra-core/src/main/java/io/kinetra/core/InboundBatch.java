@@ -44,16 +44,14 @@ final class InboundBatch {
   }
 
   void flush() {
-    if (count >= ActorPrefetcher.MIN_BATCH_SIZE) {
-      actors.prefetcher.prefetchMessages(messages, count);
-    }
+    actors.prefetcher.prefetchMessages(messages, count);
     for (int index = 0; index < count; index++) {
       DataMessage message = Objects.requireNonNull(messages[index]);
       messages[index] = null;
       int slot = slots[index];
       try {
         if (message instanceof Envelope envelope) {
-          actors.deliveries.handleEnvelope(slot, envelope);
+          actors.deliveries.handleEnvelope(slot, envelope, actors.prefetcher.takeCandidate(index));
         } else {
           router.handleReply(slot, refutations[index], (RoutingMessages.Reply) message);
         }

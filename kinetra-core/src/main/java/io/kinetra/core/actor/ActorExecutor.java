@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * activation's inputs and of the clock readings between them.
  */
 public final class ActorExecutor {
-  private static final int MAX_RETAINED_BUFFER_BYTES = 64 << 10;
+  static final int MAX_RETAINED_BUFFER_BYTES = 64 << 10;
 
   /** The operations of one handler that precede the first stack probe, and those between two. */
   private static final int FIRST_PROBE_OPERATION_COUNT = 64;

@@ -1,6 +1,7 @@
 package io.kinetra.core.actor;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,14 @@ public interface DirectPort {
    * @param source the activation that made {@code output}, or null for the node
    */
   boolean releaseNow(@Nullable ActivationRecord source, Output output);
+
+  /**
+   * Sends a request of the node without copying its {@code payload}, or returns false and leaves it
+   * to {@link #releaseNow}.
+   */
+  default boolean trySendNow(Call<?> request, WireWriter payload) {
+    return false;
+  }
 
   /** Returns why {@link #releaseNow} last refused a one-way message whose source was the node. */
   default Refusal getLastNodeRefusal() {

@@ -128,6 +128,13 @@ public final class NodeScope extends Scope {
   }
 
   @Override
+  boolean trySendEncoded(Call<?> call) {
+    return call.type == Call.Type.ASK
+        && executor.writer.getLength() <= ActorExecutor.MAX_RETAINED_BUFFER_BYTES
+        && port.trySendNow(call, executor.writer);
+  }
+
+  @Override
   boolean emit(Output output) {
     return port.releaseNow(null, output);
   }

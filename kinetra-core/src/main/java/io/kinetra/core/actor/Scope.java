@@ -49,6 +49,13 @@ abstract class Scope implements ActorSystem {
     }
   }
 
+  /**
+   * Returns whether it has sent {@code call} with what {@link #encode} wrote, without an output.
+   */
+  boolean trySendEncoded(Call<?> call) {
+    return false;
+  }
+
   /** Counts the calls that have no outcome yet. */
   void addPendingCalls(int delta) {}
 
@@ -274,6 +281,9 @@ abstract class Scope implements ActorSystem {
     long maxBytes = executor.environment.maxMessageBytes() + call.getExtraBytes();
     Refusal refusal = canSend() ? encode(codec, payload, maxBytes) : Refusal.UNAVAILABLE;
     if (refusal == null) {
+      if (trySendEncoded(call)) {
+        return;
+      }
       call.payload = executor.takeEncoded();
     }
     emitCall(call, refusal);

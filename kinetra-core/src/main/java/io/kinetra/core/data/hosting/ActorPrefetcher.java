@@ -7,10 +7,12 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.RegistrationMap;
+import io.kinetra.core.data.routing.NodeRequestSender;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * journal/request-path.md has the measurements.
  */
 public final class ActorPrefetcher {
-  public static final int BATCH_SIZE = 64;
+  public static final int BATCH_SIZE = NodeRequestSender.BATCH_SIZE;
 
   /** Fewer misses than this do not repay a second pass. */
   public static final int MIN_BATCH_SIZE = 3;
@@ -36,6 +38,7 @@ public final class ActorPrefetcher {
   private int keyCount;
   private final long[] keyHashes = new long[BATCH_SIZE];
 
+  private final int[] messageIndexes = new int[BATCH_SIZE];
   private int count;
 
   /** For each residue of name hashes, whom such an actor of a serial kind told at its last tick. */
@@ -58,8 +61,12 @@ public final class ActorPrefetcher {
 
   /** Loads the records of the envelopes' names, and the requests of the replies. */
   public void prefetchMessages(@Nullable DataMessage[] messages, int messageCount) {
+    if (messageCount < MIN_BATCH_SIZE) {
+      return;
+    }
     for (int index = 0; index < messageCount; index++) {
       if (messages[index] instanceof Envelope envelope) {
+        messageIndexes[count] = index;
         keyHashes[count++] = envelope.key().getHash();
       } else if (messages[index] instanceof RoutingMessages.Reply reply) {
         checksum += router.prefetchRequest(reply.id());
@@ -68,24 +75,29 @@ public final class ActorPrefetcher {
     prefetchNames();
   }
 
-  /** Loads the records and keys of {@link #keyHashes}, and empties that. */
+  /** Removes and returns the likely record for the envelope at {@code index} of those, or null. */
+  public @Nullable Object takeCandidate(int index) {
+    Object candidate = candidates[index];
+    candidates[index] = null;
+    return candidate;
+  }
+
+  /** Loads the records and keys of {@link #keyHashes} as candidates, and empties that. */
   private void prefetchNames() {
     int sum = 0;
-
     for (int index = 0; index < count; index++) {
       sum += registrations.prefetchEntry(keyHashes[index]);
     }
     for (int index = 0; index < count; index++) {
-      candidates[index] = registrations.findCandidate(keyHashes[index]);
+      candidates[messageIndexes[index]] = registrations.findCandidate(keyHashes[index]);
     }
     for (int index = 0; index < count; index++) {
-      if (candidates[index] instanceof HostedActor actor) {
+      if (candidates[messageIndexes[index]] instanceof HostedActor actor) {
         sum +=
             actor.getKey().prefetchFields()
                 + actor.phase
                 + (actor.activation.isSuspended() ? 0 : 1);
       }
-      candidates[index] = null;
     }
     checksum += sum;
     count = 0;
@@ -161,12 +173,15 @@ public final class ActorPrefetcher {
     }
     checksum += sum;
     keyCount = 0;
+    int localCount = count;
     prefetchNames();
+    Arrays.fill(candidates, 0, localCount, null);
   }
 
   private void addTarget(ActorKey key) {
 
     // A branch on the route would be mispredicted, and so wait for its miss.
+    messageIndexes[count] = count;
     keyHashes[count] = key.getHash();
     count +=
         Integer.numberOfLeadingZeros(router.findLastSlot(key) ^ cluster.getSelfSlot())

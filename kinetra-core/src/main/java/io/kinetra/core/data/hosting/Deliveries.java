@@ -16,6 +16,7 @@ import io.kinetra.core.data.placement.StartPlacer;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.Resolution;
+import io.kinetra.core.data.routing.NodeRequestSender;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
@@ -54,6 +55,8 @@ public final class Deliveries extends DataComponent {
   private final Registrar<HostedActor> registrar;
   private final Directory directory;
   private final Responder responder;
+  private final NodeRequestSender nodeRequests;
+  private final ActorPrefetcher prefetcher;
   private final HostedKinds kinds;
   private final HostSelector hosts;
   private final StartDelegator starts;
@@ -71,6 +74,8 @@ public final class Deliveries extends DataComponent {
     registrar = runtime.registrar;
     directory = runtime.directory;
     responder = runtime.router.getResponder();
+    nodeRequests = runtime.router.getNodeRequests();
+    prefetcher = runtime.prefetcher;
     kinds = runtime.kinds;
     hosts = runtime.hosts;
     starts = runtime.starts;
@@ -85,13 +90,34 @@ public final class Deliveries extends DataComponent {
     runtime.router.setClaimTest(this::isAwaitingGrant);
   }
 
-  public void handleEnvelope(int slot, Envelope envelope) {
-    refuseIfSet(slot, envelope, route(slot, envelope));
+  /**
+   * Handles a message from a link; {@code candidate} is from {@link ActorPrefetcher#takeCandidate}.
+   */
+  public void handleEnvelope(int slot, Envelope envelope, @Nullable Object candidate) {
+    refuseIfSet(slot, envelope, route(slot, envelope, candidate));
+  }
+
+  /** Takes the requests that the node's own code has made to this node since the last call. */
+  void deliverNodeRequests() {
+    int count = nodeRequests.localCount;
+    if (count == 0) {
+      return;
+    }
+    nodeRequests.localCount = 0;
+    prefetcher.prefetchMessages(nodeRequests.localBatch, count);
+    for (int index = 0; index < count; index++) {
+      Envelope request = Objects.requireNonNull(nodeRequests.localBatch[index]);
+      nodeRequests.localBatch[index] = null;
+      Refusal refusal = route(cluster.getSelfSlot(), request, prefetcher.takeCandidate(index));
+      if (refusal != null) {
+        nodeRequests.refuse(request, refusal);
+      }
+    }
   }
 
   /** Takes a message of this node without a link, and returns a refusal instead of sending it. */
   @Nullable Refusal receiveLocally(Envelope envelope) {
-    return route(cluster.getSelfSlot(), envelope);
+    return route(cluster.getSelfSlot(), envelope, null);
   }
 
   /** Handles a message that waited for a move or a stop, and so has already been admitted. */
@@ -115,7 +141,7 @@ public final class Deliveries extends DataComponent {
   }
 
   /** Returns null, or the refusal that the caller must get. */
-  private @Nullable Refusal route(int slot, Envelope envelope) {
+  private @Nullable Refusal route(int slot, Envelope envelope, @Nullable Object candidate) {
     StreamStamp stamp = envelope.stamp();
     if (stamp != null
         && stamp.input() == null
@@ -123,7 +149,13 @@ public final class Deliveries extends DataComponent {
       responder.reject(slot, envelope, StreamWatermarks.SUPERSEDED);
       return null;
     }
-    HostedActor actor = registrar.find(envelope.key());
+    HostedActor actor =
+        candidate instanceof HostedActor likely
+                && likely.isRunning()
+                && likely.isRegistered()
+                && likely.getKey().equals(envelope.key())
+            ? likely
+            : registrar.find(envelope.key());
     if (actor != null && !actor.isRunning()) {
       activations.catchUp(actor);
     }

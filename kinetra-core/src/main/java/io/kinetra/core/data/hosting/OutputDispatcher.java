@@ -18,6 +18,7 @@ import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
@@ -29,6 +30,7 @@ import io.kinetra.core.data.placement.KindAnchors;
 import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.TokenFloor;
 import io.kinetra.core.data.routing.DeadLetters;
+import io.kinetra.core.data.routing.NodeRequestSender;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
 import java.util.function.Consumer;
@@ -90,7 +92,9 @@ final class OutputDispatcher extends DataComponent {
   /** Why the router last refused a one-way message whose source was the node. */
   Refusal lastNodeRefusal = Refusal.UNAVAILABLE;
 
+  private final ActorRuntime runtime;
   private final Router router;
+  private final NodeRequestSender nodeRequests;
   private final Responder responder;
   private final HostedKinds kinds;
   private final Activations activations;
@@ -113,8 +117,10 @@ final class OutputDispatcher extends DataComponent {
     placement = runtime.placement;
     tokenFloor = new TokenFloor(output);
     requestTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
+    this.runtime = runtime;
     router = runtime.router;
     stores = runtime.catalog.fencedStores;
+    nodeRequests = router.getNodeRequests();
     responder = router.getResponder();
     kinds = runtime.kinds;
     activations = runtime.activations;
@@ -154,6 +160,15 @@ final class OutputDispatcher extends DataComponent {
       releaseRareOutput(source, output, canSend);
     }
     return true;
+  }
+
+  /** See {@link NodeRequestSender#trySend}. */
+  boolean trySendNodeRequest(Call<?> request, WireWriter payload) {
+    request.listener = outcomeListener;
+    if (nodeRequests.localCount == NodeRequestSender.BATCH_SIZE) {
+      runtime.deliveries.deliverNodeRequests();
+    }
+    return nodeRequests.trySend(request, payload);
   }
 
   /** Ends {@code request} as refused or unknown, or drops a one-way message. */

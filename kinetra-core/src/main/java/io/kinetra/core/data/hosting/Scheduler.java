@@ -14,6 +14,7 @@ import io.kinetra.core.actor.Mailbox;
 import io.kinetra.core.actor.NodeScope;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.Turn;
+import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.routing.DeadLetters;
@@ -81,9 +82,6 @@ public final class Scheduler extends DataComponent implements DirectPort {
   private final ActorRuntime runtime;
   private final ActorPrefetcher prefetcher;
 
-  /** The node's requests since the last batch; only a {@code tell} has an immediate result. */
-  private final ObjectArrayList<Output> nodeCalls = new ObjectArrayList<>(0);
-
   private ActorExecutor inlineExecutor;
   private Turn inlineTurn = new Turn(QUANTUM_NANOS);
 
@@ -129,7 +127,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
   void execute(Consumer<ActorSystem> task) {
     if (affinity.hasSerialThread) {
       nodeScope.runTask(time.getNowNanos(), task);
-      releaseNodeCalls();
+      runtime.deliveries.deliverNodeRequests();
     }
   }
 
@@ -237,14 +235,8 @@ public final class Scheduler extends DataComponent implements DirectPort {
   @Override
   public boolean releaseNow(@Nullable ActivationRecord source, Output output) {
     driver.beginLoopAccess();
-    if (source == null && inlineActor == null && output instanceof Call) {
-      nodeCalls.add(output);
-      if (nodeCalls.size() == ActorPrefetcher.BATCH_SIZE) {
-        releaseNodeCalls();
-      }
-      return true;
-    }
-    releaseNodeCalls();
+
+    runtime.deliveries.deliverNodeRequests();
     // A one-way message only enters a queue, and each queue waits for the check after this turn.
     if (inlineActor == null
         ? source != null
@@ -260,6 +252,15 @@ public final class Scheduler extends DataComponent implements DirectPort {
     boolean isAccepted = outputs.release((HostedActor) source, output);
     driver.endLoopAccess();
     return isAccepted;
+  }
+
+  @Override
+  public boolean trySendNow(Call<?> request, WireWriter payload) {
+    if (inlineActor != null) {
+      return false;
+    }
+    driver.beginLoopAccess();
+    return outputs.trySendNodeRequest(request, payload);
   }
 
   @Override
@@ -314,7 +315,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
         refreshTime();
       }
     }
-    releaseNodeCalls();
+    runtime.deliveries.deliverNodeRequests();
   }
 
   /** Gives as many turns as there are runnable actors; returns false if the poll must end. */
@@ -570,24 +571,14 @@ public final class Scheduler extends DataComponent implements DirectPort {
   }
 
   private void releaseOutputs(HostedActor actor, Turn turn) {
-    releaseAll(actor, turn.outputs);
-    turn.clearOutputs();
-  }
-
-  private void releaseNodeCalls() {
-    if (!nodeCalls.isEmpty()) {
-      releaseAll(null, nodeCalls);
-      nodeCalls.clear();
-    }
-  }
-
-  private void releaseAll(@Nullable HostedActor source, List<Output> batch) {
+    List<Output> batch = turn.outputs;
     for (int index = 0; index < batch.size(); index++) {
       if (index % ActorPrefetcher.BATCH_SIZE == 0
           && batch.size() - index >= ActorPrefetcher.MIN_BATCH_SIZE) {
         prefetcher.prefetchTargets(batch, index);
       }
-      outputs.release(source, batch.get(index));
+      outputs.release(actor, batch.get(index));
     }
+    turn.clearOutputs();
   }
 }

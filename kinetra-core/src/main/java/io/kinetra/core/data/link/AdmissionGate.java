@@ -114,6 +114,10 @@ final class AdmissionGate {
     return isAdmitted;
   }
 
+  boolean admitsAllLocalRequests() {
+    return table.backlog.node.share.getLevel(table.nowNanos) == 0 && !isNodeBacklogged();
+  }
+
   private boolean tryAdmitRouted(int slot, int length, long flow, boolean isOneWay) {
     Link hop = selector.findFirstHop(slot);
     int pathLevel =

@@ -169,6 +169,11 @@ public final class LinkLayer implements Loop {
     return gate.tryAdmit(slot, length, flow, /* isOneWay= */ false);
   }
 
+  /** Returns whether this node takes all its own requests while none waits in its link. */
+  public boolean admitsAllLocalRequests() {
+    return gate.admitsAllLocalRequests();
+  }
+
   /** Returns whether a new one-way message may be sent. Those to a silent peer are queued. */
   public boolean tryAdmitOneWay(int slot, int length) {
     return gate.tryAdmit(slot, length, 0, /* isOneWay= */ true);

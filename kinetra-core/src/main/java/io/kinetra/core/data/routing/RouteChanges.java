@@ -419,7 +419,7 @@ final class RouteChanges extends DataComponent {
       }
       sentSlot = request.slot;
     }
-    routes.noteSent(retry);
+    routes.noteSent(retry.key(), retry.id());
     outputs.addMessage(held.source(), sentSlot, retry);
     return true;
   }

@@ -87,15 +87,15 @@ final class RouteTable extends DataComponent {
 
   /** Returns true only if no later message was sent to the name of {@code envelope}. */
   boolean isLastSent(Envelope envelope) {
-    return lastSentIds[getNameIndex(envelope)] == (int) envelope.id();
+    return lastSentIds[getNameIndex(envelope.key())] == (int) envelope.id();
   }
 
-  void noteSent(Envelope envelope) {
-    lastSentIds[getNameIndex(envelope)] = (int) envelope.id();
+  void noteSent(ActorKey key, long id) {
+    lastSentIds[getNameIndex(key)] = (int) id;
   }
 
-  private static int getNameIndex(Envelope envelope) {
-    return envelope.key().hashCode() & (LAST_SENT_ID_COUNT - 1);
+  private static int getNameIndex(ActorKey key) {
+    return key.hashCode() & (LAST_SENT_ID_COUNT - 1);
   }
 
   /** Forgets the members that {@code previous} had and the current view lacks. */
@@ -163,6 +163,20 @@ final class RouteTable extends DataComponent {
     shardTargets[shard] = (short) (target + 1);
     lastDefaultIds[target] = id;
     return target;
+  }
+
+  /** Like {@link #selectSlot}, but returns -1 unless the previous message took the same route. */
+  int findSettledSlot(ActorKey key) {
+    int slot = cache.findSlot(key, nextId);
+    if (slot < 0) {
+      int shard = ShardTable.getShard(key);
+      slot = shardTargets[shard] - 1;
+      if (slot != defaults.selectSlot(shard)) {
+        return -1;
+      }
+      lastDefaultIds[slot] = nextId;
+    }
+    return isLeaving(slot) ? -1 : slot;
   }
 
   /**

@@ -32,6 +32,7 @@ public final class Router extends DataComponent {
   private final OutputLog outputs;
   private final Responder responder;
   private final DeadLetters deadLetters;
+  private final NodeRequestSender nodeRequests;
   private @Nullable Function<Envelope, @Nullable Refusal> localReceiver;
 
   public Router(DataContext context) {
@@ -44,10 +45,15 @@ public final class Router extends DataComponent {
     responder = new Responder(context, requests, outputs, deadLetters);
     routeChanges = new RouteChanges(context, routes, requests, outputs, deadLetters);
     defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
+    nodeRequests = new NodeRequestSender(context, this, routes, requests);
   }
 
   public DeadLetters getDeadLetters() {
     return deadLetters;
+  }
+
+  public NodeRequestSender getNodeRequests() {
+    return nodeRequests;
   }
 
   public Responder getResponder() {
@@ -204,6 +210,19 @@ public final class Router extends DataComponent {
         routeChanges.getBounceCount());
   }
 
+  /** Returns the slot for a request that nothing here would hold, alter or refuse, or else -1. */
+  int findSettledSlot(ActorKey key, @Nullable StreamStamp stamp) {
+    if (requests.getCount() >= maxPendingCount
+        || !cluster.isLeased()
+        || outputs.isLeaving()
+        || routeChanges.contains(key)
+        || ((stamp != null || key.hasLongName()) && !isVersion6Active())) {
+      return -1;
+    }
+    int slot = routes.findSettledSlot(key);
+    return slot < 0 || cluster.isMarkedDead(slot) ? -1 : slot;
+  }
+
   RouteTable getRoutes() {
     return routes;
   }
@@ -234,7 +253,7 @@ public final class Router extends DataComponent {
     return cluster.getView().getWireVersion() >= WireVersions.V6;
   }
 
-  private int getTimeoutMillis(@Nullable Call<?> request) {
+  int getTimeoutMillis(@Nullable Call<?> request) {
     return request == null || request.timeoutNanos == defaultTimeoutNanos
         ? 0
         : (int) Math.min(Integer.MAX_VALUE, request.timeoutNanos / 1_000_000 + 1);
@@ -331,7 +350,7 @@ public final class Router extends DataComponent {
       }
     }
     if (refusal == null && slot >= 0) {
-      routes.noteSent(envelope);
+      routes.noteSent(key, id);
       outputs.addMessage(OutputLog.getSourceId(source), slot, envelope);
     }
     if (refusal == null && request != null) {
