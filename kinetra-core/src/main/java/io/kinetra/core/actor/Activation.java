@@ -383,6 +383,15 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     return isAccepted;
   }
 
+  /** Emits the encoded reply to {@code request}. */
+  void emitReply(Input.Message request) {
+    if (!isInTurn
+        || (extras != null && extras.observer != null)
+        || !executor.tryKeepReply(request)) {
+      emit(new Output.Answer(request, executor.takeEncoded()));
+    }
+  }
+
   /** Runs or defers {@code input}. An observer sees each input only when it runs. */
   void handleInput(Input input) {
     Extras state = extras;

@@ -171,6 +171,20 @@ public final class ActorExecutor {
     return turn != null && turn.outputBytes > environment.maxOutputBytes();
   }
 
+  /** Passes what {@link Scope#encode} wrote to the running turn as its first output, if it can. */
+  boolean tryKeepReply(Input.Message request) {
+    Turn running = Objects.requireNonNull(turn);
+    WireWriter spare = running.replyWriter;
+    if (spare == null || running.hasOutputs() || writer.getLength() > MAX_RETAINED_BUFFER_BYTES) {
+      return false;
+    }
+    running.answeredRequest = request;
+    running.outputBytes += writer.getLength() + Input.OVERHEAD_BYTES;
+    running.replyWriter = writer;
+    writer = spare;
+    return true;
+  }
+
   /** Returns a copy of what {@link Scope#encode} wrote. */
   byte[] takeEncoded() {
     byte[] payload = writer.toByteArray();

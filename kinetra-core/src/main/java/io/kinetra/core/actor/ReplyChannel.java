@@ -113,7 +113,8 @@ final class ReplyChannel<R> implements Reply<R> {
     }
     Refusal refusal = activation.encode(activation.getKind().replyCodec(), value);
     if (refusal == null) {
-      complete(new Output.Answer(open, activation.executor.takeEncoded()));
+      close();
+      activation.emitReply(open);
     } else {
       String cause = "the reply cannot be sent: " + refusal;
       activation.reportFailure(activation.toString(), new IllegalArgumentException(cause));
@@ -157,10 +158,14 @@ final class ReplyChannel<R> implements Reply<R> {
   }
 
   private void complete(Output output) {
+    close();
+    activation.emit(output);
+  }
+
+  private void close() {
     request = null;
     if (isDeferred) {
       activation.removeOpenReply(deadlineNanos);
     }
-    activation.emit(output);
   }
 }

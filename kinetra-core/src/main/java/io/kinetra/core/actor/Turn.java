@@ -1,6 +1,8 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.core.codec.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,14 @@ public final class Turn {
 
   /** When each handled input began; the next element is its end. */
   public final long[] inputNanos = new long[MAX_INPUT_COUNT + 1];
+
+  /** The request whose reply precedes {@link #outputs}, and is still in {@link #replyWriter}. */
+  public Input.@Nullable Message answeredRequest;
+
+  /**
+   * Null unless this turn keeps a small first reply there, in place of an {@link Output.Answer}.
+   */
+  public @Nullable WireWriter replyWriter;
 
   public int inputCount;
 
@@ -97,11 +107,18 @@ public final class Turn {
     return Objects.requireNonNull(inputs[index]);
   }
 
+  public boolean hasOutputs() {
+    return answeredRequest != null || !outputs.isEmpty();
+  }
+
   /** Forgets the outputs, which have been released. */
   public void clearOutputs() {
-    outputs.clear();
+    answeredRequest = null;
     outputBytes = 0;
-    excessUpdateIndex = -1;
+    if (!outputs.isEmpty()) {
+      outputs.clear();
+      excessUpdateIndex = -1;
+    }
   }
 
   /** Returns the clock reading that followed the last handler. */
@@ -124,9 +141,11 @@ public final class Turn {
 
   /** Drops the activation and its inputs, so that the turn can be used again. */
   public void clear() {
-    while (inputCount > 0) {
-      inputs[--inputCount] = null;
+    inputs[0] = null;
+    if (inputCount > 1) {
+      Arrays.fill(inputs, 1, inputCount, null);
     }
+    inputCount = 0;
     handledCount = 0;
     extraNanos = 0;
     if (isCancelled) {

@@ -33,6 +33,7 @@ import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.data.routing.NodeRequestSender;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -144,12 +145,11 @@ final class OutputDispatcher extends DataComponent {
       return sendOneWay(source, tell, canSend);
     }
     if (output instanceof Output.Answer answer) {
-      Delivery request = (Delivery) answer.request();
-      request.markAnswered();
-      if (source != null && canSend && request.hasCaller(cluster.getState())) {
-        responder.reply(source, request.callerSlot, request.envelope.id(), answer.payload());
-        buffers.observeReply(source, request.envelope, request.queuedNanos);
-      }
+      releaseReply(
+          Objects.requireNonNull(source),
+          (Delivery) answer.request(),
+          answer.payload(),
+          answer.payload().length);
     } else if (output instanceof Call<?> call) {
       startCall(source, call, canSend);
     } else if (output instanceof Output.StartTimer start) {
@@ -160,6 +160,14 @@ final class OutputDispatcher extends DataComponent {
       releaseRareOutput(source, output, canSend);
     }
     return true;
+  }
+
+  void releaseReply(HostedActor source, Delivery request, byte[] buffer, int length) {
+    request.markAnswered();
+    if (source.isRunning() && request.hasCaller(cluster.getState())) {
+      responder.reply(source, request.callerSlot, request.envelope.id(), buffer, length);
+      buffers.observeReply(source, request.envelope, request.queuedNanos);
+    }
   }
 
   /** See {@link NodeRequestSender#trySend}. */

@@ -83,7 +83,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
   private final ActorPrefetcher prefetcher;
 
   private ActorExecutor inlineExecutor;
-  private Turn inlineTurn = new Turn(QUANTUM_NANOS);
+  private Turn inlineTurn = createInlineTurn();
 
   /** The actor whose turn is running on the loop's thread. */
   private @Nullable HostedActor inlineActor;
@@ -198,8 +198,14 @@ public final class Scheduler extends DataComponent implements DirectPort {
     affinity.hasSerialThread &= mailbox.actor.hostedKind.isParallel;
     serialExecutor.bindThread();
     inlineExecutor = new ActorExecutor(environment);
-    inlineTurn = new Turn(QUANTUM_NANOS);
+    inlineTurn = createInlineTurn();
     inlineActor = null;
+  }
+
+  private static Turn createInlineTurn() {
+    Turn turn = new Turn(QUANTUM_NANOS);
+    turn.replyWriter = new WireWriter();
+    return turn;
   }
 
   /**
@@ -240,7 +246,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
     // A one-way message only enters a queue, and each queue waits for the check after this turn.
     if (inlineActor == null
         ? source != null
-        : !(output instanceof Output.Tell && inlineTurn.outputs.isEmpty())) {
+        : !(output instanceof Output.Tell && !inlineTurn.hasOutputs())) {
       refreshTime();
     }
     if (inlineActor != null) {
@@ -529,24 +535,10 @@ public final class Scheduler extends DataComponent implements DirectPort {
   /** The lease is checked on the clock reading that followed the last handler. */
   private void completeTurn(HostedActor actor, Turn turn) {
     int messageCount = 0;
-    for (int index = turn.inputCount - 1; index >= 0; index--) {
-      Input input = turn.getInput(index);
-      boolean isHandled = index < turn.handledCount;
-      if (input.isUrgent()) {
-        ActorMailbox mailbox = mailboxes.getMailbox(actor);
-        mailbox.isResumeDue &=
-            !(isHandled && input instanceof Input.Resume && mailbox.urgentInput == null);
-      } else if (!isHandled) {
-        mailboxes.getMailbox(actor).addFirst(input);
-      } else {
-        mailboxes.release(actor, input);
-        messageCount += input instanceof Delivery ? 1 : 0;
-        if (input instanceof Delivery request && request.isReplyDeferred) {
-          outputs.addOwedReply(actor, request);
-        }
-        actor.hostedKind.addInput(input, turn.inputNanos[index], turn.inputNanos[index + 1]);
-      }
+    for (int index = turn.inputCount - 1; index > 0; index--) {
+      messageCount += completeInput(actor, turn, index);
     }
+    messageCount += completeInput(actor, turn, 0); // Most turns have one input, and skip the loop.
     time.advanceTo(turn.getEndNanos());
     runtime.checkLease();
     if (turn.handledCount > 0) {
@@ -570,8 +562,41 @@ public final class Scheduler extends DataComponent implements DirectPort {
     }
   }
 
+  /** Returns 1 if the input at {@code index} is a message that was handled, or else 0. */
+  private int completeInput(HostedActor actor, Turn turn, int index) {
+    Input input = turn.getInput(index);
+    boolean isHandled = index < turn.handledCount;
+    if (input.isUrgent()) {
+      ActorMailbox mailbox = mailboxes.getMailbox(actor);
+      mailbox.isResumeDue &=
+          !(isHandled && input instanceof Input.Resume && mailbox.urgentInput == null);
+      return 0;
+    }
+    if (!isHandled) {
+      mailboxes.getMailbox(actor).addFirst(input);
+      return 0;
+    }
+    mailboxes.release(actor, input);
+    if (input instanceof Delivery request && request.isReplyDeferred) {
+      outputs.addOwedReply(actor, request);
+    }
+    actor.hostedKind.addInput(input, turn.inputNanos[index], turn.inputNanos[index + 1]);
+    return input instanceof Delivery ? 1 : 0;
+  }
+
   private void releaseOutputs(HostedActor actor, Turn turn) {
-    List<Output> batch = turn.outputs;
+    if (turn.answeredRequest != null) {
+      WireWriter reply = Objects.requireNonNull(turn.replyWriter);
+      outputs.releaseReply(
+          actor, (Delivery) turn.answeredRequest, reply.getBuffer(), reply.getLength());
+    }
+    if (!turn.outputs.isEmpty()) {
+      releaseAll(actor, turn.outputs);
+    }
+    turn.clearOutputs();
+  }
+
+  private void releaseAll(HostedActor actor, List<Output> batch) {
     for (int index = 0; index < batch.size(); index++) {
       if (index % ActorPrefetcher.BATCH_SIZE == 0
           && batch.size() - index >= ActorPrefetcher.MIN_BATCH_SIZE) {
@@ -579,6 +604,5 @@ public final class Scheduler extends DataComponent implements DirectPort {
       }
       outputs.release(actor, batch.get(index));
     }
-    turn.clearOutputs();
   }
 }

@@ -14,6 +14,7 @@ import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The receiver's side of routing: it answers, refuses and bounces envelopes. */
@@ -50,16 +51,23 @@ public final class Responder extends DataComponent {
     return names != null && names.containsKey(key);
   }
 
-  /** Sends the reply of the activation {@code source}, unless the link has no room. */
-  public void reply(Registration source, int slot, long id, byte[] payload) {
+  /**
+   * Sends the first {@code length} bytes of {@code buffer} as the reply of the activation {@code
+   * source}, unless the link has no room.
+   */
+  public void reply(Registration source, int slot, long id, byte[] buffer, int length) {
+    long token = source.getFencingToken();
     if (sender.canDeliverDirectly(slot)) {
       requests.handleReply(
-          id, slot, cluster.getState().refutation(), source.getFencingToken(), payload);
-    } else if (sender.tryReplyInPlace(
-        slot, id, source.getFencingToken(), payload, payload.length)) {
+          id, slot, cluster.getState().refutation(), token, Arrays.copyOf(buffer, length));
+    } else if (sender.tryReplyInPlace(slot, id, token, buffer, length)) {
       outputs.addAnswer(source.getKey(), slot);
     } else if (links.hasReplyCapacity(slot)) {
-      sendAnswer(source, slot, new RoutingMessages.Reply(id, source.getFencingToken(), payload));
+      sendAnswer(
+          source,
+          slot,
+          new RoutingMessages.Reply(
+              id, token, length == buffer.length ? buffer : Arrays.copyOf(buffer, length)));
     }
   }
 
