@@ -1,34 +1,26 @@
 package io.kinetra.config;
 
-import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.CodecSupport;
-import io.kinetra.core.codec.ValueFormats;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What real and simulated nodes share. It is a service, and all instances have one state. */
 public final class JvmCodecSupport implements CodecSupport {
-  private static final ThreadLocal<@Nullable CodecInterceptor> INTERCEPTOR = new ThreadLocal<>();
-  private static final ThreadLocal<@Nullable Consumer<ValueFormats.Provider>> CONVERSION_LISTENER =
-      new ThreadLocal<>();
+  private static final int CACHE_LENGTH = 256;
+  private static final ThreadLocal<ThreadState> STATES =
+      ThreadLocal.withInitial(() -> new ThreadState(Thread.currentThread().getId()));
+
+  /** By the thread's id. A hit costs a third of a {@link ThreadLocal}, and a race only a miss. */
+  private static final @Nullable ThreadState[] CACHE = new ThreadState[CACHE_LENGTH];
 
   @Override
-  public @Nullable CodecInterceptor getInterceptor() {
-    return INTERCEPTOR.get();
-  }
-
-  @Override
-  public void setInterceptor(@Nullable CodecInterceptor interceptor) {
-    INTERCEPTOR.set(interceptor);
-  }
-
-  @Override
-  public @Nullable Consumer<ValueFormats.Provider> getConversionListener() {
-    return CONVERSION_LISTENER.get();
-  }
-
-  @Override
-  public void setConversionListener(@Nullable Consumer<ValueFormats.Provider> listener) {
-    CONVERSION_LISTENER.set(listener);
+  public ThreadState getThreadState() {
+    long threadId = Thread.currentThread().getId();
+    int index = (int) threadId & (CACHE_LENGTH - 1);
+    ThreadState state = CACHE[index];
+    if (state == null || state.threadId != threadId) {
+      state = STATES.get();
+      CACHE[index] = state;
+    }
+    return state;
   }
 }

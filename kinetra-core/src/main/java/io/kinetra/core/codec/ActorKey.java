@@ -21,6 +21,7 @@ public final class ActorKey {
   /** The leading bytes of a name are fields, which saves a cache miss on each use of a key. */
   private static final int INLINE_LENGTH = 3 * Long.BYTES;
 
+  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
   private static final byte[] NO_SUFFIX = {};
 
   private final int kindId;
@@ -76,11 +77,23 @@ public final class ActorKey {
               + " characters must be between 1 and "
               + MAX_NAME_LENGTH);
     }
+    ActorKey key = new ActorKey(computeKindId(kindName), name, 0, name.length);
     // The encoder replaces an unpaired surrogate with '?', which would merge distinct names.
-    if (Wtf8.findUnpairedSurrogate(actorName, 0) >= 0) {
+    if (key.mayContainQuestionMark() && Wtf8.findUnpairedSurrogate(actorName, 0) >= 0) {
       throw new IllegalArgumentException("actor name contains an unpaired surrogate");
     }
-    return new ActorKey(computeKindId(kindName), name, 0, name.length);
+    return key;
+  }
+
+  private boolean mayContainQuestionMark() {
+    return length > INLINE_LENGTH
+        || (markQuestionMarks(word0) | markQuestionMarks(word1) | markQuestionMarks(word2)) != 0;
+  }
+
+  /** Returns 0 only if no byte of {@code word} is a question mark. */
+  private static long markQuestionMarks(long word) {
+    long differences = word ^ LOW_BITS * '?';
+    return (differences - LOW_BITS) & ~differences & WireWriter.CONTINUATION_BITS;
   }
 
   /** Returns the wire id of a kind; {@code String.hashCode} is fixed by its specification. */

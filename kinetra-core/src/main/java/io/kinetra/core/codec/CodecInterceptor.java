@@ -16,7 +16,7 @@ public abstract class CodecInterceptor {
   protected CodecInterceptor() {}
 
   private static @Nullable CodecInterceptor getCurrent() {
-    return SUPPORT == null ? null : SUPPORT.getInterceptor();
+    return SUPPORT == null ? null : SUPPORT.getThreadState().interceptor;
   }
 
   /** Returns whether the calling thread has an interceptor. */
@@ -49,14 +49,14 @@ public abstract class CodecInterceptor {
   /** Sets what {@link #reportConversion} tells on the calling thread. */
   public static void setConversionListener(@Nullable Consumer<ValueFormats.Provider> listener) {
     if (SUPPORT != null) {
-      SUPPORT.setConversionListener(listener);
+      SUPPORT.getThreadState().conversionListener = listener;
     }
   }
 
   /** Reports that application code converts between bytes and a value of {@code codec}. */
   public static void reportConversion(Object codec) {
     if (SUPPORT != null && codec instanceof ValueFormats.Provider derived) {
-      Consumer<ValueFormats.Provider> listener = SUPPORT.getConversionListener();
+      Consumer<ValueFormats.Provider> listener = SUPPORT.getThreadState().conversionListener;
       if (listener != null) {
         listener.accept(derived);
       }
@@ -68,12 +68,13 @@ public abstract class CodecInterceptor {
     if (SUPPORT == null) {
       return task.get();
     }
-    CodecInterceptor outer = SUPPORT.getInterceptor();
-    SUPPORT.setInterceptor(this);
+    CodecSupport.ThreadState state = SUPPORT.getThreadState();
+    CodecInterceptor outer = state.interceptor;
+    state.interceptor = this;
     try {
       return task.get();
     } finally {
-      SUPPORT.setInterceptor(outer);
+      state.interceptor = outer;
     }
   }
 

@@ -8,13 +8,19 @@ import org.jspecify.annotations.Nullable;
  * service, whose state all drivers of a JVM must share.
  */
 public interface CodecSupport {
-  /** Returns the calling thread's interceptor. */
-  @Nullable CodecInterceptor getInterceptor();
+  /** What observes the codecs on one thread. */
+  final class ThreadState {
+    public final long threadId;
+    @Nullable CodecInterceptor interceptor;
 
-  void setInterceptor(@Nullable CodecInterceptor interceptor);
+    /** Learns the codecs that the thread passes to {@code Codecs}. */
+    @Nullable Consumer<ValueFormats.Provider> conversionListener;
 
-  /** Returns what learns the codecs that the calling thread passes to {@code Codecs}. */
-  @Nullable Consumer<ValueFormats.Provider> getConversionListener();
+    public ThreadState(long threadId) {
+      this.threadId = threadId;
+    }
+  }
 
-  void setConversionListener(@Nullable Consumer<ValueFormats.Provider> listener);
+  /** Returns the state of the calling thread. Each turn and each value calls it. */
+  ThreadState getThreadState();
 }

@@ -62,6 +62,7 @@ public final class ValueFormats {
 
   private final List<Node> nodes = new ArrayList<>();
   private final String className;
+  private final ValueFormat rootFormat;
 
   private record CachedComparison(byte[] writerSchema, SchemaComparison comparison) {}
 
@@ -87,10 +88,11 @@ public final class ValueFormats {
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(type.getName() + " is not accessible by reflection", e);
     }
+    rootFormat = formats.get(0);
   }
 
   public ValueFormat getFormat() {
-    return formats.get(0);
+    return rootFormat;
   }
 
   public Schema getSchema() {

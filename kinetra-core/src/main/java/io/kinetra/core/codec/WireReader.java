@@ -115,8 +115,13 @@ public final class WireReader {
   /** Decodes up to eight bytes at once, since a loop over them would mispredict its end. */
   private long readLongVarLong(int first) {
     int start = position - 1;
+    int wordOffset = Math.min(start, buffer.length - Long.BYTES);
+    // At the end of the array zeros are shifted in, and the limit then rejects a number that uses
+    // them.
     long word =
-        buffer.length - start >= Long.BYTES ? (long) WireWriter.LONG.get(buffer, start) : -1;
+        wordOffset < 0
+            ? -1
+            : (long) WireWriter.LONG.get(buffer, wordOffset) >>> Byte.SIZE * (start - wordOffset);
     long endBits = ~word & WireWriter.CONTINUATION_BITS;
     int end = start + 1 + Long.numberOfTrailingZeros(endBits) / Byte.SIZE;
     if (endBits == 0 || end > limit) {
