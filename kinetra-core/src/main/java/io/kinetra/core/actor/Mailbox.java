@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The waiting inputs of one activation or of the node, in order. Only the data loop uses it. */
 public class Mailbox {
   private final ArrayDeque<Input> inputs = new ArrayDeque<>(3);
+  private final boolean hasGate;
   private long byteCount;
 
   /** The inputs that do not wait while the actor holds its messages. */
@@ -16,6 +17,13 @@ public class Mailbox {
 
   private int awaitedCount;
   private int storeInputCount;
+
+  /**
+   * Without {@code hasGate} it only counts inputs and bytes, which is all that the node's needs.
+   */
+  public Mailbox(boolean hasGate) {
+    this.hasGate = hasGate;
+  }
 
   /** Returns the number of inputs for which {@link Input#isAwaited} is true. */
   public final int getAwaitedCount() {
@@ -109,6 +117,9 @@ public class Mailbox {
   private void updateCounts(Input input, int sign) {
 
     byteCount += (long) sign * input.size;
+    if (!hasGate) {
+      return;
+    }
     awaitedCount += input.isAwaited() ? sign : 0;
     if (!input.isGated()) {
       ungatedCount += sign;

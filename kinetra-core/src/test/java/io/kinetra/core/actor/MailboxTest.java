@@ -14,7 +14,7 @@ class MailboxTest {
   @ValueSource(longs = {1, 2, 3})
   void behavesLikeAListWhoseMessagesWaitBehindAGate(long seed) {
     SeededRandom random = new SeededRandom(seed);
-    Mailbox mailbox = new Mailbox();
+    Mailbox mailbox = new Mailbox(/* hasGate= */ true);
     List<Input> expected = new ArrayList<>();
     for (int step = 0; step < 5_000; step++) {
       int choice = random.nextInt(100);

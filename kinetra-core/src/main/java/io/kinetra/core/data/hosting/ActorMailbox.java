@@ -65,6 +65,7 @@ final class ActorMailbox extends Mailbox {
   private long steadyCostNanos = INITIAL_COST_NANOS;
 
   ActorMailbox(HostedActor actor) {
+    super(/* hasGate= */ true);
     this.actor = actor;
     actor.mailbox = this;
   }

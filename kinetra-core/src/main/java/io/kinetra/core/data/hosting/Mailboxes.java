@@ -18,7 +18,7 @@ final class Mailboxes extends DataComponent {
   /** A smaller state is less than its actor, and most messages then need no further check. */
   private static final int MIN_COUNTED_RESULT_BYTES = 2_048;
 
-  final Mailbox nodeMailbox = new Mailbox();
+  final Mailbox nodeMailbox = new Mailbox(/* hasGate= */ false);
   final RunQueues runQueues;
   private final long maxBatchBytes;
 

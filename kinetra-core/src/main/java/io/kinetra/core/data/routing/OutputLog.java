@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ public final class OutputLog extends DataComponent {
   private static final int TO_REMOVED_MEMBER = 3 << 16;
   private static final long BOUNCED_ENTRY = -1;
 
+  private static final int CACHED_SLOT_COUNT = 16;
   private static final int MIN_TRIM_COUNT = 4_096;
   private static final long TRIM_INTERVAL_NANOS = 1_000_000_000;
 
@@ -103,6 +105,11 @@ public final class OutputLog extends DataComponent {
 
   /** The lower halves of the one-way messages among the first {@link #indexedCount} entries. */
   private final IntOpenHashSet oneWayTargets = new IntOpenHashSet(0);
+
+  // What one pass over the entries has found out about their members, by the slot's residue.
+  private final int[] cachedSlots = new int[CACHED_SLOT_COUNT];
+  private final long[] cachedSyncedIds = new long[CACHED_SLOT_COUNT];
+  private final long[] cachedAckedIds = new long[CACHED_SLOT_COUNT];
 
   private int indexedCount;
   private List<Waiter> waiters = new ArrayList<>(0);
@@ -323,10 +330,13 @@ public final class OutputLog extends DataComponent {
       }
     }
     int count = 0;
-    for (int index = 0; index < entries.size(); index++) {
-      if (!isAccepted(ids.getLong(index), entries.getLong(index), isAcknowledged)) {
-        ids.set(count, ids.getLong(index));
-        entries.set(count++, entries.getLong(index));
+    long[] idArray = ids.elements();
+    long[] entryArray = entries.elements();
+    Arrays.fill(cachedSlots, -1);
+    for (int index = 0, size = entries.size(); index < size; index++) {
+      if (!isAccepted(idArray[index], entryArray[index], isAcknowledged)) {
+        idArray[count] = idArray[index];
+        entryArray[count++] = entryArray[index];
       }
     }
     ids.size(count);
@@ -345,10 +355,17 @@ public final class OutputLog extends DataComponent {
           || (cluster.getState().isMember()
               && time.getNowNanos() >= cluster.getState().fenceNanos());
     }
-    Peer peer = peers.getOrDefault(getSlot(entry), UNKNOWN_PEER);
+    int slot = getSlot(entry);
+    int index = slot % CACHED_SLOT_COUNT;
+    if (cachedSlots[index] != slot) {
+      Peer peer = peers.getOrDefault(slot, UNKNOWN_PEER);
+      cachedSlots[index] = slot;
+      cachedSyncedIds[index] = peer.syncedId;
+      cachedAckedIds[index] = isAcknowledged.test(slot) ? Long.MAX_VALUE : peer.ackedId;
+    }
     // A request that has its outcome is not sent again if it bounces.
-    return id < peer.syncedId
-        || ((id < peer.ackedId || isAcknowledged.test(getSlot(entry)))
+    return id < cachedSyncedIds[index]
+        || (id < cachedAckedIds[index]
             && (type == ANSWER || (type == REQUEST && requests.find(id) == null)));
   }
 
