@@ -102,10 +102,11 @@ final class ScaleCase {
     int callerCount = cluster.getNodeCount() - 1;
     cluster.awaitAllShards();
     run(cluster, Load.createSweep(0, Trial.NAME_COUNT));
-    run(cluster, createSaturatingLoad(coreCount, callerCount, 0, WARM_UP_SECONDS));
+    Result warmUp = run(cluster, createSaturatingLoad(coreCount, callerCount, 0, WARM_UP_SECONDS));
+    int warmUpRate = (int) (warmUp.callers().getReplyRate() / 3 / callerCount);
     run(
         cluster,
-        Load.createOpen(Load.Names.IMPAIRED, Trial.NAME_COUNT, Trial.PEAK_RATE, STEP_SECONDS)
+        Load.createOpen(Load.Names.IMPAIRED, Trial.NAME_COUNT, warmUpRate, STEP_SECONDS)
             .withImpairment(0, 0));
     for (int micros : handlerMicros) {
       String label = hostLabel + ", " + micros + " us: ";

@@ -181,7 +181,8 @@ final class HazelcastBackend implements Backend {
     lane.execute(
         () ->
             timer.set(
-                lane.scheduleAtFixedRate(
+                // At a fixed rate, a late task would stay ahead of all replies.
+                lane.scheduleWithFixedDelay(
                     () -> {
                       if (!task.getAsBoolean()) {
                         Objects.requireNonNull(timer.get()).cancel(false);
