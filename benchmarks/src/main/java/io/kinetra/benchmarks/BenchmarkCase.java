@@ -23,6 +23,8 @@ enum BenchmarkCase {
   LARGE_MESSAGES(Setup.NO_CLUSTER, OverloadCases::measureLargeMessages),
   ROOFLINE(Setup.NO_CLUSTER, SocketCases::measureDatagramCosts),
   SCALE(Setup.OWN_CLUSTERS, trial -> {}),
+  START(Setup.OWN_CLUSTERS, trial -> {}),
+  FLEET(Setup.OWN_CLUSTERS, trial -> {}),
   TICKS(Setup.OWN_CLUSTERS, trial -> {}),
   REPLICATED(Setup.OWN_CLUSTERS, trial -> {});
 
@@ -34,7 +36,7 @@ enum BenchmarkCase {
     KINETRA_ONLY,
     NO_CLUSTER,
 
-    /** {@link ScaleCase} and {@link ReplicationCases} start them. */
+    /** These cases start their clusters themselves. */
     OWN_CLUSTERS;
 
     boolean isApplicable(SystemName system) {

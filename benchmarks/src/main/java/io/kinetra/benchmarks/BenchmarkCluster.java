@@ -6,6 +6,7 @@ import io.kinetra.benchmarks.worker.StateSettings;
 import io.kinetra.benchmarks.worker.Step;
 import io.kinetra.benchmarks.worker.Worker;
 import io.kinetra.benchmarks.worker.WorkerSettings;
+import io.kinetra.benchmarks.worker.WorkerSettings.Role;
 import io.kinetra.benchmarks.worker.WorkerSettings.SystemName;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.node.process.FreePorts;
@@ -82,7 +83,7 @@ final class BenchmarkCluster implements AutoCloseable {
     boolean isSmall = nodeCount <= MAX_SMALL_NODE_COUNT;
     int nodeCoreCount = isSmall ? Math.max(1, coreCount / MAX_SMALL_NODE_COUNT) : coreCount;
     for (int index = 0; index < nodeCount; index++) {
-      startWorker(ports, getJvmOptions(isSmall, nodeCoreCount), /* isHost= */ true, kinetraConfig);
+      startWorker(ports, getJvmOptions(isSmall, nodeCoreCount), Role.HOST, kinetraConfig);
     }
     collectAnswers(nodeCount);
     for (int index = 0; index < nodeCount; index++) {
@@ -97,43 +98,95 @@ final class BenchmarkCluster implements AutoCloseable {
       int firstCore, int hostCoreCount, List<String> hostOptions, int callerCount)
       throws IOException, InterruptedException {
     List<Integer> ports = FreePorts.findNodePorts(1 + callerCount, hostCoreCount);
-    Map<String, String> hostConfig = new TreeMap<>(kinetraConfig);
-    hostConfig.put(NodeConfig.CORES.name(), Integer.toString(hostCoreCount));
-    List<String> options = new ArrayList<>(getJvmOptions(/* isSmall= */ true, hostCoreCount));
-    options.addAll(hostOptions);
-    startWorker(ports, options, /* isHost= */ true, hostConfig);
+    workers.add(launchHost(firstCore, hostCoreCount, hostOptions));
+    sendHostSettings(ports, hostCoreCount);
     // A caller's full collection would count as the host's latency.
     List<String> callerOptions =
         system.isKinetra()
             ? List.of("-XX:ActiveProcessorCount=1", "-Xms768m", "-Xmn64m")
             : getJvmOptions(/* isSmall= */ true, 2);
     for (int index = 0; index < callerCount; index++) {
-      startWorker(ports, callerOptions, /* isHost= */ false, kinetraConfig);
+      startWorker(ports, callerOptions, Role.CALLER, kinetraConfig);
     }
     collectAnswers(workers.size());
     int callerCore = firstCore + hostCoreCount;
-    Commands.pinProcess(workers.get(0).pid(), firstCore + "-" + (callerCore - 1));
     for (Process caller : workers.subList(1, workers.size())) {
       Commands.pinProcess(caller.pid(), callerCore + "-" + (callerCore + callerCount - 1));
     }
   }
 
+  /** Forms a new cluster of the same callers and a new host; returns when that was launched. */
+  long replaceHost(int firstCore, int hostCoreCount, List<String> hostOptions)
+      throws IOException, InterruptedException {
+    for (int index = 1; index < workers.size(); index++) {
+      writeLine(index, null);
+    }
+    collectAnswers(1, workers.size());
+    workers.get(0).destroyForcibly().waitFor();
+    List<Integer> ports = FreePorts.findNodePorts(workers.size(), hostCoreCount);
+    long launchNanos = System.nanoTime();
+    workers.set(0, launchHost(firstCore, hostCoreCount, hostOptions));
+    sendHostSettings(ports, hostCoreCount);
+    for (int index = 1; index < workers.size(); index++) {
+      sendSettings(index, ports, Role.CALLER, kinetraConfig);
+    }
+    collectAnswers(workers.size());
+    return launchNanos;
+  }
+
+  /** Starts worker 0 as a member of a fleet, and its peers in workers of one core each. */
+  void startFleet(int firstCore, int memberCoreCount, int peerCoreCount)
+      throws IOException, InterruptedException {
+    List<Integer> ports = FreePorts.findNodePorts(1 + peerCoreCount);
+    startWorker(
+        ports,
+        getJvmOptions(/* isSmall= */ true, memberCoreCount),
+        Role.FLEET_MEMBER,
+        kinetraConfig);
+    for (int index = 0; index < peerCoreCount; index++) {
+      startWorker(
+          ports,
+          List.of("-XX:ActiveProcessorCount=1", "-Xms1500m", "-Xmn64m"),
+          Role.FLEET_PEERS,
+          kinetraConfig);
+    }
+    collectAnswers(workers.size());
+    int peerCore = firstCore + memberCoreCount;
+    for (int index = 0; index < workers.size(); index++) {
+      Commands.pinProcess(
+          workers.get(index).pid(),
+          index == 0 ? firstCore + "-" + (peerCore - 1) : Integer.toString(peerCore + index - 1));
+    }
+  }
+
+  private Process launchHost(int firstCore, int coreCount, List<String> hostOptions)
+      throws IOException, InterruptedException {
+    List<String> options = new ArrayList<>(getJvmOptions(/* isSmall= */ true, coreCount));
+    options.addAll(hostOptions);
+    Process host = launcher.start(Worker.class, options, List.of(), directory.resolve("0.log"));
+    Commands.pinProcess(host.pid(), firstCore + "-" + (firstCore + coreCount - 1));
+    return host;
+  }
+
+  private void sendHostSettings(List<Integer> ports, int coreCount) throws IOException {
+    Map<String, String> config = new TreeMap<>(kinetraConfig);
+    config.put(NodeConfig.CORES.name(), Integer.toString(coreCount));
+    sendSettings(0, ports, Role.HOST, config);
+  }
+
   private void startWorker(
-      List<Integer> ports, List<String> jvmOptions, boolean isHost, Map<String, String> config)
+      List<Integer> ports, List<String> jvmOptions, Role role, Map<String, String> config)
       throws IOException {
     int index = workers.size();
     workers.add(
         launcher.start(Worker.class, jvmOptions, List.of(), directory.resolve(index + ".log")));
-    writeLine(
-        index,
-        new WorkerSettings(
-            system,
-            index,
-            ports,
-            directory.resolve("data-" + index).toString(),
-            isHost,
-            state,
-            config));
+    sendSettings(index, ports, role, config);
+  }
+
+  private void sendSettings(int index, List<Integer> ports, Role role, Map<String, String> config)
+      throws IOException {
+    String dataDirectory = directory.resolve("data-" + ports.get(index)).toString();
+    writeLine(index, new WorkerSettings(system, index, ports, dataDirectory, role, state, config));
   }
 
   /** Kinetra keeps its launcher's defaults; the peers get the options of Pekko's best run. */
@@ -237,7 +290,7 @@ final class BenchmarkCluster implements AutoCloseable {
     JvmLauncher.sendSignal(workers.get(index).pid(), "STOP");
   }
 
-  private void writeLine(int index, Object value) throws IOException {
+  private void writeLine(int index, @Nullable Object value) throws IOException {
     workers
         .get(index)
         .outputWriter(StandardCharsets.UTF_8)

@@ -38,7 +38,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
   @Option(
       names = "--repeats",
       description =
-          "Runs of the efficiency, saturated, latency, creation, scale, ticks and replicated cases.")
+          "Runs of the efficiency, saturated, latency, creation, scale, start, fleet, ticks and replicated cases.")
   int repeatCount = 3;
 
   @Option(names = "--fault-repeats", description = "Runs of the other cases.")
@@ -49,6 +49,11 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
   @Option(names = "--cores", description = "Cores that three nodes divide among them.")
   int coreCount = Math.min(12, Runtime.getRuntime().availableProcessors());
+
+  @Option(
+      names = "--start-cores",
+      description = "The host's cores in the start case, which needs twice as many.")
+  int startCoreCount = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
 
   @Option(names = "--large-nodes", description = "Nodes of the idle and sparse cases.")
   int largeNodeCount = 60;
@@ -130,6 +135,12 @@ public final class BenchmarkCommand implements Callable<Integer> {
         new ReplicationCases(system, kinetraConfig, logDirectory, firstCore, coreCount, table);
     if (selected.contains(BenchmarkCase.SCALE)) {
       scale.measure(system, kinetraConfig, logDirectory, firstCore, table);
+    }
+    if (selected.contains(BenchmarkCase.START) && system.isKinetra()) {
+      new StartCase(kinetraConfig, logDirectory, firstCore, startCoreCount, table).measure();
+    }
+    if (selected.contains(BenchmarkCase.FLEET) && system.isKinetra()) {
+      new FleetCase(kinetraConfig, logDirectory, firstCore, coreCount, table).measure();
     }
     if (selected.contains(BenchmarkCase.TICKS) && system.isKinetra()) {
       replication.measureTicks();

@@ -54,7 +54,7 @@ final class FaultCases {
   /** Filters the loopback interface, so it runs only in a private network namespace. */
   static void measureLoss(Trial trial) throws IOException, InterruptedException {
     // Ordinary packet sizes, so that both systems lose the same share of their bytes.
-    Commands.runCommand("ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1");
+    Commands.runCommand("ip", "link", "set", "lo", "gso_max_segs", "1");
     Commands.runCommand(
         "iptables",
         "-A",
@@ -79,7 +79,7 @@ final class FaultCases {
           trial.cluster.run(Load.createOpen(Names.UNIFORM, NAME_COUNT, 100, 8)));
     } finally {
       Commands.runCommand("iptables", "-F", "INPUT");
-      Commands.runCommand("ip", "link", "set", "lo", "mtu", "65536", "gso_max_segs", "65535");
+      Commands.runCommand("ip", "link", "set", "lo", "gso_max_segs", "65535");
     }
   }
 

@@ -46,7 +46,7 @@ final class ScaleCase {
   /** The replies per second of the first core count in the present run, by handler. */
   private final Map<Integer, Double> baseRates = new TreeMap<>();
 
-  private record Result(Measurement host, Measurement callers) {}
+  record Result(Measurement host, Measurement callers) {}
 
   /** Runs each configuration once, so that repeated calls alternate them. */
   void measure(
@@ -101,18 +101,19 @@ final class ScaleCase {
     BenchmarkCluster cluster = trial.cluster;
     int callerCount = cluster.getNodeCount() - 1;
     cluster.awaitAllShards();
-    run(cluster, Load.createSweep(0, Trial.NAME_COUNT));
-    Result warmUp = run(cluster, createSaturatingLoad(coreCount, callerCount, 0, WARM_UP_SECONDS));
+    runCallers(cluster, Load.createSweep(0, Trial.NAME_COUNT));
+    Result warmUp =
+        runCallers(cluster, createSaturatingLoad(coreCount, callerCount, 0, WARM_UP_SECONDS));
     int warmUpRate = (int) (warmUp.callers().getReplyRate() / 3 / callerCount);
-    run(
+    runCallers(
         cluster,
         Load.createOpen(Load.Names.IMPAIRED, Trial.NAME_COUNT, warmUpRate, STEP_SECONDS)
             .withImpairment(0, 0));
     for (int micros : handlerMicros) {
       String label = hostLabel + ", " + micros + " us: ";
-      run(cluster, createSaturatingLoad(coreCount, callerCount, micros, STEP_SECONDS));
+      runCallers(cluster, createSaturatingLoad(coreCount, callerCount, micros, STEP_SECONDS));
       Result saturated =
-          run(cluster, createSaturatingLoad(coreCount, callerCount, micros, STEP_SECONDS));
+          runCallers(cluster, createSaturatingLoad(coreCount, callerCount, micros, STEP_SECONDS));
       double rate = saturated.callers().getReplyRate();
       baseRates.putIfAbsent(micros, rate);
       trial.report(label + "replies per second", rate);
@@ -129,7 +130,7 @@ final class ScaleCase {
                   (int) (rate / 3 / callerCount),
                   LATENCY_SECONDS)
               .withImpairment(0, micros * 1_000L);
-      Measurement third = run(cluster, open).callers();
+      Measurement third = runCallers(cluster, open).callers();
       trial.reportService(label + "a third of that rate", third);
       trial.report(label + "a third of that rate: p99.9, ms", third.getLatencyMillis(99.9));
     }
@@ -147,7 +148,7 @@ final class ScaleCase {
   }
 
   /** The host sends nothing, and only takes the handlers' time from {@code load}. */
-  private static Result run(BenchmarkCluster cluster, Load load) throws IOException {
+  static Result runCallers(BenchmarkCluster cluster, Load load) throws IOException {
     double seconds = load.mode() == Load.Mode.SWEEP ? 0 : load.durationNanos() / 1e9;
     Load idle = Load.createIdle(seconds).withImpairment(0, load.handlerNanos());
     cluster.startSteps(

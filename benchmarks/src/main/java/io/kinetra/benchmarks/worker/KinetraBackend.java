@@ -5,7 +5,6 @@ import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
-import io.kinetra.api.Cancellable;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
@@ -22,9 +21,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +28,12 @@ import org.jspecify.annotations.Nullable;
  * Kinetra through its public API. Every request is an {@code ask} with a deadline. Ordinary code
  * derives its codecs and calls {@code getRef} for each request.
  */
-final class KinetraBackend implements Backend {
+final class KinetraBackend extends LoopBackend {
   /** Exceeds the time between two steps of a node's slow start. */
   private static final long STABLE_VIEW_MILLIS = 3_000;
 
+  private static final Codec<Request> DERIVED_REQUEST_CODEC = Codecs.forType(Request.class);
+  private static final Codec<Response> DERIVED_RESPONSE_CODEC = Codecs.forType(Response.class);
   private static final Codec<Request> REQUEST_CODEC =
       Codecs.of(
           (request, writer) ->
@@ -67,7 +65,6 @@ final class KinetraBackend implements Backend {
   private final KinetraNode node;
   private final Consumer<Outcome<Response>> callback;
   private final List<@Nullable ActorRef<Request, Response>> cachedRefs;
-  private @Nullable ActorSystem system;
 
   private static final class SessionActor implements Actor<Request, Response> {
     private final Session session;
@@ -97,31 +94,12 @@ final class KinetraBackend implements Backend {
     cachedRefs = new ArrayList<>(Collections.nCopies(isTuned ? Load.TRACKED_NAME_COUNT : 0, null));
     StateSettings state = settings.state();
     durableSessions = state == null ? null : new DurableSessions(state, session);
-    ActorKind<Request, Response> plainKind =
-        ActorKind.of(
-                "session",
-                isTuned ? REQUEST_CODEC : Codecs.forType(Request.class),
-                isTuned ? RESPONSE_CODEC : Codecs.forType(Response.class),
-                () -> new SessionActor(session))
-            .withActivationOnDemand()
-            .withParallelExecution();
-    kind = durableSessions == null ? plainKind : durableSessions.kind;
-    callback =
-        outcome -> {
-          if (outcome instanceof Outcome.Ok<Response> ok) {
-            generator.handleResponse(0, ok.value());
-          } else {
-            generator.handleFailure(0, outcome instanceof Outcome.Refused);
-          }
-        };
+    kind = durableSessions == null ? createKind(session, isTuned) : durableSessions.kind;
+    callback = createCallback(generator);
     List<String> addresses = settings.ports().stream().map(port -> "127.0.0.1:" + port).toList();
-    Config config = Config.DEFAULT;
-    for (Map.Entry<String, String> entry : settings.kinetraConfig().entrySet()) {
-      config = config.with(NodeConfig.ALL_KEYS, entry.getKey(), entry.getValue());
-    }
     node =
         KinetraNode.builder()
-            .config(config)
+            .config(createConfig(settings))
             .bind(addresses.get(settings.index()))
             .seeds(addresses)
             .machine("machine-" + settings.index())
@@ -133,13 +111,41 @@ final class KinetraBackend implements Backend {
             .start();
   }
 
-  KinetraNode getNode() {
-    return node;
+  static ActorKind<Request, Response> createKind(Session session, boolean isTuned) {
+    return ActorKind.of(
+            "session",
+            isTuned ? REQUEST_CODEC : DERIVED_REQUEST_CODEC,
+            isTuned ? RESPONSE_CODEC : DERIVED_RESPONSE_CODEC,
+            () -> new SessionActor(session))
+        .withActivationOnDemand()
+        .withParallelExecution();
+  }
+
+  static Consumer<Outcome<Response>> createCallback(LoadGenerator generator) {
+    return outcome -> {
+      if (outcome instanceof Outcome.Ok<Response> ok) {
+        generator.handleResponse(0, ok.value());
+      } else {
+        generator.handleFailure(0, outcome instanceof Outcome.Refused);
+      }
+    };
+  }
+
+  static Config createConfig(WorkerSettings settings) {
+    Config config = Config.DEFAULT;
+    for (Map.Entry<String, String> entry : settings.kinetraConfig().entrySet()) {
+      config = config.with(NodeConfig.ALL_KEYS, entry.getKey(), entry.getValue());
+    }
+    return config;
   }
 
   @Override
-  public int getLaneCount() {
-    return 1;
+  boolean offerTask(Consumer<ActorSystem> task) {
+    return node.execute(task);
+  }
+
+  KinetraNode getNode() {
+    return node;
   }
 
   @Override
@@ -167,42 +173,8 @@ final class KinetraBackend implements Backend {
   }
 
   @Override
-  public void execute(int lane, Runnable task) {
-    boolean isQueued =
-        node.execute(
-            loopSystem -> {
-              system = loopSystem;
-              task.run();
-            });
-    if (!isQueued) {
-      throw new IllegalStateException("the node refused a task");
-    }
-  }
-
-  @Override
-  public void repeat(long periodNanos, BooleanSupplier task) {
-    AtomicReference<Cancellable> timer = new AtomicReference<>();
-    execute(
-        0,
-        () ->
-            timer.set(
-                getSystem()
-                    .scheduleAtFixedRate(
-                        periodNanos,
-                        (skippedCount, latenessNanos) -> {
-                          if (!task.getAsBoolean()) {
-                            Objects.requireNonNull(timer.get()).cancel();
-                          }
-                        })));
-  }
-
-  @Override
   public void send(int lane, Request request) {
     getSystem().ask(getRef(request.nameIndex()), request, callback);
-  }
-
-  private ActorSystem getSystem() {
-    return Objects.requireNonNull(system);
   }
 
   private ActorRef<Request, Response> getRef(int nameIndex) {

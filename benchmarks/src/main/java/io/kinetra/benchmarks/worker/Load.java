@@ -20,6 +20,9 @@ public record Load(
   /** The names below this index are cached, and their replies are checked for order. */
   public static final int TRACKED_NAME_COUNT = 100_000;
 
+  /** The share of one member in three million names. */
+  public static final int FLEET_MEMBER_NAME_COUNT = 2_500;
+
   static final int HOT_NAME_INDEX = 0;
 
   /** When requests are sent. */

@@ -4,6 +4,9 @@ import java.util.zip.CRC32C;
 
 /** The actor logic that both systems run; an instance holds what the actors of one worker share. */
 final class Session {
+  /** Begins a suffix that only places the name. */
+  static final char SUFFIX_MARK = '/';
+
   private static final String NAME_PREFIX = "session-";
 
   private final int host;
@@ -19,7 +22,9 @@ final class Session {
   }
 
   static int parseNameIndex(String name) {
-    return Integer.parseInt(name, NAME_PREFIX.length(), name.length(), 10);
+    int markIndex = name.indexOf(SUFFIX_MARK);
+    return Integer.parseInt(
+        name, NAME_PREFIX.length(), markIndex < 0 ? name.length() : markIndex, 10);
   }
 
   static int computeChecksum(byte[] payload) {

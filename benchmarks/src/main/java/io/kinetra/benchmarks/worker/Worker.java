@@ -3,6 +3,9 @@ package io.kinetra.benchmarks.worker;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kinetra.benchmarks.worker.WorkerSettings.Role;
+import io.kinetra.benchmarks.worker.WorkerSettings.SystemName;
+import io.kinetra.node.process.ClassArchive;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -10,7 +13,8 @@ import java.nio.charset.StandardCharsets;
 
 /**
  * One node of a benchmark cluster. It exchanges lines of JSON with its parent: it reads {@link
- * WorkerSettings} and then {@link Step}s, and answers each line with a {@link Measurement}.
+ * WorkerSettings} and then {@link Step}s, and answers each line with a {@link Measurement}. A null
+ * step closes its node, and new settings follow.
  */
 public final class Worker {
   /** The mapper of both ends. */
@@ -33,22 +37,32 @@ public final class Worker {
             });
     BufferedReader input =
         new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
-    WorkerSettings settings = JSON.readValue(input.readLine(), WorkerSettings.class);
-    Session session = new Session(settings.index());
-    boolean isHazelcast = settings.system() == WorkerSettings.SystemName.HAZELCAST;
-    LoadGenerator generator = new LoadGenerator(/* checksOrder= */ !isHazelcast);
-    Backend backend;
-    if (isHazelcast) {
-      backend = new HazelcastBackend(settings, session, generator);
-    } else if (settings.system().isPekko()) {
-      backend = new PekkoBackend(settings, session, generator);
-    } else {
-      backend = new KinetraBackend(settings, session, generator);
+    for (String line = input.readLine(); line != null; line = input.readLine()) {
+      runNode(JSON.readValue(line, WorkerSettings.class), input);
     }
+    Runtime.getRuntime().halt(0);
+  }
+
+  private static void runNode(WorkerSettings settings, BufferedReader input)
+      throws IOException, InterruptedException {
+    if (settings.role() == Role.HOST) {
+      ClassArchive.scheduleCreation();
+    }
+    Session session = new Session(settings.index());
+    LoadGenerator generator =
+        new LoadGenerator(
+            /* checksOrder= */ settings.system() != SystemName.HAZELCAST
+                && settings.role() != Role.FLEET_PEERS);
+    Backend backend = createBackend(settings, session, generator);
     backend.awaitCluster();
     writeAnswer(new Measurement());
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       Step step = JSON.readValue(line, Step.class);
+      if (step == null) {
+        ((KinetraBackend) backend).getNode().close();
+        writeAnswer(new Measurement());
+        return;
+      }
       session.applyLoad(step.load());
       Measurement result =
           step.operation() == null
@@ -57,7 +71,21 @@ public final class Worker {
       result.heapBytes = step.isHeapMeasured() ? ProcessMeter.measureLiveHeapBytes() : 0;
       writeAnswer(result);
     }
-    Runtime.getRuntime().halt(0);
+  }
+
+  private static Backend createBackend(
+      WorkerSettings settings, Session session, LoadGenerator generator) throws IOException {
+    if (settings.system() == SystemName.HAZELCAST) {
+      return new HazelcastBackend(settings, session, generator);
+    }
+    if (settings.system().isPekko()) {
+      return new PekkoBackend(settings, session, generator);
+    }
+    return switch (settings.role()) {
+      case HOST, CALLER -> new KinetraBackend(settings, session, generator);
+      case FLEET_MEMBER -> new FleetMemberBackend(settings, session, generator);
+      case FLEET_PEERS -> new PeerBackend(settings, session, generator);
+    };
   }
 
   private static void writeAnswer(Measurement result) throws IOException {

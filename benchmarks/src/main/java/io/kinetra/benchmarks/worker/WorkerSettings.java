@@ -10,9 +10,21 @@ public record WorkerSettings(
     int index,
     List<Integer> ports,
     String dataDirectory,
-    boolean isHost,
+    Role role,
     @Nullable StateSettings state,
     Map<String, String> kinetraConfig) {
+  /** What a worker does in its cluster. */
+  public enum Role {
+    HOST,
+    CALLER,
+    FLEET_MEMBER,
+    FLEET_PEERS
+  }
+
+  boolean isHost() {
+    return role != Role.CALLER;
+  }
+
   /** The systems under test: with ordinary code, and with hand-written codecs and cached names. */
   public enum SystemName {
     PEKKO,
