@@ -21,8 +21,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A class data sharing archive, which saves a third of a node's start; see journal/cold-start.md. A
- * node that starts without one lists the classes that it loads, and later has them archived. The
- * launcher script names the archive after the JDK, the jars and the options.
+ * node that starts without one lists the classes that it loads, and later has them archived. From
+ * JDK 25 on the archive is an ahead-of-time cache, which also holds the method profiles of a
+ * training run. The launcher script names the archive after the JDK, the jars and the options.
  */
 public final class ClassArchive {
   /** The system property with the archive's path, without an extension. */
@@ -35,6 +36,8 @@ public final class ClassArchive {
   private static final long MIN_SPARE_BYTES = 1_536L << 20;
 
   private static final int MAX_ARCHIVE_COUNT = 4;
+  private static final int FIRST_CACHE_JDK_VERSION = 25;
+  private static final String TRAINING_CLASS = "io.kinetra.node.CacheTraining";
   private static final Logger LOGGER = LoggerFactory.getLogger(ClassArchive.class);
 
   private ClassArchive() {}
@@ -48,11 +51,13 @@ public final class ClassArchive {
   }
 
   static List<String> listOptions(String path) {
-    return List.of(
-        "-D" + PATH_PROPERTY + "=" + path,
-        Files.exists(Path.of(path + ".jsa"))
-            ? "-XX:SharedArchiveFile=" + path + ".jsa"
-            : "-XX:DumpLoadedClassList=" + path + ".%p");
+    String option = "-XX:DumpLoadedClassList=" + path + ".%p";
+    if (Files.exists(Path.of(path + ".aot"))) {
+      option = "-XX:AOTCache=" + path + ".aot";
+    } else if (Files.exists(Path.of(path + ".jsa"))) {
+      option = "-XX:SharedArchiveFile=" + path + ".jsa";
+    }
+    return List.of("-D" + PATH_PROPERTY + "=" + path, option);
   }
 
   /** Creates the archive in the background, if this JVM lists its classes for one. */
@@ -79,7 +84,7 @@ public final class ClassArchive {
   }
 
   private static void createAfter(Duration delay, String path, InputStream classList) {
-    Path archive = Path.of(path + ".jsa");
+    Path archive = Path.of(path + (hasAheadOfTimeCache() ? ".aot" : ".jsa"));
     try (classList;
         FileChannel lockFile =
             FileChannel.open(
@@ -102,6 +107,13 @@ public final class ClassArchive {
     }
   }
 
+  /** JDK 25 cannot use such a cache with ZGC or an agent. */
+  private static boolean hasAheadOfTimeCache() {
+    return Runtime.version().feature() >= FIRST_CACHE_JDK_VERSION
+        && ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+            .noneMatch(option -> option.matches("-XX:\\+UseZGC|-(java)?agent.*"));
+  }
+
   private static boolean hasSpareMemory() {
     long totalBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -117,13 +129,14 @@ public final class ClassArchive {
         .filter(
             option -> option.matches("-Xmx.*|-XX:[+-]Use\\w+|--(enable-native-access|add-\\w+)=.*"))
         .forEach(command::add);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(
-        List.of(
-            "-Xshare:dump",
-            "-XX:SharedClassListFile=" + listFile,
-            "-XX:SharedArchiveFile=" + archiveFile,
-            "-cp",
-            System.getProperty("java.class.path")));
+        hasAheadOfTimeCache()
+            ? List.of("-XX:AOTCacheOutput=" + archiveFile, TRAINING_CLASS, listFile)
+            : List.of(
+                "-Xshare:dump",
+                "-XX:SharedClassListFile=" + listFile,
+                "-XX:SharedArchiveFile=" + archiveFile));
     int status =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
@@ -131,7 +144,7 @@ public final class ClassArchive {
             .start()
             .waitFor();
     if (status != 0) {
-      throw new IOException("java -Xshare:dump exited with status=" + status);
+      throw new IOException("the archiving JVM exited with status=" + status);
     }
     // A JVM does not verify the content, so a power loss must not leave a partial archive.
     try (FileChannel channel = FileChannel.open(Path.of(archiveFile))) {
@@ -145,10 +158,10 @@ public final class ClassArchive {
       for (File file :
           paths
               .map(Path::toFile)
-              .filter(next -> next.getName().matches(".*\\.(jsa|tmp)"))
+              .filter(next -> next.getName().matches(".*\\.(jsa|aot|tmp|config)"))
               .sorted(Comparator.comparingLong(File::lastModified).reversed())
               .toList()) {
-        if (file.getName().endsWith(".tmp") || ++archiveCount > MAX_ARCHIVE_COUNT) {
+        if (file.getName().contains(".tmp") || ++archiveCount > MAX_ARCHIVE_COUNT) {
           Files.delete(file.toPath());
         }
       }
