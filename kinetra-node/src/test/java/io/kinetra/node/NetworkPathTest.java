@@ -11,6 +11,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Loop;
+import io.kinetra.core.transport.Transport;
 import io.kinetra.node.process.FreePorts;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -76,7 +77,8 @@ class NetworkPathTest {
     public void handleDatagram(
         long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
       if (length + IPV6_AND_UDP_HEADER_LENGTH > mtu) {
-        dropCount.incrementAndGet();
+        // Only a probe is that long. The loopback interface invites it, and its loss is its answer.
+        dropCount.addAndGet(length > Transport.JUMBO_DATAGRAM_LENGTH ? 0 : 1);
       } else {
         next.handleDatagram(nowNanos, source, buffer, offset, length);
       }

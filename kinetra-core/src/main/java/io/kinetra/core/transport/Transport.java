@@ -7,8 +7,11 @@ import io.kinetra.core.model.NodeAddress;
  * node has its own instance, whose datagrams arrive at the same loop of the destination node.
  */
 public interface Transport {
-  /** The largest payload: an MTU of 1,500 less IPv6, UDP and encryption. */
+  /** The largest ordinary payload: an MTU of 1,500 less IPv6, UDP and encryption. */
   int MAX_DATAGRAM_LENGTH = 1_400;
+
+  /** The payload for a peer that {@link #canSendJumbo} and a probe allow: an MTU of 8,500. */
+  int JUMBO_DATAGRAM_LENGTH = 8_400;
 
   /** The payload that every path must carry: an MTU of 1,280 less IPv6, UDP and encryption. */
   int BASE_DATAGRAM_LENGTH = 1_180;
@@ -21,6 +24,11 @@ public interface Transport {
 
   /** Returns whether the driver left datagrams unread to bound the loop's present turn. */
   default boolean hasUnreadInput() {
+    return false;
+  }
+
+  /** Returns whether a jumbo datagram would leave for {@code peer} unfragmented. It may be slow. */
+  default boolean canSendJumbo(NodeAddress peer) {
     return false;
   }
 

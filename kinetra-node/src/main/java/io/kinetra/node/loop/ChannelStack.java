@@ -142,6 +142,11 @@ public final class ChannelStack {
       }
 
       @Override
+      public boolean canSendJumbo(NodeAddress peer) {
+        return socket.canSendJumbo(peer);
+      }
+
+      @Override
       public boolean isSharingMemory(NodeAddress peer) {
         return socket.isSharingMemory(peer);
       }

@@ -31,7 +31,7 @@ final class InboxReader {
       int position = Inbox.getRingOffset(ring) + index;
       int length = inbox.memory.getInt(position);
       if (length < 0
-          || length > Transport.MAX_DATAGRAM_LENGTH
+          || length > Transport.JUMBO_DATAGRAM_LENGTH
           || index + Inbox.getRecordLength(length) > Inbox.RING_LENGTH) {
         heads[ring] =
             length == Inbox.WRAP_MARKER ? heads[ring] + Inbox.RING_LENGTH - index : endPosition;

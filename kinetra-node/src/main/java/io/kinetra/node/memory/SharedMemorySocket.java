@@ -68,6 +68,11 @@ public final class SharedMemorySocket implements UdpSocket {
   }
 
   @Override
+  public boolean canSendJumbo(NodeAddress peer) {
+    return socket.canSendJumbo(peer);
+  }
+
+  @Override
   public boolean isSharingMemory(NodeAddress peer) {
     return findWriter(peer) != null;
   }

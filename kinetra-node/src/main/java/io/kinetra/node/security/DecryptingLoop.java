@@ -42,7 +42,7 @@ public final class DecryptingLoop implements Loop {
   private final GcmCipher.Factory ciphers;
   private final EventSink events;
   private final Loop next;
-  private final byte[] plaintext = new byte[Transport.MAX_DATAGRAM_LENGTH];
+  private final byte[] plaintext = new byte[Transport.JUMBO_DATAGRAM_LENGTH];
 
   /** Sources in the order of their latest new session; each list has its latest used one first. */
   private final Object2ObjectLinkedOpenHashMap<NodeAddress, List<Session>> sessionsBySource =

@@ -43,7 +43,7 @@ public final class Envelope {
   public static final int OVERHEAD = IPV4_HEADER_LENGTH + GcmCipher.TAG_LENGTH;
 
   public static final int MAX_LENGTH =
-      IPV6_HEADER_LENGTH + Transport.MAX_DATAGRAM_LENGTH + GcmCipher.TAG_LENGTH;
+      IPV6_HEADER_LENGTH + Transport.JUMBO_DATAGRAM_LENGTH + GcmCipher.TAG_LENGTH;
 
   private static final byte IPV4_FORMAT = (byte) 0xB2;
   private static final byte IPV6_FORMAT = (byte) 0xB3;
@@ -84,7 +84,7 @@ public final class Envelope {
     }
     int headerLength = buffer[offset] == IPV4_FORMAT ? IPV4_HEADER_LENGTH : IPV6_HEADER_LENGTH;
     int plaintextLength = length - headerLength - GcmCipher.TAG_LENGTH;
-    return plaintextLength >= 0 && plaintextLength <= Transport.MAX_DATAGRAM_LENGTH
+    return plaintextLength >= 0 && plaintextLength <= Transport.JUMBO_DATAGRAM_LENGTH
         ? headerLength
         : -1;
   }

@@ -10,9 +10,10 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ciphers for plaintexts of at most {@link Transport#MAX_DATAGRAM_LENGTH} bytes, on OpenSSL. Unlike
- * the JDK's, they use the CPU's AES instructions without the optimizing compiler. They share one
- * context, which expands a key whenever it changes, so a peer costs 32 bytes and no native memory.
+ * Ciphers for plaintexts of at most {@link Transport#JUMBO_DATAGRAM_LENGTH} bytes, on OpenSSL.
+ * Unlike the JDK's, they use the CPU's AES instructions without the optimizing compiler. They share
+ * one context, which expands a key whenever it changes, so a peer costs 32 bytes and no native
+ * memory.
  */
 public final class OpenSslGcm implements GcmCipher.Factory {
   private static final Cleaner CLEANER = Cleaner.create();
@@ -26,7 +27,7 @@ public final class OpenSslGcm implements GcmCipher.Factory {
   private static final int TEXT = KEY + KEY_LENGTH;
 
   private final ByteBuffer arguments =
-      ByteBuffer.allocateDirect(TEXT + Transport.MAX_DATAGRAM_LENGTH + GcmCipher.TAG_LENGTH);
+      ByteBuffer.allocateDirect(TEXT + Transport.JUMBO_DATAGRAM_LENGTH + GcmCipher.TAG_LENGTH);
   private final long address = Pointer.nativeValue(Native.getDirectBufferPointer(arguments));
   private final long context;
   private byte @Nullable [] expandedKey;
@@ -137,9 +138,9 @@ public final class OpenSslGcm implements GcmCipher.Factory {
     }
 
     private static void checkTextLength(int length) {
-      if (length < 0 || length > Transport.MAX_DATAGRAM_LENGTH) {
+      if (length < 0 || length > Transport.JUMBO_DATAGRAM_LENGTH) {
         throw new IllegalArgumentException(
-            "plaintext length=" + length + " must be in 0.." + Transport.MAX_DATAGRAM_LENGTH);
+            "plaintext length=" + length + " must be in 0.." + Transport.JUMBO_DATAGRAM_LENGTH);
       }
     }
   }

@@ -25,6 +25,10 @@ final class Libc {
   static final int SOL_SOCKET = 1;
   static final int SO_SNDBUF = 7;
   static final int SO_RCVBUF = 8;
+  static final int SOL_IP = 0;
+  static final int SOL_IPV6 = 41;
+  static final int IP_MTU = 14;
+  static final int IPV6_MTU = 24;
   static final int SOL_UDP = 17;
   static final int UDP_SEGMENT = 103;
   static final int UDP_GRO = 104;
@@ -124,6 +128,8 @@ final class Libc {
   static native int setsockopt(int descriptor, int level, int name, int[] value, int length);
 
   static native int getsockopt(int descriptor, int level, int name, int[] value, int[] length);
+
+  static native int connect(int descriptor, ByteBuffer address, int length);
 
   static native int bind(int descriptor, ByteBuffer address, int length);
 

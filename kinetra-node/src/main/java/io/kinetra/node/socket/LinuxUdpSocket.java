@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 /** A socket that batches system calls and datagrams, and whose waits have nanosecond timeouts. */
 public final class LinuxUdpSocket implements UdpSocket {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
+  private static final int JUMBO_MTU = 8_500;
 
   // The layout of waitArguments: two pollfd, a timespec, and two eventfd counters.
   private static final int SOCKET_POLLFD = 0;
@@ -19,6 +20,7 @@ public final class LinuxUdpSocket implements UdpSocket {
   private static final int READ_COUNTER = 32;
   private static final int WRITTEN_COUNTER = 40;
 
+  private final ByteBuffer peerAddress = Libc.allocateBuffer(Libc.MAX_SOCKADDR_LENGTH);
   private final int socketDescriptor;
   private final int eventDescriptor;
   private final SendBatch sendBatch;
@@ -78,6 +80,30 @@ public final class LinuxUdpSocket implements UdpSocket {
     if (!isClosed) {
       sendBatch.addDatagram(destination, buffer, offset, length);
     }
+  }
+
+  /** Only a connected socket reports the MTU of its route; connecting sends nothing. */
+  @Override
+  public boolean canSendJumbo(NodeAddress peer) {
+    int descriptor =
+        Libc.socket(
+            peer.isIpv4() ? Libc.AF_INET : Libc.AF_INET6, Libc.SOCK_DGRAM | Libc.O_CLOEXEC, 0);
+    if (descriptor < 0) {
+      return false;
+    }
+    int[] mtu = new int[1];
+    if (Libc.connect(
+            descriptor, peerAddress, Libc.putSocketAddress(peerAddress, 0, peer, Channel.DATA))
+        == 0) {
+      Libc.getsockopt(
+          descriptor,
+          peer.isIpv4() ? Libc.SOL_IP : Libc.SOL_IPV6,
+          peer.isIpv4() ? Libc.IP_MTU : Libc.IPV6_MTU,
+          mtu,
+          new int[] {Integer.BYTES});
+    }
+    Libc.close(descriptor);
+    return mtu[0] >= JUMBO_MTU;
   }
 
   @Override

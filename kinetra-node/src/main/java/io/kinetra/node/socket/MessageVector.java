@@ -83,6 +83,10 @@ final class MessageVector {
     }
   }
 
+  int getSentSegmentLength(int index) {
+    return Short.toUnsignedInt(details.getShort(index * DETAIL_LENGTH + CMSG_DATA));
+  }
+
   boolean isSegmented(int index) {
     return headers.getLong(index * MMSGHDR_LENGTH + MSG_CONTROLLEN) != 0;
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class SendBatch {
   private static final int MAX_MESSAGE_COUNT = 64;
+  private static final int MAX_ORDINARY_LENGTH = 1_472;
   private static final int PAYLOAD_CAPACITY = 128 << 10;
 
   // The kernel's limits on one segmented message.
@@ -91,7 +92,9 @@ final class SendBatch {
   private void handleFailure(int index, int error) {
     failureCount.incrementAndGet();
     // The device lacks checksum offload, or the path's MTU requires IP fragmentation.
+    // A failed jumbo datagram concerns only its own path, whose link returns to ordinary ones.
     if (messages.isSegmented(index)
+        && messages.getSentSegmentLength(index) <= MAX_ORDINARY_LENGTH
         && (error == Libc.EIO || error == Libc.EINVAL || error == Libc.EMSGSIZE)) {
       isSegmentationEnabled = false;
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface UdpSocket extends Transport, Closeable {
   /** Exceeds every valid datagram, so that a truncated one is recognized by its length. */
-  int BUFFER_LENGTH = 2_048;
+  int BUFFER_LENGTH = 8_704;
 
   /** Passes to the kernel any datagrams that {@link #send} has collected. */
   void flush();

@@ -58,10 +58,10 @@ class OpenSslGcmTest {
   @Test
   void refusesLengthsThatExceedItsNativeBuffer() {
     GcmCipher cipher = factory.createCipher(createKey());
-    byte[] buffer = new byte[2_048];
+    byte[] buffer = new byte[2 * Transport.JUMBO_DATAGRAM_LENGTH];
     assertThatIllegalArgumentException()
         .isThrownBy(
-            () -> cipher.encrypt(1, 2, buffer, 0, Transport.MAX_DATAGRAM_LENGTH + 1, buffer, 0));
+            () -> cipher.encrypt(1, 2, buffer, 0, Transport.JUMBO_DATAGRAM_LENGTH + 1, buffer, 0));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> cipher.decrypt(1, 2, buffer, 0, GcmCipher.TAG_LENGTH - 1, buffer));
     assertThatIllegalArgumentException()

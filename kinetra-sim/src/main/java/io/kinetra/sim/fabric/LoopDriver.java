@@ -165,6 +165,11 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   }
 
   @Override
+  public boolean canSendJumbo(NodeAddress peer) {
+    return socket.canSendJumbo();
+  }
+
+  @Override
   public boolean isSharingMemory(NodeAddress peer) {
     return socket.isSharingMemory(peer);
   }

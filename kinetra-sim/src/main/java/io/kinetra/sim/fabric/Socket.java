@@ -65,6 +65,10 @@ final class Socket {
     return isSharingMemory(FabricAddresses.findNode(peer, fabric.getNodeCount()));
   }
 
+  boolean canSendJumbo() {
+    return Transport.JUMBO_DATAGRAM_LENGTH + Datagram.OVERHEAD_BYTES <= network.mtuBytes();
+  }
+
   void bind(@Nullable LoopDriver<?> loop) {
     boundLoop = loop;
   }
@@ -85,9 +89,9 @@ final class Socket {
    */
   void send(
       long nowNanos, long readyNanos, NodeAddress address, byte[] buffer, int offset, int length) {
-    if (length > Transport.MAX_DATAGRAM_LENGTH) {
+    if (length > Transport.JUMBO_DATAGRAM_LENGTH) {
       throw new IllegalArgumentException(
-          "datagram length=" + length + " must be <= " + Transport.MAX_DATAGRAM_LENGTH);
+          "datagram length=" + length + " must be <= " + Transport.JUMBO_DATAGRAM_LENGTH);
     }
     int to = FabricAddresses.findNode(address, fabric.getNodeCount());
     machine.trace().recordSent(nowNanos, channel, nodeIndex, to, buffer, offset, length);

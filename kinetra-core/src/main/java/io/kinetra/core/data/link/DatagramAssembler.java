@@ -14,7 +14,9 @@ final class DatagramAssembler {
   private static final int TURN_DATAGRAM_COUNT = 40;
 
   /** Gives the datagrams of a burst one length, so that a socket can send them as one message. */
-  private static final byte[] PADDING = new byte[Records.MAX_BODY_LENGTH / 3];
+  private static final int MAX_PADDING_LENGTH = Records.MAX_BODY_LENGTH / 3;
+
+  private static final byte[] PADDING = new byte[JumboPath.SEGMENT_COUNT * MAX_PADDING_LENGTH];
 
   private final LinkTable table;
   private final OutgoingStreams outgoing;
@@ -27,6 +29,9 @@ final class DatagramAssembler {
 
   private int segmentCount;
   private int freeLength;
+
+  /** By how much the current datagram may exceed an ordinary one. */
+  private int jumboLength;
 
   /** A retransmission is not padded, because the padding may be why the original was lost. */
   private boolean isRetransmission;
@@ -68,6 +73,9 @@ final class DatagramAssembler {
       datagramCount++;
     }
     while (hasSendableSegment(link) || (isAckDue && datagramCount == 0)) {
+      if (datagramCount == JumboPath.SEGMENT_COUNT - 1) {
+        sender.probeJumboIfDue(nowNanos, link);
+      }
       if (datagramCount == TURN_DATAGRAM_COUNT) {
         table.scheduleFlush(link);
         return;
@@ -137,7 +145,7 @@ final class DatagramAssembler {
    */
   private void suspectLength(long nowNanos, Link link) {
     // The first transmission of a shorter segment may have been padded to the full length.
-    if (link.condition == null && freeLength <= PADDING.length) {
+    if (link.condition == null && freeLength <= MAX_PADDING_LENGTH) {
       link.condition = new PathCondition();
       link.condition.nextProbeNanos = nowNanos;
     }
@@ -160,6 +168,9 @@ final class DatagramAssembler {
         && (queue.tryCutSegment(segmentLength)
             || (excessLength > 0 && queue.tryCutSegment(segmentLength + excessLength)))) {
       tryAddSegment(queue, queue.getSegmentCount() - 1);
+      if (link.canSendJumbo() && !isRetransmission && !header.isGapReport) {
+        addJumboSegments(link, queue, segmentLength);
+      }
       outgoing.startHold(link);
     }
     AckMode ackMode = segmentCount == 0 ? AckMode.LAZY : chooseAckMode(link, queue);
@@ -171,6 +182,17 @@ final class DatagramAssembler {
     }
     queue.hasBarrier &= queue.getUnsentBytes() > 0;
     sendDatagram(nowNanos, link, ackMode);
+  }
+
+  /** Extends the datagram by the room of one ordinary datagram for each further segment. */
+  private void addJumboSegments(Link link, SendQueue queue, int segmentLength) {
+    while (segmentCount < JumboPath.SEGMENT_COUNT
+        && outgoing.canSendNewSegment(link, queue)
+        && queue.tryCutSegment(segmentLength)) {
+      freeLength += Records.SEGMENT_HEADER_LENGTH + segmentLength;
+      jumboLength += Records.SEGMENT_HEADER_LENGTH + segmentLength;
+      tryAddSegment(queue, queue.getSegmentCount() - 1);
+    }
   }
 
   private AckMode chooseAckMode(Link link, SendQueue queue) {
@@ -221,6 +243,7 @@ final class DatagramAssembler {
       }
     }
     segmentCount = 0;
+    jumboLength = 0;
     isRetransmission = false;
     freeLength = link.getMaxBodyLength() - header.getLength();
     excessLength = Records.MAX_BODY_LENGTH - link.getMaxBodyLength();
@@ -238,7 +261,10 @@ final class DatagramAssembler {
     header.timestamp = StreamHeader.toTicks(nowNanos);
     header.echo = header.timestamp + link.echoOffsetTicks;
     WireWriter writer = sender.beginStream(link);
-    int fullLength = writer.getLength() + link.getMaxBodyLength();
+    int fullLength = writer.getLength() + link.getMaxBodyLength() + jumboLength;
+    if (isRetransmission && link.jumbo != null) {
+      link.jumbo.isConfirmed = false;
+    }
     header.write(writer);
     SendQueue queue = link.queue;
     for (int i = 0; queue != null && i < segmentCount; i++) {
@@ -250,7 +276,7 @@ final class DatagramAssembler {
     } else if (freeLength > 0
         && !isRetransmission
         && fullLength > writer.getLength()
-        && freeLength <= PADDING.length - 2 * segmentCount
+        && freeLength <= (jumboLength == 0 ? MAX_PADDING_LENGTH : PADDING.length) - 2 * segmentCount
         && hasSendableSegment(link)) {
       writer.writeRawBytes(PADDING, 0, fullLength - writer.getLength());
     }

@@ -53,7 +53,7 @@ final class DatagramReceiver {
   /** Returns why the datagram is rejected, or null if it was handled. */
   @Nullable RejectReason receive(
       long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
-    if (length > Transport.MAX_DATAGRAM_LENGTH) {
+    if (length > Transport.JUMBO_DATAGRAM_LENGTH) {
       return RejectReason.MALFORMED;
     }
     reader.wrap(buffer, offset, length);
@@ -220,7 +220,9 @@ final class DatagramReceiver {
       case PATH_PROBE -> datagramSender.confirmPath(slot, datagramLength, readProbeTicks());
       case PATH_CONFIRM -> {
         table.listener.onRoundTrip(slot);
-        if (datagramLength >= Transport.BASE_DATAGRAM_LENGTH) {
+        if (datagramLength == Transport.JUMBO_DATAGRAM_LENGTH) {
+          datagramSender.handleJumboConfirmation(table.getOrCreateLink(slot));
+        } else if (datagramLength >= Transport.BASE_DATAGRAM_LENGTH) {
           DatagramSender.handleConfirmation(
               nowNanos, table.getOrCreateLink(slot), datagramLength, readProbeTicks());
         }

@@ -1,6 +1,7 @@
 package io.kinetra.core.data.link;
 
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ClusterState;
@@ -120,6 +121,29 @@ final class DatagramSender {
     sendPadded(link.slot, DatagramKind.PATH_PROBE, Transport.MAX_DATAGRAM_LENGTH, nowTicks);
   }
 
+  /** Tests from time to time whether the path of a link with bursts carries jumbo datagrams. */
+  void probeJumboIfDue(long nowNanos, Link link) {
+    if (link.condition != null || table.getState().view().getWireVersion() < WireVersions.V6) {
+      return;
+    }
+    link.jumbo = link.jumbo == null ? new JumboPath() : link.jumbo;
+    if (link.jumbo.tryStartProbe(nowNanos) && isJumboUnfragmented(link)) {
+      sendPadded(link.slot, DatagramKind.PATH_PROBE, Transport.JUMBO_DATAGRAM_LENGTH, NO_TIMESTAMP);
+    }
+  }
+
+  /** A probe may have made the kernel learn a lower MTU, and then have passed in fragments. */
+  void handleJumboConfirmation(Link link) {
+    if (link.jumbo != null && isJumboUnfragmented(link)) {
+      link.jumbo.handleConfirmation();
+    }
+  }
+
+  private boolean isJumboUnfragmented(Link link) {
+    return !isSharingMemory(link)
+        && table.transport.canSendJumbo(table.getState().view().getAddress(link.slot));
+  }
+
   /** Asks {@code slot} for a confirmation that says nothing about longer datagrams. */
   void sendShortProbe(int slot) {
     sendPadded(slot, DatagramKind.PATH_PROBE, 0, NO_TIMESTAMP);
@@ -127,7 +151,10 @@ final class DatagramSender {
 
   /** Answers a test of {@code length} bytes from {@code slot}. */
   void confirmPath(int slot, int length, int probeTicks) {
-    sendPadded(slot, DatagramKind.PATH_CONFIRM, length, probeTicks);
+    if (length <= Transport.MAX_DATAGRAM_LENGTH
+        || isJumboUnfragmented(table.getOrCreateLink(slot))) {
+      sendPadded(slot, DatagramKind.PATH_CONFIRM, length, probeTicks);
+    }
   }
 
   /**

@@ -87,6 +87,9 @@ final class Link {
   /** Null while the direct path carries everything. */
   @Nullable PathCondition condition;
 
+  /** Present once the link has sent a burst. */
+  @Nullable JumboPath jumbo;
+
   /** Whether the direct path has delivered a segment of nearly the maximum length. */
   boolean hasCarriedLongSegment;
 
@@ -198,6 +201,14 @@ final class Link {
   /** Returns the room for a stream header and segments in one datagram. */
   int getMaxBodyLength() {
     return condition == null ? Records.MAX_BODY_LENGTH : Records.BASE_BODY_LENGTH;
+  }
+
+  /** Returns whether the next datagram may be a jumbo one, which no relay would carry. */
+  boolean canSendJumbo() {
+    return jumbo != null
+        && jumbo.isConfirmed
+        && condition == null
+        && copyRelaySlot == PathCondition.NO_RELAY;
   }
 
   boolean hasRelay() {

@@ -49,6 +49,7 @@ final class LinkNetwork {
 
   long queueDropCount;
   boolean isMemoryShared;
+  boolean hasJumboInterfaces;
 
   /** The further delay of the datagrams from slot 0 to slot 1. */
   long firstPathDelayNanos;
@@ -224,7 +225,7 @@ final class LinkNetwork {
 
     @Override
     public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
-      if (length > MAX_DATAGRAM_LENGTH) {
+      if (length > (hasJumboInterfaces ? JUMBO_DATAGRAM_LENGTH : MAX_DATAGRAM_LENGTH)) {
         throw new AssertionError("length=" + length + " exceeds " + MAX_DATAGRAM_LENGTH);
       }
       byte[] datagram = Arrays.copyOfRange(buffer, offset, offset + length);
@@ -247,6 +248,11 @@ final class LinkNetwork {
                 + random.nextLong(jitterNanos + 1);
         schedule(delayNanos, () -> receiver.receive(slot, datagram));
       } while (random.nextDouble() < duplicationRate);
+    }
+
+    @Override
+    public boolean canSendJumbo(NodeAddress peer) {
+      return hasJumboInterfaces;
     }
 
     @Override
