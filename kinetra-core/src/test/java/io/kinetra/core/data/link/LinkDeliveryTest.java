@@ -5,6 +5,7 @@ import static io.kinetra.core.data.link.LinkNetwork.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.link.LinkNetwork.Node;
 import io.kinetra.core.event.RejectReason;
@@ -61,6 +62,44 @@ class LinkDeliveryTest {
       assertThat(node.links.getCounters().stalledLinkCount).isZero();
       assertThat(node.links.getNextDeadlineNanos()).isEqualTo(Long.MAX_VALUE);
     }
+  }
+
+  @Test
+  void deliversMessagesThatWereWrittenInPlaceEvenIfTheyExceedTheirAnnouncedLength() {
+    LinkNetwork network = new LinkNetwork(1, NODE_COUNT);
+    List<ArrayDeque<byte[]>> expectedByPair = expectMessages(network);
+    Node sender = network.getNode(0);
+    int inPlaceCount = 0;
+    for (int length = 0; length < 2 * Records.MAX_SEGMENT_LENGTH; length++) {
+      byte[] message = createMessage(network.random, length);
+      expectedByPair.get(1).add(message);
+      WireWriter writer = length % 3 == 0 ? null : sender.links.tryBeginMessage(1, 200);
+      if (writer == null) {
+        sender.sendMessage(1, message);
+        network.runFor(length % 2 * MILLISECOND);
+      } else {
+        writer.writeRawBytes(message, 0, length);
+        sender.links.endMessage(1, /* isReply= */ false);
+        inPlaceCount++;
+      }
+    }
+    sender.publishState();
+    network.runFor(SECOND);
+
+    assertThat(inPlaceCount).isGreaterThan(Records.MAX_SEGMENT_LENGTH);
+    assertThat(expectedByPair).allMatch(ArrayDeque::isEmpty);
+    assertThat(sender.links.getCounters().queuedBytes).isZero();
+  }
+
+  @Test
+  void offersNoRoomInPlaceOnAStalledLink() {
+    LinkNetwork network = new LinkNetwork(1, NODE_COUNT);
+    Node sender = network.getNode(0);
+    sender.sendMessage(1, new byte[1]);
+    assertThat(sender.links.isClear(1)).isTrue();
+    network.lossRate = 1;
+    network.runFor(2 * SECOND);
+    assertThat(sender.links.tryBeginMessage(1, 200)).isNull();
   }
 
   @Test
