@@ -1,6 +1,10 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Mailbox;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.BacklogTrend;
@@ -95,6 +99,21 @@ final class Admission extends DataComponent {
     }
     // Earlier replies can have filled the link since the admission, and this one would be dropped.
     return links.isBacklogged(request.callerSlot) ? "the link to the caller is full" : null;
+  }
+
+  /**
+   * Withdraws an answer whose owner may have been replaced while it waited; returns {@code input}.
+   */
+  Input recheckAnswer(Input input) {
+    if (input instanceof Call<?> call && call.outcome instanceof Outcome.Ok<?> ok) {
+      if (call.type == Call.Type.LOOKUP
+          && !(cluster.isLeased() && cluster.isLive((Owner) ok.value()))) {
+        call.outcome = new Outcome.Refused<>(Refusal.UNAVAILABLE);
+      } else if (!cluster.isLeased() && call.type != Call.Type.EFFECT) {
+        call.outcome = new Outcome.Unknown<>("the caller lost its lease");
+      }
+    }
+    return input;
   }
 
   /** Returns whether {@code request} has waited so long that a refusal serves its caller better. */

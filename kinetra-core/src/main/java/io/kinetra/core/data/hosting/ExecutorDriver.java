@@ -22,6 +22,11 @@ public interface ExecutorDriver extends NodeClock, ThreadSupport {
     return 1;
   }
 
+  /** Returns false if a worker would only take its time from another data loop of the process. */
+  default boolean hasSpareCore() {
+    return true;
+  }
+
   /** Returns the time after which the driver stops a draining node, or else its default. */
   default long getDrainTimeoutNanos() {
     return 30_000_000_000L;

@@ -2,7 +2,6 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
-import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.ActivationRecord;
 import io.kinetra.core.actor.ActorExecutor;
@@ -59,8 +58,6 @@ public final class Scheduler extends DataComponent implements DirectPort {
   /** The time for a batch between two datagrams, so that local work does not starve the socket. */
   private static final long FAST_BUDGET_NANOS = 100_000;
 
-  private static final long WALL_CLOCK_INTERVAL_NANOS = 1_000_000_000;
-
   /** A turn on a worker; {@code weightNanos} is its share of the workers' window. */
   private record Assignment(ActorMailbox mailbox, @Nullable RunQueue queue, long weightNanos) {}
 
@@ -77,6 +74,8 @@ public final class Scheduler extends DataComponent implements DirectPort {
   private final ObjectArrayList<Turn> spareTurns = new ObjectArrayList<>(0);
   private final HandlerBacklog backlog = new HandlerBacklog();
   private final BlockingTurns blockingTurns;
+  private final WallClockOffset wallOffset;
+  private final boolean hasSpareCore;
   final ThreadAffinity affinity;
   private final OutputDispatcher outputs;
   private final ActorRuntime runtime;
@@ -92,8 +91,6 @@ public final class Scheduler extends DataComponent implements DirectPort {
   private long spentNanos;
   private long owedNanos;
   private long spentMediumNanos;
-  private long wallOffsetNanos;
-  private long nextWallClockNanos;
 
   Scheduler(
       DataContext context,
@@ -103,6 +100,8 @@ public final class Scheduler extends DataComponent implements DirectPort {
     super(context);
     prefetcher = runtime.prefetcher;
     this.driver = driver;
+    wallOffset = new WallClockOffset(driver);
+    hasSpareCore = driver.hasSpareCore();
     this.environment = environment;
     mailboxes = runtime.mailboxes;
     admission = runtime.admission;
@@ -286,14 +285,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
 
   @Override
   public long getWallOffsetNanos() {
-    if (time.getNowNanos() >= nextWallClockNanos) {
-      nextWallClockNanos = time.getNowNanos() + WALL_CLOCK_INTERVAL_NANOS;
-      long offsetNanos = driver.readWallMillis() * 1_000_000 - driver.readNanos();
-      // Rounding to milliseconds must not make the wall time step back and forth.
-      wallOffsetNanos =
-          Math.abs(offsetNanos - wallOffsetNanos) > 2_000_000 ? offsetNanos : wallOffsetNanos;
-    }
-    return wallOffsetNanos;
+    return wallOffset.getNanos(time.getNowNanos());
   }
 
   private @Nullable Assignment removeAssignment(Turn turn) {
@@ -316,7 +308,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
     long endNanos = time.getNowNanos() + budgetNanos;
     for (int index = 1; index <= count && time.getNowNanos() <= endNanos; index++) {
       nodeScope.runCallback(
-          time.getNowNanos(), recheckAnswer(Objects.requireNonNull(mailbox.poll(false))));
+          time.getNowNanos(), admission.recheckAnswer(Objects.requireNonNull(mailbox.poll(false))));
       if (index % CLOCK_STRIDE == 0 || index == count) {
         refreshTime();
       }
@@ -357,6 +349,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
   private boolean needsWorker(RunQueue queue) {
     ActorMailbox first = queue.getFirst();
     return assignedNanos < workerWindowNanos
+        && (hasSpareCore || queue.speed == RunQueue.Speed.SLOW)
         && (queue.speed == RunQueue.Speed.SLOW
             || spentMediumNanos >= MEDIUM_BUDGET_NANOS
             || queue.assignedCount > 0
@@ -513,23 +506,8 @@ public final class Scheduler extends DataComponent implements DirectPort {
         return false;
       }
     }
-    turn.addInput(recheckAnswer(input));
+    turn.addInput(admission.recheckAnswer(input));
     return true;
-  }
-
-  /**
-   * Withdraws an answer whose owner may have been replaced while it waited; returns {@code input}.
-   */
-  private Input recheckAnswer(Input input) {
-    if (input instanceof Call<?> call && call.outcome instanceof Outcome.Ok<?> ok) {
-      if (call.type == Call.Type.LOOKUP
-          && !(cluster.isLeased() && cluster.isLive((Owner) ok.value()))) {
-        call.outcome = new Outcome.Refused<>(Refusal.UNAVAILABLE);
-      } else if (!cluster.isLeased() && call.type != Call.Type.EFFECT) {
-        call.outcome = new Outcome.Unknown<>("the caller lost its lease");
-      }
-    }
-    return input;
   }
 
   /** The lease is checked on the clock reading that followed the last handler. */
