@@ -45,6 +45,7 @@ final class BenchmarkCluster implements AutoCloseable {
   private final Map<String, String> kinetraConfig;
   private final Path directory;
   private @Nullable StateSettings state;
+  private boolean hasOwnHosts = true;
 
   /** Prepares a cluster whose logs and data go to a new directory below {@code logDirectory}. */
   BenchmarkCluster(SystemName system, Map<String, String> kinetraConfig, Path logDirectory)
@@ -81,6 +82,7 @@ final class BenchmarkCluster implements AutoCloseable {
   void start(int nodeCount, int firstCore, int coreCount) throws IOException, InterruptedException {
     List<Integer> ports = FreePorts.findNodePorts(nodeCount);
     boolean isSmall = nodeCount <= MAX_SMALL_NODE_COUNT;
+    hasOwnHosts = isSmall;
     int nodeCoreCount = isSmall ? Math.max(1, coreCount / MAX_SMALL_NODE_COUNT) : coreCount;
     for (int index = 0; index < nodeCount; index++) {
       startWorker(ports, getJvmOptions(isSmall, nodeCoreCount), Role.HOST, kinetraConfig);
@@ -186,7 +188,9 @@ final class BenchmarkCluster implements AutoCloseable {
   private void sendSettings(int index, List<Integer> ports, Role role, Map<String, String> config)
       throws IOException {
     String dataDirectory = directory.resolve("data-" + ports.get(index)).toString();
-    writeLine(index, new WorkerSettings(system, index, ports, dataDirectory, role, state, config));
+    writeLine(
+        index,
+        new WorkerSettings(system, index, ports, dataDirectory, role, hasOwnHosts, state, config));
   }
 
   /** Kinetra keeps its launcher's defaults; the peers get the options of Pekko's best run. */

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +97,8 @@ final class KinetraBackend extends LoopBackend {
     durableSessions = state == null ? null : new DurableSessions(state, session);
     kind = durableSessions == null ? createKind(session, isTuned) : durableSessions.kind;
     callback = createCallback(generator);
-    List<String> addresses = settings.ports().stream().map(port -> "127.0.0.1:" + port).toList();
+    List<String> addresses =
+        IntStream.range(0, settings.ports().size()).mapToObj(settings::getAddress).toList();
     node =
         KinetraNode.builder()
             .config(createConfig(settings))

@@ -11,6 +11,7 @@ public record WorkerSettings(
     List<Integer> ports,
     String dataDirectory,
     Role role,
+    boolean hasOwnHost,
     @Nullable StateSettings state,
     Map<String, String> kinetraConfig) {
   /** What a worker does in its cluster. */
@@ -19,6 +20,11 @@ public record WorkerSettings(
     CALLER,
     FLEET_MEMBER,
     FLEET_PEERS
+  }
+
+  /** Nodes with one IP address would take their host to be crowded, and lengthen their batches. */
+  String getAddress(int workerIndex) {
+    return "127.0.0." + (hasOwnHost ? workerIndex + 1 : 1) + ":" + ports.get(workerIndex);
   }
 
   boolean isHost() {
