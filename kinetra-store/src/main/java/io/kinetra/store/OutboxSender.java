@@ -314,7 +314,7 @@ final class OutboxSender {
     byte[] payload = stream.removeFirstMessage().payload();
     stream.isWaiting = true;
     stream.barrierVersion = markChanged();
-    Outcome<?> failure = outcome.toFailure();
+    Outcome<?> failure = InputAck.toFailure(outcome);
     activation.dropMessage(
         stream.target,
         payload,

@@ -1,5 +1,7 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -39,6 +41,13 @@ public record InputAck(Type type, long hostNanos, long sessionId, InputOutcome o
         reader.readSignedVarLong(),
         type == Type.OPENED ? reader.readLong() : 0,
         InputOutcome.read(reader));
+  }
+
+  /** Converts an unknown outcome, or a refusal by the actor. */
+  public static <T> Outcome<T> toFailure(InputOutcome outcome) {
+    return outcome.type() == InputOutcome.Type.REFUSED
+        ? new Outcome.Refused<>(Refusal.valueOf(outcome.reason()), outcome.getMessage())
+        : new Outcome.Unknown<>(outcome.getMessage(), true);
   }
 
   byte[] encode() {

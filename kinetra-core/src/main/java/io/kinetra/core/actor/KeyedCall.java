@@ -50,7 +50,7 @@ record KeyedCall<R>(Scope scope, Codec<R> replyCodec, Consumer<Outcome<R>> callb
           true);
     }
     if (ack.outcome().type() != InputOutcome.Type.REPLIED) {
-      return ack.outcome().toFailure();
+      return InputAck.toFailure(ack.outcome());
     }
     R value = scope.tryDecode(replyCodec, ack.outcome().body());
     return value == null

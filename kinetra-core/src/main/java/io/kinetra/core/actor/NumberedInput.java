@@ -287,7 +287,7 @@ public final class NumberedInput<M, R> implements Reply<R> {
           activation.toString(),
           new IllegalStateException(
               "a durable message was applied when onMessage returned, so its sender does not get the later "
-                  + answer.toFailure()));
+                  + InputAck.toFailure(answer)));
     }
     isAnswered = true;
     InputSession session = waitingSession;

@@ -1,7 +1,5 @@
 package io.kinetra.core.codec;
 
-import io.kinetra.api.Outcome;
-import io.kinetra.api.Refusal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -50,13 +48,6 @@ public record InputOutcome(Type type, String reason, byte[] body) {
   /** Returns the body of a refusal or an unknown outcome. */
   public String getMessage() {
     return new String(body, StandardCharsets.UTF_8);
-  }
-
-  /** Converts an unknown outcome, or a refusal by the actor. */
-  public <T> Outcome<T> toFailure() {
-    return type == Type.REFUSED
-        ? new Outcome.Refused<>(Refusal.valueOf(reason), getMessage())
-        : new Outcome.Unknown<>(getMessage(), true);
   }
 
   public boolean isSameAs(InputOutcome other) {
