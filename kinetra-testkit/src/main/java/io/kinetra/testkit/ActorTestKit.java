@@ -1,6 +1,5 @@
 package io.kinetra.testkit;
 
-import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codec;
@@ -13,6 +12,7 @@ import io.kinetra.api.Reply;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.RawCodec;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,6 +35,8 @@ public final class ActorTestKit<M, R> {
   public interface Stub<T, U> {
     void onMessage(String name, T message, Reply<U> reply);
   }
+
+  private static final String SENDER_KIND_NAME = "kinetra.test_sender";
 
   private final ActorRef<M, R> ref;
   private final LocalNode node;
@@ -97,6 +99,13 @@ public final class ActorTestKit<M, R> {
 
   public void tell(M message) {
     actor.addMessage(Codecs.toBytes(ref.kind().messageCodec(), message), null);
+    advance(Duration.ZERO);
+  }
+
+  /** Sends {@code message} as another actor's {@code tellDurably} would. */
+  public void tellDurably(M message) {
+    node.getActor(createStubKind(SENDER_KIND_NAME).getRef("sender"))
+        .addMessage(Codecs.toBytes(ref.kind().messageCodec(), message), null);
     advance(Duration.ZERO);
   }
 
@@ -207,8 +216,13 @@ public final class ActorTestKit<M, R> {
         .toKind();
   }
 
-  private void runStub(ActorContext<byte[], byte[]> context, byte[] payload, Reply<byte[]> reply) {
+  private void runStub(
+      DurableContext<Boolean, byte[], byte[]> context, byte[] payload, Reply<byte[]> reply) {
     ActorRef<?, ?> self = context.getSelf();
+    if (self.kind().name().equals(SENDER_KIND_NAME)) {
+      context.tellDurably(ref, Codecs.fromBytes(ref.kind().messageCodec(), payload));
+      return;
+    }
     messagesByTarget.computeIfAbsent(self.key(), unused -> new ArrayList<>()).add(payload);
     Stub<byte[], byte[]> stub = stubsByKind.get(self.kind().name());
     if (stub != null) {

@@ -40,6 +40,7 @@ class ActorTestKitTest {
         case "subscribe" ->
             context.setReminder("reward", context.getWallTime().plus(Duration.ofDays(1)));
         case "unsaved" -> context.setState(-1L);
+        case "later" -> context.schedule(Duration.ofSeconds(1), () -> context.persist(1L));
         case "throw" -> throw new IllegalStateException("planned");
         default -> reply.send(context.getState());
       }
@@ -82,6 +83,17 @@ class ActorTestKitTest {
     assertThat(kit.askForValue("?")).isEqualTo(2);
     assertThat(kit.takeMessages(OTHER.getRef("inbox")))
         .containsExactly("reward at 2030-01-02T00:00:00Z", "reward at 2030-01-03T00:00:00Z");
+  }
+
+  @Test
+  void checksTheRuleForTheReceiverOfADurableMessage() {
+    var kit = createRewardKit(false);
+    kit.tellDurably("unsaved");
+    kit.crash();
+
+    assertThat(kit.askForValue("?")).isEqualTo(-1);
+    assertThatThrownBy(() -> kit.tellDurably("later"))
+        .hasMessageContaining("takes effect in onMessage itself");
   }
 
   @Test
