@@ -39,7 +39,7 @@ Each of 150 such nodes sends 53 datagrams a second on a fast network, 105 at a r
 **Found by** the seed search (70000002786, and later 80000000892). An observer without a quorum paused for 1.7 s of every 2.4 s, and needed 20.6 s. The bound counted its running time, because a
 probe must not age while its acks may overflow a paused process's buffer.
 
-**Fix.** If the datagrams of a pause fill under half of Linux's default socket buffer, and fewer than 64 are from members, none was lost. The sweep then makes up the missed visits, and `InterruptedProbe` counts pings and elapsed
+**Fix.** If the datagrams of a pause fill under half of Linux's default socket buffer, and fewer than 64 are from members, none was lost. The sweep then makes up the missed visits, and `PingRecord` counts pings and elapsed
 time in place of ticks. The worst of 60 seeds now takes 11.3 s.
 
 **Failed attempts.** Two versions counted every pause. With all nodes pausing and a round trip of 1 s, their extra pings overflowed buffers of 256 datagrams, and 150 nodes gave up to 26,650 false verdicts

@@ -82,3 +82,36 @@ So no system has healthy links beyond d = (T − P) / 2, which is 350 ms at 300 
 
 The checkers use that bound up to 300 ms, and 500 ms above it. The product tolerates only about P / 4, since its timeouts derive from P alone:
 `open-failures/delay-at-low-max-pause.yaml` evicts a node behind 450 ms at a P of 400 ms. No failure in 1,300 generated seeds was traced to this.
+
+## Above 2 s
+
+Four search seeds failed P2 (38000004408, 38000004607, 39000002045, 39000003464), and 38000010105 failed S2, all at 5 s.
+
+**P2: waits in sequence that all grew with P.** Only one wait has to: a verdict needs pings that stay unanswered for P and a round trip.
+
+| Wait | Was, at 5 s | Now |
+|---|---|---|
+| A member without a quorum began its sweep when its lease had ended | 10 s | 3 s after the last quorum |
+| The sweep's first and later passes | 4 and 6 s | 2 and 3 s; the first at least 64 members a second |
+| A suspicion spread after P, or with a lease only after the verdict, and each member then waited P again | 6.5 s | 2.25 s |
+| The hold and the round trip of a probe were P / 2 | 2.6 s | 1.1 s, as `Timeouts` has it; no hold up to 64 members |
+| The health score was added to the longer verdict | 1.5 s | Only what the excess over 2 s does not cover |
+| The observer's pauses counted only for a sweep's probes, and only with pings after the first pause | | From the first ping, and for any probe after 6 s |
+
+Failed seeds of 100, with nine nodes of which one more pauses for P every 1.7 s, and three crash:
+
+| | 3 s, before | After | 5 s, before | After |
+|---|---|---|---|---|
+| During a split | 7 | 0 | 100 | 64 |
+| Without one | 3 | 0 | 100 | 100 |
+
+**What remains cannot be kept by any detector.** The only observer pauses from the crash until P. Its first ping may then meet a pause of the member, so no
+verdict is right before 2 P and a round trip. If it pauses again just before that, it gives the verdict after 3 P, which exceeds 15 s at 5 s
+(`open-failures/observer-pauses-twice.yaml`). This detector misses 15 s somewhat earlier, because it discards its pings when a pause may have overflowed its own buffer.
+
+**S2: the checker's window was impossible.** S2 promises 10 s of health, and the checker demanded 5 s of a verdict, which is two default pauses and a second.
+Let a member fall silent at 0, and let the observer pause from 6 to 11 s. P2 needs its verdict between 11 and 15 s, since one before 6 s would hit a paused member.
+It sees exactly the same if a partition ends at 6 s and the member pauses from 11 to 16 s; both have then been healthy for 5 s. So the window is now two pauses and a second,
+at least 5 s as before, and at most the promised 10 s. The verdicts of 38000010105 came 5.1 and 7.4 s after a heal.
+
+**A wrong guess.** Restarting a probe when the member's datagram is read after the observer's pause fixed neither verdict of that seed: one refutation came by gossip, and the other member had sent nothing.

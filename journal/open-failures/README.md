@@ -19,7 +19,7 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | `starved-machines` | S6 | Requests that were admitted in the first second of an overload time out while rebalancing moves their actors. Without rebalancing nearly as many do (316 against 319), so the missing mechanism is an earlier refusal at the senders |
 | 83000000217 | S7 | The faults of `available-deaf-leader-of-two`. The healthy member needs 7 s to evict the deaf one, and the names 6.7 s more. 1 of 300 seeds fails |
 | 74000004621 | S7 | A host's round trip of 900 ms passes its trials, as a healthy one's must. With 3% loss and requests of two datagrams, its links then answer too late. 41 of 60 seeds fail |
-| 38000010105 | S2 | With a `cluster.max_pause` of 5 s, a node marks a member dead that had been healthy and connected for 5 s. Not traced. It is the one failure in 120 seeds with that value |
+| `observer-pauses-twice` | P2 | With a `cluster.max_pause` of 5 s, two pauses of the observer and one that it must tolerate of the member fill the 15 s. [No detector avoids that](../max-pause.md#above-2-s) |
 | `split-views-under-jitter` | S7 | The faults of search seed 62000002801, under `available`. Drains, a second partition and a crash leave six connected nodes without a common view, at 380 ms of jitter. In the traced run, five found their own views 8 to 10 s after the crash, and the last merges after 13.7 s; a name is still unanswered at 15 s. 2 of 300 seeds fail, and 23 of 300 on 0.2.0 |
 
 On a machine whose data loops are starved for seconds, a message between two live nodes can take over 10 s. Moves then exceed their bound (S6), and a few one-way messages are dropped as

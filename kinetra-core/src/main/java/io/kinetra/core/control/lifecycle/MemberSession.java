@@ -161,10 +161,8 @@ final class MemberSession {
     return lease.hasLostQuorum(nowNanos);
   }
 
-  /** Returns whether the quorum is lost and the lease has ended, or the first one is overdue. */
   boolean expectsNoView(long nowNanos) {
-    return hasLostQuorum(nowNanos)
-        && nowNanos >= Math.max(lease.getExpiryNanos(), startNanos + context.config().leaseNanos());
+    return lease.expectsNoView(nowNanos, startNanos);
   }
 
   Intent getIntent() {

@@ -35,6 +35,9 @@ public final class LocalHealth {
   /** Paused members receive as much from each other, and further pings must fit their buffers. */
   private static final int MAX_MEMBER_BACKLOG_COUNT = 64;
 
+  /** The probe timeout for which that count holds. A longer pause may hold as many a second. */
+  private static final long DEFAULT_PAUSE_NANOS = 2_250_000_000L;
+
   private final boolean isEnabled;
   private long isolationTimeoutNanos;
   private int score;
@@ -96,9 +99,11 @@ public final class LocalHealth {
   }
 
   /** Returns whether the datagrams since the last call were too few to fill any socket's buffer. */
-  boolean takeBacklogCompleteness() {
+  boolean takeBacklogCompleteness(long pauseNanos) {
+    long maxCount =
+        MAX_MEMBER_BACKLOG_COUNT * Math.max(DEFAULT_PAUSE_NANOS, pauseNanos) / DEFAULT_PAUSE_NANOS;
     boolean isComplete =
-        backlogBytes < MAX_LOSSLESS_BACKLOG_BYTES && memberDatagramCount < MAX_MEMBER_BACKLOG_COUNT;
+        backlogBytes < MAX_LOSSLESS_BACKLOG_BYTES && memberDatagramCount < maxCount;
     memberDatagramCount = 0;
     backlogBytes = 0;
     return isComplete;

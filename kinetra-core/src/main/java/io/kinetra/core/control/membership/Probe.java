@@ -35,8 +35,11 @@ final class Probe {
   /** The round number that the first ping carries, or 0. */
   long round;
 
-  /** Present once this process has paused during a required probe, without losing datagrams. */
-  @Nullable InterruptedProbe interruption;
+  /** The pings since the last pause of this process that may have lost their acks. */
+  @Nullable PingRecord pings;
+
+  /** Whether this process has paused since the first ping, so that {@link #age} lags. */
+  boolean isInterrupted;
 
   int deferralCount;
   int holdCount;
@@ -59,7 +62,7 @@ final class Probe {
   /** Withdraws the accusation of a refuted incarnation, and goes back to {@code maxAge}. */
   void rewind(int maxAge) {
     age = Math.min(age, maxAge);
-    interruption = null;
+    pings = null;
     isTimedOut = false;
     isGossipPending = false;
     isConfirmed = false;

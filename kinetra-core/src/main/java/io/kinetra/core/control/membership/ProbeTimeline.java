@@ -14,6 +14,9 @@ import io.kinetra.core.config.Timeouts;
  *
  * <p>The attempts around the timeout follow the longest tolerated pause, so they suffice even if
  * the member's receive buffer overflowed during that pause.
+ *
+ * <p>A pause above the default delays only those attempts and the verdict. The suspicion spreads at
+ * the default's age, so that all members wait for that pause at the same time.
  */
 final class ProbeTimeline {
   private static final int INITIAL_ATTEMPT_COUNT = 3;
@@ -25,9 +28,18 @@ final class ProbeTimeline {
   private final int timeoutAge;
   private final int minVerdictAge;
   private final int maxVerdictAge;
+  private final int holdTickCount;
+
+  /** The ticks by which {@code cluster.max_pause} exceeds its default. */
+  private final int excessTickCount;
 
   ProbeTimeline(Timeouts timeouts, long tickNanos) {
     timeoutAge = MembershipConfig.getTickCount(timeouts.probeNanos(), tickNanos);
+    holdTickCount =
+        Math.min(timeoutAge / 2, MembershipConfig.getTickCount(timeouts.trialNanos(), tickNanos));
+    excessTickCount =
+        (int)
+            (Math.max(0, timeouts.maxPauseNanos() - Timeouts.DEFAULT_MAX_PAUSE_NANOS) / tickNanos);
     minVerdictAge =
         Math.max(
             timeoutAge + MIN_SUSPICION_TICKS,
@@ -49,7 +61,7 @@ final class ProbeTimeline {
    * longest round trip. Quick retries would multiply the traffic on a slow network.
    */
   int getHoldTickCount() {
-    return timeoutAge / 2;
+    return holdTickCount;
   }
 
   boolean isIndirectAttemptDue(int age) {
@@ -75,7 +87,20 @@ final class ProbeTimeline {
     return timeoutAge;
   }
 
+  int getSuspicionAge() {
+    return Math.max(1, timeoutAge - excessTickCount);
+  }
+
+  /**
+   * Returns whether the pause leaves no time to spare. A suspicion then spreads although a view is
+   * expected, and the early pings of a {@link PingRecord} are consecutive.
+   */
+  boolean hasLongPause() {
+    return excessTickCount > 0;
+  }
+
   int getVerdictAge(boolean isConfirmed, int healthScore) {
-    return (isConfirmed ? minVerdictAge : maxVerdictAge) + healthScore;
+    return (isConfirmed ? minVerdictAge : maxVerdictAge)
+        + Math.max(0, healthScore - excessTickCount);
   }
 }

@@ -2,6 +2,7 @@ package io.kinetra.core.control.membership;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.Timeouts;
+import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.membership.LocalHealth.Symptom;
 import io.kinetra.core.control.membership.Probe.Trigger;
 import io.kinetra.core.event.EventSink;
@@ -44,6 +45,9 @@ final class Prober {
 
   /** The limit on extra attempts that one probe makes because this node's timer was late. */
   private static final int MAX_DEFERRAL_COUNT = 4;
+
+  /** From this long after its first ping, any probe counts pauses, so that it ends within 15 s. */
+  private static final long OVERDUE_NANOS = 6 * Durations.SECOND;
 
   private static final int MIN_BUDGET = 8;
 
@@ -123,6 +127,7 @@ final class Prober {
   /** Adopts {@code timeouts}; no outstanding probe skips its final attempts. */
   void setTimeouts(Timeouts timeouts) {
     timeline = new ProbeTimeline(timeouts, tickNanos);
+    sweepPacer.setTimeouts(timeouts);
     probes.values().forEach(probe -> probe.rewind(timeline.getFinalAttemptsAge()));
   }
 
@@ -263,11 +268,9 @@ final class Prober {
       return;
     }
     tick++;
-    boolean isBacklogComplete = health.takeBacklogCompleteness();
-    int missedTickCount =
-        wasLate && isBacklogComplete
-            ? (int) Math.min((nowNanos - nextTickNanos) / tickNanos, timeline.getTimeoutAge())
-            : 0;
+    long pauseNanos = measurePauseNanos(nowNanos);
+    boolean isBacklogComplete = health.takeBacklogCompleteness(pauseNanos);
+    int missedTickCount = isBacklogComplete ? (int) (pauseNanos / tickNanos) : 0;
     nextTickNanos = nowNanos + tickNanos;
     expectsView = isLeased && health.isEnabled();
     int budget = Math.max(MIN_BUDGET, table.getMemberCount() / passTickCount);
@@ -301,6 +304,11 @@ final class Prober {
     flushIndirectProbes();
   }
 
+  /** Returns by how much a late timer has delayed this tick, up to the probe timeout. */
+  private long measurePauseNanos(long nowNanos) {
+    return wasLate ? Math.min(nowNanos - nextTickNanos, timeline.getTimeoutAge() * tickNanos) : 0;
+  }
+
   /** Makes the visits that are due regardless of the budget; returns the number of their probes. */
   private int requireProbes(int missedTickCount) {
     int slotCount = table.getView().getSlotCount();
@@ -321,34 +329,36 @@ final class Prober {
     return needsProbe;
   }
 
-  /** Lets the required probes count a pause, unless it may have lost their acks. */
+  /** Lets the probes count a pause, unless it may have lost their acks. */
   private void interruptProbes(boolean isBacklogComplete, int missedTickCount) {
     if (!wasLate) {
       return;
     }
     for (Probe probe : probes.values()) {
+      probe.isInterrupted |= missedTickCount > 0;
       if (!isBacklogComplete) {
-        probe.interruption = null;
-      } else if (missedTickCount > 0 && probe.isRequired() && probe.interruption == null) {
-        probe.interruption = new InterruptedProbe(timeline, tickNanos);
+        probe.pings = null;
       }
     }
   }
 
   /** Advances {@code probe} by one tick; returns false if it has ended. */
   private boolean advanceProbe(long nowNanos, Probe probe) {
-    InterruptedProbe interruption = probe.interruption;
-    if (interruption == null) {
+    PingRecord pings = probe.pings;
+    if (pings == null || !(probe.isInterrupted || (timeline.hasLongPause() && probe.age > 1))) {
       return advanceAge(nowNanos, probe);
     }
-    if (!wasLate && interruption.hasExpired(nowNanos, getVerdictAge(probe) * tickNanos)) {
+    if (!wasLate
+        && probe.isInterrupted
+        && (probe.isRequired() || nowNanos - pings.getStartNanos() >= OVERDUE_NANOS)
+        && pings.hasExpired(nowNanos, getVerdictAge(probe) * tickNanos)) {
       probe.age = getVerdictAge(probe);
       escalate(nowNanos, probe);
       declareDead(nowNanos, probe);
       return false;
     }
     boolean isRunning = advanceAge(nowNanos, probe);
-    if (isRunning && probe.lastPingTick != tick && interruption.needsPing(nowNanos)) {
+    if (isRunning && probe.lastPingTick != tick && pings.needsPing(nowNanos)) {
       sendAttempt(nowNanos, probe, /* isIndirect= */ false);
     }
     return isRunning;
@@ -358,7 +368,8 @@ final class Prober {
     if (probe.age == 1
         && probe.trigger == Trigger.SWEEP
         && probe.isRequired()
-        && probe.holdCount < timeline.getHoldTickCount()) {
+        && probe.holdCount < timeline.getHoldTickCount()
+        && !(timeline.hasLongPause() && table.getMemberCount() <= MAX_FULL_PROBE_COUNT)) {
       if (++probe.holdCount == timeline.getHoldTickCount()) {
         sendAttempt(nowNanos, probe, /* isIndirect= */ false);
       }
@@ -386,7 +397,7 @@ final class Prober {
     if (probe.age == 1 && probe.trigger == Trigger.SCHEDULE) {
       health.recordSymptom(Symptom.LOSS);
     }
-    if (!probe.isTimedOut && probe.age >= timeline.getTimeoutAge() && !table.isDead(probe.slot)) {
+    if (!probe.isTimedOut && probe.age >= timeline.getSuspicionAge() && !table.isDead(probe.slot)) {
       probe.isTimedOut = true;
       extendSweep(expectsView ? 0 : sweepFactor);
       probe.isGossipPending |= !probe.isConfirmed;
@@ -395,7 +406,10 @@ final class Prober {
       }
     }
     // An accusation is relayed only after the suspect has had one tick to refute it.
-    if (probe.isGossipPending && probe.age > 0 && !expectsView && health.mayAccuse(nowNanos)) {
+    if (probe.isGossipPending
+        && probe.age > 0
+        && (!expectsView || timeline.hasLongPause())
+        && health.mayAccuse(nowNanos)) {
       probe.isGossipPending = false;
       gossipQueue.addAccusation(probe.slot);
     }
@@ -435,9 +449,10 @@ final class Prober {
       probe.startNanos = nowNanos;
     }
     probe.lastPingTick = tick;
-    if (probe.interruption != null) {
-      probe.interruption.recordPing(nowNanos);
+    if (probe.pings == null) {
+      probe.pings = new PingRecord(timeline, tickNanos);
     }
+    probe.pings.recordPing(nowNanos);
     MemberEntry target = createTarget(nowNanos, probe.slot);
     sender.send(probe.slot, new Ping(tick, -1, target, probe.round, table.getDigest()));
     probe.round = 0;

@@ -6,7 +6,7 @@ import io.kinetra.core.control.Durations;
  * The evidence of a probe across pauses of this process that have lost no ack. It counts pings and
  * elapsed time, because the ages of {@link ProbeTimeline} stand still during a pause.
  */
-final class InterruptedProbe {
+final class PingRecord {
   /** These pings must stay unanswered for a pause of the member and a round trip. */
   private static final int EARLY_PING_COUNT = 5;
 
@@ -20,7 +20,7 @@ final class InterruptedProbe {
   private int pingCount;
   private int finalPingCount;
 
-  InterruptedProbe(ProbeTimeline timeline, long tickNanos) {
+  PingRecord(ProbeTimeline timeline, long tickNanos) {
     pauseNanos = timeline.getFinalAttemptsAge() * tickNanos;
     roundTripNanos = timeline.getHoldTickCount() * tickNanos;
   }
@@ -37,6 +37,10 @@ final class InterruptedProbe {
     if (isFinal(nowNanos) && ++finalPingCount <= FINAL_PING_COUNT) {
       lastAckDueNanos = Math.max(lastAckDueNanos, nowNanos + roundTripNanos);
     }
+  }
+
+  long getStartNanos() {
+    return startNanos;
   }
 
   /** Returns whether all pings are overdue, and the first is at least {@code minAgeNanos} old. */
