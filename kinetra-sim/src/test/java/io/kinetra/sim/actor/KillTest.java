@@ -18,6 +18,7 @@ import io.kinetra.sim.SimulationOptions;
 import io.kinetra.sim.actor.Ledger.Command;
 import io.kinetra.verify.report.Report;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,55 @@ class KillTest {
       assertThat(getState(cluster, 4).generation()).isEqualTo(generation);
       assertThat(cluster.lookup(0, ref)).isInstanceOf(Outcome.Ok.class);
     }
+  }
+
+  @ParameterizedTest(name = "isWitnessed={0}")
+  @CsvSource({"true, 150", "false, 700"})
+  void losesNoCallOfTheNeighborsOfARestartedRouter(boolean isWitnessed, int maxLatencyMillis) {
+    try (SimulatedCluster cluster =
+        ledger
+            .createBuilder(1, 8)
+            .setMachineCount(2)
+            .setConfig("link.router_threshold", "0")
+            .start()) {
+      int router = findRouter(cluster, 4);
+      int caller = findRouter(cluster, 0) == 2 ? 1 : 2;
+      int neighbor = router == 7 ? 6 : 7;
+      ActorRef<Command, Long> ref = ledger.createOn(cluster, neighbor, "match-", 1).get(0);
+      List<Long> latencies = new ArrayList<>();
+      for (int step = 0; step < 400; step++) {
+        long startNanos = cluster.getNowNanos();
+        cluster.execute(
+            caller,
+            system ->
+                system.lookup(
+                    ref,
+                    outcome ->
+                        latencies.add(
+                            outcome instanceof Outcome.Ok
+                                ? cluster.getNowNanos() - startNanos
+                                : Long.MAX_VALUE)));
+        if (step == 200) {
+          // The sender learns of the removal first, so its first question takes the old route.
+          cluster.inject(
+              new FaultEffect.Delay(
+                  10_000_000, 0, Selection.ALL, Selection.ofNodes(findRouter(cluster, 0))));
+          var unused = isWitnessed ? cluster.kill(router) : cluster.crash(router);
+        } else if (step == 300) {
+          cluster.restart(router);
+        }
+        cluster.runFor(Duration.ofMillis(10));
+      }
+      cluster.runFor(Duration.ofSeconds(1));
+
+      assertThat(latencies).hasSize(400).allMatch(nanos -> nanos < maxLatencyMillis * 1_000_000L);
+    }
+  }
+
+  private static int findRouter(SimulatedCluster cluster, int node) {
+    ClusterState state = getState(cluster, node);
+    return cluster.findNode(
+        state.view().getHostName(state.view().listSlots(state::isOnOwnMachine).getInt(0)));
   }
 
   @ParameterizedTest

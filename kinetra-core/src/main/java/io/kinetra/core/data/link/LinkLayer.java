@@ -344,7 +344,7 @@ public final class LinkLayer implements Loop {
 
   private void dropLinks(View previousView, View view) {
     IntSet changedMachineIds = new IntOpenHashSet(0);
-    boolean isPlanned = false;
+    boolean isPrompt = false;
     for (int slot = 0; slot < table.getSlotCount(); slot++) {
       if (view.getGeneration(slot) == previousView.getGeneration(slot)
           && (!view.isOccupied(slot)
@@ -353,7 +353,7 @@ public final class LinkLayer implements Loop {
       }
       if (previousView.isOccupied(slot)) {
         changedMachineIds.add(previousView.getMachineId(slot));
-        isPlanned |= previousView.isDraining(slot);
+        isPrompt |= previousView.isDraining(slot) || view.hasEnded(slot);
       }
       routed.dropStream(slot);
       Link link = table.findLink(slot);
@@ -364,7 +364,7 @@ public final class LinkLayer implements Loop {
       }
     }
     if (!changedMachineIds.isEmpty() && view.getMemberCount() > 0) {
-      routed.probeAfterRemoval(changedMachineIds, isPlanned);
+      routed.probeAfterRemoval(changedMachineIds, isPrompt);
     }
   }
 }

@@ -80,11 +80,12 @@ final class RoutedStreams {
 
   /**
    * Asks which messages were lost with a member that has left {@code machineIds}. After a planned
-   * leave it asks again, because a hop that lacks the view loses the question or its answer too.
+   * leave or an exit, which {@code isPrompt} marks, it asks again, because a hop that lacks the
+   * view loses the question or its answer too.
    */
-  void probeAfterRemoval(IntSet machineIds, boolean isPlanned) {
+  void probeAfterRemoval(IntSet machineIds, boolean isPrompt) {
     probeStreams(machineIds);
-    if (isPlanned) {
+    if (isPrompt) {
       leftMachineIds.addAll(machineIds);
       removalProbeTickCount = TIMEOUT_TICK_COUNT;
     }
@@ -225,7 +226,9 @@ final class RoutedStreams {
         table.addRetryTokens();
       }
     }
-    if (removalProbeTickCount > 0 && --removalProbeTickCount % (TIMEOUT_TICK_COUNT / 2) == 0) {
+    if (removalProbeTickCount > 0
+        && (--removalProbeTickCount % (TIMEOUT_TICK_COUNT / 2) == 0
+            || removalProbeTickCount == TIMEOUT_TICK_COUNT - 2)) {
       probeStreams(leftMachineIds);
     }
     advanceRecoveries();
