@@ -26,7 +26,8 @@ enum BenchmarkCase {
   START(Setup.OWN_CLUSTERS, trial -> {}),
   FLEET(Setup.OWN_CLUSTERS, trial -> {}),
   TICKS(Setup.OWN_CLUSTERS, trial -> {}),
-  REPLICATED(Setup.OWN_CLUSTERS, trial -> {});
+  REPLICATED(Setup.OWN_CLUSTERS, trial -> {}),
+  KILL(Setup.OWN_CLUSTERS, trial -> {});
 
   /** The cases of one setup share a cluster. */
   enum Setup {

@@ -289,6 +289,11 @@ final class BenchmarkCluster implements AutoCloseable {
     return total;
   }
 
+  /** Sends SIGKILL to the last worker, which then no longer counts. */
+  void killLastWorker() {
+    workers.remove(workers.size() - 1).toHandle().destroyForcibly();
+  }
+
   /** Freezes a worker, which like a failed machine sends no reset. */
   void freezeWorker(int index) throws IOException, InterruptedException {
     JvmLauncher.sendSignal(workers.get(index).pid(), "STOP");

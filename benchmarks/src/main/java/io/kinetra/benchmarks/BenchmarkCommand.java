@@ -148,6 +148,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
     if (selected.contains(BenchmarkCase.REPLICATED) && !system.isPekko()) {
       replication.measureRequests();
     }
+    if (selected.contains(BenchmarkCase.KILL)) {
+      new KillCase(kinetraConfig, logDirectory, firstCore, coreCount, table).measure();
+    }
   }
 
   private boolean tryRunTrial(SystemName system, Setup setup, List<BenchmarkCase> selected)
