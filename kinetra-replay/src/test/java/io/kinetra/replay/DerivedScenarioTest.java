@@ -2,6 +2,7 @@ package io.kinetra.replay;
 
 import static io.kinetra.replay.Recordings.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
 import io.kinetra.scenario.FaultEffect;
@@ -47,6 +48,30 @@ class DerivedScenarioTest {
             .filter(event -> (long) event.get("time_ns") < startNanos + endSecond * SECOND)
             .collect(Collectors.groupingBy(event -> event.get("event"), Collectors.counting()));
     return (double) counts.getOrDefault("dropped", 0L) / counts.get("sent");
+  }
+
+  @Test
+  void tellsAKilledProcessFromASilentOne() throws IOException {
+    Recordings.record(
+        directory.resolve("nodes"),
+        """
+        duration: 40s
+        cluster: {nodes: 5, machines: 5}
+        workload: {actors: 30, rate: 17}
+        faults:
+          - {at: 12s, type: crash, nodes: [0], witnessed: true, restart_after: 1s}
+          - {at: 20s, type: crash, nodes: [2]}
+          - {at: 30s, type: crash, nodes: [3], witnessed: true}
+        """);
+    Replay replay = new Replay(List.of(directory.resolve("nodes")), message -> {});
+
+    assertThat(ScenarioReader.readText(replay.formatScenario()).faults())
+        .extracting(fault -> (FaultEffect.Crash) fault.effect())
+        .extracting(FaultEffect.Crash::nodes, FaultEffect.Crash::isWitnessed)
+        .containsExactly(
+            tuple(Selection.ofNodes(0), true),
+            tuple(Selection.ofNodes(2), false),
+            tuple(Selection.ofNodes(3), true));
   }
 
   @Test

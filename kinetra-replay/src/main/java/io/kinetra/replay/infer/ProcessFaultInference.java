@@ -32,6 +32,7 @@ final class ProcessFaultInference {
                         node,
                         end.timeNanos(),
                         end.hasLeft(),
+                        /* isWitnessed= */ false,
                         history.processesByNode().get(node).stream().findFirst().orElse(null),
                         originNanos)));
     for (List<ProcessHistory> processes : history.processesByNode()) {
@@ -55,7 +56,13 @@ final class ProcessFaultInference {
                   ? Math.min(process.drainNanos(), process.endNanos())
                   : process.endNanos();
           faults.add(
-              describeEnd(process.node(), endNanos, process.hasLeft(), successor, originNanos));
+              describeEnd(
+                  process.node(),
+                  endNanos,
+                  process.hasLeft(),
+                  process.isWitnessed(),
+                  successor,
+                  originNanos));
         }
       }
     }
@@ -116,7 +123,10 @@ final class ProcessFaultInference {
 
   private static boolean endsInSilence(List<ProcessHistory> processes) {
     ProcessHistory last = processes.isEmpty() ? null : processes.get(processes.size() - 1);
-    return last != null && last.endNanos() != ProcessSurvey.NEVER && !last.hasLeft();
+    return last != null
+        && last.endNanos() != ProcessSurvey.NEVER
+        && !last.hasLeft()
+        && !last.isWitnessed();
   }
 
   private static boolean isLateJoiner(
@@ -193,6 +203,7 @@ final class ProcessFaultInference {
       int nodeIndex,
       long endNanos,
       boolean hasLeft,
+      boolean isWitnessed,
       @Nullable ProcessHistory successor,
       long originNanos) {
     Selection node = Selection.ofNodes(nodeIndex);
@@ -207,6 +218,9 @@ final class ProcessFaultInference {
         hasLeft
             ? new FaultEffect.Leave(node, restartAfterNanos)
             : new FaultEffect.Crash(
-                node, restartAfterNanos, successor == null ? DiskState.INTACT : successor.disk()));
+                node,
+                restartAfterNanos,
+                successor == null ? DiskState.INTACT : successor.disk(),
+                isWitnessed));
   }
 }

@@ -300,6 +300,7 @@ final class HistoryBuilder {
         hasEnded || hasLeft ? aliveNanos : ProcessSurvey.NEVER,
         toRunTime(survey, survey.drainNanos),
         hasLeft,
+        evidence.hasExitNotice(addresses.get(node), aliveNanos),
         findDataStartNanos(survey) - toRunTime(survey, survey.firstNanos) > CRASH_SILENCE_NANOS,
         survey.hasDataStop || survey.isDataCut,
         position == 0 && evidence.getLastHeardNanos(node, -1) == PeerEvidence.NOT_HEARD

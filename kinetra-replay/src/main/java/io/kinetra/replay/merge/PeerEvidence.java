@@ -2,6 +2,7 @@ package io.kinetra.replay.merge;
 
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.trace.NodeAddresses;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -14,12 +15,16 @@ final class PeerEvidence {
   /** After a pause, a loop takes at most this long to read what waited in its socket. */
   private static final long BACKLOG_NANOS = 200_000_000;
 
+  /** The unrecorded last second of a killed process, and the time in which its memory is freed. */
+  private static final long MAX_EXIT_NANOS = 3_000_000_000L;
+
   private static final long LOOP_START_SPREAD_NANOS = 1_000_000_000;
 
   private final List<List<ProcessSurvey>> surveysByNode;
   private final List<ProcessClock> clocks;
   private final long[][] lastHeardTimes;
   private final Map<ProcessSurvey.RecordedLeave, Long> leaveTimes = new HashMap<>();
+  private final Map<NodeAddress, List<Long>> exitNoticeTimes = new HashMap<>();
 
   PeerEvidence(List<List<ProcessSurvey>> surveysByNode, List<ProcessClock> clocks) {
     this.surveysByNode = surveysByNode;
@@ -50,8 +55,19 @@ final class PeerEvidence {
                     && leave.getValue() <= toNanos);
   }
 
+  /** Returns whether an exit notice came from {@code address} just after its last sign of life. */
+  boolean hasExitNotice(NodeAddress address, long aliveNanos) {
+    return exitNoticeTimes.getOrDefault(address, List.of()).stream()
+        .anyMatch(nanos -> aliveNanos <= nanos && nanos <= aliveNanos + MAX_EXIT_NANOS);
+  }
+
   private void addObserver(ProcessSurvey observer) {
     ProcessClock clock = clocks.get(observer.process.index());
+    observer.exitNotices.forEach(
+        notice ->
+            exitNoticeTimes
+                .computeIfAbsent(notice.source(), unused -> new ArrayList<>())
+                .add(clock.toRunTime(notice.localNanos())));
     observer.leaveTimes.forEach(
         (leave, localNanos) -> leaveTimes.merge(leave, clock.toRunTime(localNanos), Math::min));
     for (int i = 0; i < observer.received.getCount(); i++) {

@@ -14,6 +14,7 @@ import java.util.List;
  * @param endNanos when it ended, or {@link ProcessSurvey#NEVER} if the recordings do not show its
  *     end
  * @param drainNanos when its graceful stop began, or {@link ProcessSurvey#NEVER}
+ * @param isWitnessed whether its exit witness reported its end
  * @param isDataLate whether its data loop's recording begins later than its control loop's
  * @param isDataComplete whether its data loop ended in order, or its recording outlasts the period
  * @param disk what it found at its start, compared with what its predecessor stored
@@ -34,6 +35,7 @@ public record ProcessHistory(
     long endNanos,
     long drainNanos,
     boolean hasLeft,
+    boolean isWitnessed,
     boolean isDataLate,
     boolean isDataComplete,
     DiskState disk,

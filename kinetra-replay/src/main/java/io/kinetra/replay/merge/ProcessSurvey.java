@@ -9,6 +9,8 @@ import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.wire.ControlMessageType;
 import io.kinetra.recording.ControlValues;
 import io.kinetra.recording.Entry;
 import io.kinetra.recording.EntryType;
@@ -48,6 +50,8 @@ public final class ProcessSurvey {
 
   record RecordedLeave(NodeAddress member, int generation) {}
 
+  record ReceivedExitNotice(NodeAddress source, long localNanos) {}
+
   RecordedProcess process;
   final DatagramLog sent = new DatagramLog();
   final DatagramLog received = new DatagramLog();
@@ -59,6 +63,9 @@ public final class ProcessSurvey {
 
   /** When it first saw each generation of a member leave gracefully. */
   final Map<RecordedLeave, Long> leaveTimes = new HashMap<>();
+
+  /** These are in neither datagram log, because they are no sign that their source was running. */
+  final List<ReceivedExitNotice> exitNotices = new ArrayList<>();
 
   int node;
 
@@ -215,10 +222,25 @@ public final class ProcessSurvey {
 
   private void addDatagram(DatagramLog log, Entry entry) {
     RecordedDatagram datagram = RecordedDatagram.read(entry);
-    log.add(
-        entry.getTimeNanos(),
-        peerIndexes.computeIfAbsent(datagram.peer(), unused -> peerIndexes.size()),
-        datagram);
+    if (!isExitNotice(datagram)) {
+      log.add(
+          entry.getTimeNanos(),
+          peerIndexes.computeIfAbsent(datagram.peer(), unused -> peerIndexes.size()),
+          datagram);
+    } else if (entry.getType() == EntryType.DATAGRAM) {
+      exitNotices.add(new ReceivedExitNotice(datagram.peer(), entry.getTimeNanos()));
+    }
+  }
+
+  private static boolean isExitNotice(RecordedDatagram datagram) {
+    WireReader reader =
+        new WireReader().wrap(datagram.buffer(), datagram.offset(), datagram.length());
+    try {
+      return new DatagramHeader().tryRead(reader)
+          && ControlMessageType.read(reader) == ControlMessageType.EXIT_NOTICE;
+    } catch (MalformedMessageException e) {
+      return false; // Another build has recorded it.
+    }
   }
 
   private void readControlEntry(Entry entry) {
