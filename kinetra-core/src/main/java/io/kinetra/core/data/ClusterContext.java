@@ -11,6 +11,8 @@ import io.kinetra.core.model.View;
  * The cluster as the data loop knows it now: the control loop's last snapshot and its shard table.
  */
 public final class ClusterContext {
+  private static final long EXIT_FAILOVER_NANOS = 1_000_000_000;
+
   private final LoopTime time;
   private final LinkLayer links;
   private final ShardTransitions transitions;
@@ -18,6 +20,7 @@ public final class ClusterContext {
   private ShardTable shards = ShardTable.EMPTY;
   private boolean isDraining;
   private boolean isLeaving;
+  private long exitFailoverEndNanos = Long.MIN_VALUE;
   private boolean lacksStore;
 
   public ClusterContext(LoopTime time, LinkLayer links) {
@@ -38,7 +41,15 @@ public final class ClusterContext {
     }
     if (!shards.equals(previous)) {
       transitions.handleView(previous);
+      if (!previous.getView().listSlots(next.view()::hasEnded).isEmpty()) {
+        exitFailoverEndNanos = time.getNowNanos() + EXIT_FAILOVER_NANOS;
+      }
     }
+  }
+
+  /** Returns whether a view has just removed an ended process, whose names wait for no fence. */
+  public boolean isFailingOverAtOnce() {
+    return time.getNowNanos() < exitFailoverEndNanos && state.fenceNanos() <= time.getNowNanos();
   }
 
   public ClusterState getState() {

@@ -166,11 +166,9 @@ public final class Directory extends DataComponent {
 
   /** The names of a process that has ended wait only for a view to settle, so callers retry. */
   private Resolution resolveDuringFailover() {
-    long nowNanos = time.getNowNanos();
-    boolean isWaitShort =
-        nowNanos - MAX_SETTLE_WAIT_NANOS <= shards.getExitNanos()
-            && cluster.getState().fenceNanos() <= nowNanos;
-    return isWaitShort ? Resolution.redirectTo(cluster.getSelfSlot()) : Resolution.UNAVAILABLE;
+    return cluster.isFailingOverAtOnce()
+        ? Resolution.redirectTo(cluster.getSelfSlot())
+        : Resolution.UNAVAILABLE;
   }
 
   private Resolution resolveDuringRebuild(ActorKey key, Shard shard) {

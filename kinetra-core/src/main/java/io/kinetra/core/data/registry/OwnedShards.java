@@ -66,7 +66,6 @@ final class OwnedShards extends DataComponent {
 
   private final Int2ObjectOpenHashMap<Shard> shards = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<Acquisition> unsettled = new ArrayDeque<>();
-  private long exitNanos = Long.MIN_VALUE;
 
   OwnedShards(DataContext context) {
     super(context);
@@ -99,9 +98,7 @@ final class OwnedShards extends DataComponent {
     Acquisition acquisition = new Acquisition(table.getView(), time.getNowNanos());
     IntList removedSlots =
         previous.getView().listSlots(slot -> !table.hasSameMember(slot, previous));
-    if (removedSlots.intStream().anyMatch(table.getView()::hasEnded)) {
-      exitNanos = time.getNowNanos();
-    }
+
     if (removedSlots.intStream().anyMatch(slot -> needsSettledRemoval(slot, previous.getView()))) {
       unsettled.forEach(earlier -> earlier.requiredViewNumber = acquisition.viewNumber);
     }
@@ -127,11 +124,6 @@ final class OwnedShards extends DataComponent {
   private boolean needsSettledRemoval(int slot, View previous) {
     View view = cluster.getView();
     return !previous.getPair(slot).isEmpty() || view.hasEnded(slot) || view.isOccupied(slot);
-  }
-
-  /** Returns when a view last removed a member whose process had ended. */
-  long getExitNanos() {
-    return exitNanos;
   }
 
   /** Sets the ready time of acquisitions whose view has settled; returns whether there were any. */

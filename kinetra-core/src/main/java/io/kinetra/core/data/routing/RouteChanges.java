@@ -33,6 +33,9 @@ final class RouteChanges extends DataComponent {
   private static final long MIN_BACKOFF_NANOS = 1_000_000;
   private static final int MAX_BACKOFF_SHIFT = 7;
 
+  /** The failover of an ended process takes about as long as the longest backoff. */
+  private static final int MAX_FAILOVER_BACKOFF_SHIFT = 5;
+
   /** A start that was passed on waits for nothing, however long its name had failed before. */
   private static final int MAX_START_BACKOFF_SHIFT = 2;
 
@@ -314,6 +317,10 @@ final class RouteChanges extends DataComponent {
     }
   }
 
+  private int getMaxBackoffShift() {
+    return cluster.isFailingOverAtOnce() ? MAX_FAILOVER_BACKOFF_SHIFT : MAX_BACKOFF_SHIFT;
+  }
+
   private void scheduleRelease(RouteChange change) {
     change.isAwaitingClaim =
         change.suggestedSlot == cluster.getSelfSlot()
@@ -324,7 +331,7 @@ final class RouteChanges extends DataComponent {
             ? MAX_BACKOFF_SHIFT
             : Math.min(
                 change.attempt - IMMEDIATE_ATTEMPT_COUNT,
-                change.isStartPassedOn() ? MAX_START_BACKOFF_SHIFT : MAX_BACKOFF_SHIFT);
+                change.isStartPassedOn() ? MAX_START_BACKOFF_SHIFT : getMaxBackoffShift());
     if (shift < 0) {
       time.defer(() -> release(change));
     } else {
