@@ -12,6 +12,7 @@ import io.kinetra.api.Reply;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.PreparedExitNotice;
 import io.kinetra.core.control.lifecycle.ControlLoop;
 import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.data.DataOutput;
@@ -35,10 +36,10 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Runs a rolling restart of a throwaway cluster under load, in memory and on a virtual clock,
- * before a process joins the real one. That loads and compiles the code of a view change, and
- * enters its branches into the JVM's profiles. Otherwise the first deploy deoptimizes the message
- * path of every node at once; journal/rolling-restart.md has the measurements.
+ * Runs a rolling restart and a kill in a throwaway cluster under load, in memory and on a virtual
+ * clock, before a process joins the real one. That loads and compiles the code of a view change,
+ * and enters its branches into the JVM's profiles. Otherwise the first deploy deoptimizes the
+ * message path of every node at once; journal/rolling-restart.md has the measurements.
  */
 final class WarmUp {
   private static final long STEP_NANOS = 5_000_000;
@@ -91,16 +92,27 @@ final class WarmUp {
       nodes.set(index, new Node(ADDRESSES.get(index)));
       isComplete &= runUntil(this::isSettled);
     }
-    return isComplete && replyCount > 0;
+    return isComplete && killLeader() && replyCount > 0;
+  }
+
+  private boolean killLeader() {
+    Node leader = nodes.get(0);
+    leader.isKilled = true;
+    PreparedExitNotice notice = PreparedExitNotice.of(List.of(leader.state));
+    byte[] datagram = notice.encode();
+    Transport witness = createTransport(ADDRESSES.get(0), node -> node.control);
+    notice.recipients().forEach(recipient -> witness.send(recipient, datagram, 0, datagram.length));
+    return runUntil(this::isSettled);
   }
 
   private boolean isSettled() {
-    return nodes.stream()
+    List<Node> running = nodes.stream().filter(node -> !node.isKilled).toList();
+    return running.stream()
         .map(node -> node.state)
         .allMatch(
             state ->
                 state.isLeased(nowNanos)
-                    && state.view().getMemberCount() == nodes.size()
+                    && state.view().getMemberCount() == running.size()
                     && state.settledViewNumber() == state.view().getNumber());
   }
 
@@ -136,9 +148,11 @@ final class WarmUp {
         inputs.remove().run();
       }
       for (Node node : nodes) {
-        node.data.execute(nowNanos, this::sendRequests);
-        node.control.poll(nowNanos);
-        node.data.poll(nowNanos);
+        if (!node.isKilled) {
+          node.data.execute(nowNanos, this::sendRequests);
+          node.control.poll(nowNanos);
+          node.data.poll(nowNanos);
+        }
       }
     }
     return condition.getAsBoolean();
@@ -149,6 +163,7 @@ final class WarmUp {
     final DataLoop data;
     ClusterState state = ClusterState.INITIAL;
     boolean hasLeft;
+    boolean isKilled;
     long hintCount;
 
     Node(NodeAddress address) {
@@ -207,10 +222,12 @@ final class WarmUp {
     return (destination, buffer, offset, length) -> {
       byte[] datagram = Arrays.copyOfRange(buffer, offset, offset + length);
       inputs.add(
-          () ->
-              channel
-                  .apply(nodes.get(ADDRESSES.indexOf(destination)))
-                  .handleDatagram(nowNanos, source, datagram, 0, length));
+          () -> {
+            Node receiver = nodes.get(ADDRESSES.indexOf(destination));
+            if (!receiver.isKilled) {
+              channel.apply(receiver).handleDatagram(nowNanos, source, datagram, 0, length);
+            }
+          });
     };
   }
 
