@@ -148,8 +148,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
     if (selected.contains(BenchmarkCase.REPLICATED) && !system.isPekko()) {
       replication.measureRequests();
     }
-    if (selected.contains(BenchmarkCase.KILL)) {
-      new KillCase(kinetraConfig, logDirectory, firstCore, coreCount, table).measure();
+    if (selected.contains(BenchmarkCase.KILL) && !system.isPekko()) {
+      new KillCase(system, kinetraConfig, logDirectory, firstCore, coreCount, table).measure();
     }
   }
 

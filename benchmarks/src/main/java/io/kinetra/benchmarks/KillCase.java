@@ -1,6 +1,5 @@
 package io.kinetra.benchmarks;
 
-import io.kinetra.benchmarks.ResultTable.Goal;
 import io.kinetra.benchmarks.worker.Load;
 import io.kinetra.benchmarks.worker.Load.Names;
 import io.kinetra.benchmarks.worker.Measurement;
@@ -11,18 +10,14 @@ import io.kinetra.benchmarks.worker.Step;
 import io.kinetra.benchmarks.worker.WorkerSettings.SystemName;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 
 /**
  * The time from {@code kill -9} of a node until every survivor has an answer from each of its
- * names, whose states are replicated. Clusters of Kinetra and of Hazelcast take turns, and each
- * loses one node after another.
+ * names, whose states are replicated. The cluster loses one node after another.
  */
 record KillCase(
+    SystemName system,
     Map<String, String> config,
     Path logDirectory,
     int firstCore,
@@ -30,7 +25,6 @@ record KillCase(
     ResultTable table) {
   private static final int NODE_COUNT = 8;
   private static final int MIN_NODE_COUNT = 3;
-  private static final int KILL_COUNT = 20;
   private static final int STATE_LENGTH = 100;
 
   /** Each node asks each of these names every 32 ms, which the figure includes. */
@@ -47,34 +41,20 @@ record KillCase(
   private static final long KILL_DELAY_NANOS = 500_000_000;
 
   void measure() throws IOException, InterruptedException {
-    Map<Confirmation, List<Double>> secondsBySystem = new EnumMap<>(Confirmation.class);
-    for (int count = 0; count < KILL_COUNT; count += NODE_COUNT - MIN_NODE_COUNT) {
-      for (Confirmation system : List.of(Confirmation.COPY, Confirmation.HAZELCAST)) {
-        secondsBySystem
-            .computeIfAbsent(system, unused -> new ArrayList<>())
-            .addAll(measureCluster(system));
-      }
-    }
-    secondsBySystem.forEach(this::report);
-  }
-
-  private List<Double> measureCluster(Confirmation system)
-      throws IOException, InterruptedException {
     try (DatabaseServer database = DatabaseServer.start();
-        BenchmarkCluster cluster = new BenchmarkCluster(SystemName.KINETRA, config, logDirectory)) {
-      cluster.setState(new StateSettings(system, STATE_LENGTH, 5, 0, database.getUrl()));
+        BenchmarkCluster cluster = new BenchmarkCluster(system, config, logDirectory)) {
+      cluster.setState(new StateSettings(Confirmation.COPY, STATE_LENGTH, 5, 0, database.getUrl()));
       cluster.start(NODE_COUNT, firstCore, coreCount);
       cluster.awaitAllShards();
       cluster.activateNames(Load.TRACKED_NAME_COUNT, IDLE_NAME_COUNT, /* isHeapMeasured= */ false);
       cluster.run(createLoad(WARM_UP_SECONDS));
-      List<Double> seconds = new ArrayList<>();
       while (cluster.getNodeCount() > MIN_NODE_COUNT) {
         cluster.run(createLoad(REPAIR_SECONDS));
         cluster.run(Load.createSweep(0, ASKED_NAME_COUNT));
-        seconds.add(measureKill(cluster));
+        double seconds = measureKill(cluster);
+        System.err.println(system + ": failover in " + seconds + " s");
+        table.addSample(system, "Failover after kill -9, s", seconds);
       }
-      System.err.println(getName(system) + ": " + seconds);
-      return seconds;
     }
   }
 
@@ -97,17 +77,5 @@ record KillCase(
 
   private static Load createLoad(double seconds) {
     return Load.createOpen(Names.SEQUENTIAL, ASKED_NAME_COUNT, RATE, seconds);
-  }
-
-  private static String getName(Confirmation system) {
-    return system == Confirmation.HAZELCAST ? "Hazelcast" : "Kinetra";
-  }
-
-  private void report(Confirmation system, List<Double> seconds) {
-    Collections.sort(seconds);
-    String label = getName(system) + ", " + seconds.size() + " times kill -9: ";
-    table.addSample(
-        SystemName.KINETRA, label + "median, s", Goal.LOW, seconds.get(seconds.size() / 2));
-    table.addSample(SystemName.KINETRA, label + "worst, s", Goal.LOW, Collections.max(seconds));
   }
 }
