@@ -35,6 +35,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [heal-pacing](heal-pacing.md) | The traffic of a split and its heal is paced | Yes, except for the pacing of join requests |
 | [automatic-recovery](automatic-recovery.md) | Member ids on disk let a cluster recover by itself | Yes; [full-stop-keeps-members](full-stop-keeps-members.md) replaced its five-minute window |
 | [restart-without-lease-wait](restart-without-lease-wait.md) | A file lock proves that a predecessor has ended | Yes |
+| [exit-witness](exit-witness.md) | A shell reports the end of its JVM, and the view needs no fence | Yes, but a paused member delays it |
 | [wire-layouts](wire-layouts.md) | A message's record defines its bytes | Yes |
 | [wire-versions](wire-versions.md) | The view holds the active wire version | Yes |
 | [zones](zones.md) | A profile holds the zone, over which ranks and backups are spread | Yes |
