@@ -22,6 +22,7 @@ const PACKAGE_CORE_COUNTS = {
   "independent-check": 6,
   "clients/conformance": 6,
   "clients/csharp": 2,
+  "clients/cpp": 2,
 };
 
 /** @type {Record<string, number>} seconds by test class or part */

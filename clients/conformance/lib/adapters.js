@@ -15,6 +15,7 @@ const JAVA = [
 export const EXAMPLES = {
   csharp: [resolvePath("../../scripts/dotnet"), resolvePath("target/csharp/Example.dll")],
   java: [...JAVA, "io.kinetra.example.client.CoinRaceBot"],
+  cpp: [resolvePath("target/cpp/coin_race_bot")],
 };
 
 /** @type {Record<string, string[]>} The command of each adapter. */
@@ -23,15 +24,18 @@ const COMMANDS = {
   csharp: [resolvePath("../../scripts/dotnet"), CSHARP_ADAPTER],
   "csharp-on-mono": ["mono", CSHARP_ADAPTER],
   java: [...JAVA, "io.kinetra.conformance.adapter.JavaAdapter"],
+  cpp: [resolvePath("target/cpp/conformance_adapter")],
 };
 
 /** @typedef {{ name: string, command: string[] }} Adapter */
 
 /** @type {Adapter[]} */
-export const ADAPTERS = (process.env.CLIENTS ?? "javascript,csharp,java").split(",").map((name) => {
-  const command = COMMANDS[name];
-  if (command === undefined) {
-    throw new RangeError(`CLIENTS has name=${name}; accepted: ${Object.keys(COMMANDS)}`);
-  }
-  return { name, command };
-});
+export const ADAPTERS = (process.env.CLIENTS ?? "javascript,csharp,java,cpp")
+  .split(",")
+  .map((name) => {
+    const command = COMMANDS[name];
+    if (command === undefined) {
+      throw new RangeError(`CLIENTS has name=${name}; accepted: ${Object.keys(COMMANDS)}`);
+    }
+    return { name, command };
+  });
