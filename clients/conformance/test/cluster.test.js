@@ -79,7 +79,7 @@ async function finishLoads(context, loads, hasLostState = () => false) {
 }
 
 /**
- * Starts actors of `kind` until one has `node` as its host, or has another one.
+ * Starts actors of `kind` until one has `node` as its host, or has another one. Placement leaves it there.
  *
  * @param {Driver} client
  * @param {string} kind
@@ -89,8 +89,10 @@ async function finishLoads(context, loads, hasLostState = () => false) {
 function startActor(client, kind, node, isOnNode) {
   return waitUntil(async () => {
     const actor = createName(`${kind}/a`);
-    await client.call(actor, "append", "0");
-    const url = await findGateway(client, actor);
+    const isPinned =
+      (await client.call(actor, "append", "0")).status === "ok" &&
+      (await client.call(createName("pin/a"), "pin", JSON.stringify(actor))).status === "ok";
+    const url = isPinned && (await findGateway(client, actor));
     return url && (url === cluster.getGatewayUrl(node)) === isOnNode ? actor : undefined;
   });
 }
@@ -117,28 +119,21 @@ async function runFault(context, node, fault) {
   /** @param {boolean} isOnNode */
   const startActors = (isOnNode) =>
     Promise.all(KINDS.map((kind) => startActor(scout, kind, node, isOnNode)));
-  const { hostedActors, groups } = await waitUntil(async () => {
-    const [hostedActors, otherActors] = [await startActors(true), await startActors(false)];
-    // The client knows no other gateway than the one that fails, unless that one has named it.
-    const urls = [cluster.getGatewayUrl(node)];
-    const groups = await Promise.all(
-      ADAPTERS.map((adapter) =>
-        Promise.all([
-          startLoad(context, adapter, { urls }, otherActors),
-          startLoad(context, adapter, {}, hostedActors),
-          startLoad(context, adapter, { urls }, hostedActors),
-        ]),
-      ),
-    );
-    // Placement may have moved an actor meanwhile, as to a node that has just returned.
-    const hostUrls = await Promise.all(hostedActors.map((actor) => findGateway(scout, actor)));
-    if (hostUrls.every((url) => url === urls[0])) {
-      return { hostedActors, groups };
-    }
-    context.diagnostic(`starting again, because the actors are at hostUrls=${hostUrls}`);
-    await finishLoads(context, groups.flat());
-    return undefined;
-  });
+  const [hostedActors, otherActors] = [await startActors(true), await startActors(false)];
+  // The client knows no other gateway than the one that fails, unless that one has named it.
+  const urls = [cluster.getGatewayUrl(node)];
+  const groups = await Promise.all(
+    ADAPTERS.map((adapter) =>
+      Promise.all([
+        startLoad(context, adapter, { urls }, otherActors),
+        startLoad(context, adapter, {}, hostedActors),
+        startLoad(context, adapter, { urls }, hostedActors),
+      ]),
+    ),
+  );
+  for (const actor of hostedActors) {
+    assert.equal(await findGateway(scout, actor), urls[0], `the host of actor=${actor}`);
+  }
   const loads = groups.flat();
 
   await cluster.runCommand(

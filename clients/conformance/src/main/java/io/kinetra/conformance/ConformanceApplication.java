@@ -16,6 +16,7 @@ import io.kinetra.gateway.Routes;
 import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -42,6 +43,9 @@ public final class ConformanceApplication implements GatewayApplication {
           TopicKind.of("replicated-topic", APPEND_CODEC).withReplication());
   private static final TopicKind<byte[]> INBOX =
       TopicKind.of("inbox", Codecs.BYTES).withRetention(64 << 10);
+  private static final ActorKind<String, String> PIN =
+      ActorKind.of("pin", Codecs.STRING, Codecs.STRING, ConformanceApplication::createPin)
+          .withActivationOnDemand();
 
   @Override
   public void configure(ApplicationBuilder builder) {
@@ -50,7 +54,7 @@ public final class ConformanceApplication implements GatewayApplication {
     Revocations.configure(builder);
     OnlinePlayers.configure(builder);
     LOG_KINDS.forEach(builder::addKind);
-    builder.addKind(ECHO);
+    builder.addKind(ECHO).addKind(PIN);
   }
 
   @Override
@@ -85,6 +89,13 @@ public final class ConformanceApplication implements GatewayApplication {
         .renderBytesWith(bytes -> bytes)
         .allowCreate()
         .allowWatch();
+    routes.expose(PIN).addMethod("pin", String.class, (caller, actor) -> actor);
+  }
+
+  private static Pin createPin() {
+    List<ActorKind<?, ?>> kinds = new ArrayList<>(LOG_KINDS);
+    TOPIC_KINDS.forEach(kind -> kinds.add(kind.getActorKind()));
+    return new Pin(kinds);
   }
 
   private static DurableKind<Log, Append, Log> defineDurableKind(String name) {
