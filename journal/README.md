@@ -115,6 +115,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [replication](replication.md) | Each host has two backups, recorded in the view | Yes; the next two entries complete it |
 | [replica-copies](replica-copies.md) | How pairs are chosen, and records copied | Yes |
 | [replication-ledger](replication-ledger.md) | A row in the store tells a lost state from an absent one | Yes |
+| [replication-cost](replication-cost.md) | A change reuses its arrays, and holders patch in place | Yes; two targets were missed |
 | [store-witnesses](store-witnesses.md) | Members witness how far the database has written | Yes |
 | [restart-pacing](restart-pacing.md) | Restores are paced by the memory that they hold | Yes; the speed target was missed |
 | [durable-actors](durable-actors.md) | Outputs wait for their write, and reminders are part of the state | Yes |

@@ -37,16 +37,3 @@ source as the keeper. Its test found a loss in the first version: a move took on
 `models/ledger.pml` has three activations of one name. It holds with one write (1,496,967 states) and two (10,799,448), and each of its eight
 mutations fails. Its first violation was the model's own: it counted an accepted loss only when that activation confirmed, although its row
 write may already have replaced the state. It checks safety only. It omits reservations' ranks, the loss of a primary and the operator's decision.
-
-## Cost
-
-`benchmarks/run ticks replicated`, JDK 25; `docs/performance.md` has the present figures.
-
-| Build | Tick with `replicate`, µs | Requests per CPU-second, saturated: 100 bytes | 4 KiB |
-|---|---|---|---|
-| 30972232, one run | 76 | 68,900 | 12,600 |
-| 3403487e, three runs | 74 to 76 | 64,500 to 103,000 | 18,600 to 29,900 |
-
-Between the two, holders began to apply deltas in place; it was not timed by itself. At 4 KiB the collector decides the p99: each change
-leaves two arrays that survive a young collection, which took 14 to 34 ms on a busy machine. A tick's profile is flat. Its remaining cost is
-probably the wake-ups for its four datagrams, which was not measured.

@@ -3,6 +3,7 @@ package io.kinetra.store;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.core.actor.InputSessions;
+import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * their changes.
  */
 final class DurableState<S> {
+  private static final ThreadLocal<WireWriter> THREAD_WRITERS =
+      ThreadLocal.withInitial(WireWriter::new);
+  private static final int MAX_BUFFER_LENGTH = 128 << 10;
+
   final Reminders reminders;
 
   private final Codec<S> codec;
@@ -166,12 +171,23 @@ final class DurableState<S> {
   /** Like {@link #encode}, with the initial state for an absent checkpoint. */
   StoredState encodeValue() {
     return new StoredState(
-        Codecs.toBytes(codec, value),
+        encodeInThreadBuffer(),
         StoredState.getSchema(codec),
         reminders.toBytes(),
         0,
         null,
         encodeStreams());
+  }
+
+  /** A writer of its own would grow to the value's length each time, and so double the garbage. */
+  private byte[] encodeInThreadBuffer() {
+    WireWriter writer = THREAD_WRITERS.get().clear();
+    CodecInterceptor.reportConversion(codec);
+    codec.encode(value, writer);
+    if (writer.getBuffer().length > MAX_BUFFER_LENGTH) {
+      THREAD_WRITERS.remove();
+    }
+    return writer.toByteArray();
   }
 
   StoredState encodeInitialValue() {

@@ -59,13 +59,15 @@ final class ReplicaSession {
     if (state == null || state.streams().isDeleted()) {
       session.discardUnknownComponents();
     }
+    StoredState merged = state == null ? null : session.addUnknownComponents(state);
     context.runEffect(
         ReplicaEffects.REPLICATE,
         new ReplicaEffects.Change(
             version.version(),
             needsStore,
             encodeWakeUp(version.wakeUp()),
-            state == null ? ReplicaRows.NO_BYTES : session.addUnknownComponents(state).toBytes()),
+            merged == null ? ReplicaRows.NO_BYTES : merged.value(),
+            merged == null ? ReplicaRows.NO_BYTES : merged.encodeTrailer()),
         outcome -> {
           if (!(outcome instanceof Outcome.Ok<Boolean> ok)) {
             callback.complete(CheckpointSession.describeFailure(outcome));

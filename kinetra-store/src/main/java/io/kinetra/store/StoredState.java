@@ -156,16 +156,18 @@ record StoredState(
   }
 
   byte[] toBytes() {
+    byte[] trailer = encodeTrailer();
+    byte[] bytes = Arrays.copyOf(value, value.length + trailer.length);
+    System.arraycopy(trailer, 0, bytes, value.length, trailer.length);
+    return bytes;
+  }
+
+  /** Returns what follows the value in {@link #toBytes}. */
+  byte[] encodeTrailer() {
     boolean hasDecision = getDecision().isPresent();
     int plainVersion = hasDecision ? DECISION_VERSION : PLAIN_VERSION;
     WireWriter writer =
-        new WireWriter(
-                value.length
-                    + schema.length
-                    + reminders.length
-                    + streams.getLength()
-                    + 3 * FOOTER_LENGTH)
-            .writeRawBytes(value, 0, value.length)
+        new WireWriter(schema.length + reminders.length + streams.getLength() + 3 * FOOTER_LENGTH)
             .writeByte(streams.getLength() > 0 ? STREAMS_VERSION : plainVersion)
             .writeBytes(schema)
             .writeInt(keeperHash);

@@ -3,7 +3,10 @@ package io.kinetra.core.actor;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import java.time.Duration;
+import java.util.function.IntFunction;
 
 /**
  * The calls of a replicated actor to its node, and of that node to the checkpoint store. The node
@@ -45,8 +48,28 @@ public final class ReplicaEffects {
    *
    * @param needsStore whether the result also waits for the store
    * @param wakeUp the name's wake-up once its row is complete
+   * @param stateEnd the rest of {@code state}, which spares the sender a copy. Decoding joins the
+   *     two
    */
-  public record Change(long version, boolean needsStore, byte[] wakeUp, byte[] state) {}
+  public record Change(
+      long version, boolean needsStore, byte[] wakeUp, byte[] state, byte[] stateEnd) {
+    private static final byte[] NO_BYTES = {};
+
+    /** Decodes a change, with the state in an array of the length that {@code allocator} gets. */
+    public static Change read(WireReader reader, IntFunction<byte[]> allocator) {
+      long version = reader.readVarLong();
+      boolean needsStore = reader.readBoolean();
+      byte[] wakeUp = reader.readBytes();
+      byte[] state = allocator.apply(reader.getRemaining());
+      System.arraycopy(reader.getBuffer(), reader.skip(state.length), state, 0, state.length);
+      return new Change(version, needsStore, wakeUp, state, NO_BYTES);
+    }
+
+    private void write(WireWriter writer) {
+      writer.writeVarLong(version).writeBoolean(needsStore).writeBytes(wakeUp);
+      writer.writeRawBytes(state, 0, state.length).writeRawBytes(stateEnd, 0, stateEnd.length);
+    }
+  }
 
   /** An operator's decision on a lost name: its newest state is accepted, or else deleted. */
   public record LossDecision(String kind, String name, boolean isAccepted) {}
@@ -85,19 +108,7 @@ public final class ReplicaEffects {
   private static final int STORE_CONCURRENCY = 2;
 
   private static final Codec<Change> CHANGE_CODEC =
-      Codecs.of(
-          (change, writer) ->
-              writer
-                  .writeVarLong(change.version())
-                  .writeBoolean(change.needsStore())
-                  .writeBytes(change.wakeUp())
-                  .writeBytes(change.state()),
-          reader ->
-              new Change(
-                  reader.readVarLong(),
-                  reader.readBoolean(),
-                  reader.readBytes(),
-                  reader.readBytes()));
+      Codecs.of(Change::write, reader -> Change.read(reader, byte[]::new));
 
   public static final Effect<Restore, Restored> RESTORE =
       new Effect<>(

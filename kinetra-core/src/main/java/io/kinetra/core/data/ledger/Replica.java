@@ -86,6 +86,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   // Sequences of this activation's records. Each change of the state or the header has a new one.
   private long lastSequence = 1;
   private long stateSequence = 1;
+  private long firstChangeSequence = Long.MAX_VALUE;
   private long sentSequence;
   private long sufficientSequence;
   private long copiedSequence;
@@ -154,6 +155,7 @@ final class Replica implements RowClient.Listener, CopyListener {
       state = change.state();
       completeWakeUp = change.wakeUp();
       stateSequence = ++lastSequence;
+      firstChangeSequence = Math.min(firstChangeSequence, stateSequence);
       unsavedRemnant = null;
       setPhase(Phase.SERVING);
     }
@@ -236,6 +238,21 @@ final class Replica implements RowClient.Listener, CopyListener {
       lastSequence++; // The refused record may have had the header that the heirs must get.
     }
     advance();
+  }
+
+  /** The state from before the first change may be shared with the copy that it came from. */
+  @Override
+  @SuppressWarnings("ReferenceEquality") // It matters whether an array is still in use.
+  public void onReplaced(ReplicaRecord record) {
+    byte[] array = record.state();
+    if (record.token() == token
+        && record.sequence() >= firstChangeSequence
+        && !isRejected
+        && waiters.isEmpty()
+        && array != state
+        && array != answeredState) {
+      owner.stateArrays.add(array);
+    }
   }
 
   /** The actor repeats its calls, and meanwhile names {@code cause} to its callers. */

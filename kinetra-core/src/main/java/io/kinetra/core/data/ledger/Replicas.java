@@ -5,9 +5,11 @@ import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.ReplicaEffects;
+import io.kinetra.core.actor.ReplicaEffects.Change;
 import io.kinetra.core.actor.ReplicaEffects.Restore;
 import io.kinetra.core.actor.ReplicaEffects.RowClaim;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.DataComponent;
@@ -40,6 +42,7 @@ public final class Replicas extends DataComponent {
   private final Consumer<Call<?>> effectStarter;
   private final String nodeAddress;
   final RowWriteBudget writeBudget;
+  final ArrayPool stateArrays = new ArrayPool();
   private final ShardedMap<Replica> replicasByName = new ShardedMap<>();
   private final ShardSweep sweep;
   private BiConsumer<ActorKey, ReplicaRecord> handOverListener = (key, record) -> {};
@@ -119,7 +122,7 @@ public final class Replicas extends DataComponent {
       replica.handleRestore(call, restore.wakeUp());
     } else if (replica != null) {
       replica.handleChange(
-          call, Codecs.fromBytes(ReplicaEffects.REPLICATE.inputCodec(), call.takePayload()));
+          call, Change.read(new WireReader().wrap(call.takePayload()), stateArrays::take));
     }
   }
 

@@ -15,4 +15,10 @@ public interface CopyListener {
    * CopyRefusal#NO_CAPACITY} is offered again until a newer one replaces it.
    */
   void onRefused(ActorKey key, ReplicaRecord record, CopyRefusal reason);
+
+  /**
+   * Reports that the copying reads the state of {@code record} no more, unless a later one shares
+   * it.
+   */
+  default void onReplaced(ReplicaRecord record) {}
 }

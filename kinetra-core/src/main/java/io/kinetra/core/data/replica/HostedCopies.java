@@ -40,6 +40,7 @@ final class HostedCopies extends DataComponent {
       copies.put(key, copy);
     } else if (record.isNewerThan(copy.newest)) {
       byteCount -= ReplicaRecord.estimateSize(copy.newest);
+      copy.replaced = copy.newest.sharesStateWith(record) ? null : copy.newest;
       copy.newest = record;
       copy.listener = listener;
       copy.isRefusalReported = false;
@@ -87,6 +88,11 @@ final class HostedCopies extends DataComponent {
     if (confirmed != null && confirmed.isNewerThan(copy.confirmed)) {
       copy.confirmed = confirmed;
       copy.listener.onConfirmed(copy.key, confirmed.token(), confirmed.sequence());
+    }
+    ReplicaRecord replaced = copy.replaced;
+    if (replaced != null && quorum.hasEveryHolder(copy)) {
+      copy.replaced = null;
+      copy.listener.onReplaced(replaced);
     }
     if (isPending(copy) && quorum.isRefused(copy)) {
       copy.isRefusalReported = true;

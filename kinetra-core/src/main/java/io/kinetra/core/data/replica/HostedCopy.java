@@ -12,6 +12,9 @@ final class HostedCopy {
   /** The highest record that {@link #listener} knows to be confirmed. */
   @Nullable ReplicaRecord confirmed;
 
+  /** The record before {@link #newest}, while it may be the base of a delta. */
+  @Nullable ReplicaRecord replaced;
+
   /** Whether {@link #listener} knows that {@link #newest} was refused. */
   boolean isRefusalReported;
 

@@ -43,6 +43,16 @@ final class Quorum {
     return confirmed;
   }
 
+  /** Returns whether every holder has acknowledged the newest record of {@code copy}. */
+  boolean hasEveryHolder(HostedCopy copy) {
+    for (CopyStream stream : streams) {
+      if (!copy.getProgress(stream).hasNewest()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns whether all remaining holders of one pair have refused the newest record. */
   boolean isRefused(HostedCopy copy) {
     for (CopyStream[] pair : pairs) {

@@ -4,7 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a name's state. Versions are ordered by token, then by sequence. The arrays are
- * shared, and never changed.
+ * shared, and change only after {@link CopyListener#onReplaced}, or on a holder that applies a
+ * delta.
  *
  * @param metadata what an heir needs without decoding the state; it is opaque to the copying
  */
@@ -19,6 +20,11 @@ public record ReplicaRecord(long token, long sequence, byte[] metadata, byte[] s
     return other == null
         || token > other.token
         || (token == other.token && sequence > other.sequence);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It asks for the same array.
+  boolean sharesStateWith(ReplicaRecord other) {
+    return state == other.state;
   }
 
   /** Returns the bytes that {@code record} takes of a holder's budget; 0 for null. */
