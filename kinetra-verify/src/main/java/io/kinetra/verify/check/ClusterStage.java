@@ -228,6 +228,11 @@ final class ClusterStage {
     } else {
       Records.FaultMarker fault = ((ClusterEvent.Marker) event).fault();
       if (fault.faultType().equals(FaultEffect.Recover.TYPE)) {
+        if (fault.isStart()
+            && disks.hasLostDisks()
+            && truth.getSituation(event.timeNanos()).quorum().isEmpty()) {
+          failures.onRecoveryWithoutDisks(event.timeNanos());
+        }
         disks.onOperator();
         truth.invalidate();
       } else if (fault.faultType().equals(FaultEffect.StoreStall.TYPE)) {

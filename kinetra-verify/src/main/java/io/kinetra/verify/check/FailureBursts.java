@@ -50,6 +50,11 @@ final class FailureBursts {
           Math.max(quietNanos, Math.max(failure.startNanos + REPAIR_NANOS, failure.endNanos));
     }
     addBurst(failures.subList(firstIndex, failures.size()));
+    // Nothing shows what a quorum did before it lost its disks; see
+    // journal/bug-recovery-drops-copies.md.
+    for (long nanos : cluster.getFailures().listRecoveriesWithoutDisks()) {
+      greaterFailures.add(new GreaterFailure(nanos, nanos));
+    }
   }
 
   /** Returns whether a failure beyond S11 was under way at some time between the two. */

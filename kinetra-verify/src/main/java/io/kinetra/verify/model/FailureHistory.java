@@ -61,6 +61,7 @@ public final class FailureHistory {
   private final BitSet startedNodes = new BitSet();
   private final List<Pause> pauses = new ArrayList<>();
   private final List<Stall> stalls = new ArrayList<>();
+  private final List<Long> diskLossRecoveryNanos = new ArrayList<>();
   private int activeStallCount;
 
   /** The running nodes whose latest view is below wire version 6, and so has no backups. */
@@ -164,6 +165,15 @@ public final class FailureHistory {
     } else if (activeStallCount == 0 && !stalls.isEmpty()) {
       stalls.add(new Stall(stalls.remove(stalls.size() - 1).startNanos(), nowNanos));
     }
+  }
+
+  /** Notes that an operator recovers a cluster which lost disks have left without a quorum. */
+  public void onRecoveryWithoutDisks(long nowNanos) {
+    diskLossRecoveryNanos.add(nowNanos);
+  }
+
+  public List<Long> listRecoveriesWithoutDisks() {
+    return diskLossRecoveryNanos;
   }
 
   public List<Failure> listFailures() {

@@ -3,7 +3,10 @@ package io.kinetra.verify.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.scenario.DiskState;
+import io.kinetra.scenario.FaultEffect;
 import io.kinetra.trace.LoadSample;
+import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.ReplicaStep;
 import io.kinetra.trace.ReplicaStep.Kind;
@@ -115,6 +118,26 @@ class ReplicaCheckerTest {
     IntStream.range(0, crashCount).forEach(index -> crash(5 + index, 4 - index));
     history.addLoadSample(7, LoadSample.getCounterName(Refusal.STATE_LOST), 1);
     assertThat(listMessages(12)).hasSize(violationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, EMPTY, true, 0", "2, EMPTY, false, 1", "2, INTACT, true, 1", "5, EMPTY, true, 1"})
+  void excusesARecoverOnlyAfterAQuorumHasLostItsDisks(
+      int voterCount, DiskState disk, boolean isRecovered, int violationCount) {
+    List<Integer> voters = IntStream.range(0, voterCount).boxed().toList();
+    IntStream.range(voterCount, ScriptedHistory.NODE_COUNT).forEach(node -> crash(4, node));
+    history.changeView(8, voters, voters);
+    addStep(90, Kind.STARTED, 20, new Version(10, 5, 2));
+    history.restart(95, 0, disk);
+    if (isRecovered) {
+      history.add(
+          99,
+          NodeAddresses.NO_NODE,
+          writer ->
+              writer.recordFault(ScriptedHistory.toNanos(99), 0, true, FaultEffect.Recover.TYPE));
+    }
+    addStep(100, Kind.REFUSED, 0, Version.INITIAL);
+    assertThat(listMessages(102)).hasSize(violationCount);
   }
 
   @Test
