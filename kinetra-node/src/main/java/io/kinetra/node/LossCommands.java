@@ -1,5 +1,7 @@
 package io.kinetra.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
@@ -10,6 +12,7 @@ import io.kinetra.core.actor.ReplicaEffects.DecisionResult;
 import io.kinetra.core.actor.ReplicaEffects.LossDecision;
 import io.kinetra.core.actor.StateScan;
 import java.io.IOException;
+import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +32,9 @@ public final class LossCommands {
   public static final String LIST_LOST = "list-lost-names";
 
   /**
-   * Responds with {@code result}, a {@link DecisionResult}. The argument is {@code accept} or
-   * {@code end}, a kind and a name, separated by line feeds.
+   * Responds with {@code results}: for each name, a {@link DecisionResult} or a failure's text. The
+   * argument is {@code accept} or {@code end}, a kind and URL-encoded names, separated by line
+   * feeds.
    */
   public static final String DECIDE_LOSS = "decide-loss";
 
@@ -62,7 +66,7 @@ public final class LossCommands {
     node.addAdminCommand(
         DECIDE_LOSS,
         (argument, response) ->
-            response.write(StatusJson.write(Map.of("result", decideLoss(argument).name()))));
+            response.write(StatusJson.write(Map.of("results", decideLosses(argument)))));
   }
 
   /** An open row is lost if no activation continues it, and no heir has reserved its name. */
@@ -111,22 +115,41 @@ public final class LossCommands {
     }
   }
 
-  private DecisionResult decideLoss(String argument) throws IOException, InterruptedException {
-    String[] parts = argument.split("\n", 3);
-    ActorKind<?, ?> kind = getKind(parts[1]);
-    LossDecision decision =
-        new LossDecision(kind.name(), kind.getRef(parts[2]).getName(), parts[0].equals("accept"));
-    CompletableFuture<Outcome<DecisionResult>> future = new CompletableFuture<>();
+  /** Each decision may wait for an activation that refuses its name, so they run at once. */
+  private List<String> decideLosses(String argument) throws IOException, InterruptedException {
+    List<String> lines = argument.lines().toList();
+    ActorKind<?, ?> kind = getKind(lines.get(1));
+    List<LossDecision> decisions =
+        lines.stream()
+            .skip(2)
+            .map(line -> kind.getRef(URLDecoder.decode(line, UTF_8)).getName())
+            .map(name -> new LossDecision(kind.name(), name, lines.get(0).equals("accept")))
+            .toList();
+    List<CompletableFuture<Outcome<DecisionResult>>> futures =
+        decisions.stream()
+            .map(
+                unused ->
+                    new CompletableFuture<Outcome<DecisionResult>>()
+                        .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS))
+            .toList();
     if (!node.execute(
-        system -> system.runEffect(ReplicaEffects.DECIDE_LOSS, decision, future::complete))) {
+        system -> {
+          for (int index = 0; index < decisions.size(); index++) {
+            system.runEffect(
+                ReplicaEffects.DECIDE_LOSS, decisions.get(index), futures.get(index)::complete);
+          }
+        })) {
       throw new IOException("the node takes no further tasks");
     }
-    Outcome<DecisionResult> outcome =
-        AdminCommands.awaitResult(future.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS));
-    if (outcome instanceof Outcome.Ok<DecisionResult> ok) {
-      return ok.value();
+    List<String> results = new ArrayList<>();
+    for (CompletableFuture<Outcome<DecisionResult>> future : futures) {
+      Outcome<DecisionResult> outcome = AdminCommands.awaitResult(future);
+      results.add(
+          outcome instanceof Outcome.Ok<DecisionResult> ok
+              ? ok.value().name()
+              : "the decision has not been applied yet: " + outcome);
     }
-    throw new IOException("the decision has not been applied yet: " + outcome);
+    return results;
   }
 
   private ActorKind<?, ?> getKind(String name) throws IOException {

@@ -1,5 +1,7 @@
 package io.kinetra.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.core.actor.ReplicaEffects.DecisionResult;
@@ -7,12 +9,14 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.LossCommands;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -29,7 +33,16 @@ final class LostCommand implements Callable<Integer> {
   /** Half of the connections that a node's admin endpoint accepts. */
   private static final int THREAD_COUNT = 16;
 
+  /** With {@link #THREAD_COUNT}, it stays below a node's limit on pending effects. */
+  private static final int MAX_BATCH_SIZE = 128;
+
+  private static final int MAX_BATCH_LENGTH = 32 << 10;
+
   private record Actor(String kind, String name) {
+    String encodeName() {
+      return URLEncoder.encode(name, UTF_8);
+    }
+
     @Override
     public String toString() {
       return kind + "/" + name;
@@ -68,15 +81,9 @@ final class LostCommand implements Callable<Integer> {
     List<Actor> actors = names.isEmpty() ? listLostActors(client) : parseActors();
     PrintWriter output = spec.commandLine().getOut();
     if (isDeciding) {
-      List<String> failures =
-          ClusterClient.callInParallel(actors, THREAD_COUNT, actor -> decide(client, actor));
-      for (int index = 0; index < actors.size(); index++) {
-        if (failures.get(index).isEmpty()) {
-          output.println(actors.get(index) + (isAccepted ? ": accepted" : ": ended"));
-        } else {
-          reportFailure(actors.get(index) + ": " + failures.get(index));
-        }
-      }
+      var unused =
+          ClusterClient.callInParallel(
+              splitIntoBatches(actors), THREAD_COUNT, batch -> decide(client, batch));
     } else {
       actors.forEach(output::println);
     }
@@ -133,18 +140,54 @@ final class LostCommand implements Callable<Integer> {
     return actors;
   }
 
-  /** Returns why the decision was not applied, or an empty string. */
-  private String decide(ClusterClient client, Actor actor) {
-    String argument = String.join("\n", isAccepted ? "accept" : "end", actor.kind(), actor.name());
-    JsonNode response = query(client, actor.kind(), LossCommands.DECIDE_LOSS, argument);
-    if (response.has("error")) {
-      return response.path("error").asText();
+  /** A batch has one kind, and fits a request. */
+  private static List<List<Actor>> splitIntoBatches(List<Actor> actors) {
+    List<List<Actor>> batches = new ArrayList<>();
+    List<Actor> batch = List.of();
+    int length = 0;
+    for (Actor actor : actors) {
+      if (batch.isEmpty()
+          || batch.size() == MAX_BATCH_SIZE
+          || length > MAX_BATCH_LENGTH
+          || !batch.get(0).kind().equals(actor.kind())) {
+        batch = new ArrayList<>();
+        batches.add(batch);
+        length = 0;
+      }
+      batch.add(actor);
+      length += actor.encodeName().length();
     }
-    return switch (DecisionResult.valueOf(response.path("result").asText())) {
-      case APPLIED -> "";
-      case NOT_LOST -> "unchanged, because it is not lost";
-      case TAKEN -> "unchanged, because it runs, fails over or cannot start now";
-    };
+    return batches;
+  }
+
+  /** Prints the result for each actor of {@code batch}, and returns the node's response. */
+  private JsonNode decide(ClusterClient client, List<Actor> batch) {
+    String kind = batch.get(0).kind();
+    String encodedNames = batch.stream().map(Actor::encodeName).collect(Collectors.joining("\n"));
+    JsonNode response =
+        query(
+            client,
+            kind,
+            LossCommands.DECIDE_LOSS,
+            String.join("\n", isAccepted ? "accept" : "end", kind, encodedNames));
+    for (int index = 0; index < batch.size(); index++) {
+      JsonNode result =
+          response.has("error") ? response.path("error") : response.path("results").path(index);
+      printResult(batch.get(index), result.asText());
+    }
+    return response;
+  }
+
+  private synchronized void printResult(Actor actor, String result) {
+    if (result.equals(DecisionResult.APPLIED.name())) {
+      spec.commandLine().getOut().println(actor + (isAccepted ? ": accepted" : ": ended"));
+    } else if (result.equals(DecisionResult.NOT_LOST.name())) {
+      reportFailure(actor + ": unchanged, because it is not lost");
+    } else if (result.equals(DecisionResult.TAKEN.name())) {
+      reportFailure(actor + ": unchanged, because it runs, fails over or cannot start now");
+    } else {
+      reportFailure(actor + ": " + result);
+    }
   }
 
   private void reportFailure(String message) {
