@@ -32,4 +32,5 @@ mutations fail. Its first two violations were the model's own: it left out the h
 - If a failed member that was a quorum by itself returns with an empty disk, nothing tells the two schedules above apart. The recovery
   then needs an operator, and reports the states as lost.
 - While half of the disks cannot be written, a pair cannot change to a worse level. At first its host's outputs then waited (search seed
-  39000008807). The view now gives a host with a broken pair none, so that it confirms in the store.
+  39000008807). Then a request that could not be granted kept its holder from leaving (39000013280). The view now refuses it, and a host
+  with a broken pair confirms in the store.

@@ -35,10 +35,9 @@ All 15 schedules of the independent check held on 70b7ec6e. These results of sli
 
 ## Results without a schedule here
 
-On builds between e5496153 and 3403487e, `small.yaml` failed 4 of the 3,000 seeds from 38000000000. Those that end in 1099 and 1791 are fixed. 2447 (S3) is
-not traced; in 2506 (P5), a recovery at wire version 4 does not finish. `replicated.yaml` with 3 to 30 nodes failed 8 of the 1,000 from 38000003000: 3912 is
-`one-of-two-hosts`, and 3293, 3340, 3643 (S7), 3311, 3451, 3900 (S6) and 3709 (P4) are not traced. Neither are 37900001615 (S2), 38400000284, 38700004124,
-38700004380 and 38100007540 (P5), and 38100007178, 7194, 7337 and 7713 (S6).
+On builds between e5496153 and 3403487e, `small.yaml` failed 4 of the 3,000 seeds from 38000000000. All four are fixed.
+[The replicated seeds](../bug-replicated-seeds.md) lists the results of `replicated.yaml`. Not traced are 37900001615 (S2), and 38400000284, 38700004124,
+38700004380 and 38100007540 (P5).
 
 Searches of `small.yaml` with 3 to 50 nodes: 4 of 2,000 seeds failed on 090627f6, and 1 of 1,500 on 73010e26. Seed 80000011442 (S10) is fixed, and the others are in the table.
 

@@ -289,6 +289,23 @@ class ReplicationTest {
     cluster.runUntil("the drain", Duration.ofSeconds(20), () -> !cluster.isRunning(4));
   }
 
+  @SimulationTest(seedCount = 3)
+  void confirmsOnADrainingBackupUntilTheStoreAnswers(SimulationRun run) {
+    List<String> names = startCounters(run, 2, 1);
+    counters.runSeconds(1);
+    counters.store.isDown = true;
+
+    cluster.leave(1);
+    counters.runSeconds(3);
+
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+    counters.store.isDown = false;
+    cluster.runUntil("the drain", Duration.ofSeconds(20), () -> !cluster.isRunning(1));
+    cluster.crash(0).restart(0, 1);
+    counters.runSeconds(15);
+    assertStates(names, 2);
+  }
+
   @SimulationTest(seedCount = 20)
   void survivesTheCrashOfEitherEndOfAMove(SimulationRun run) {
     List<String> names = startCounters(run, 5, 1);

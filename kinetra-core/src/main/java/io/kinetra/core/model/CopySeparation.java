@@ -2,7 +2,6 @@ package io.kinetra.core.model;
 
 import io.kinetra.core.model.ViewDelta.Admission;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,18 +39,16 @@ public final class CopySeparation {
   }
 
   /**
-   * Returns what a view can grant of {@code change} without a sync. A pair that has lost a holder
-   * protects nothing, so its host goes over to the store instead of waiting for the disks.
+   * Returns {@code change} if it needs no sync, and else its refusal: the next revision of the
+   * present pair. One that has lost a holder protects nothing, so its host goes over to the store.
    */
-  public Optional<PairChange> selectUnsyncedChange(PairChange change) {
+  public PairChange selectUnsyncedChange(PairChange change) {
     if (!isWeakenedBy(change)) {
-      return Optional.of(change);
+      return change;
     }
     BackupPair present = view.getPair(change.host().slot());
-    return present.isEmpty() || present.isWholeIn(view)
-        ? Optional.empty()
-        : Optional.of(
-            new PairChange(change.host(), new BackupPair(change.pair().revision(), List.of())));
+    List<MemberRef> holders = present.isWholeIn(view) ? present.holders() : List.of();
+    return new PairChange(change.host(), new BackupPair(change.pair().revision(), holders));
   }
 
   /** Returns whether {@code change} has the first holder, or the first of a worse level. */

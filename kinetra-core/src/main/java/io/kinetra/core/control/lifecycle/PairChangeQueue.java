@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Batches the pair changes that the leader has been asked for, longer where a view costs more. */
@@ -55,11 +54,7 @@ final class PairChangeQueue {
     hasSelectedAll = evictedSlots.isEmpty() && changesBySlot.size() <= MAX_BATCH_SIZE;
     return changesBySlot.values().stream()
         .filter(change -> !leftSlots.contains(change.host().slot()))
-        .flatMap(
-            change ->
-                separation == null
-                    ? Stream.of(change)
-                    : separation.selectUnsyncedChange(change).stream())
+        .map(change -> separation == null ? change : separation.selectUnsyncedChange(change))
         .limit(evictedSlots.isEmpty() ? MAX_BATCH_SIZE : 0)
         .toList();
   }

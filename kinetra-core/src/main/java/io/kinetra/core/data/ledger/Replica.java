@@ -18,8 +18,6 @@ import io.kinetra.core.data.replica.CopyListener;
 import io.kinetra.core.data.replica.CopyRefusal;
 import io.kinetra.core.data.replica.CopySender;
 import io.kinetra.core.data.replica.ReplicaRecord;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Replica implements RowClient.Listener, CopyListener {
   private static final byte[] NO_BYTES = {};
-  private static final byte[] TRUE = {1};
   private static final byte[] FALSE = {0};
 
   private enum Phase {
@@ -50,12 +47,10 @@ final class Replica implements RowClient.Listener, CopyListener {
     COMPLETE
   }
 
-  private record Waiter(Call<?> call, long sequence, byte[] state, boolean needsStore) {}
-
   private final Replicas owner;
   private final CopySender copies;
   private final RowClient row;
-  private final List<Waiter> waiters = new ArrayList<>(1);
+  private final PendingChanges changes = new PendingChanges();
   final ActorKey key;
   final long token;
 
@@ -72,10 +67,6 @@ final class Replica implements RowClient.Listener, CopyListener {
 
   private byte[] state = NO_BYTES;
 
-  /** The latest state that the actor knows as confirmed, and its sequence. */
-  private byte[] answeredState = NO_BYTES;
-
-  private long answeredSequence;
   private byte[] openWakeUp = NO_BYTES;
   private byte[] completeWakeUp = NO_BYTES;
   private long version;
@@ -95,6 +86,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   private long confirmedSequence;
 
   private long storedEpochNumber;
+  private int probedWithdrawalNumber;
 
   /** Whether another member may start the actor from an older copy without this one's consent. */
   private boolean hasRival;
@@ -162,7 +154,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     if (change.needsStore()) {
       requiredStoreSequence = stateSequence;
     }
-    waiters.add(new Waiter(call, stateSequence, state, change.needsStore()));
+    changes.add(call, stateSequence, state, change.needsStore());
     advance();
   }
 
@@ -178,7 +170,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   void handleEnd(boolean hasFinished) {
     isEnded = true;
     isFinished |= hasFinished;
-    waiters.clear();
+    changes.clear();
     restoreCall = null;
     advance();
   }
@@ -235,6 +227,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   public void onRefused(ActorKey refusedKey, ReplicaRecord record, CopyRefusal refusal) {
     if (record.token() == token && !isRejected) {
       isRejected = true;
+      changes.fixConfirmedState();
       lastSequence++; // The refused record may have had the header that the heirs must get.
     }
     advance();
@@ -248,9 +241,9 @@ final class Replica implements RowClient.Listener, CopyListener {
     if (record.token() == token
         && record.sequence() >= firstChangeSequence
         && !isRejected
-        && waiters.isEmpty()
+        && changes.isEmpty()
         && array != state
-        && array != answeredState) {
+        && array != changes.getConfirmedState(state)) {
       owner.stateArrays.add(array);
     }
   }
@@ -260,14 +253,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   public void onStoreFailure(String cause) {
     Outcome<?> failure = new Outcome.Unknown<>(cause, true);
     boolean areCopiesEnough = phase == Phase.SERVING && mark == Mark.OPEN && !needsCompleteRow();
-    waiters.removeIf(
-        waiter -> {
-          boolean hasFailed = waiter.needsStore() || !areCopiesEnough;
-          if (hasFailed) {
-            waiter.call().finish(failure);
-          }
-          return hasFailed;
-        });
+    changes.fail(failure, /* includesAll= */ !areCopiesEnough);
     if (restoreCall != null && !areCopiesEnough) {
       restoreCall.finish(failure);
       restoreCall = null;
@@ -367,8 +353,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   private void advanceFence() {
     releaseOrigin();
     answerRestore(Verdict.FENCED);
-    waiters.forEach(waiter -> waiter.call().finish(owner.createResult(FALSE)));
-    waiters.clear();
+    changes.fail(owner.createResult(FALSE), /* includesAll= */ true);
     if (sentSequence > 0) {
       sendCopy();
     }
@@ -400,14 +385,15 @@ final class Replica implements RowClient.Listener, CopyListener {
       confirmedSequence = Math.max(confirmedSequence, copiedSequence);
     }
     // An empty pair confirms each record, but holds none.
-    if (storedSequence > 0 || (copiedSequence > 0 && !copies.isStoreRequired(key.getKindId()))) {
+    if (storedSequence > 0
+        || (copiedSequence > 0 && (!copies.isStoreRequired(key.getKindId()) || isProbingStore()))) {
       releaseOrigin();
     }
     if (confirmedSequence > 0 && restoreCall != null) {
-      recordAnswer(1, state);
+      changes.setConfirmedState(1, state);
       answerRestore(isFinished ? Verdict.FINISHED : Verdict.PROVEN);
     }
-    waiters.removeIf(this::tryAnswer);
+    changes.confirm(confirmedSequence, storedSequence, owner.confirmation);
     if (isStoredCompletely()) {
       reportDecision(DecisionResult.APPLIED);
     }
@@ -423,24 +409,6 @@ final class Replica implements RowClient.Listener, CopyListener {
     }
   }
 
-  private boolean tryAnswer(Waiter waiter) {
-    boolean isConfirmed =
-        waiter.sequence() <= confirmedSequence
-            && (!waiter.needsStore() || waiter.sequence() <= storedSequence);
-    if (isConfirmed) {
-      recordAnswer(waiter.sequence(), waiter.state());
-      waiter.call().finish(owner.createResult(TRUE));
-    }
-    return isConfirmed;
-  }
-
-  private void recordAnswer(long sequence, byte[] confirmedState) {
-    if (sequence > answeredSequence && !isRejected) {
-      answeredSequence = sequence;
-      answeredState = confirmedState;
-    }
-  }
-
   private void answerRestore(Verdict result) {
     Call<?> call = restoreCall;
     if (call != null) {
@@ -452,7 +420,20 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private boolean needsCompleteRow() {
-    return needsCompleteRowItself() || copies.isStoreRequired(key.getKindId());
+    return needsCompleteRowItself()
+        || (copies.isStoreRequired(key.getKindId()) && !isProbingStore());
+  }
+
+  /**
+   * While a whole pair is being withdrawn, its copies confirm until the store has answered a write.
+   * Completing the row in an outage would stop the actor for all of it.
+   */
+  private boolean isProbingStore() {
+    int number = copies.getWithdrawalNumber();
+    return number != 0
+        && number != probedWithdrawalNumber
+        && mark == Mark.OPEN
+        && !copies.getUnhostedKinds().contains(key.getKindId());
   }
 
   private boolean needsCompleteRowItself() {
@@ -482,7 +463,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     CopyHeader header = createHeader();
     boolean isInStore = isRejected && mark == Mark.COMPLETE;
     if (isInStore) {
-      answeredState = NO_BYTES; // The row stays complete, so heirs need only the name.
+      changes.dropConfirmedState(); // The row stays complete, so heirs need only the name.
       header = new CopyHeader(isFinished ? Use.DISCARD : Use.IN_STORE, groupHash);
     }
     boolean isSent = header.equals(sentHeader);
@@ -495,7 +476,7 @@ final class Replica implements RowClient.Listener, CopyListener {
       sentSequence = lastSequence;
       sufficientSequence = header.isSufficient() ? sentSequence : sufficientSequence;
       // The holders had room for the last confirmed state, which replaces a rejected one.
-      byte[] copied = isInStore || (isRejected && answeredSequence > 0) ? answeredState : state;
+      byte[] copied = isRejected ? changes.getConfirmedState(isInStore ? NO_BYTES : state) : state;
       copies.write(key, new ReplicaRecord(token, sentSequence, sentMetadata, copied), this);
     }
   }
@@ -521,7 +502,9 @@ final class Replica implements RowClient.Listener, CopyListener {
 
   /** A database that an operator has accepted since the last write may lack the row's opening. */
   private boolean isRowOutdated() {
-    return storedSequence < requiredStoreSequence || storedEpochNumber != owner.storeEpochNumber;
+    return storedSequence < requiredStoreSequence
+        || isProbingStore()
+        || storedEpochNumber != owner.storeEpochNumber;
   }
 
   private void writeRow(Mark newMark, Row content, byte[] wakeUp) {
@@ -530,6 +513,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     }
     long sequence = stateSequence;
     long epochNumber = owner.storeEpochNumber;
+    int withdrawalNumber = copies.getWithdrawalNumber();
     if (newMark != mark) {
       setMark(Mark.UNKNOWN);
     }
@@ -542,6 +526,7 @@ final class Replica implements RowClient.Listener, CopyListener {
           } else if (isOwner) {
             storedSequence = sequence;
             storedEpochNumber = epochNumber;
+            probedWithdrawalNumber = withdrawalNumber;
             hasRival = false; // A rival asks the row, which now tells of this activation.
             setMark(newMark);
           } else {

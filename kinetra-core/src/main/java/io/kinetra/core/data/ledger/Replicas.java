@@ -42,12 +42,17 @@ public final class Replicas extends DataComponent {
   private final Consumer<Call<?>> effectStarter;
   private final String nodeAddress;
   final RowWriteBudget writeBudget;
+
+  /** The result of each confirmed change. */
+  final Outcome<?> confirmation;
+
   final ArrayPool stateArrays = new ArrayPool();
   private final ShardedMap<Replica> replicasByName = new ShardedMap<>();
   private final ShardSweep sweep;
   private BiConsumer<ActorKey, ReplicaRecord> handOverListener = (key, record) -> {};
   private boolean isStoreRequired;
   private boolean canBeInherited;
+  private int withdrawalNumber;
   private boolean isAwaitingFirstPair;
 
   private IntSet unhostedKinds = IntSet.of();
@@ -63,6 +68,7 @@ public final class Replicas extends DataComponent {
     this.copies = copies;
     this.effectStarter = effectStarter;
     this.nodeAddress = nodeAddress;
+    confirmation = createResult(new byte[] {1});
     writeBudget =
         new RowWriteBudget(
             Math.min(
@@ -205,6 +211,7 @@ public final class Replicas extends DataComponent {
   public void poll() {
     if (isStoreRequired != copies.isStoreRequired()
         || canBeInherited != copies.canBeInherited()
+        || withdrawalNumber != copies.getWithdrawalNumber()
         || isAwaitingFirstPair != copies.isAwaitingFirstPair()
         || storeEpochNumber != cluster.getView().getStoreEpoch().number()
         || !unhostedKinds.equals(copies.getUnhostedKinds())) {
@@ -212,6 +219,7 @@ public final class Replicas extends DataComponent {
       unhostedKinds = copies.getUnhostedKinds();
       isStoreRequired = copies.isStoreRequired();
       canBeInherited = copies.canBeInherited();
+      withdrawalNumber = copies.getWithdrawalNumber();
       isAwaitingFirstPair = copies.isAwaitingFirstPair();
       if (replicasByName.getCount() > 0 && cluster.getState().isMember()) {
         sweep.addShards(replicasByName.listShards());

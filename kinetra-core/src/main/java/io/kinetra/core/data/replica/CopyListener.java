@@ -16,9 +16,6 @@ public interface CopyListener {
    */
   void onRefused(ActorKey key, ReplicaRecord record, CopyRefusal reason);
 
-  /**
-   * Reports that the copying reads the state of {@code record} no more, unless a later one shares
-   * it.
-   */
+  /** Reports that the copying no longer reads the state of {@code record}. */
   default void onReplaced(ReplicaRecord record) {}
 }

@@ -85,6 +85,13 @@ public final class CopySender extends DataComponent {
     return isStoreRequired() || getUnhostedKinds().contains(kindId);
   }
 
+  /**
+   * Returns a number for each attempt to withdraw a whole pair until it is requested, or else 0.
+   */
+  public int getWithdrawalNumber() {
+    return changer == null ? 0 : changer.getWithdrawalNumber();
+  }
+
   /** Returns whether the store need not be asked yet, because the first pair is on its way. */
   public boolean isAwaitingFirstPair() {
     return changer != null && changer.isAwaitingFirstPair();

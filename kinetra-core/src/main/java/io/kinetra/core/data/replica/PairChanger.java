@@ -24,8 +24,8 @@ import java.util.function.BooleanSupplier;
  * OPENING     to CATCHING_UP  when each has accepted a stream; acks are joint from here (rule 6)
  * CATCHING_UP to REQUESTED    when each has acknowledged every name's barrier (rule 7), or the
  *                             store has every name and the next pair is empty (rule 8)
- * REQUESTED   to STABLE       on the view with the next pair, or with none in place of a broken
- *                             one; a request cannot be withdrawn
+ * REQUESTED   to STABLE       on the view with the next pair, or one that refuses it for want
+ *                             of disks; a request cannot be withdrawn
  * OPENING or CATCHING_UP to STABLE  when one refuses, is silent or is no longer eligible
  * </pre>
  */
@@ -64,6 +64,7 @@ final class PairChanger extends DataComponent {
 
   private Cancellable timer;
   private boolean hasPlanned;
+  private int attemptCount;
   private long unleasedNanos;
   private long retryRefusedNanos;
 
@@ -90,6 +91,12 @@ final class PairChanger extends DataComponent {
     return pair.revision() == 0
         && !(hasPlanned && nextPair.isEmpty())
         && time.getNowNanos() - startNanos < FIRST_PAIR_TIMEOUT_NANOS;
+  }
+
+  int getWithdrawalNumber() {
+    boolean isWithdrawing =
+        state == State.CATCHING_UP && nextPair.isEmpty() && pair.isWholeIn(cluster.getView());
+    return isWithdrawing ? attemptCount : 0;
   }
 
   /** Returns the next pair once its acks are needed, and else the installed one. */
@@ -147,9 +154,13 @@ final class PairChanger extends DataComponent {
     boolean hasLostHolder = streams.closeIf(holder -> !holder.isIn(view));
     BackupPair installed = view.getPair(cluster.getSelfSlot());
     if (!installed.equals(pair)) {
-      if (state != State.REQUESTED || !(installed.equals(nextPair) || installed.isEmpty())) {
+      boolean isRefused = installed.isEmpty() || installed.holders().equals(pair.holders());
+      if (state != State.REQUESTED || !(installed.equals(nextPair) || isRefused)) {
         throw new IllegalStateException(
             "view has pair=" + installed + ", but state=" + state + " and nextPair=" + nextPair);
+      }
+      if (!installed.equals(nextPair)) {
+        planner.excludeWorseLevels();
       }
       pair = installed;
       becomeStable();
@@ -249,6 +260,7 @@ final class PairChanger extends DataComponent {
 
   private void openStreams(List<MemberRef> holders) {
     state = State.OPENING;
+    attemptCount++;
     nextPair = new BackupPair(pair.revision() + 1, holders);
     for (MemberRef holder : holders) {
       streams.open(holder, planner.getMaxHostCount(holder.slot()), copies.getByteCount());

@@ -2,7 +2,9 @@ package io.kinetra.core.data.replica;
 
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
+import io.kinetra.core.model.AckLevel;
 import io.kinetra.core.model.BackupPair;
+import io.kinetra.core.model.CopySeparation;
 import io.kinetra.core.model.MemberRef;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -33,6 +35,8 @@ final class PairPlanner extends DataComponent {
   private @Nullable PairSelector selector;
   private long improvementNanos = NEVER;
   private long reviewNanos;
+  private long levelExclusionEndNanos = Long.MIN_VALUE;
+  private @Nullable CopySeparation separation;
 
   PairPlanner(DataContext context, List<String> kindNames) {
     super(context);
@@ -41,6 +45,7 @@ final class PairPlanner extends DataComponent {
 
   void handleView() {
     selector = null;
+    separation = null;
     reviewNanos = 0;
   }
 
@@ -52,6 +57,11 @@ final class PairPlanner extends DataComponent {
   void exclude(MemberRef member) {
     exclusionEndNanos.putIfAbsent(member, time.getNowNanos() + EXCLUSION_NANOS);
     reviewNanos = 0;
+  }
+
+  /** Avoids the holders for which a view would need disks that it has just lacked. */
+  void excludeWorseLevels() {
+    levelExclusionEndNanos = time.getNowNanos() + EXCLUSION_NANOS;
   }
 
   void raiseHostCount(int slot, int hostCount) {
@@ -119,8 +129,18 @@ final class PairPlanner extends DataComponent {
   }
 
   private boolean isAvailable(int slot) {
-    return !cluster.isUnresponsive(slot)
+    return !isLevelExcluded(slot)
+        && !cluster.isUnresponsive(slot)
         && !exclusionEndNanos.containsKey(MemberRef.of(cluster.getView(), slot));
+  }
+
+  private boolean isLevelExcluded(int slot) {
+    if (time.getNowNanos() >= levelExclusionEndNanos) {
+      return false;
+    }
+    View view = cluster.getView();
+    separation = separation == null ? new CopySeparation(view) : separation;
+    return separation.exceeds(AckLevel.between(view, cluster.getSelfSlot(), slot));
   }
 
   private PairSelector getSelector() {
