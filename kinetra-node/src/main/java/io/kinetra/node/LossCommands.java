@@ -14,6 +14,7 @@ import io.kinetra.core.actor.StateScan;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,12 +34,19 @@ public final class LossCommands {
 
   /**
    * Responds with {@code results}: for each name, a {@link DecisionResult} or a failure's text. The
-   * argument is {@code accept} or {@code end}, a kind and URL-encoded names, separated by line
-   * feeds.
+   * argument is an action, a kind and URL-encoded names, separated by line feeds.
    */
   public static final String DECIDE_LOSS = "decide-loss";
 
+  public static final String ACCEPT = "accept";
+  public static final String END = "end";
+
+  /** Ends only the actors whose {@code onStateLoss} refuses the state. */
+  public static final String END_REFUSED = "end-refused";
+
   private static final long TIMEOUT_SECONDS = 20;
+  private static final int REFUSAL_POLL_COUNT = 15;
+  private static final long REFUSAL_POLL_MILLIS = 200;
 
   /**
    * The lost names among a few consecutive ones.
@@ -118,38 +126,66 @@ public final class LossCommands {
   /** Each decision may wait for an activation that refuses its name, so they run at once. */
   private List<String> decideLosses(String argument) throws IOException, InterruptedException {
     List<String> lines = argument.lines().toList();
+    String action = lines.get(0);
     ActorKind<?, ?> kind = getKind(lines.get(1));
-    List<LossDecision> decisions =
+    List<String> names =
         lines.stream()
             .skip(2)
             .map(line -> kind.getRef(URLDecoder.decode(line, UTF_8)).getName())
-            .map(name -> new LossDecision(kind.name(), name, lines.get(0).equals("accept")))
             .toList();
-    List<CompletableFuture<Outcome<DecisionResult>>> futures =
-        decisions.stream()
-            .map(
-                unused ->
-                    new CompletableFuture<Outcome<DecisionResult>>()
-                        .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS))
-            .toList();
+    Map<String, CompletableFuture<Outcome<DecisionResult>>> futures = new LinkedHashMap<>();
+    for (String name : action.equals(END_REFUSED) ? findRefusedNames(kind, names) : names) {
+      futures.put(
+          name,
+          new CompletableFuture<Outcome<DecisionResult>>()
+              .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    }
     if (!node.execute(
-        system -> {
-          for (int index = 0; index < decisions.size(); index++) {
-            system.runEffect(
-                ReplicaEffects.DECIDE_LOSS, decisions.get(index), futures.get(index)::complete);
-          }
-        })) {
+        system ->
+            futures.forEach(
+                (name, future) ->
+                    system.runEffect(
+                        ReplicaEffects.DECIDE_LOSS,
+                        new LossDecision(kind.name(), name, action.equals(ACCEPT)),
+                        future::complete)))) {
       throw new IOException("the node takes no further tasks");
     }
     List<String> results = new ArrayList<>();
-    for (CompletableFuture<Outcome<DecisionResult>> future : futures) {
-      Outcome<DecisionResult> outcome = AdminCommands.awaitResult(future);
-      results.add(
-          outcome instanceof Outcome.Ok<DecisionResult> ok
-              ? ok.value().name()
-              : "the decision has not been applied yet: " + outcome);
+    for (String name : names) {
+      CompletableFuture<Outcome<DecisionResult>> future = futures.get(name);
+      Outcome<DecisionResult> outcome = future == null ? null : AdminCommands.awaitResult(future);
+      if (outcome instanceof Outcome.Ok<DecisionResult> ok) {
+        results.add(ok.value().name());
+      } else if (outcome == null) {
+        results.add("unchanged, because its actor has not refused the state");
+      } else {
+        results.add("the decision has not been applied yet: " + outcome);
+      }
     }
     return results;
+  }
+
+  /** Starts the actors, because only their {@code onStateLoss} tells whether they refuse. */
+  private List<String> findRefusedNames(ActorKind<?, ?> kind, List<String> names)
+      throws IOException, InterruptedException {
+    List<String> pendingNames = new ArrayList<>(names);
+    List<String> refusedNames = new ArrayList<>();
+    List<CompletableFuture<Outcome<Owner>>> futures =
+        names.stream().map(name -> node.create(kind.getRef(name))).toList();
+    for (int round = 0; round < REFUSAL_POLL_COUNT && !pendingNames.isEmpty(); round++) {
+      if (round > 0) {
+        Thread.sleep(REFUSAL_POLL_MILLIS);
+        futures = pendingNames.stream().map(name -> node.lookup(kind.getRef(name))).toList();
+      }
+      for (int index = 0; index < futures.size(); index++) {
+        if (AdminCommands.awaitResult(futures.get(index)) instanceof Outcome.Refused<Owner> refused
+            && refused.reason() == Refusal.STATE_LOST) {
+          refusedNames.add(pendingNames.get(index));
+        }
+      }
+      pendingNames.removeAll(refusedNames);
+    }
+    return refusedNames;
   }
 
   private ActorKind<?, ?> getKind(String name) throws IOException {

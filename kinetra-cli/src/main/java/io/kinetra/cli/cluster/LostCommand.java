@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
 /** Lists the replicated actors whose states are lost, and accepts or ends them. */
 @Command(
     name = "lost",
-    description = "List the replicated actors that are refused as state_lost, or decide on them.")
+    description = "List the replicated actors whose state is lost, or decide on them.")
 final class LostCommand implements Callable<Integer> {
   /** Half of the connections that a node's admin endpoint accepts. */
   private static final int THREAD_COUNT = 16;
@@ -58,7 +58,9 @@ final class LostCommand implements Callable<Integer> {
   @Option(names = "--end", description = "Delete the state, saved changes included.")
   boolean isEnded;
 
-  @Option(names = "--all", description = "Decide on every lost actor.")
+  @Option(
+      names = "--all",
+      description = "Decide on every lost actor. --end spares those that accept the loss.")
   boolean isAll;
 
   @Parameters(paramLabel = "KIND/NAME", description = "The actors to decide on.")
@@ -163,13 +165,12 @@ final class LostCommand implements Callable<Integer> {
   /** Prints the result for each actor of {@code batch}, and returns the node's response. */
   private JsonNode decide(ClusterClient client, List<Actor> batch) {
     String kind = batch.get(0).kind();
+    String endAction = isAll ? LossCommands.END_REFUSED : LossCommands.END;
+    String action = isAccepted ? LossCommands.ACCEPT : endAction;
     String encodedNames = batch.stream().map(Actor::encodeName).collect(Collectors.joining("\n"));
     JsonNode response =
         query(
-            client,
-            kind,
-            LossCommands.DECIDE_LOSS,
-            String.join("\n", isAccepted ? "accept" : "end", kind, encodedNames));
+            client, kind, LossCommands.DECIDE_LOSS, String.join("\n", action, kind, encodedNames));
     for (int index = 0; index < batch.size(); index++) {
       JsonNode result =
           response.has("error") ? response.path("error") : response.path("results").path(index);

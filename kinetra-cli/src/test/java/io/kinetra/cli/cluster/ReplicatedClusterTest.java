@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
+import io.kinetra.api.Reply;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.process.FreePorts;
+import io.kinetra.store.DurableActor;
+import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
 import io.kinetra.store.JdbcCheckpointStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,24 +34,35 @@ class ReplicatedClusterTest {
   private static final List<String> NAMES =
       IntStream.range(0, 12).mapToObj(index -> "c" + index).sorted().toList();
 
+  private static final String ACCEPTING_NAME = "c9";
+
   private static final String COPY_SUMMARY =
       "Replicated actors: 12, of which 0 lack a copy; acks come from another machine";
 
   /** Each message is added to the state. */
   private static final ActorKind<Long, Long> KIND =
       DurableKind.<Long, Long, Long>of(
-              "counter",
-              Codecs.LONG,
-              () -> 0L,
-              Codecs.LONG,
-              Codecs.LONG,
-              () ->
-                  (context, amount, reply) -> {
-                    context.replicate(context.getState() + amount);
-                    reply.send(context.getState());
-                  })
+              "counter", Codecs.LONG, () -> 0L, Codecs.LONG, Codecs.LONG, Counter::new)
           .withReplication()
           .toKind();
+
+  private static final class Counter implements DurableActor<Long, Long, Long> {
+    @Override
+    public void onMessage(
+        DurableContext<Long, Long, Long> context, Long amount, Reply<Long> reply) {
+      if (context.getSelf().getName().equals(ACCEPTING_NAME)) {
+        context.persist(context.getState() + amount);
+      } else {
+        context.replicate(context.getState() + amount);
+      }
+      reply.send(context.getState());
+    }
+
+    @Override
+    public Optional<Long> onStateLoss(ActorRef<Long, Long> self, Long newestState) {
+      return Optional.of(newestState).filter(unused -> self.getName().equals(ACCEPTING_NAME));
+    }
+  }
 
   /** The application of the three processes. */
   public static final class Release implements Application {
@@ -140,6 +156,21 @@ class ReplicatedClusterTest {
         assertThat(add(client, "c0", 0)).isEqualTo(0L);
         assertThat(addToAll(client, 0)).doesNotContain(Refusal.STATE_LOST);
         assertThat(runCommand(ExitStatus.FAILURE, "lost --end counter/c1")).contains("unchanged");
+      }
+      runCommand(ExitStatus.SUCCESS, "down");
+      runCommand(ExitStatus.SUCCESS, "up");
+      try (KinetraNode client = startClient()) {
+        assertThat(addToAll(client, 1)).doesNotContain(Refusal.STATE_LOST);
+      }
+      IntStream.range(0, 3).forEach(node -> runCommand(ExitStatus.SUCCESS, "kill " + node));
+      runCommand(ExitStatus.SUCCESS, "up");
+      try (KinetraNode client = startClient()) {
+        assertThat(add(client, "c0", 0)).isEqualTo(Refusal.STATE_LOST);
+
+        assertThat(runCommand(ExitStatus.FAILURE, "lost --end --all"))
+            .contains("counter/c9: unchanged, because its actor has not refused");
+
+        assertThat(addToAll(client, 0)).containsOnly(0L, 3L).containsOnlyOnce(3L).endsWith(3L);
       }
     } finally {
       runCommand(ExitStatus.SUCCESS, "down");
