@@ -59,7 +59,8 @@ class ReleasedOutputTest {
               + "|,\"(cannot_vote|is_non_voter)\":false"
               + "|,\"pause_setting\":\\{[^}]*}|,\"(max_pause|longest_lease)_nanos\":0"
               + "|,\"evidence\":\\{\"data_reach\":\"unknown\",\"reached_slot\":-1,\"is_full\":false}"
-              + "|,\"full_slots\":\\[]"
+              + "|,\"(full_slots|ended_slots|survivors)\":\\[]"
+              + "|,\"weakened_view_number\":0|,\"may_have_copies\":false"
               + "|,\"core\":\\{\"index\":0,\"count\":1}"
               + "|,\"store_epoch\":\\{[^}]*\"number\":0,[^}]*}");
 
