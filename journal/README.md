@@ -129,7 +129,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [async-results](async-results.md) | Composable results on top of callbacks | Yes |
 | [actor-test-kit](actor-test-kit.md) | Real activations without a cluster | Yes |
 | [client-protocol](client-protocol.md) | Binary frames, deltas and connections that resume | Partly: events, presence and revocation are not built |
-| [clients](clients.md) | Thin clients, and one conformance suite | Yes |
+| [clients](clients.md), [java-and-cpp-clients](java-and-cpp-clients.md) | Thin clients, and one conformance suite | Yes |
 | [gateway-calls](gateway-calls.md) | What a WebSocket call may cost | Yes |
 | [gateway-defaults](gateway-defaults.md) | A gateway without tokens cannot administer a cluster | Yes |
 | [gateway-discovery](gateway-discovery.md) | One URL template gives every member's gateway | Yes |

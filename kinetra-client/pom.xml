@@ -38,6 +38,8 @@
                 <goals><goal>copy-dependencies</goal></goals>
                 <configuration>
                   <includeScope>runtime</includeScope>
+                  <!-- Only the tests' gateway uses Netty, whose BOM raises some jars to the scope runtime. -->
+                  <excludeGroupIds>io.netty</excludeGroupIds>
                   <outputDirectory>${launcher.directory}/client</outputDirectory>
                 </configuration>
               </execution>

@@ -86,9 +86,19 @@ Json DescribeFrame(const GatewayFrame& frame) {
   return fields;
 }
 
+/// Starts the corpus `name` of a libFuzzer campaign, if KINETRA_CORPUS names its parent directory.
+void WriteCorpus(const std::string& name, const std::vector<std::string>& seeds) {
+  const char* directory = std::getenv("KINETRA_CORPUS");
+  for (std::size_t index = 0; directory != nullptr && index < seeds.size(); index++) {
+    std::ofstream(directory + ("/" + name + "/" + std::to_string(index)), std::ios::binary)
+        << seeds[index];
+  }
+}
+
 /// Runs `target` on mutations of `seeds`, and checks that it accepts some and rejects some.
-void RunMutations(bool (*target)(std::string_view), const std::vector<std::string>& seeds,
-                  int run_count) {
+void RunMutations(const std::string& name, bool (*target)(std::string_view),
+                  const std::vector<std::string>& seeds, int run_count) {
+  WriteCorpus(name, seeds);
   std::mt19937 random(1);
   int accepted_count = 0;
   for (int run = 0; run < run_count; run++) {
@@ -162,7 +172,7 @@ TEST_CASE("survives mutations of the frames") {
   for (const Json& test_case : ReadCases("gateway_valid")) {
     seeds.push_back(GetBytes(test_case.at("hex")));
   }
-  RunMutations(FuzzFrames, seeds, 100'000);
+  RunMutations("frames", FuzzFrames, seeds, 100'000);
 }
 
 TEST_CASE("survives mutations of the deltas") {
@@ -171,15 +181,18 @@ TEST_CASE("survives mutations of the deltas") {
     seeds.push_back(static_cast<char>(GetBytes(test_case.at("base")).size()) +
                     GetBytes(test_case.at("edits")));
   }
-  RunMutations(FuzzDelta, seeds, 100'000);
+  RunMutations("delta", FuzzDelta, seeds, 100'000);
 }
 
 TEST_CASE("ends each message once in mutations of a connection") {
-  // An input with its session and outcome; a watch with a state and a delta; a call and its result.
+  // An input with its outcome; a watch with a state and a delta; a call with its result;
+  // a subscription with a position and an event.
   const std::string inputs = GetBytes("010548030101aa0105490301010001064a0401030300");
   const std::string watch = GetBytes("030d450b0101000000000000000161070746050101001062");
   const std::string call = GetBytes("000c440a01000100000000000000");
-  RunMutations(FuzzClient, {inputs, watch + call, inputs + watch + call, call + inputs}, 3'000);
+  const std::string events = GetBytes("040e4e04010001074f04010108614c00");
+  RunMutations("client", FuzzClient,
+               {inputs, watch + call, inputs + watch + call, call + inputs, events + call}, 3'000);
 }
 
 }  // namespace
