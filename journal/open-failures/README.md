@@ -16,6 +16,8 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 73000003611 | S7 | Five faults within 14 s, two of them at leaders, each delay the view that the last one needs. 5 of 30 seeds fail |
 | 80000010401 | S7 | Two callers with a blocked data port are evicted just before that fault ends. Their probation keeps them out for 13 s more, and the name's host is cut off within 1.4 s of their first leases. 1 of 20 seeds fails |
 | 74000004448 | S6 | At 162 ms of jitter on each of three routed hops, with a router or host leaving every second, one transit takes up to 1.5 s. A redirected request then times out on its way. 22 of 40 seeds fail |
+| `replicated-move-behind-routers` | S6 | At 210 ms of delay on each routed hop, a replicated actor's move for load pauses it for 1.5 s, and a held request times out |
+| `only-host-with-read-only-disk` | P5 | The only host is stopped while half of the disks are read-only. It cannot leave or return until they are writable |
 | `starved-machines` | S6 | Requests that were admitted in the first second of an overload time out while rebalancing moves their actors. Without rebalancing nearly as many do (316 against 319), so the missing mechanism is an earlier refusal at the senders |
 | 83000000217 | S7 | The faults of `available-deaf-leader-of-two`. The healthy member needs 7 s to evict the deaf one, and the names 6.7 s more. 1 of 300 seeds fails |
 | 74000004621 | S7 | A host's round trip of 900 ms passes its trials, as a healthy one's must. With 3% loss and requests of two datagrams, its links then answer too late. 41 of 60 seeds fail |

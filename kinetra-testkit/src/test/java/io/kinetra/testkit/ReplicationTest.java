@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicated actors through the failures that they must survive, and those that they cannot. */
 class ReplicationTest {
@@ -287,6 +288,27 @@ class ReplicationTest {
 
     counters.store.isDown = false;
     cluster.runUntil("the drain", Duration.ofSeconds(20), () -> !cluster.isRunning(4));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a failed activation keeps its name until the store has completed its row",
+      withExceptions = AssertionError.class)
+  void restartsAFailedActorWhileTheStoreIsDown() {
+    try (SimulatedCluster unused = counters.start(SimulatedCluster.builder(1, 3))) {
+      List<String> names = counters.startCounters(1);
+      counters.runSeconds(1);
+      counters.store.isDown = true;
+
+      counters.tryAsk(
+          names.get(0),
+          context -> {
+            throw new IllegalStateException("planted");
+          });
+      counters.runSeconds(3);
+
+      assertStates(names, 1);
+    }
   }
 
   @SimulationTest(seedCount = 3)
