@@ -39,7 +39,7 @@ The real runs shared three cores of a machine with a load of 60 to 90.
 |---|---|
 | Simulator, 1,200 nodes: a member; the leader; a machine's 30 processes | 0.12 s; 0.12 s; 0.37 s |
 | 5 nodes, replicated matches, 20 kills, as JavaScript clients see it | Median 0.10 s, worst 0.19 s |
-| 30 nodes, 20 kills, before the warm-up change | 1.48, 0.63, 0.38, 0.31 and 0.26 s, then 0.12 to 0.23 s |
+| 30 nodes, of which 20 are killed in turn, the leader first | 0.66, 0.37, 0.27, 0.33 and 0.26 s, then 0.08 to 0.21 s. The first took 1.48 s before the warm-up change |
 | From the kill to the eviction: process 1 of a namespace; a sidecar; `node.cores=4` | 23 ms; 47 ms; 21 ms |
 
 [The performance page](../docs/performance.md#a-killed-process) has the comparison with Hazelcast. Nothing ran under a real systemd, Kubernetes or cgroup limit.

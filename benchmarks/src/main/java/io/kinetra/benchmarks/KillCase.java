@@ -51,9 +51,7 @@ record KillCase(
       while (cluster.getNodeCount() > MIN_NODE_COUNT) {
         cluster.run(createLoad(REPAIR_SECONDS));
         cluster.run(Load.createSweep(0, ASKED_NAME_COUNT));
-        double seconds = measureKill(cluster);
-        System.err.println(system + ": failover in " + seconds + " s");
-        table.addSample(system, "Failover after kill -9, s", seconds);
+        table.addSample(system, "Failover after kill -9, s", measureKill(cluster));
       }
     }
   }
