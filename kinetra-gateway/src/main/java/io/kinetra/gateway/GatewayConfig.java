@@ -14,7 +14,7 @@ public final class GatewayConfig {
           4,
           1,
           256,
-          "I/O threads, among which the connections are divided; at least one for each of node.cores.");
+          "I/O threads, among which the connections are divided; at most one for each processor, and at least one for each of node.cores.");
   public static final ConfigKey<Long> MAX_REQUEST_SIZE =
       ConfigKey.ofSize(
           "gateway.max_request_size",

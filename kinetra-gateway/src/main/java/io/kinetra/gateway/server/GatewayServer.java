@@ -77,7 +77,9 @@ public final class GatewayServer {
         IoThreadGroups.createGroup(
             endpoints.clientAddress() == null
                 ? 1
-                : Math.max(limits.threadCount(), node.getCoreCount()));
+                : Math.max(
+                    Math.min(limits.threadCount(), Runtime.getRuntime().availableProcessors()),
+                    node.getCoreCount()));
     gateway =
         new GatewayContext(
             node,
