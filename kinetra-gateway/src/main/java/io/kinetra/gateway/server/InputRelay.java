@@ -54,7 +54,12 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
               channel.session.getCaller(),
               frame.method(),
               new Payload(frame.body(), 0, frame.body().length));
-      submitCommand(started -> started.addInput(message, options));
+      commands.add(started -> started.addInput(message, options));
+      if (frame.isReplyExpected()) {
+        ioThread.submitToNode(this);
+      } else {
+        ioThread.submitToNodeInBatch(this);
+      }
     } catch (Throwable e) {
       // The wire name is in lower case, which tells it from a refusal by the actor.
       Result.Refused refusal = gateway.failures.toRefusal(e);
@@ -97,24 +102,26 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
     }
   }
 
-  private void runInChannel(Runnable task) {
-    ioThread.execute(
+  private void runInChannel(boolean isUrgent, Runnable task) {
+    ioThread.executeInOrder(
         () -> {
           if (!channel.isEnded()) {
             task.run();
           }
-        });
+        },
+        isUrgent);
   }
 
   @Override
   public void onOpened(long sessionId) {
-    runInChannel(() -> channel.handleSession(sessionId));
+    runInChannel(/* isUrgent= */ true, () -> channel.handleSession(sessionId));
   }
 
   @Override
   public void onOutcome(
       long sequence, boolean isReplyExpected, InputOutcome outcome, long fencingToken) {
     runInChannel(
+        isReplyExpected || outcome.type() != InputOutcome.Type.APPLIED,
         () -> {
           gateway.node.noteCaller(target.ref(), fencingToken, channel.session.getCaller().id());
           if (outcome.type() != InputOutcome.Type.APPLIED) {
@@ -134,6 +141,7 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
   @Override
   public void onEnded(long firstUnapplied, Outcome.@Nullable Refused<?> refusal) {
     runInChannel(
+        /* isUrgent= */ true,
         () ->
             channel.handleEnd(
                 firstUnapplied,
