@@ -54,12 +54,7 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
               channel.session.getCaller(),
               frame.method(),
               new Payload(frame.body(), 0, frame.body().length));
-      commands.add(started -> started.addInput(message, options));
-      if (frame.isReplyExpected()) {
-        ioThread.submitToNode(this);
-      } else {
-        ioThread.submitToNodeInBatch(this);
-      }
+      submitCommand(started -> started.addInput(message, options));
     } catch (Throwable e) {
       // The wire name is in lower case, which tells it from a refusal by the actor.
       Result.Refused refusal = gateway.failures.toRefusal(e);
@@ -102,26 +97,24 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
     }
   }
 
-  private void runInChannel(boolean isUrgent, Runnable task) {
-    ioThread.executeInOrder(
+  private void runInChannel(Runnable task) {
+    ioThread.execute(
         () -> {
           if (!channel.isEnded()) {
             task.run();
           }
-        },
-        isUrgent);
+        });
   }
 
   @Override
   public void onOpened(long sessionId) {
-    runInChannel(/* isUrgent= */ true, () -> channel.handleSession(sessionId));
+    runInChannel(() -> channel.handleSession(sessionId));
   }
 
   @Override
   public void onOutcome(
       long sequence, boolean isReplyExpected, InputOutcome outcome, long fencingToken) {
     runInChannel(
-        isReplyExpected || outcome.type() != InputOutcome.Type.APPLIED,
         () -> {
           gateway.node.noteCaller(target.ref(), fencingToken, channel.session.getCaller().id());
           if (outcome.type() != InputOutcome.Type.APPLIED) {
@@ -141,7 +134,6 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
   @Override
   public void onEnded(long firstUnapplied, Outcome.@Nullable Refused<?> refusal) {
     runInChannel(
-        /* isUrgent= */ true,
         () ->
             channel.handleEnd(
                 firstUnapplied,

@@ -6,12 +6,10 @@ import io.kinetra.protocol.FrameOutput;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
@@ -26,14 +24,6 @@ final class IoThread implements Executor {
     default void handleRefusal() {}
   }
 
-  /**
-   * How long an input without a reply may wait for others, on a busy thread. A wake-up costs more
-   * than an input; see journal/players-per-core.md.
-   */
-  private static final long BATCH_MILLIS = 2;
-
-  private static final long CONFIRMATION_BATCH_MILLIS = 10;
-
   /** The buffer in which this thread encodes each frame. */
   final FrameOutput frameEncoder = new FrameOutput();
 
@@ -47,14 +37,6 @@ final class IoThread implements Executor {
   private final Queue<Runnable> flushes = new ArrayDeque<>();
   private final Runnable deferredWork = this::runDeferredWork;
   private boolean isScheduled;
-  private boolean isBatchScheduled;
-  private long submitNanos = System.nanoTime();
-
-  /** The tasks of {@link #executeInOrder}, which any thread adds. */
-  private final Queue<Runnable> orderedTasks = new ConcurrentLinkedQueue<>();
-
-  /** Whether this thread will run the ordered tasks without a further wake-up. */
-  private final AtomicBoolean isOrderedRunScheduled = new AtomicBoolean();
 
   IoThread(ScheduledExecutorService eventLoop, KinetraNode node, int coreIndex) {
     this.coreIndex = coreIndex;
@@ -83,49 +65,6 @@ final class IoThread implements Executor {
     scheduleDeferredWork();
   }
 
-  /** Like {@link #submitToNode}, but just after another submission it waits for further tasks. */
-  void submitToNodeInBatch(NodeTask task) {
-    nodeTasks.add(task);
-    if (isScheduled || isBatchScheduled) {
-      return;
-    }
-    if (System.nanoTime() - submitNanos > TimeUnit.MILLISECONDS.toNanos(BATCH_MILLIS)) {
-      scheduleDeferredWork();
-    } else {
-      isBatchScheduled = true;
-      schedule(
-          BATCH_MILLIS,
-          () -> {
-            isBatchScheduled = false;
-            runDeferredWork();
-          });
-    }
-  }
-
-  /**
-   * Runs {@code task} on this thread after the earlier tasks of this method, and unless {@code
-   * isUrgent}, together with those that follow soon. Any thread may call it.
-   */
-  void executeInOrder(Runnable task, boolean isUrgent) {
-    orderedTasks.add(task);
-    if (isUrgent) {
-      execute(this::runOrderedTasks);
-    } else if (!isOrderedRunScheduled.getAndSet(true)) {
-      execute(() -> schedule(CONFIRMATION_BATCH_MILLIS, this::finishOrderedBatch));
-    }
-  }
-
-  private void finishOrderedBatch() {
-    isOrderedRunScheduled.set(false);
-    runOrderedTasks();
-  }
-
-  private void runOrderedTasks() {
-    for (Runnable task = orderedTasks.poll(); task != null; task = orderedTasks.poll()) {
-      execute(task); // One at a time, so that a long batch does not keep the sockets waiting.
-    }
-  }
-
   void deferFlush(Runnable flush) {
     flushes.add(flush);
     scheduleDeferredWork();
@@ -149,7 +88,6 @@ final class IoThread implements Executor {
 
   private void runDeferredWork() {
     isScheduled = false;
-    submitNanos = nodeTasks.isEmpty() ? submitNanos : System.nanoTime();
     for (NodeTask task = nodeTasks.poll(); task != null; task = nodeTasks.poll()) {
       if (!node.execute(coreIndex, task)) {
         task.handleRefusal();
