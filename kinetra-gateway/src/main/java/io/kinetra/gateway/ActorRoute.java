@@ -119,7 +119,12 @@ public final class ActorRoute<M, R> {
    * replaces {@link #renderWith}, and costs one conversion per client instead of one per gateway.
    */
   public ActorRoute<M, R> renderForCaller(BiFunction<Caller, ? super R, ?> toJsonValue) {
-    renderer = new Route.Renderer<>((call, value) -> toJsonValue.apply(call.caller(), value), true);
+    return renderJsonForCaller((call, value) -> toJsonValue.apply(call.caller(), value));
+  }
+
+  /** Like {@link #renderForCaller}, but {@code toJsonValue} also gets the actor's name. */
+  public ActorRoute<M, R> renderJsonForCaller(BiFunction<RouteCall, ? super R, ?> toJsonValue) {
+    renderer = new Route.Renderer<>(toJsonValue, true);
     return this;
   }
 

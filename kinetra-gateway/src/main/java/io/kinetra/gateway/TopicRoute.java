@@ -65,7 +65,7 @@ public final class TopicRoute<E> {
   }
 
   /** Like {@link #renderWith}, but at the cost of one conversion for each subscriber. */
-  public TopicRoute<E> renderForCaller(BiFunction<RouteCall, ? super E, ?> toJsonValue) {
+  public TopicRoute<E> renderJsonForCaller(BiFunction<RouteCall, ? super E, ?> toJsonValue) {
     renderer = new Route.Renderer<>(toJsonValue, true);
     return this;
   }

@@ -54,7 +54,7 @@ class EventTest implements GatewayApplication {
     routes
         .exposeTopic(INBOX)
         .restrictToOwner()
-        .renderForCaller((call, text) -> call.caller().id() + ": " + text);
+        .renderJsonForCaller((call, text) -> call.caller().id() + ": " + text);
   }
 
   @AfterEach
