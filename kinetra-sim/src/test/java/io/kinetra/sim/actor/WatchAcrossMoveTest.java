@@ -8,17 +8,20 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.Watcher;
 import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.Selection;
 import io.kinetra.sim.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +122,26 @@ class WatchAcrossMoveTest {
     }
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(updates).hasSize(3_000).doesNotHaveDuplicates();
+  }
+
+  /** The source passes a renewal on to the target, so the target's eviction does not end it. */
+  @Test
+  void endsAWatchSoonAfterTheTargetOfItsMoveIsEvicted() {
+    cluster.inject(new FaultEffect.Delay(20_000_000, 0, Selection.ALL, Selection.ALL));
+    stateLength = 100_000;
+    List<ActorRef<Long, Long>> rooms =
+        IntStream.range(0, 20).mapToObj(index -> roomKind.getRef("m" + index)).toList();
+    rooms.forEach(this::startWatchedRoom);
+    List<Integer> targets = new ArrayList<>();
+    movedStartCallback = context -> targets.add(cluster.findNode(context.getNodeAddress()));
+    cluster.leave(1).runUntil("a move to node 2", Duration.ofSeconds(9), () -> targets.contains(2));
+
+    cluster.kill(2).runFor(Duration.ofSeconds(5));
+
+    int endedCount = terminationCount;
+    long lostCount =
+        rooms.stream().filter(match -> !(cluster.lookup(0, match) instanceof Outcome.Ok)).count();
+    assertThat(endedCount).isPositive().isEqualTo(lostCount);
   }
 
   @ParameterizedTest

@@ -85,7 +85,12 @@ final class Watches extends DataComponent {
       isMoving = true;
       moveNanos = time.getNowNanos();
       deliverHeldUpdate();
-      sendRequest(MOVE_TIMEOUT_FACTOR * timeoutNanos);
+      sendRenewal();
+    }
+
+    /** One that can be repeated ends early, because it may have followed a state that is lost. */
+    private void sendRenewal() {
+      sendRequest(canConfirmSubscriptions() ? timeoutNanos : MOVE_TIMEOUT_FACTOR * timeoutNanos);
     }
 
     void attach(int slot, Owner target) {
@@ -125,7 +130,7 @@ final class Watches extends DataComponent {
 
     private void repeatRenewal(Call<?> refused) {
       if (refused.equals(pendingRequest) && attachments.containsKey(watchId)) {
-        sendRequest(MOVE_TIMEOUT_FACTOR * timeoutNanos);
+        sendRenewal();
       }
     }
 
