@@ -19,6 +19,8 @@ final class PresenceTable {
 
   private static final int BUCKET_BITS = 16;
   private static final int BUCKETS_PER_SHARD = (1 << BUCKET_BITS) / SHARD_COUNT;
+  private static final ThreadLocal<MessageDigest> DIGEST =
+      ThreadLocal.withInitial(PresenceTable::createDigest);
 
   private final LongOpenHashSet[] playersByShard = new LongOpenHashSet[SHARD_COUNT];
 
@@ -30,10 +32,12 @@ final class PresenceTable {
 
   /** Returns a hash for which no player can choose an id that collides with another's. */
   static long hashPlayer(String player) {
+    return ByteBuffer.wrap(DIGEST.get().digest(player.getBytes(StandardCharsets.UTF_8))).getLong();
+  }
+
+  private static MessageDigest createDigest() {
     try {
-      return ByteBuffer.wrap(
-              MessageDigest.getInstance("SHA-256").digest(player.getBytes(StandardCharsets.UTF_8)))
-          .getLong();
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }
