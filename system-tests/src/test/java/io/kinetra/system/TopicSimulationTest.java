@@ -1,0 +1,201 @@
+package io.kinetra.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.events.Cursor;
+import io.kinetra.events.EventPage;
+import io.kinetra.events.Revocations;
+import io.kinetra.events.TopicKind;
+import io.kinetra.events.TopicMessage;
+import io.kinetra.events.follow.ActorFollower;
+import io.kinetra.events.follow.StateFollower;
+import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.DurableKind;
+import io.kinetra.store.InMemoryCheckpointStore;
+import io.kinetra.testkit.SimulationRun;
+import io.kinetra.testkit.SimulationTest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The lifetimes of topics and revocations, which are too long for real nodes and the search. */
+class TopicSimulationTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+  private static final TopicKind<Long> STORED = defineKind("stored").withPersistence();
+  private static final TopicKind<Long> REPLICATED = defineKind("replicated").withReplication();
+  private static final List<TopicKind<Long>> KINDS =
+      List.of(defineKind("memory"), STORED, REPLICATED);
+  private static final ActorKind<Long, Long> SENDER =
+      DurableKind.<Long, Long, Long>of(
+              "sender",
+              Codecs.LONG,
+              () -> 0L,
+              Codecs.LONG,
+              Codecs.LONG,
+              () ->
+                  (context, event, reply) -> {
+                    context.tellDurably(STORED.getRef("a"), STORED.createAppend(event));
+                    reply.send(event);
+                  })
+          .toKind();
+
+  private static TopicKind<Long> defineKind(String name) {
+    return TopicKind.of(name, Codecs.LONG).withIdleTimeout(IDLE_TIMEOUT);
+  }
+
+  private static SimulatedCluster startCluster(SimulationRun run) {
+    return run.startCluster(
+        3,
+        new InMemoryCheckpointStore(),
+        builder -> {
+          KINDS.forEach(kind -> kind.configure(builder));
+          Revocations.configure(builder.addKind(SENDER));
+        });
+  }
+
+  private static <M, R> R ask(
+      SimulatedCluster cluster, int node, ActorRef<M, R> target, M message) {
+    Outcome<R> outcome = cluster.ask(node, target, message);
+    assertThat(outcome).isInstanceOf(Outcome.Ok.class);
+    return ((Outcome.Ok<R>) outcome).value();
+  }
+
+  private static Cursor appendEvent(SimulatedCluster cluster, TopicKind<Long> kind, String name) {
+    return ask(cluster, 0, kind.getRef(name), kind.createAppend(1L)).start();
+  }
+
+  private static EventPage readAfter(
+      SimulatedCluster cluster, TopicKind<Long> kind, String name, Cursor cursor) {
+    return ask(cluster, 0, kind.getRef(name), new TopicMessage.Read(cursor, false));
+  }
+
+  private static int findHost(SimulatedCluster cluster, ActorRef<?, ?> actor) {
+    return cluster.findNode(((Outcome.Ok<?>) cluster.lookup(0, actor)).host());
+  }
+
+  @SimulationTest(seedCount = 1)
+  void deletesAnIdleTopicAndKeepsOneWithASubscriber(SimulationRun run) {
+    SimulatedCluster cluster = startCluster(run);
+    List<Cursor> idleCursors =
+        KINDS.stream().map(kind -> appendEvent(cluster, kind, "idle")).toList();
+    List<Cursor> usedCursors =
+        KINDS.stream().map(kind -> appendEvent(cluster, kind, "used")).toList();
+    ActorFollower.Listener<EventPage> listener =
+        new ActorFollower.Listener<>() {
+          @Override
+          public void handleAttach() {}
+
+          @Override
+          public void handleUpdate(EventPage update) {}
+        };
+    for (TopicKind<Long> kind : KINDS) {
+      cluster.execute(
+          1,
+          system -> {
+            var unused =
+                new ActorFollower<>(system, kind.getRef("used"), TopicMessage.Read.END, listener);
+          });
+    }
+
+    cluster.runFor(IDLE_TIMEOUT.multipliedBy(2).plusSeconds(20));
+
+    for (int index = 0; index < KINDS.size(); index++) {
+      EventPage idle = readAfter(cluster, KINDS.get(index), "idle", idleCursors.get(index));
+      assertThat(idle.isGap()).as("index=%d", index).isTrue();
+      assertThat(idle.start()).isGreaterThan(idleCursors.get(index));
+      assertThat(readAfter(cluster, KINDS.get(index), "used", usedCursors.get(index)).isGap())
+          .isFalse();
+    }
+  }
+
+  @SimulationTest(seedCount = 2)
+  void showsAPowerCutAsAGapOfAReplicatedTopicOnly(SimulationRun run) {
+    SimulatedCluster cluster = startCluster(run).runFor(Duration.ofSeconds(5));
+    Cursor storedCursor = appendEvent(cluster, STORED, "a");
+    Cursor replicatedCursor = appendEvent(cluster, REPLICATED, "a");
+    appendEvent(cluster, STORED, "a");
+    appendEvent(cluster, REPLICATED, "a");
+
+    cluster
+        .crash(0, 1, 2)
+        .restart(0, 1, 2)
+        .runUntilConverged(TIMEOUT)
+        .runFor(Duration.ofSeconds(20));
+
+    assertThat(readAfter(cluster, STORED, "a", storedCursor))
+        .matches(page -> !page.isGap() && page.entries().size() == 1);
+    assertThat(readAfter(cluster, REPLICATED, "a", replicatedCursor))
+        .matches(
+            page ->
+                page.isGap() || page.entries().stream().anyMatch(entry -> entry.event() == null));
+  }
+
+  @SimulationTest(seedCount = 2)
+  void appendsEachDurableMessageOnceThroughACrashOfTheTopic(SimulationRun run) {
+    SimulatedCluster cluster = startCluster(run);
+    Cursor cursor = appendEvent(cluster, STORED, "a");
+    int host = findHost(cluster, STORED.getRef("a"));
+    for (long event = 0; event < 10; event++) {
+      ask(cluster, 0, SENDER.getRef("a"), event);
+    }
+
+    cluster.crash(host).restart(host).runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(30));
+
+    assertThat(readAfter(cluster, STORED, "a", cursor).entries())
+        .extracting(entry -> Codecs.fromBytes(Codecs.LONG, entry.event()).intValue())
+        .isEqualTo(IntStream.range(0, 10).boxed().toList());
+  }
+
+  @SimulationTest(seedCount = 2)
+  void followsRevocationsThroughACrashAndKeepsOnlyTheBans(SimulationRun run) {
+    SimulatedCluster cluster = startCluster(run);
+    ask(cluster, 0, Revocations.REF, new Revocations.Disconnect("banned", "", Duration.ofDays(1)));
+    int host = findHost(cluster, Revocations.REF);
+    int node = (host + 1) % 3;
+    List<Revocations.Entry> copy = new ArrayList<>();
+    StateFollower.Listener<Revocations.Entries> listener =
+        new StateFollower.Listener<>() {
+          @Override
+          public void replaceState(Revocations.Entries state) {
+            copy.clear();
+            applyChange(state);
+          }
+
+          @Override
+          public void applyChange(Revocations.Entries change) {
+            copy.addAll(change.entries());
+          }
+        };
+    cluster.execute(
+        node,
+        system -> {
+          var unused =
+              new StateFollower<>(
+                  system,
+                  Revocations.REF,
+                  new Revocations.Read(false),
+                  new Revocations.Read(true),
+                  listener);
+        });
+    ask(cluster, node, Revocations.REF, new Revocations.RevokeGrant("before", ""));
+
+    cluster.crash(host).runUntilConverged(TIMEOUT);
+    ask(cluster, node, Revocations.REF, new Revocations.RevokeGrant("after", ""));
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(copy)
+        .extracting(entry -> entry.revocation().player())
+        .containsExactly("banned", "before", "after");
+
+    cluster.runFor(Duration.ofMinutes(3));
+    ask(cluster, node, Revocations.REF, new Revocations.RevokeGrant("last", ""));
+    assertThat(ask(cluster, node, Revocations.REF, new Revocations.Read(true)).entries())
+        .extracting(entry -> entry.revocation().player())
+        .containsExactly("banned", "last");
+  }
+}
