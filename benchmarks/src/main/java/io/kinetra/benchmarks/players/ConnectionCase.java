@@ -1,6 +1,8 @@
 package io.kinetra.benchmarks.players;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.kinetra.protocol.ClientFrame;
+import io.kinetra.protocol.GatewayFrame;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -13,8 +15,12 @@ final class ConnectionCase {
   private static final int MATCH_COUNT = 20;
   private static final int RESERVED_FILE_COUNT = 500;
 
-  /** A full collection of the serial collector would pause the matches for too long. */
-  private static final List<String> JVM_OPTIONS = List.of("-XX:+UseG1GC", "-Xms400m", "-Xmn200m");
+  private static final int BASE_HEAP_SIZE = 512 << 20;
+
+  /** About twice the live heap of a connection, and of each of its friends. */
+  private static final int CONNECTION_HEAP_SIZE = 10 << 10;
+
+  private static final int FRIEND_HEAP_SIZE = 60;
 
   private ConnectionCase() {}
 
@@ -27,15 +33,29 @@ final class ConnectionCase {
       throw new IllegalArgumentException(
           "--connections=" + count + " needs a higher `ulimit -Hn` than " + maxFileCount);
     }
-    try (Servers servers = new Servers(settings, Servers.Product.KINETRA, 1, JVM_OPTIONS);
-        Sockets sockets = new Sockets()) {
+    long heapSize =
+        BASE_HEAP_SIZE
+            + (long) count * (CONNECTION_HEAP_SIZE + settings.friendCount * FRIEND_HEAP_SIZE);
+    // A full collection of the serial collector would pause the matches for too long.
+    List<String> jvmOptions =
+        List.of(
+            "-XX:+UseG1GC",
+            "-Xms" + (heapSize >> 20) + "m",
+            "-Xmx" + (heapSize >> 20) + "m",
+            "-Xmn64m",
+            "-D" + PlayerApplication.FRIEND_COUNT_PROPERTY + "=" + settings.friendCount);
+    // The matches' players have a thread of their own, which the admissions do not delay.
+    try (Servers servers = new Servers(settings, Servers.Product.KINETRA, 1, jvmOptions);
+        Sockets sockets = new Sockets();
+        Sockets matchSockets = new Sockets()) {
       List<String> tokens =
-          IntStream.range(0, count).mapToObj(index -> servers.issueToken("idle-" + index)).toList();
-      MatchPlayers players = new MatchPlayers(Servers.Product.KINETRA, servers, sockets);
+          IntStream.range(0, count)
+              .mapToObj(index -> servers.issueToken(PlayerApplication.IDLE_PLAYER_PREFIX + index))
+              .toList();
+      MatchPlayers players = new MatchPlayers(Servers.Product.KINETRA, servers, matchSockets);
       players.addMatches(MATCH_COUNT);
       sockets.runFor(settings.warmUpSeconds);
       long heapBytes = servers.measureHeapBytes();
-      long residentBytes = servers.readResidentBytes();
       sockets.runFor(1);
       players.intervals.reset();
       double matchCores = MatchCase.measureCores(servers, sockets, settings.seconds);
@@ -48,12 +68,13 @@ final class ConnectionCase {
       sockets.runFor(settings.warmUpSeconds);
       players.intervals.reset();
       double idleCores = MatchCase.measureCores(servers, sockets, settings.seconds) - matchCores;
+      matchSockets.runFor(0);
       settings.print(
           "CONNECTIONS: idle, they take %.2f cores and delay ticks by at most %.0f ms;"
-              + " each has %d resident bytes and %d bytes of live heap",
+              + " the node has %d MiB resident, and each connection %d bytes of live heap",
           idleCores,
           takeMaxDelayMillis(players),
-          (servers.readResidentBytes() - residentBytes) / count,
+          servers.readResidentBytes() >> 20,
           (servers.measureHeapBytes() - heapBytes) / count);
     }
   }
@@ -71,6 +92,17 @@ final class ConnectionCase {
               @Override
               void handleReady(Channel channel) {
                 admittedCount.incrementAndGet();
+                if (settings.friendCount > 0) {
+                  String actor = "kinetra.presence/" + PlayerApplication.IDLE_PLAYER_PREFIX + index;
+                  sendFrames(channel, new ClientFrame.Watch(1, actor, 0, 0));
+                }
+              }
+
+              @Override
+              void handleFrame(Channel channel, GatewayFrame frame) {
+                if (!(frame instanceof GatewayFrame.State || frame instanceof GatewayFrame.Delta)) {
+                  super.handleFrame(channel, frame);
+                }
               }
             }.connect(sockets, servers.getPort(0)));
     while (admittedCount.get() < tokens.size()) {

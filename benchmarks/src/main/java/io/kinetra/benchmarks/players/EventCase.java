@@ -1,11 +1,17 @@
 package io.kinetra.benchmarks.players;
 
+import io.kinetra.events.Revocations;
+import io.kinetra.gateway.auth.Caller;
 import io.kinetra.protocol.ClientFrame;
 import io.kinetra.protocol.GatewayFrame;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +27,7 @@ final class EventCase {
   private static final int NODE_COUNT = 3;
   private static final int EVENT_SIZE = 100;
   private static final int CONNECT_RATE = 1_000;
+  private static final int DISCONNECTION_COUNT = 30;
   private static final int DRAIN_SECONDS = 30;
   private static final String TOPIC = "chat/" + ServerMain.TOPIC_NAME;
 
@@ -66,6 +73,9 @@ final class EventCase {
     double coreCount = MatchCase.measureCores(servers, sockets, settings.seconds);
     printLatencies(String.format(Locale.ROOT, "healthy, at %.2f cores", coreCount));
 
+    measureDisconnections(senderSockets);
+    latencies.reset();
+
     int victim = settings.killsTopicHost ? ServerMain.TOPIC_HOST : NODE_COUNT - 1;
     servers.killServer(victim);
     sockets.runFor(settings.faultSeconds);
@@ -78,6 +88,61 @@ final class EventCase {
     printLatencies(settings.faultSeconds + " s from the kill of node " + victim);
     settings.print(
         "EVENTS: missed %d of %d deliveries", expectedCount - receivedCount.sum(), expectedCount);
+  }
+
+  /** Times each from the administrator's request to the player's goodbye, beside the events. */
+  private void measureDisconnections(Sockets ownSockets) throws InterruptedException {
+    Histogram durations = new Histogram(3);
+    BlockingQueue<GatewayFrame> frames = new LinkedBlockingQueue<>();
+    CompletableFuture<Channel> admin = new CompletableFuture<>();
+    new Probe(servers.issueToken("admin", Caller.Role.ADMIN), admin, new LinkedBlockingQueue<>())
+        .connect(ownSockets, servers.getPort(0));
+    for (int index = 0; index < DISCONNECTION_COUNT; index++) {
+      CompletableFuture<Channel> player = new CompletableFuture<>();
+      new Probe(servers.issueToken("cheater-" + index), player, frames)
+          .connect(ownSockets, servers.getPort(index));
+      player.join();
+      byte[] body = ("{\"player\":\"cheater-" + index + "\"}").getBytes(StandardCharsets.UTF_8);
+      long startNanos = System.nanoTime();
+      BinaryClient.sendFrames(
+          admin.join(),
+          new ClientFrame.Request(
+              index, ClientFrame.Operation.CALL, Revocations.REF.toString(), "disconnect", body));
+      if (!(frames.poll(DRAIN_SECONDS, TimeUnit.SECONDS) instanceof GatewayFrame.Goodbye)) {
+        throw new IllegalStateException("the player of index=" + index + " got no goodbye");
+      }
+      durations.recordValue(System.nanoTime() - startNanos);
+    }
+    settings.print(
+        "EVENTS: a disconnection takes %.0f ms at p50, and at most %.0f ms",
+        durations.getValueAtPercentile(50) / 1e6, durations.getMaxValue() / 1e6);
+  }
+
+  /** Completes {@code connection} once it is admitted, and queues its frames. */
+  private static final class Probe extends BinaryClient {
+    private final CompletableFuture<Channel> connection;
+    private final BlockingQueue<GatewayFrame> frames;
+
+    Probe(String token, CompletableFuture<Channel> connection, BlockingQueue<GatewayFrame> frames) {
+      super(token);
+      this.connection = connection;
+      this.frames = frames;
+    }
+
+    @Override
+    void handleReady(Channel channel) {
+      connection.complete(channel);
+    }
+
+    @Override
+    void handleFrame(Channel channel, GatewayFrame frame) {
+      frames.add(frame);
+    }
+
+    @Override
+    public void handleClose(Channel channel) {
+      connection.completeExceptionally(new IOException("the connection was not admitted"));
+    }
   }
 
   private void printLatencies(String phase) {

@@ -7,12 +7,15 @@ import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
+import io.kinetra.events.OnlinePlayers;
 import io.kinetra.events.TopicKind;
 import io.kinetra.gateway.GatewayApplication;
 import io.kinetra.gateway.Routes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Matches in which ten players move in every tick, and a replicated topic. */
@@ -21,6 +24,9 @@ final class PlayerApplication implements GatewayApplication {
   static final int TICK_RATE = 30;
   static final long TICK_NANOS = 1_000_000_000 / TICK_RATE;
   static final int FIELD_SIZE = 1_000;
+  static final String FRIEND_COUNT_PROPERTY = "players.friend_count";
+  static final String IDLE_PLAYER_PREFIX = "idle-";
+  private static final int FRIEND_COUNT = Integer.getInteger(FRIEND_COUNT_PROPERTY, 0);
   static final TopicKind<byte[]> CHAT = TopicKind.of("chat", Codecs.BYTES).withReplication();
 
   record Player(String id, int x, int y, int score) {
@@ -71,6 +77,9 @@ final class PlayerApplication implements GatewayApplication {
   @Override
   public void configure(ApplicationBuilder builder) {
     builder.addKind(MATCH);
+    if (FRIEND_COUNT > 0) {
+      OnlinePlayers.configure(builder);
+    }
   }
 
   @Override
@@ -80,6 +89,18 @@ final class PlayerApplication implements GatewayApplication {
         .exposeTopic(CHAT)
         .addBinaryMethod("say", (call, body) -> body)
         .renderBytesWith(bytes -> bytes);
+    if (FRIEND_COUNT > 0) {
+      routes.exposePresence(
+          access -> CompletableFuture.completedFuture(drawFriends(access.getActorName())));
+    }
+  }
+
+  /** Draws the same friends for each call, among 200,000 players. */
+  private static List<String> drawFriends(String player) {
+    return new SplittableRandom(player.hashCode())
+        .ints(FRIEND_COUNT, 0, 200_000)
+        .mapToObj(index -> IDLE_PLAYER_PREFIX + index)
+        .toList();
   }
 
   private static final class Match implements Actor<Move, State> {

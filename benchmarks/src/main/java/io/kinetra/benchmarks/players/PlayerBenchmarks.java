@@ -59,6 +59,9 @@ public final class PlayerBenchmarks implements Callable<Integer> {
   @Option(names = "--connections", description = "Idle connections.")
   int connectionCount = 100_000;
 
+  @Option(names = "--friends", description = "The friends whose presence each of them watches.")
+  int friendCount;
+
   @Option(names = "--connect-rate", description = "New idle connections per second.")
   int connectRate = 2_600;
 

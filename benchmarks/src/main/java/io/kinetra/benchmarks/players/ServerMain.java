@@ -3,6 +3,7 @@ package io.kinetra.benchmarks.players;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.core.config.Config;
+import io.kinetra.events.Revocations;
 import io.kinetra.gateway.Gateway;
 import io.kinetra.gateway.GatewayConfig;
 import io.kinetra.node.EmbeddedCluster;
@@ -68,6 +69,7 @@ final class ServerMain {
                     JdbcCheckpointStore.openEmbedded(directory.resolve("store.db"))
                         .configure(builder);
                     PlayerApplication.CHAT.configure(builder);
+                    Revocations.configure(builder);
                   }
                 })
             .start();

@@ -70,14 +70,14 @@ final class Servers implements AutoCloseable {
   }
 
   String issueToken(String player) {
+    return issueToken(player, Caller.Role.PLAYER);
+  }
+
+  String issueToken(String player, Caller.Role role) {
     return Tokens.issueToken(
         tokenKeys,
         new Caller(
-            player,
-            Caller.Role.PLAYER,
-            Set.of(),
-            Set.of("match", "chat"),
-            Instant.now().plusSeconds(86_400)));
+            player, role, Set.of(), Set.of("match", "chat"), Instant.now().plusSeconds(86_400)));
   }
 
   /** Returns the user and kernel time of the live servers so far. */
