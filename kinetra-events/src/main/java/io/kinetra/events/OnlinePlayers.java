@@ -8,7 +8,6 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
-import io.kinetra.events.follow.StateFollower;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
@@ -52,8 +51,7 @@ public final class OnlinePlayers implements Actor<OnlinePlayers.Command, OnlineP
   public record Read(boolean includesPlayers) implements Command {}
 
   /** All players, or those that have changed in {@code version}. */
-  public record Players(long version, long[] online, long[] offline)
-      implements StateFollower.Versioned {}
+  public record Players(long version, long[] online, long[] offline) implements Versioned {}
 
   private static final class GatewayPlayers {
     final LongOpenHashSet players = new LongOpenHashSet();

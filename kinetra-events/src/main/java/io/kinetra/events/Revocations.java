@@ -7,7 +7,6 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.api.Service;
-import io.kinetra.events.follow.StateFollower;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
 import java.time.Duration;
@@ -138,7 +137,7 @@ public final class Revocations {
   }
 
   /** The bans and the recent revocations in order, or the one that {@code version} has added. */
-  public record Entries(long version, List<Entry> entries) implements StateFollower.Versioned {}
+  public record Entries(long version, List<Entry> entries) implements Versioned {}
 
   private static void checkText(String name, String text) {
     if (text.length() > MAX_TEXT_LENGTH) {

@@ -4,18 +4,14 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
+import io.kinetra.events.Versioned;
 
 /**
  * Copies the state of an actor that publishes only its changes. It reads the whole state from each
  * new activation, and whenever a change was skipped.
  */
-public final class StateFollower<M, R extends StateFollower.Versioned> implements Cancellable {
+public final class StateFollower<M, R extends Versioned> implements Cancellable {
   private static final long NO_VERSION = -1;
-
-  /** A whole state, or the change from {@code version - 1}. */
-  public interface Versioned {
-    long version();
-  }
 
   /** The copy. */
   public interface Listener<R> {
