@@ -59,8 +59,7 @@ class IssuerTokenTest {
         exchange -> {
           List<JWK> keys = publishedKeys;
           byte[] body =
-              (keys == null ? "down" : new JWKSet(keys).toString())
-                  .getBytes(StandardCharsets.UTF_8);
+              (keys == null ? "down" : formatKeySet(keys)).getBytes(StandardCharsets.UTF_8);
           fetchCount.incrementAndGet();
           exchange.sendResponseHeaders(keys == null ? 500 : 200, body.length);
           exchange.getResponseBody().write(body);
@@ -72,6 +71,14 @@ class IssuerTokenTest {
             .tokenIssuer(
                 ISSUER, URI.create("http://localhost:" + provider.getAddress().getPort() + "/keys"))
             .config(Config.DEFAULT.with(NodeConfig.KEY_RELOAD_INTERVAL, "10ms"));
+  }
+
+  /** Each set begins with an incomplete key, which must not spoil the others. */
+  private static String formatKeySet(List<JWK> keys) {
+    String incompleteKey = "{\"kty\":\"RSA\",\"kid\":\"incomplete\"}";
+    return new JWKSet(keys)
+        .toString()
+        .replace("\"keys\":[", "\"keys\":[" + incompleteKey + (keys.isEmpty() ? "" : ","));
   }
 
   @AfterEach

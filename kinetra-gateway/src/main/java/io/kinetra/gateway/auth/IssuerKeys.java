@@ -5,9 +5,10 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import java.io.IOException;
@@ -103,18 +104,34 @@ public final class IssuerKeys {
     isFetchRequested = false;
     try {
       Map<String, Key> keys = new HashMap<>();
-      for (JWK source :
-          JWKSet.load(url.toURL(), TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_SET_BYTES).getKeys()) {
-        Algorithm algorithm = findAlgorithm(source);
-        if (algorithm != null) {
-          keys.put(getKeyId(source), new Key(source, algorithm));
-        }
+      String text =
+          new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_SET_BYTES)
+              .retrieveResource(url.toURL())
+              .getContent();
+      Map<String, Object>[] entries =
+          JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(text), "keys");
+      for (Map<String, Object> entry : Objects.requireNonNull(entries, "the member keys")) {
+        addKey(keys, entry);
       }
       keysById = Map.copyOf(keys);
-    } catch (IOException | ParseException | JOSEException | RuntimeException e) {
+    } catch (IOException | ParseException | RuntimeException e) {
       isFetchRequested = true;
       LoggerFactory.getLogger("io.kinetra.gateway")
           .warn("Cannot fetch gateway.token_jwks_url={}: {}", url, e.toString());
+    }
+  }
+
+  /** RFC 7517, section 5: a key that is incomplete or not understood is ignored. */
+  private static void addKey(Map<String, Key> keys, Map<String, Object> entry) {
+    try {
+      JWK source = JWK.parse(entry);
+      Algorithm algorithm = findAlgorithm(source);
+      if (algorithm != null) {
+        keys.put(getKeyId(source), new Key(source, algorithm));
+      }
+    } catch (ParseException | JOSEException e) {
+      LoggerFactory.getLogger("io.kinetra.gateway")
+          .warn("Ignoring a key of gateway.token_jwks_url: {}", e.toString());
     }
   }
 
