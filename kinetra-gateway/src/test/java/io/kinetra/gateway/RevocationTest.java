@@ -28,6 +28,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The server ends a player's access on both of two gateways. No grant expires by itself here. */
 @Timeout(60)
@@ -110,7 +111,7 @@ class RevocationTest implements GatewayApplication {
         .isEqualTo(
             new GatewayFrame.Goodbye(Status.FORBIDDEN, Action.STOP, 0, "logged in elsewhere"));
     assertThat(json.takeMessage("close").path("code").asInt()).isEqualTo(4403);
-    for (TestBinarySocket client : List.of(other, TestBinarySocket.open(first, "ann", 1))) {
+    for (TestBinarySocket client : List.of(other, TestBinarySocket.open(first, "ann", 0))) {
       assertThat(client.call("room/a", "missing", "").status()).isEqualTo(Status.UNKNOWN_METHOD);
     }
   }
@@ -130,6 +131,20 @@ class RevocationTest implements GatewayApplication {
 
     revoke(new Revocations.LiftBan("ann"));
     waitUntil(() -> lookUpRoom(first, "ann") == 404 && lookUpRoom(later, "ann") == 404);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No gateway knows whether a resuming client began before the disconnection",
+      withExceptions = AssertionError.class)
+  void disconnectsAClientThatIsBetweenTwoGateways() throws Exception {
+    TestBinarySocket.open(first, "ann", 0).abort();
+    revoke(new Revocations.Disconnect("ann", "", Duration.ZERO));
+
+    TestBinarySocket resumed = new TestBinarySocket(startGateway(1, CONFIG));
+    resumed.send(TestBinarySocket.createHello("ann", 1));
+
+    assertThat(resumed.takeFrame(frame -> true)).isInstanceOf(GatewayFrame.Goodbye.class);
   }
 
   @Test

@@ -79,6 +79,57 @@ class TopicSimulationTest {
     return cluster.findNode(((Outcome.Ok<?>) cluster.lookup(0, actor)).host());
   }
 
+  /** Returns the copy that a gateway on {@code node} has. */
+  private static List<Revocations.Entry> followRevocations(SimulatedCluster cluster, int node) {
+    List<Revocations.Entry> copy = new ArrayList<>();
+    StateFollower.Listener<Revocations.Entries> listener =
+        new StateFollower.Listener<>() {
+          @Override
+          public void replaceState(Revocations.Entries state) {
+            copy.clear();
+            applyChange(state);
+          }
+
+          @Override
+          public void applyChange(Revocations.Entries change) {
+            copy.addAll(change.entries());
+          }
+        };
+    cluster.execute(
+        node,
+        system -> {
+          var unused =
+              new StateFollower<>(
+                  system,
+                  Revocations.REF,
+                  new Revocations.Read(false),
+                  new Revocations.Read(true),
+                  listener);
+        });
+    return copy;
+  }
+
+  @SimulationTest(seedCount = 3)
+  void deliversARevocationWithinASecondOfItsReplyWhileANodeIsCutOff(SimulationRun run) {
+    SimulatedCluster cluster = startCluster(run);
+    int victim = (int) Math.floorMod(cluster.getSeed(), 3L);
+    List<Revocations.Entry> copy = followRevocations(cluster, (victim + 1) % 3);
+    cluster.runFor(Duration.ofSeconds(3)).isolate(victim);
+
+    for (long endNanos = cluster.getNowNanos() + 12_000_000_000L;
+        cluster.getNowNanos() < endNanos; ) {
+      Revocations.RevokeGrant revocation =
+          new Revocations.RevokeGrant("at " + cluster.getNowNanos(), "");
+      if (cluster.ask((victim + 2) % 3, Revocations.REF, revocation) instanceof Outcome.Ok) {
+        cluster.runUntil(
+            "the copy has " + revocation,
+            Duration.ofSeconds(1),
+            () -> copy.stream().anyMatch(entry -> entry.revocation().equals(revocation)));
+      }
+      cluster.runFor(Duration.ofMillis(100));
+    }
+  }
+
   @SimulationTest(seedCount = 1)
   void deletesAnIdleTopicAndKeepsOneWithASubscriber(SimulationRun run) {
     SimulatedCluster cluster = startCluster(run);
@@ -158,31 +209,7 @@ class TopicSimulationTest {
     ask(cluster, 0, Revocations.REF, new Revocations.Disconnect("banned", "", Duration.ofDays(1)));
     int host = findHost(cluster, Revocations.REF);
     int node = (host + 1) % 3;
-    List<Revocations.Entry> copy = new ArrayList<>();
-    StateFollower.Listener<Revocations.Entries> listener =
-        new StateFollower.Listener<>() {
-          @Override
-          public void replaceState(Revocations.Entries state) {
-            copy.clear();
-            applyChange(state);
-          }
-
-          @Override
-          public void applyChange(Revocations.Entries change) {
-            copy.addAll(change.entries());
-          }
-        };
-    cluster.execute(
-        node,
-        system -> {
-          var unused =
-              new StateFollower<>(
-                  system,
-                  Revocations.REF,
-                  new Revocations.Read(false),
-                  new Revocations.Read(true),
-                  listener);
-        });
+    List<Revocations.Entry> copy = followRevocations(cluster, node);
     ask(cluster, node, Revocations.REF, new Revocations.RevokeGrant("before", ""));
 
     cluster.crash(host).runUntilConverged(TIMEOUT);
