@@ -128,7 +128,9 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [tracing](tracing.md) | A trace travels in the stamp, and the SDK stays outside the core | Yes |
 | [async-results](async-results.md) | Composable results on top of callbacks | Yes |
 | [actor-test-kit](actor-test-kit.md) | Real activations without a cluster | Yes |
-| [client-protocol](client-protocol.md) | Binary frames, deltas and connections that resume | Partly: events, presence and revocation are not built |
+| [client-protocol](client-protocol.md) | Binary frames, deltas and connections that resume | Yes |
+| [events](events.md) | Topics, revocations and presence as ordinary actors | Yes |
+| [players-per-core](players-per-core.md) | The gateway against Colyseus and Netty | Yes; its targets are missed |
 | [clients](clients.md), [java-and-cpp-clients](java-and-cpp-clients.md) | Thin clients, and one conformance suite | Yes |
 | [gateway-calls](gateway-calls.md) | What a WebSocket call may cost | Yes |
 | [gateway-defaults](gateway-defaults.md) | A gateway without tokens cannot administer a cluster | Yes |

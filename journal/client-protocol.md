@@ -1,6 +1,6 @@
 # The binary client protocol
 
-`docs/reference/protocol.md` specifies what is built. **The section "Not built" is only a design.** Figures are measured only where that is said.
+`docs/reference/protocol.md` specifies what is built. [Events](events.md) has topics, revocations and presence. Figures are measured only where that is said.
 
 ## Problem
 
@@ -26,7 +26,7 @@ The first design had 12 frames from the client and 17 from the gateway. Writing 
 | `uint` up to 2^63 | JavaScript would need a `bigint` for every field |
 
 `Fences` has the rules of the former `fence.js`. It needs nothing from an earlier connection but a watch's last token, because a request that follows a
-token is answered by the current owner. An idle connection gets a `PING` each second; what that costs at 100,000 connections is not measured.
+token is answered by the current owner. An idle connection gets a `PING` each second; [players-per-core](players-per-core.md) has its cost.
 
 ## Deltas
 
@@ -110,29 +110,3 @@ The first 200 seeds had one failure, which was the workload's: after a merge the
   failover takes up to 25 s instead of 10. Renewing earlier was rejected, because it multiplies the hook's load and still covers less than a failover's bound.
 - **Issuers' tokens.** Nimbus reads the key set, and the existing library verifies, so the claims have one reader. EdDSA would need a third library. An issuer's token cannot be `admin` or `monitor`, since identity
   providers use the claim `role` for their own purposes. Signatures are verified on the I/O threads, against the design; that cost is not measured. A connection now keeps a `Credential` instead of verifying its token each second.
-
-## Not built
-
-**Events.** `context.append(event)` adds to the actor's log, which is a ring with an id and consecutive offsets. The log is kept like the sessions: it is written or moved with the
-state, and an event leaves through `OutputGate`. A log that starts without its predecessor takes the activation's token as a new id. A topic is any actor whose route has
-`allowSubscribe`. `sendToPlayer` sends to the built-in actor `kinetra.player/ID`, which appends and is durable if there is a store; only that player may subscribe.
-
-- A gateway subscribes once for each actor, beside `Topic`, and encodes each event once into a ring of its own. The host keeps only an offset for each gateway, and sends from its
-  log while the link has room, so nothing is queued or dropped.
-- A subscriber is an offset into the gateway's ring, and gets `EVENTS` whenever its socket is writable. Behind that ring, the gateway reads from the host's log, one page at a time for each client.
-- Behind the host's log, or with another log id, it gets `POSITION` with `is_gap`. A cursor ahead of the gateway's ring waits for it.
-- 5,000 subscribers at 100 events a second would be 500,000 writes a second. A connection's events therefore wait up to 40 ms after its last write, which leaves 125,000.
-
-The rejected alternative, a queue for each subscriber, makes a slow client cost memory and cannot resume on another gateway.
-
-**Presence.** 500 watches for each player would be 50 million on a full gateway. Instead 256 built-in actors each hold the players of one hash range. A gateway tells each of them
-the changes in its own players and in those that its clients follow, and gets only the latter. All of it is soft state: a gateway sends both sets again to a new activation, and its players go offline when it leaves the view.
-
-- **Disconnection.** `disconnectPlayer` and `revokeGrant` append to the log of the built-in actor `kinetra.revocations`, to which every gateway subscribes. The call is answered when each gateway in the view
-  has confirmed that offset. An entry refuses the player's tokens that were issued before it, and is kept for the longest token life. A gateway admits nobody until it has read the entries.
-  A broadcast was rejected, because a restarted gateway would miss it. While that actor fails over, a revocation is refused and must be repeated.
-
-**Typed services.** For the role `service`, a route with `allowServices` would take the kind's own codec, so that `kinetra-client` is typed. The client would send its schemas, which the gateway compares as a join does.
-
-The missing frames are `SUBSCRIBE` (channel, actor, cursor) and `FOLLOW` from the client, and `POSITION`, `EVENTS` and `PRESENCE` from the gateway. A gateway refuses unknown types today, and a client ignores them.
-An event would have at most 15 KiB, and a log 1 MiB, or 64 KiB in the database.
