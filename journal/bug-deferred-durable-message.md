@@ -7,5 +7,9 @@
 **Why it is refused instead of supported.** A one-way handler need not reply, so nothing marks the callback in which such a message takes effect. If the message is confirmed before
 that callback's write, a crash loses it. If it is kept until a reply, a handler that saves later and never replies gets it again, and pays twice.
 
-**Fix.** A handler that starts a call, a timer or a watch, and has neither changed the state nor answered, fails. The sender keeps and reports the message, so nothing is lost, and the first test shows it.
-A handler that has changed the state has applied the message; its later refusal is reported as a failure of the application. `DurableMessageTest` has both cases.
+**Fix.** A handler that has neither changed the state nor answered fails. The sender keeps and reports the message, so nothing is lost, and the first test shows it.
+A first version failed only a handler that had also started a call or a timer, and so missed one that queues the message in memory for a tick.
+A handler that has changed the state has declared the message applied; its later refusal is reported as a failure of the application. Nothing can tell whether that change was all that it meant to do.
+
+**Two related finds of the same test.** A client's input to a durable actor was `ok` when its deferred reply timed out or its host crashed, although nothing had changed. Its session now holds `unknown` until the reply.
+And `cluster lost --end` dropped a lost actor's outbox and keys, which it now keeps. `DurableMessageTest` and `NumberedInputTest` have these cases.

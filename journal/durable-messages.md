@@ -18,7 +18,7 @@ actors and keys alike. Only the tables of sessions differ, in their limits and r
 | An open whose id the sender saves first, and a close after the sender has saved that it repeats nothing | Chosen. No clock decides, and an idle pair stores nothing |
 
 A used session ends only by its close, so a missing one has applied nothing. The open therefore needs no write, and the sender simply opens again.
-`models/outbox.pml` checks this, and fails without each of its three waits. The exception is a sender whose outbox an operator has deleted. Its session is evicted from a full table
+`models/outbox.pml` checks this, and fails without each of its three waits. The exception is a sender whose row an operator has removed from the database. Its session is evicted from a full table
 after 30 days, and the receiver records the highest evicted id. A sender with such an id is told `unknown`.
 
 **Writes**, counted from the protocol: a busy pair needs one at each end for a message, fewer when messages share a write. A pair's only message needs four at the sender and two at the

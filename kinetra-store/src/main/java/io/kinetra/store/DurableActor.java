@@ -31,9 +31,8 @@ public interface DurableActor<S, M, R> {
 
   /**
    * Handles one message; {@code reply} may be completed now or from a later callback. A message of
-   * {@link DurableContext#tellDurably} must take effect or be refused now. If this starts a call, a
-   * timer or a watch for one, without a change or an answer, the actor fails and the sender keeps
-   * the message.
+   * {@link DurableContext#tellDurably} must take effect now: unless this changes the state or uses
+   * {@code reply}, the actor fails and the sender keeps the message.
    */
   void onMessage(DurableContext<S, M, R> context, M message, Reply<R> reply);
 

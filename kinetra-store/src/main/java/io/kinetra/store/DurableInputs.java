@@ -65,19 +65,10 @@ final class DurableInputs<M, R> implements NumberedInput.Host<M, R> {
   }
 
   @Override
-  public void runHandler(M message, Reply<R> reply) {
+  public boolean runHandler(M message, Reply<R> reply) {
     long version = state.getVersion();
-    int callbackCount = context.startedCallbackCount;
     handler.accept(message, reply);
-    // Confirming it would lose what a later callback was to do. Repeating it until then could apply
-    // it twice.
-    if (reply instanceof NumberedInput<?, ?> input
-        && input.isUnansweredMessage()
-        && state.getVersion() == version
-        && context.startedCallbackCount != callbackCount) {
-      throw new IllegalStateException(
-          "onMessage has started a call or a timer for a durable message, but has neither changed the state nor answered. Such a message takes effect in onMessage itself, so save there what remains to be done");
-    }
+    return state.getVersion() != version;
   }
 
   @Override

@@ -30,9 +30,6 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
   final OutputGate gate;
   private int pendingCallCount;
 
-  /** Counts the calls, timers and watches that have been started. */
-  int startedCallbackCount;
-
   private boolean isStarting;
 
   /** Whether another actor's callback has used this context since the last own one. */
@@ -185,7 +182,6 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
 
   @Override
   public final <U> Cancellable watch(ActorRef<?, U> target, Watcher<U> watcher) {
-    startedCallbackCount++;
     GatedWatch<U> watch = new GatedWatch<>(watcher);
     Runnable start = () -> watch.start(target);
     gate.addOutput(isStarting ? () -> context.runAsStart(start) : start, null, 0);
@@ -194,13 +190,11 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
 
   @Override
   public final Cancellable schedule(long delayNanos, Runnable task) {
-    startedCallbackCount++;
     return context.schedule(delayNanos, () -> runCallback(task));
   }
 
   @Override
   public final Cancellable scheduleAtFixedRate(long periodNanos, Tick tick) {
-    startedCallbackCount++;
     return context.scheduleAtFixedRate(
         periodNanos,
         (skippedCount, latenessNanos) -> runCallback(() -> tick.run(skippedCount, latenessNanos)));
@@ -315,7 +309,6 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
   private <T> Consumer<T> bindCallback(Consumer<T> callback) {
     StoreClaim.checkAccess(context);
     pendingCallCount++;
-    startedCallbackCount++;
     return outcome -> {
       pendingCallCount--;
       runCallback(() -> callback.accept(outcome));

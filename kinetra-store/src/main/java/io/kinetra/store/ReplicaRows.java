@@ -4,10 +4,12 @@ import io.kinetra.api.BatchEffectHandler;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.PartialBatchException;
+import io.kinetra.core.actor.InputSessions;
 import io.kinetra.core.actor.ReplicaEffects.LoadedRow;
 import io.kinetra.core.actor.ReplicaEffects.Row;
 import io.kinetra.core.actor.ReplicaEffects.RowClaim;
 import io.kinetra.core.actor.ReplicaEffects.RowWrite;
+import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.Loaded;
@@ -91,14 +93,37 @@ final class ReplicaRows {
     return state.length == 0 ? null : state;
   }
 
+  private static LoadedRow decodeLoaded(Loaded loaded) {
+    Row row = decodeRow(loaded.state());
+    return new LoadedRow(
+        loaded.isOwner(),
+        loaded.fencingToken(),
+        row,
+        row.isOpen() ? encodeDeletedState(row.state()) : NO_BYTES);
+  }
+
+  /**
+   * An operator's deletion keeps what {@code deleteState} does: payments under way, and what
+   * removes duplicates.
+   */
+  private static byte[] encodeDeletedState(byte[] state) {
+    StoredStreams streams;
+    try {
+      streams = StoredState.fromBytes(state).streams();
+    } catch (IncompatibleSchemaException laterFormat) {
+      return NO_BYTES; // It must not fail the other rows of its batch.
+    }
+    InputSessions sessions = new InputSessions();
+    sessions.replaceAll(streams.sessions());
+    sessions.endClientSessions();
+    StoredState deleted =
+        new StoredStreams(sessions.toBytes(), streams.outbox(), true, true).toDeletedState();
+    return deleted == null ? NO_BYTES : deleted.toBytes();
+  }
+
   private static List<LoadedRow> decodeRows(List<?> results) {
     return results.stream()
-        .map(
-            result ->
-                result instanceof Loaded loaded
-                    ? new LoadedRow(
-                        loaded.isOwner(), loaded.fencingToken(), decodeRow(loaded.state()))
-                    : null)
+        .map(result -> result instanceof Loaded loaded ? decodeLoaded(loaded) : null)
         .toList();
   }
 

@@ -230,6 +230,9 @@ public final class ActorTestKit<M, R> {
     } else if (reply.isRequest()) {
       reply.refuse(Refusal.UNKNOWN_KIND, "the test has set no stub for kind=" + self.kind().name());
     }
+    if (!reply.isRequest()) {
+      context.setState(true); // It confirms a durable message.
+    }
   }
 
   private record EncodingReply<U>(Codec<U> codec, Reply<byte[]> reply) implements Reply<U> {

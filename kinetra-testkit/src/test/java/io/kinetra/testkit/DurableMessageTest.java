@@ -11,6 +11,7 @@ import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
+import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.DeliveryFailure;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Actors that log words. A message is a list of commands, such as {@code b<x delete stop}, in which
@@ -58,12 +60,13 @@ class DurableMessageTest {
   private SimulatedCluster cluster;
   private ActorKind<String, String> kind;
   private boolean isPoisonFixed;
+  private boolean acceptsLoss = true;
   private boolean isHoldingAtStart;
 
   private final class WordLog implements DurableActor<String, String, String> {
     @Override
     public Optional<String> onStateLoss(ActorRef<String, String> self, String newestState) {
-      return Optional.of(newestState);
+      return acceptsLoss ? Optional.of(newestState) : Optional.empty();
     }
 
     @Override
@@ -93,7 +96,7 @@ class DurableMessageTest {
           runCommand(context, command, reply);
         }
       }
-      if (!message.endsWith("later")) {
+      if (!message.endsWith("later") && !message.equals("ignore")) {
         reply.send(context.getState());
       }
     }
@@ -105,6 +108,7 @@ class DurableMessageTest {
         case "count" -> reply.send(Integer.toString(context.getUndeliveredCount(kind.getRef("b"))));
         case "delete" -> context.deleteState();
         case "stop" -> context.stop();
+        case "ignore" -> {}
         case "later" ->
             context.schedule(
                 Duration.ofMillis(10), () -> reply.refuse(Refusal.NOT_FOUND, "too late"));
@@ -261,6 +265,33 @@ class DurableMessageTest {
   }
 
   @Test
+  void keepsTheOutboxAndTheKeysOfALostActorThatAnOperatorEnds() {
+    start(Mode.REPLICATED);
+    acceptsLoss = false;
+    askOnce("k", "1 c<poison");
+    cluster.crash(0, 1, 2, 3, 4).restart(0, 1, 2, 3, 4);
+    runSeconds(40);
+    isPoisonFixed = true;
+    events.clear();
+
+    Outcome<ReplicaEffects.DecisionResult> result =
+        cluster.call(
+            0,
+            (system, callback) ->
+                system.runEffect(
+                    ReplicaEffects.DECIDE_LOSS,
+                    new ReplicaEffects.LossDecision("log", "b", false),
+                    callback));
+    acceptsLoss = true;
+    waitForEvent("c poison");
+
+    assertThat(result.toString()).contains("APPLIED");
+    assertThat(events).doesNotContain("start b");
+    assertThat(getValue(askOnce("k", "2"))).isEqualTo("1 ");
+    assertThat(ask("b", "?")).isEmpty();
+  }
+
+  @Test
   void sendsNothingFromACallbackThatThrows() {
     start(Mode.DURABLE);
 
@@ -289,11 +320,12 @@ class DurableMessageTest {
     assertThat(events).doesNotContain("plain 3");
   }
 
-  @Test
-  void keepsAMessageThatItsHandlerLeavesToALaterCallback() {
+  @ParameterizedTest
+  @ValueSource(strings = {"later", "ignore"})
+  void keepsAMessageThatItsHandlerLeavesToALaterCallback(String command) {
     start(Mode.DURABLE);
 
-    ask("a", "b<later ?");
+    ask("a", "b<" + command + " ?");
     runSeconds(10);
 
     assertThat(ask("a", "count")).isEqualTo("1");

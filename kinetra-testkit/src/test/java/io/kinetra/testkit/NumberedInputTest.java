@@ -96,6 +96,9 @@ class NumberedInputTest {
     } else if (word.startsWith("=")) {
       context.persist(word);
       reply.send(word);
+    } else if (word.startsWith("defer")) {
+      context.schedule(
+          Duration.ofMillis(Long.parseLong(word.substring(5))), () -> reply.send(word));
     } else if (word.equals("huge")) {
       context.setState("x".repeat(5 << 20));
     } else {
@@ -224,6 +227,21 @@ class NumberedInputTest {
     new Connection(1, 1, first.sessionId, 1, 6).send(words).expectEvents(outcomes);
 
     assertThat(handledWords).containsExactly("a", "later", "refuse", "silent", "b");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DURABLE", "REPLICATED"})
+  void doesNotConfirmAnInputThatHasNeitherAChangeNorAReply(Mode mode) {
+    Connection first = start(mode);
+    first
+        .send("defer5000!", "defer100!", "defer5000!")
+        .expectEvents("1 UNKNOWN", "2 defer100", "3 UNKNOWN");
+
+    first.send("defer1500!", "a!");
+    waitForHandlers(1);
+    cluster.runFor(Duration.ofMillis(200)).crash(HOST);
+
+    first.expectEvents("4 UNKNOWN", "5 a!");
   }
 
   @ParameterizedTest

@@ -83,10 +83,11 @@ final class InputSession {
   }
 
   /**
-   * Retains {@code outcome}, and forgets the oldest ones beyond this session's limit or {@code
-   * maxBytes}.
+   * Retains {@code outcome} in place of any other, and forgets the oldest ones beyond this
+   * session's limit or {@code maxBytes}.
    */
   void addOutcome(long sequence, InputOutcome outcome, int maxBytes) {
+    removeOutcome(sequence);
     Run run = new Run(sequence, sequence, outcome);
     if (outcome.type() == InputOutcome.Type.APPLIED
         || (outcome.type() == InputOutcome.Type.REPLIED && run.getSize() > MAX_RETAINED_BYTES)) {
@@ -118,6 +119,22 @@ final class InputSession {
       replyDeadlines.pollFirstEntry();
     }
     lastForgotten = lastForgotten < firstUnconfirmed ? 0 : lastForgotten;
+  }
+
+  private void removeOutcome(long sequence) {
+    Map.Entry<Long, Run> entry = runs.floorEntry(sequence);
+    if (entry == null || entry.getValue().last() < sequence) {
+      return;
+    }
+    Run run = entry.getValue();
+    runs.remove(run.first());
+    retainedBytes -= run.getSize();
+    if (run.first() < sequence) {
+      addRun(new Run(run.first(), sequence - 1, run.outcome()));
+    }
+    if (sequence < run.last()) {
+      addRun(new Run(sequence + 1, run.last(), run.outcome()));
+    }
   }
 
   private void addRun(Run run) {

@@ -27,7 +27,8 @@ public final class NumberedInput<M, R> implements Reply<R> {
      */
     void requireStore();
 
-    void runHandler(M message, Reply<R> reply);
+    /** Returns false if the handler is known to have left the state unchanged. */
+    boolean runHandler(M message, Reply<R> reply);
 
     /**
      * Runs {@code sender} once the sessions, as they are after this callback, survive whatever the
@@ -52,8 +53,9 @@ public final class NumberedInput<M, R> implements Reply<R> {
     public void requireStore() {}
 
     @Override
-    public void runHandler(M message, Reply<R> reply) {
+    public boolean runHandler(M message, Reply<R> reply) {
       Objects.requireNonNull(activation.getActor()).onMessage(activation, message, reply);
+      return true;
     }
 
     @Override
@@ -61,6 +63,13 @@ public final class NumberedInput<M, R> implements Reply<R> {
       sender.run();
     }
   }
+
+  /**
+   * Stands until the reply, so that a timeout or a crash does not confirm an input without any
+   * effect.
+   */
+  private static final InputOutcome UNANSWERED =
+      InputOutcome.createUnknown("its handler has neither changed the state nor replied");
 
   private static final InputOutcome EVICTED =
       InputOutcome.createUnknown("the receiver has evicted the sender's session after 30 days");
@@ -77,6 +86,8 @@ public final class NumberedInput<M, R> implements Reply<R> {
 
   /** Whether the handler has called a method of this reply, even without an effect. */
   private boolean isAnswered;
+
+  private boolean hasChangedState;
 
   /** Set while the handler has returned and still owes its reply. */
   private @Nullable InputSession waitingSession;
@@ -114,11 +125,6 @@ public final class NumberedInput<M, R> implements Reply<R> {
   /** Returns false if this only maintains a sender's session, or repeats one of its messages. */
   public boolean needsActor(InputSessions sessions) {
     return !isFromActor() || sessions.getSenders().isNextInput(streamId, header);
-  }
-
-  /** Returns whether this is a durable message that its handler has not answered. */
-  public boolean isUnansweredMessage() {
-    return isFromActor() && !isAnswered;
   }
 
   private boolean isFromActor() {
@@ -235,6 +241,9 @@ public final class NumberedInput<M, R> implements Reply<R> {
     }
     if (outcome == null && header.isReplyExpected()) {
       waitingSession = session;
+      if (!hasChangedState && header.origin() == InputHeader.Origin.CLIENT) {
+        getTable().addOutcome(streamId, session, header.sequence(), UNANSWERED);
+      }
       session.awaitReply(
           header.sequence(),
           activation.getNanoTime() + activation.executor.environment.requestTimeoutNanos());
@@ -249,7 +258,13 @@ public final class NumberedInput<M, R> implements Reply<R> {
 
   private void runHandler(M message) {
     try {
-      host.runHandler(message, this);
+      hasChangedState = host.runHandler(message, this);
+      // Confirming it would lose what a later callback was to do. Repeating it until then could
+      // apply it twice.
+      if (isFromActor() && !hasChangedState && !isAnswered) {
+        throw new IllegalStateException(
+            "onMessage has neither changed the state nor answered a durable message. Such a message takes effect in onMessage itself, so save there what remains to be done");
+      }
     } catch (ThreadAbandonedError nodeFailure) {
       throw nodeFailure;
     } catch (Throwable failure) {
@@ -282,11 +297,11 @@ public final class NumberedInput<M, R> implements Reply<R> {
   }
 
   private void setOutcome(InputOutcome answer) {
-    if (isFromActor() && outcome != null && !isAnswered) {
+    if (!isRequest() && outcome != null && !isAnswered) {
       activation.reportFailure(
           activation.toString(),
           new IllegalStateException(
-              "a durable message was applied when onMessage returned, so its sender does not get the later "
+              "the message counted as applied when onMessage returned, so its sender does not get the later "
                   + InputAck.toFailure(answer)));
     }
     isAnswered = true;

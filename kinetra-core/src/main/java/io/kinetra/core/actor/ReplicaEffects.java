@@ -98,8 +98,11 @@ public final class ReplicaEffects {
     }
   }
 
-  /** {@code row} is empty unless {@code isOwner}. */
-  public record LoadedRow(boolean isOwner, long claimToken, Row row) {}
+  /**
+   * {@code row} is empty unless {@code isOwner}. {@code deletedState} is what a deletion leaves of
+   * an open row.
+   */
+  public record LoadedRow(boolean isOwner, long claimToken, Row row, byte[] deletedState) {}
 
   /** Without a {@code wakeUp}, that of a complete row follows from its reminders. */
   public record RowWrite(RowClaim claim, long writeNumber, Row row, byte[] wakeUp) {}

@@ -301,7 +301,7 @@ final class Replica implements RowClient.Listener, CopyListener {
       setPhase(Phase.SERVING);
       reportDecision(DecisionResult.NOT_LOST);
     } else if (decision != null) {
-      state = decision.isAccepted() ? state : NO_BYTES;
+      state = decision.isAccepted() ? state : loaded.deletedState();
       setPhase(Phase.SERVING);
     } else {
       compareWithOrigin(stored);
