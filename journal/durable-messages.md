@@ -60,3 +60,6 @@ stored, a message that leaves before its write, and a replicated receiver that s
 | The wake-up once a second | 0.34 to 0.39; in a second run 0.43 and 0.45 | 0.10 to 0.14 |
 
 The target was 0.4. The profile has no hot spot left in the outbox. A payout also pays for its actor's start, its deletion, and the open and close of each session.
+
+`TradeSimulationTest` ran the example's wallets for 1,002 seeds. At first 13 never converged; in 12, the test kit had ended a generated upgrade between its rollback and its next deploy, which it now completes.
+Then 1,001 kept every coin and item. In seed 7887 the cluster does not form again after crashes with empty disks, so its wallets were not read.

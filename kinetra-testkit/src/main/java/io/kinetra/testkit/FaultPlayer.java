@@ -1,6 +1,7 @@
 package io.kinetra.testkit;
 
 import io.kinetra.api.Cancellable;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.FaultTimeline;
 import io.kinetra.scenario.NetworkFault;
@@ -24,9 +25,11 @@ final class FaultPlayer {
    * Runs {@code cluster} for the scenario's duration, then ends the faults that are still active.
    * If disks were lost, it then acts as the operator.
    *
+   * @param endsRollbacks whether a node that is left on an older release then gets the newest
    * @return the processes that were told to leave
    */
-  static List<SimulatedProcess> playFaults(SimulatedCluster cluster, Scenario scenario) {
+  static List<SimulatedProcess> playFaults(
+      SimulatedCluster cluster, Scenario scenario, boolean endsRollbacks) {
     FaultTimeline timeline = FaultTimeline.resolve(scenario);
     List<Step> steps = new ArrayList<>();
     List<SimulatedProcess> leavers = new ArrayList<>();
@@ -54,6 +57,9 @@ final class FaultPlayer {
               Math.min(fault.getEndNanos(), scenario.durationNanos()),
               () -> active.forEach(Cancellable::cancel)));
     }
+    if (endsRollbacks) {
+      steps.add(new Step(scenario.durationNanos(), () -> endRollbacks(cluster, timeline)));
+    }
     steps.add(
         new Step(
             scenario.durationNanos(),
@@ -76,5 +82,30 @@ final class FaultPlayer {
       cluster.recover();
     }
     return leavers;
+  }
+
+  /**
+   * The duration can end in the middle of a generated upgrade, and such a node could never join
+   * again.
+   */
+  private static void endRollbacks(SimulatedCluster cluster, FaultTimeline timeline) {
+    BitSet olderNodes = new BitSet();
+    for (TimelineEvent event : timeline.events()) {
+      if (event instanceof TimelineEvent.SetWireVersion step
+          && !step.isActivation()
+          && step.version() < WireVersions.NEWEST) {
+        olderNodes.set(step.node());
+      }
+    }
+    olderNodes.stream()
+        .forEach(
+            node -> {
+              cluster.perform(
+                  new TimelineEvent.SetWireVersion(0, node, WireVersions.NEWEST, false));
+              if (cluster.isRunning(node)
+                  && !cluster.getProcess(node).getClusterState().isMember()) {
+                cluster.crash(node);
+              }
+            });
   }
 }

@@ -102,7 +102,10 @@ public final class SimulationRun {
             + ", machines: "
             + size.machineCount()
             + "}";
-    FaultPlayer.playFaults(cluster, ScenarioReader.readText(text).withSeed(random.nextLong()));
+    FaultPlayer.playFaults(
+        cluster,
+        ScenarioReader.readText(text).withSeed(random.nextLong()),
+        /* endsRollbacks= */ false);
   }
 
   /**
@@ -122,7 +125,8 @@ public final class SimulationRun {
             + cluster.getNowNanos()
             + ":\n"
             + ScenarioWriter.write(setup.withFaults(faults)));
-    List<SimulatedProcess> leavers = FaultPlayer.playFaults(cluster, setup.withFaults(faults));
+    List<SimulatedProcess> leavers =
+        FaultPlayer.playFaults(cluster, setup.withFaults(faults), /* endsRollbacks= */ true);
     // A draining cluster looks converged, and the test cannot know that a node is about to stop.
     cluster.runUntil(
         "the end of all drains",
