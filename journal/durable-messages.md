@@ -63,3 +63,8 @@ The target was 0.4. The profile has no hot spot left in the outbox. A payout als
 
 `TradeSimulationTest` ran the example's wallets for 1,002 seeds. At first 13 never converged; in 12, the test kit had ended a generated upgrade between its rollback and its next deploy, which it now completes.
 Then 1,001 kept every coin and item. In seed 7887 the cluster does not form again after crashes with empty disks, so its wallets were not read.
+
+## Later corrections to keys
+
+A model-run test on real processes found four, which `DurableMessageTest` now has. Another message with a used key got the first one's reply, so a session now keeps the message's hash. A handler's `OVERLOADED` was kept for
+the key. A reply after more than 2 s was never recorded. And another caller's exception ended a keyed call as a failure, which `RetryPolicy.IDEMPOTENT` did not repeat.

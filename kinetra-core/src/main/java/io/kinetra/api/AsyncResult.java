@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * result is complete. An exception from a step fails the actor, as one from any callback does. It
  * is not thread-safe.
  *
+ * <p>Up to 1,000 steps can wait in a row behind one call; a recursive {@link #thenCompose} has no
+ * such limit.
+ *
  * <p>Outcomes keep their meaning: a composed result is {@link Outcome.Refused} only if none of its
  * calls was handled. A refusal beside or after a handled call makes it {@link Outcome.Unknown}.
  */

@@ -55,9 +55,9 @@ public final class Codecs {
    * Returns the codec of a record, an enum, a sealed interface of these, or a generated Protobuf
    * message. Components may be primitives, strings, {@code UUID}, {@code BigDecimal}, the value
    * types of {@code java.time}, such types again, also with type arguments, and arrays, lists,
-   * deques, sets, maps and optionals of them; references and elements may be null. Decoded
-   * collections are modifiable. Values nest at most 64 deep. The codec is derived once for each
-   * type.
+   * deques, sets, maps and optionals of them; references and elements may be null. A set loses its
+   * order. Decoded collections are modifiable. Values nest at most 64 deep. The codec is derived
+   * once for each type.
    *
    * <p>Two releases understand each other if components are only appended: a reader skips those it
    * does not know and fills missing ones with zero, null or an empty collection. Subtypes and enum

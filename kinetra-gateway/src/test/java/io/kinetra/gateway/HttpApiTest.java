@@ -43,8 +43,9 @@ class HttpApiTest {
   void repeatsTheFirstReplyForACallersIdempotencyKey() throws Exception {
     assertThat(postWithKey("eve", "k1", "first").parseBody().path("value").asText())
         .isEqualTo("eve:first");
-    assertThat(postWithKey("eve", "k1", "second").parseBody().path("value").asText())
+    assertThat(postWithKey("eve", "k1", "first").parseBody().path("value").asText())
         .isEqualTo("eve:first");
+    assertThat(postWithKey("eve", "k1", "second").status()).isEqualTo(409);
     assertThat(postWithKey("eve", "k2", "third").parseBody().path("value").asText())
         .isEqualTo("eve:third");
     assertThat(postWithKey("joe", "k1", "fourth").parseBody().path("value").asText())

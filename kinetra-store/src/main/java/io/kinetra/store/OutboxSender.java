@@ -5,6 +5,7 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
+import io.kinetra.api.StartReason;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.InputAck;
 import io.kinetra.core.actor.StoreClaim;
@@ -12,6 +13,7 @@ import io.kinetra.core.actor.Tracing;
 import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.StreamStamp;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,7 @@ final class OutboxSender {
   private long checkedVersion = -1;
   private boolean isSweepArmed;
   private boolean isEnded;
+  private List<OutboxStream> delayedStreams = List.of();
 
   /** Set while the actor's stop waits for the outbox. */
   private @Nullable Runnable stopTask;
@@ -78,7 +81,13 @@ final class OutboxSender {
    * Continues a restored outbox. A copy may have messages that the store lacks, so those are saved
    * first.
    */
-  void resumeStreams(boolean isReplicated) {
+  void resumeStreams(boolean isReplicated, StartReason reason) {
+    if (reason == StartReason.ON_DEMAND) {
+      // If the outbox has failed the previous activation, not every message may repeat that.
+      delayedStreams = List.copyOf(state.getOutbox().getStreams());
+      delayedStreams.forEach(stream -> stream.isWaiting = true);
+      scheduleStep(MIN_FAILURE_BACKOFF_MILLIS, this::startDelayedStreams);
+    }
     if (isReplicated) {
       long version = saveChange();
       state.getOutbox().getStreams().forEach(stream -> stream.barrierVersion = version);
@@ -136,12 +145,19 @@ final class OutboxSender {
    * for the rest.
    */
   void finishBefore(Runnable task) {
+    startDelayedStreams(); // An actor that stops after each message would never send.
     stopTask = task;
     activation.schedule(
         TimeUnit.MILLISECONDS.toNanos(STOP_TIMEOUT_MILLIS),
         (StoreClaim.Task) () -> runStep(this::finishStop));
     continueStop();
     writer.flush();
+  }
+
+  private void startDelayedStreams() {
+    List<OutboxStream> streams = delayedStreams;
+    delayedStreams = List.of();
+    streams.forEach(this::startRound);
   }
 
   private void continueStop() {
@@ -349,16 +365,16 @@ final class OutboxSender {
       }
       stream.failure = null;
     }
-    scheduleStep(
-        delayMillis,
-        () -> {
-          stream.isWaiting = false;
-          stream.isProbing = true;
-          stream.unsentMessages.clear();
-          stream.unsentMessages.addAll(stream.messages);
-          sendNext(stream);
-          continueStop();
-        });
+    scheduleStep(delayMillis, () -> startRound(stream));
+  }
+
+  private void startRound(OutboxStream stream) {
+    stream.isWaiting = false;
+    stream.isProbing = true;
+    stream.unsentMessages.clear();
+    stream.unsentMessages.addAll(stream.messages);
+    sendNext(stream);
+    continueStop();
   }
 
   private static long computeBackoff(int attemptCount, long minMillis, long maxMillis) {

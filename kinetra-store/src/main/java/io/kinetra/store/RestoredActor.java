@@ -97,7 +97,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
             && (state.hasOutbox() || reason != StartReason.CREATED);
     state.isStopped = isDormant;
     if (state.hasOutbox()) {
-      getOutboxSender().resumeStreams(definition.isReplicated());
+      getOutboxSender().resumeStreams(definition.isReplicated(), reason);
     }
     // A wake-up with nothing to do is left over from another release, and would repeat for ever.
     if (definition.isRestarted() || (reason == StartReason.CREATED && !isReminderNear())) {

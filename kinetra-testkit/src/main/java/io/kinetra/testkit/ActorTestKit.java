@@ -9,6 +9,8 @@ import io.kinetra.api.EffectHandler;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
+import io.kinetra.api.StartReason;
+import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.RawCodec;
 import io.kinetra.core.codec.ActorKey;
@@ -26,8 +28,9 @@ import java.util.function.BooleanSupplier;
 /**
  * Runs one actor on the test's thread, without a cluster. It has the real context, codecs, timers,
  * reminders and outbox, and a store in memory. Every other actor is a stub that records its
- * messages. The wall clock starts at 2030-01-01T00:00:00Z, and advances only in {@link #advance}
- * and while a reply is awaited. An exception from the actor fails the call in which it happens.
+ * messages. A stub takes durable messages whatever its kind. The wall clock starts at
+ * 2030-01-01T00:00:00Z, and advances only in {@link #advance} and while a reply is awaited. An
+ * exception from the actor fails the call in which it happens.
  */
 public final class ActorTestKit<M, R> {
   /** Stands in for the actors of one kind. */
@@ -140,10 +143,16 @@ public final class ActorTestKit<M, R> {
     runUntil(duration.toNanos(), () -> false);
   }
 
-  /** Ends the activation as the crash of its node would. What it has saved stays. */
+  /**
+   * Ends the activation as the crash of its node would. What it has saved stays, and a replicated
+   * actor continues.
+   */
   public void crash() {
     if (actor.isRunning()) {
       actor.end("the node crashed");
+      if (ApplicationCatalog.isReplicated(ref.kind())) {
+        actor.start(StartReason.MIGRATED);
+      }
     }
   }
 

@@ -147,7 +147,7 @@ final class LocalActor implements ActivationRecord {
     return new Owner(LocalNode.ADDRESS, 1, 1, fencingToken);
   }
 
-  private void start(StartReason reason) {
+  void start(StartReason reason) {
     if (!isRunning()) {
       fencingToken++;
       hasHandledMessage = false;

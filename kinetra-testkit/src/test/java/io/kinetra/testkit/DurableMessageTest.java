@@ -10,6 +10,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
+import io.kinetra.api.RetryPolicy;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.sim.SimulatedCluster;
@@ -60,6 +61,7 @@ class DurableMessageTest {
   private SimulatedCluster cluster;
   private ActorKind<String, String> kind;
   private boolean isPoisonFixed;
+  private boolean throwsOnRefusal;
   private boolean acceptsLoss = true;
   private boolean isHoldingAtStart;
 
@@ -96,7 +98,7 @@ class DurableMessageTest {
           runCommand(context, command, reply);
         }
       }
-      if (!message.endsWith("later") && !message.equals("ignore")) {
+      if (!message.endsWith("later") && !message.equals("ignore") && !message.equals("slow")) {
         reply.send(context.getState());
       }
     }
@@ -109,6 +111,8 @@ class DurableMessageTest {
         case "delete" -> context.deleteState();
         case "stop" -> context.stop();
         case "ignore" -> {}
+        case "busy" -> reply.refuse(Refusal.OVERLOADED, "");
+        case "slow" -> context.schedule(Duration.ofSeconds(3), () -> reply.send("done"));
         case "later" ->
             context.schedule(
                 Duration.ofMillis(10), () -> reply.refuse(Refusal.NOT_FOUND, "too late"));
@@ -127,6 +131,9 @@ class DurableMessageTest {
     @Override
     public void onDeliveryFailure(
         DurableContext<String, String, String> context, DeliveryFailure failure) {
+      if (throwsOnRefusal) {
+        throw new IllegalStateException("planned");
+      }
       context.setState(context.getState() + failure.decodeMessage(kind) + " " + failure + " ");
     }
   }
@@ -287,7 +294,7 @@ class DurableMessageTest {
 
     assertThat(result.toString()).contains("APPLIED");
     assertThat(events).doesNotContain("start b");
-    assertThat(getValue(askOnce("k", "2"))).isEqualTo("1 ");
+    assertThat(getValue(askOnce("k", "1 c<poison"))).isEqualTo("1 ");
     assertThat(ask("b", "?")).isEmpty();
   }
 
@@ -395,9 +402,63 @@ class DurableMessageTest {
     cluster.crash(RECEIVER_NODE);
     runSeconds(15);
 
-    assertThat(getValue(askOnce("k1", "2"))).isEqualTo("1 ");
-    assertThat(askOnce("k2", "3")).isEqualTo(new Outcome.Refused<>(Refusal.NOT_FOUND));
+    events.clear();
+    assertThat(getValue(askOnce("k1", "1"))).isEqualTo("1 ");
+    assertThat(askOnce("k1", "2")).isEqualTo(new Outcome.Refused<>(Refusal.ALREADY_EXISTS));
+    assertThat(events).doesNotContain("b 1", "b 2");
+    assertThat(askOnce("k2", "refuse")).isEqualTo(new Outcome.Refused<>(Refusal.NOT_FOUND));
     assertThat(ask("b", "?")).isEmpty();
+  }
+
+  @Test
+  void freesAKeyAfterATransientRefusalAndKeepsASlowReply() {
+    start(Mode.DURABLE);
+
+    assertThat(askOnce("k", "busy")).isEqualTo(new Outcome.Refused<>(Refusal.OVERLOADED));
+
+    assertThat(
+            getValue(
+                cluster.call(
+                    1,
+                    (system, callback) ->
+                        system
+                            .retry(
+                                RetryPolicy.IDEMPOTENT,
+                                () -> system.askOnce(kind.getRef("b"), "k", "slow"))
+                            .onComplete(callback))))
+        .isEqualTo("done");
+  }
+
+  @Test
+  void repeatsAKeyedCallWhoseActorHasFailedOnAnotherMessage() {
+    start(Mode.DURABLE);
+    ActorRef<String, String> ref = kind.getRef("b");
+
+    Outcome<String> outcome =
+        cluster.call(
+            1,
+            (system, callback) -> {
+              system
+                  .retry(RetryPolicy.IDEMPOTENT, () -> system.askOnce(ref, "k", "1"))
+                  .onComplete(callback);
+              system.tell(ref, "throw");
+            });
+
+    assertThat(getValue(outcome)).isEqualTo("1 ");
+    assertThat(ask("b", "?")).isEqualTo("1 ");
+  }
+
+  @Test
+  void backsOffIfTheCallbackOfARefusalThrows() {
+    start(Mode.DURABLE);
+    throwsOnRefusal = true;
+    ask("a", "b<refuse");
+
+    for (int index = 0; index < 100; index++) {
+      cluster.runFor(Duration.ofMillis(20)).ask(0, kind.getRef("a"), "?");
+    }
+
+    assertThat(events).filteredOn("start a"::equals).hasSizeBetween(1, 6);
   }
 
   @Test

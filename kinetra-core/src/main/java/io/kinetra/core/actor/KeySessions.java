@@ -1,5 +1,6 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.WireReader;
@@ -38,8 +39,7 @@ final class KeySessions implements SessionTable {
   @Override
   public @Nullable InputSession openSession(
       long streamId, InputHeader header, long newId, long nowSeconds) {
-    removeExpired(nowSeconds);
-    InputSession session = sessions.get(streamId);
+    InputSession session = findSession(streamId, header, nowSeconds);
     int callerId = (int) header.sessionId();
     if (session == null && hasRoom(callerId)) {
       session = new InputSession(newId, callerId);
@@ -56,16 +56,21 @@ final class KeySessions implements SessionTable {
                 < MAX_CALLER_COUNT);
   }
 
-  /** Returns null if the key is new and there is no room for it. */
   @Override
   public @Nullable InputSession findSession(long streamId, InputHeader header, long nowSeconds) {
-    return openSession(streamId, header, 0, nowSeconds);
+    removeExpired(nowSeconds);
+    return sessions.get(streamId);
   }
 
   /** Past the limit, the oldest keys stay without their outcomes. */
   @Override
   public void addOutcome(long streamId, InputSession session, long sequence, InputOutcome outcome) {
     if (sessions.get(streamId) != session) {
+      return;
+    }
+    if (outcome.reason().equals(Refusal.OVERLOADED.name())
+        || outcome.reason().equals(Refusal.UNAVAILABLE.name())) {
+      removeSession(streamId); // Such a refusal invites a repeat.
       return;
     }
     session.addOutcome(sequence, outcome, MAX_RETAINED_BYTES);

@@ -35,8 +35,15 @@ record KeyedCall<R>(Scope scope, Codec<R> replyCodec, Consumer<Outcome<R>> callb
   @Override
   @SuppressWarnings("unchecked") // Only Ok holds a value.
   public void accept(Outcome<byte[]> outcome) {
-    callback.accept(
-        outcome instanceof Outcome.Ok<byte[]> ok ? convertAck(ok) : (Outcome<R>) outcome);
+    if (outcome instanceof Outcome.Ok<byte[]> ok) {
+      callback.accept(convertAck(ok));
+    } else if (outcome instanceof Outcome.Unknown<byte[]> unknown
+        && !unknown.cause().startsWith(Outcome.Unknown.STORE_FAILURE_PREFIX)) {
+      // This call's own exception is an acknowledgement, so the actor has failed on another's.
+      callback.accept(new Outcome.Unknown<>(unknown.cause()));
+    } else {
+      callback.accept((Outcome<R>) outcome);
+    }
   }
 
   private Outcome<R> convertAck(Outcome.Ok<byte[]> ok) {

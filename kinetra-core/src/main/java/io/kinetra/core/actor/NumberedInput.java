@@ -7,6 +7,7 @@ import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.random.SeededRandom;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -151,11 +152,11 @@ public final class NumberedInput<M, R> implements Reply<R> {
       openSession(nowSeconds);
       return;
     }
-    InputSession session = getTable().findSession(streamId, header, nowSeconds);
-    if (session == null && header.origin() == InputHeader.Origin.KEY) {
-      refuseTransmission(Refusal.OVERLOADED, "the actor has no room for another idempotency key");
+    if (header.origin() == InputHeader.Origin.KEY) {
+      runKeyedCall(nowSeconds);
       return;
     }
+    InputSession session = getTable().findSession(streamId, header, nowSeconds);
     // A probe beyond the next sequence shows that the store has lost confirmed inputs, which nobody
     // can repeat.
     if (session == null
@@ -188,6 +189,22 @@ public final class NumberedInput<M, R> implements Reply<R> {
     return expiry != null
         && (expiry.fencingToken() != activation.getFencingToken()
             || activation.getNanoTime() > expiry.nanos());
+  }
+
+  /** A key's session has the hash of its message as its id. */
+  private void runKeyedCall(long nowSeconds) {
+    long callersHash = header.sessionId() >> Integer.SIZE;
+    long messageHash = callersHash == 0 ? Arrays.hashCode(payload) : callersHash;
+    InputSession session = getTable().openSession(streamId, header, messageHash, nowSeconds);
+    if (session == null) {
+      refuseTransmission(Refusal.OVERLOADED, "the actor has no room for another idempotency key");
+    } else if (session.id != messageHash) {
+      refuseTransmission(Refusal.ALREADY_EXISTS, "another message has used this idempotency key");
+    } else if (session.lastSequence == 0) {
+      applyInput(session);
+    } else {
+      repeatOutcome(session);
+    }
   }
 
   private void openSession(long nowSeconds) {
@@ -225,6 +242,9 @@ public final class NumberedInput<M, R> implements Reply<R> {
             ? activation.tryDecode(activation.getKind().messageCodec(), payload)
             : null;
     if (message == null && header.origin() != InputHeader.Origin.CLIENT) {
+      if (header.origin() == InputHeader.Origin.KEY) {
+        getTable().removeSession(streamId);
+      }
       // This is no outcome, because a later release may decode it.
       refuseTransmission(Refusal.MALFORMED, describeCodecFailure());
       return;
@@ -246,7 +266,9 @@ public final class NumberedInput<M, R> implements Reply<R> {
       }
       session.awaitReply(
           header.sequence(),
-          activation.getNanoTime() + activation.executor.environment.requestTimeoutNanos());
+          header.origin() == InputHeader.Origin.KEY
+              ? Long.MAX_VALUE
+              : activation.getNanoTime() + activation.executor.environment.requestTimeoutNanos());
     } else {
       decideOutcome(session, Objects.requireNonNullElse(outcome, InputOutcome.APPLIED));
     }

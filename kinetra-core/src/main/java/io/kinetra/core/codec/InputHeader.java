@@ -31,7 +31,7 @@ public record InputHeader(
     ACTOR,
     /**
      * A call with an idempotency key: the only input of a session that it opens itself. Its {@code
-     * sessionId} is the caller's hash, or 0.
+     * sessionId} has the hashes of the message and of the caller, each of which may be 0.
      */
     KEY
   }

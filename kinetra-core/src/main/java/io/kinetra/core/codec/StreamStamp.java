@@ -56,6 +56,14 @@ public record StreamStamp(
    * {@code callerId} is empty for the application's own code.
    */
   public static StreamStamp forKey(String callerId, String key) {
+    return forKey(callerId, key, 0);
+  }
+
+  /**
+   * {@code messageHash} tells a repeat from another message with the key; if it is 0, the encoded
+   * message does.
+   */
+  public static StreamStamp forKey(String callerId, String key, int messageHash) {
     if (key.isEmpty() || key.length() > MAX_KEY_LENGTH || Wtf8.findUnpairedSurrogate(key, 0) >= 0) {
       throw new IllegalArgumentException(
           "the idempotency key of length="
@@ -68,7 +76,14 @@ public record StreamStamp(
     return new StreamStamp(
         computeStreamId(callerId, key),
         new InputHeader(
-            InputHeader.Type.INPUT, callerHash, 1, 1, true, true, null, InputHeader.Origin.KEY));
+            InputHeader.Type.INPUT,
+            (long) messageHash << Integer.SIZE | Integer.toUnsignedLong(callerHash),
+            1,
+            1,
+            true,
+            true,
+            null,
+            InputHeader.Origin.KEY));
   }
 
   /** The id depends on the caller, so that nobody can choose the id of another caller's stream. */

@@ -23,7 +23,7 @@ class InputSessionsTest {
     StreamStamp stamp = StreamStamp.forKey(callerId, "key-" + keyIndex);
     return sessions
         .getTable(InputHeader.Origin.KEY)
-        .findSession(stamp.streamId(), stamp.input(), nowSeconds);
+        .openSession(stamp.streamId(), stamp.input(), 0, nowSeconds);
   }
 
   private InputSession openSender(long streamId, long nowSeconds) {

@@ -25,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -163,7 +164,7 @@ final class HttpApi {
     StreamStamp stamp =
         isCall
             ? StreamStamp.addTrace(
-                findKeyStamp(request, caller),
+                findKeyStamp(request, caller, segments[2], body),
                 TraceParent.parse(request.headers().get(TRACE_HEADER)))
             : null;
     Runnable action =
@@ -187,10 +188,15 @@ final class HttpApi {
     }
   }
 
-  private static @Nullable StreamStamp findKeyStamp(FullHttpRequest request, Caller caller) {
+  /** A repeat is known by its body, because a route may put the time into the message. */
+  private static @Nullable StreamStamp findKeyStamp(
+      FullHttpRequest request, Caller caller, String methodName, byte[] body) {
     String key = request.headers().get(IDEMPOTENCY_HEADER);
     try {
-      return key == null ? null : StreamStamp.forKey(caller.id(), key);
+      return key == null
+          ? null
+          : StreamStamp.forKey(
+              caller.id(), key, (31 * methodName.hashCode() + Arrays.hashCode(body)) << 1 | 1);
     } catch (IllegalArgumentException e) {
       throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
     }

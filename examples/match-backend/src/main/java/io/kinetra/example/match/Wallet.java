@@ -5,14 +5,12 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.gateway.Routes;
-import io.kinetra.gateway.auth.RouteCall;
-import io.kinetra.gateway.protocol.Reason;
-import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One player's coins and items. They arrive and leave only in durable messages, so none is created
@@ -85,15 +83,12 @@ public final class Wallet implements DurableActor<Goods, Wallet.Message, Goods> 
     routes
         .expose(KIND)
         .addMethod("show", caller -> new Show())
-        .addJsonMethod("offer", Offer.class, Wallet::requireOwner)
-        .addJsonMethod("buy", Trade.Buy.class, Wallet::requireOwner);
-  }
-
-  private static Message requireOwner(RouteCall call, Message message) {
-    if (!call.actorName().equals(call.caller().id())) {
-      throw new RefusedException(Reason.FORBIDDEN, "this is another player's wallet");
-    }
-    return message;
+        .addMethod("offer", Offer.class, (caller, offer) -> offer)
+        .addMethod("buy", Trade.Buy.class, (caller, buy) -> buy)
+        .authorizeWith(
+            access ->
+                CompletableFuture.completedFuture(
+                    access.getActorName().equals(access.getCaller().id())));
   }
 
   @Override
