@@ -3,7 +3,10 @@ package io.kinetra.core.data;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.View;
 
-/** Asks for a starting member's next share of shards once it has kept up with the present one. */
+/**
+ * Asks for a starting member's next share of shards once it has kept up with the present one. The
+ * leader collects such requests for seconds, so a member that falls behind withdraws its own.
+ */
 public final class SlowStart extends DataComponent {
   private static final long SAMPLE_INTERVAL_NANOS = 100_000_000;
 
@@ -39,10 +42,12 @@ public final class SlowStart extends DataComponent {
               && !cluster.isShedding(slot)
               && !prober.hasFailed();
       shardStep = view.getShardStep(slot);
+      boolean hasRequested = sampleCount >= REQUIRED_SAMPLE_COUNT;
       sampleCount = hasKeptUp ? sampleCount + 1 : 0;
-      if (sampleCount >= REQUIRED_SAMPLE_COUNT) {
+      if (hasRequested || sampleCount >= REQUIRED_SAMPLE_COUNT) {
         output.sendCommand(
-            new ControlCommand.RequestShards(cluster.getState().generation(), shardStep + 1));
+            new ControlCommand.RequestShards(
+                cluster.getState().generation(), hasKeptUp ? shardStep + 1 : 0));
       }
       scheduleSample();
     }

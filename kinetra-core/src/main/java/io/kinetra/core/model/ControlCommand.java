@@ -104,7 +104,10 @@ public sealed interface ControlCommand {
   /** From the data loop: how far its registry entries have reached their primaries. */
   record CompleteView(int generation, ViewCompletion completion) implements ControlCommand {}
 
-  /** From the data loop of a starting member: it can take the shards of {@code shardStep}. */
+  /**
+   * From the data loop of a starting member: it can take the shards of {@code shardStep}, or none
+   * if that is 0.
+   */
   record RequestShards(int generation, int shardStep) implements ControlCommand {}
 
   /** From the data loop: the holders of its next pair have caught up, so a view may record it. */

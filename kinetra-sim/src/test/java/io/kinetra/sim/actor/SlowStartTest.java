@@ -63,6 +63,29 @@ class SlowStartTest {
     }
   }
 
+  @Test
+  void getsNoShardsIfItFallsBehindWhileTheLeaderCollectsRequests() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 4).start()) {
+      int slot = runUntilMember(cluster.crash(3).runUntilConverged(TIMEOUT).restart(3), 3);
+      List<ActorRef<Command, Long>> refs =
+          ledger.createOn(cluster.runFor(Duration.ofMillis(500)), 3, "match-", 40);
+
+      // It asks for the first step after 1.5 s, and the leader waits for a second more.
+      cluster.runFor(Duration.ofMillis(1_100)).setCpuFactor(3, 300);
+      cluster.execute(
+          0,
+          system ->
+              system.scheduleAtFixedRate(
+                  Duration.ofMillis(2),
+                  (skippedCount, latenessNanos) ->
+                      refs.forEach(ref -> system.ask(ref, new Append(1), outcome -> {}))));
+
+      assertThat(getView(cluster.runFor(Duration.ofSeconds(2))).getShardStep(slot)).isZero();
+      cluster.setCpuFactor(3, 1);
+      cluster.runUntil("all shards", TIMEOUT, () -> !getView(cluster).isStarting(slot));
+    }
+  }
+
   /** The machine is slow from its return on, or only once it holds its shards again. */
   @ParameterizedTest
   @ValueSource(strings = {"13s", "23s"})

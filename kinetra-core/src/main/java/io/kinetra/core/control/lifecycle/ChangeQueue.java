@@ -198,13 +198,18 @@ final class ChangeQueue {
         && view.listSlots(view::isDraining).equals(IntList.of(selfSlot));
   }
 
-  /** Shard steps always wait for a whole batch, which is longer where a view costs more. */
+  /**
+   * Shard steps always wait for a whole batch, which is longer where a view costs more. A member
+   * that stops asking meanwhile is left out.
+   */
   void addShardRequest(long nowNanos, int slot, int shardStep) {
     if (view.isStarting(slot) && shardStep > view.getShardStep(slot)) {
       promotedSlots.add(slot);
       long batchNanos =
           Math.max(MAX_BATCH_NANOS, view.getMemberCount() * PROMOTION_NANOS_PER_MEMBER);
       promotionDueNanos = Math.min(promotionDueNanos, nowNanos + batchNanos);
+    } else if (promotedSlots.remove(slot) && promotedSlots.isEmpty()) {
+      promotionDueNanos = Durations.NEVER;
     }
   }
 
