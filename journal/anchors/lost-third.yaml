@@ -1,6 +1,6 @@
 # matches-faults.yaml with a fifth of each node's load, and CPU, network and move budget scaled alike.
 name: matches-faults-scaled
-duration: 74s
+duration: 66s
 cluster: {nodes: 90, machines: 9, cores: 1}
 network: {latency: 1ms, jitter: 500us, bandwidth: 40Mbit, queue: 256KiB, datagram_rate: 5500}
 config: {placement.move_rate: 50, link.router_threshold: 1000}

@@ -115,7 +115,8 @@ public record ActorKind<M, R>(
    * started. An anchor may have its own, in a chain of up to eight.
    *
    * @param function returns the anchor, or null for none. Nodes call it on their data loops, so it
-   *     must be fast and depend only on the name. If it throws, the actor has no anchor
+   *     must be fast and depend only on the name. If it throws, the actor has no anchor, and the
+   *     exception counts as a failure of the application, which can stop a deploy
    */
   public ActorKind<M, R> withAnchor(Function<String, ? extends @Nullable ActorRef<?, ?>> function) {
     return new ActorKind<>(

@@ -167,6 +167,24 @@ class AnchorTest {
   }
 
   @Test
+  void staysTogetherInADrainWhileTheAnchorDoesNotRun() {
+    try (SimulatedCluster cluster = createBuilder(6).start()) {
+      List<ActorRef<Command, Long>> players = listRefs(playerKind, "match/", 8);
+      players.forEach(player -> getValue(cluster.ask(0, player, new Append(1))));
+      int host = findHost(cluster, players.get(0));
+
+      cluster
+          .leave(host)
+          .runUntil("the drain", Duration.ofSeconds(20), () -> !cluster.isRunning(host));
+
+      int caller = host == 0 ? 1 : 0;
+      assertThat(
+              players.stream().map(ref -> getValue(cluster.lookup(caller, ref)).host()).distinct())
+          .hasSize(1);
+    }
+  }
+
+  @Test
   void findsTheAnchorIfThePrimariesRunNeitherKind() {
     ClusterBuilder builder =
         SimulatedCluster.builder(1, 6)

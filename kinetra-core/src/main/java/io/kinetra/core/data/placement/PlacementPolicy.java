@@ -24,6 +24,7 @@ import io.kinetra.core.wire.PlacementMessages.LoadTransfer;
 import io.kinetra.core.wire.PlacementMessages.Proposal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** One node's part of the placement policy: it observes actors, and runs the rules in rounds. */
@@ -257,7 +258,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
       if (group.isEmpty()) {
         continue;
       }
-      int slot = hosts.selectHost(group.get(0).getKey(), host -> !cluster.isUnresponsive(host));
+      int slot = selectDrainTarget(group.get(0));
       long graceNanos =
           group.stream()
               .mapToLong(actor -> actor.traffic == null ? 0 : actor.traffic.drainGraceNanos)
@@ -266,6 +267,15 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
       group.forEach(actor -> candidates.add(new Drain.Candidate(actor, slot, graceNanos)));
     }
     return candidates;
+  }
+
+  /** Actors whose anchor is not on this node form no group, and meet where it would start. */
+  private int selectDrainTarget(PlacedActor hub) {
+    ActorRef<?, ?> anchor = hub.traffic == null ? null : hub.traffic.anchor;
+    IntPredicate isUsable =
+        slot -> !cluster.isUnresponsive(slot) && hosts.canHost(slot, hub.getKey().getKindId());
+    int slot = anchor == null ? -1 : hosts.selectHost(anchor.key(), isUsable);
+    return slot >= 0 ? slot : hosts.selectHost(hub.getKey(), isUsable);
   }
 
   private boolean isBusy() {
