@@ -43,7 +43,18 @@ class FailoverFigureTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void reportsTheLongestGapThatTheCallersSee(long seed) throws IOException {
-    String scenario = generateScenario(seed);
+    assertFiguresMatchTrace(generateScenario(seed, ""));
+  }
+
+  /** Ticks also start these names, and each start is passed on to the node of its match. */
+  @ParameterizedTest
+  @ValueSource(longs = {9, 10, 11, 12})
+  void reportsItForAnchoredMatches(long seed) throws IOException {
+    assertFiguresMatchTrace(
+        generateScenario(seed, ", match: {size: 1, tick_rate: 2, placement: explicit}"));
+  }
+
+  private void assertFiguresMatchTrace(String scenario) throws IOException {
     Report report =
         ScenarioRunner.run(
             ScenarioReader.readText(scenario),
@@ -58,7 +69,7 @@ class FailoverFigureTest {
   }
 
   /** The faults are 1.5 to 8 s apart, so that one often begins during the last one's failover. */
-  private static String generateScenario(long seed) {
+  private static String generateScenario(long seed, String workloadSuffix) {
     SeededRandom random = new SeededRandom(seed);
     StringBuilder text =
         new StringBuilder(
@@ -67,10 +78,10 @@ class FailoverFigureTest {
         seed: %d
         duration: 50s
         cluster: {nodes: 8, machines: 8}
-        workload: {actors: 48, rate: 200, lookup_rate: 0, zipf: 0}
+        workload: {actors: 48, rate: 200, lookup_rate: 0, zipf: 0%s}
         faults:
         """
-                .formatted(seed));
+                .formatted(seed, workloadSuffix));
     long atMillis = 3_000;
     for (int node = CALLER_COUNT; node < CALLER_COUNT + FAULT_COUNT; node++) {
       String fault =
@@ -93,6 +104,9 @@ class FailoverFigureTest {
   private Map<Integer, Double> measureGaps() throws IOException {
     Map<Long, Reply> lastReplies = new HashMap<>();
     Map<Integer, Double> gapsByHost = new TreeMap<>();
+    for (int host = CALLER_COUNT; host < CALLER_COUNT + FAULT_COUNT; host++) {
+      gapsByHost.put(host, 0.0); // It may run no name.
+    }
     TraceReader reader = Trace.open(List.of(directory)).read();
     for (TraceEvent event = reader.readNext(); event != null; event = reader.readNext()) {
       Reply reply = findReply(event);
