@@ -10,6 +10,7 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | Others that begin with 513 | P2, S7, S9 | Found on 70b7ec6e; not examined or rerun since |
 | 11130207743, 51319900303 | S7 | Behind 45% bursty loss, or 1.4 s of jitter, a member passes just enough trials to stay. 12 and 43 of 60 seeds fail. [Unreachable names](../bug-unreachable-names.md) has the causes of all S7 rows |
 | 11100204523 | S7 | A name moves from one very slow host to the next, and each eviction takes 7 to 10 s. 1 of 100 seeds fails |
+| `delay-at-high-max-pause` | S7 | With a `cluster.max_pause` of 5 s, one delayed host makes a name unreachable for over 15 s. Search seeds 39000000944 (3 s), 39000001646 and 39000001822 fail alike. Not traced |
 | `delay-at-low-max-pause` | S2 | The timeouts derive from `cluster.max_pause` alone, so [a low value evicts a delayed node](../max-pause.md#the-delay-of-a-good-link) |
 | `dense-731889` | S7 | Under `available`, one of two members is behind a size filter, and stays until a third node has joined. Only its own seed of 261 fails |
 | `idle-minority-behind-size-filter` | S7 | 56 of 140 members receive only small datagrams. Each notices that only once it is called, so a name can move to another of them. 4 of 4 seeds fail |

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.PreparedExitNotice;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.ControlCommand;
@@ -48,6 +49,14 @@ class MalformedDatagramTest {
     cluster.runFor(5 * SECOND);
     cluster.get(0).confirmRecovery();
     cluster.runFor(10 * SECOND);
+    // The recipients of a witness's notice pass it on to their leader.
+    byte[] notice = PreparedExitNotice.of(List.of(cluster.get(4).getState())).encode();
+    cluster.get(4).crash();
+    cluster.monitor.recordWitnessedExit(cluster.get(4));
+    for (int index : List.of(0, 1, 3)) {
+      cluster.get(index).deliver(ControlCluster.getAddress(4), notice);
+    }
+    cluster.runFor(SECOND);
   }
 
   private static byte[] mutate(byte[] datagram, SeededRandom random) {

@@ -43,6 +43,13 @@ final class SafetyMonitor {
         new MemberKey(ControlCluster.getAddress(index), generation), viewNumber, Math::max);
   }
 
+  /** Records that {@code process} has ended, which ends its lease, and that a witness saw it. */
+  void recordWitnessedExit(ControlProcess process) {
+    latestExpiries.put(
+        new MemberKey(ControlCluster.getAddress(process.index), process.getState().generation()),
+        process.getRunNanos());
+  }
+
   private void checkLease(ControlProcess process, ClusterState state) {
     MemberKey key = new MemberKey(ControlCluster.getAddress(process.index), state.generation());
     if (state.leaseExpiryNanos() != 0) {
