@@ -15,13 +15,24 @@ final class InputSession {
   private static final int MAX_RETAINED_BYTES = 4 << 10;
   private static final int RUN_OVERHEAD_BYTES = 16;
 
+  /**
+   * An outage can expire every other input of a window, so these are stored without their outcome.
+   */
+  private static final int EXPIRY_RUN_BYTES = 3;
+
   private static final InputOutcome FORGOTTEN =
       InputOutcome.createUnknown("its outcome is no longer retained");
 
   /** Consecutive inputs with one outcome. An applied input without a reply is in no run. */
   private record Run(long first, long last, InputOutcome outcome) {
+    boolean isExpiry() {
+      return outcome.isSameAs(InputOutcome.EXPIRED);
+    }
+
     int getSize() {
-      return RUN_OVERHEAD_BYTES + outcome.reason().length() + outcome.body().length;
+      return isExpiry()
+          ? EXPIRY_RUN_BYTES
+          : RUN_OVERHEAD_BYTES + outcome.reason().length() + outcome.body().length;
     }
   }
 
@@ -83,8 +94,8 @@ final class InputSession {
   }
 
   /**
-   * Retains {@code outcome} in place of any other, and forgets the oldest ones beyond this
-   * session's limit or {@code maxBytes}.
+   * Retains {@code outcome} in place of any other, and forgets replies, and then refusals, the
+   * oldest first, beyond this session's limit or {@code maxBytes}.
    */
   void addOutcome(long sequence, InputOutcome outcome, int maxBytes) {
     removeOutcome(sequence);
@@ -102,7 +113,13 @@ final class InputSession {
       addRun(run);
     }
     while (!runs.isEmpty() && retainedBytes > Math.min(MAX_RETAINED_BYTES, maxBytes)) {
-      Run oldest = removeOldestRun();
+      Run oldest =
+          runs.values().stream()
+              .filter(kept -> kept.outcome().type() == InputOutcome.Type.REPLIED)
+              .findFirst()
+              .orElse(runs.firstEntry().getValue());
+      runs.remove(oldest.first());
+      retainedBytes -= oldest.getSize();
       lastForgotten =
           oldest.outcome().type() == InputOutcome.Type.REPLIED
               ? lastForgotten
@@ -113,7 +130,7 @@ final class InputSession {
   /** Forgets the outcomes below {@code firstUnconfirmed}, which the client has. */
   void confirmOutcomes(long firstUnconfirmed) {
     while (!runs.isEmpty() && runs.firstEntry().getValue().last() < firstUnconfirmed) {
-      removeOldestRun();
+      retainedBytes -= runs.pollFirstEntry().getValue().getSize();
     }
     while (!replyDeadlines.isEmpty() && replyDeadlines.firstKey() < firstUnconfirmed) {
       replyDeadlines.pollFirstEntry();
@@ -142,12 +159,6 @@ final class InputSession {
     retainedBytes += run.getSize();
   }
 
-  private Run removeOldestRun() {
-    Run oldest = runs.pollFirstEntry().getValue();
-    retainedBytes -= oldest.getSize();
-    return oldest;
-  }
-
   void write(WireWriter writer) {
     writer
         .writeLong(id)
@@ -157,11 +168,12 @@ final class InputSession {
         .writeVarLong(lastForgotten)
         .writeVarLong(runs.size());
     for (Run run : runs.values()) {
-      run.outcome()
-          .write(
-              writer
-                  .writeVarLong(lastSequence - run.last())
-                  .writeVarLong(run.last() - run.first()));
+      writer
+          .writeVarLong(lastSequence - run.last())
+          .writeVarLong((run.last() - run.first()) << 1 | (run.isExpiry() ? 1 : 0));
+      if (!run.isExpiry()) {
+        run.outcome().write(writer);
+      }
     }
   }
 
@@ -172,7 +184,12 @@ final class InputSession {
     session.lastForgotten = reader.readVarLong();
     for (int count = reader.readVarInt(); count > 0; count--) {
       long last = session.lastSequence - reader.readVarLong();
-      session.addRun(new Run(last - reader.readVarLong(), last, InputOutcome.read(reader)));
+      long bits = reader.readVarLong();
+      session.addRun(
+          new Run(
+              last - (bits >>> 1),
+              last,
+              (bits & 1) == 0 ? InputOutcome.read(reader) : InputOutcome.EXPIRED));
     }
     return session;
   }

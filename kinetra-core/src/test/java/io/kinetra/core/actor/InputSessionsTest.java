@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.StreamStamp;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class InputSessionsTest {
@@ -47,6 +50,39 @@ class InputSessionsTest {
     assertThat(findKey("bob", 0, NOW_SECONDS + DAY_SECONDS)).isNull();
     assertThat(findKey("ann", 0, NOW_SECONDS + DAY_SECONDS).lastSequence).isOne();
     assertThat(findKey("ann", 0, NOW_SECONDS + DAY_SECONDS + 1).lastSequence).isZero();
+  }
+
+  @Test
+  void keepsTheExpiriesAndRefusalsOfAWholeWindowInPlaceOfItsReplies() {
+    InputOutcome refusal = InputOutcome.createRefusal("NOT_FOUND", "");
+    IntFunction<InputOutcome> outcomes =
+        sequence ->
+            sequence % 2 == 0
+                ? InputOutcome.EXPIRED
+                : sequence % 21 == 0
+                    ? refusal
+                    : new InputOutcome(InputOutcome.Type.REPLIED, "", new byte[8]);
+    InputSession written = new InputSession(1, 0);
+    for (int sequence = 1; sequence <= 1_024; sequence++) {
+      written.lastSequence = sequence;
+      written.addOutcome(sequence, outcomes.apply(sequence), Integer.MAX_VALUE);
+    }
+    WireWriter writer = new WireWriter();
+    written.write(writer);
+
+    InputSession session = InputSession.read(new WireReader().wrap(writer.toByteArray()));
+
+    assertThat(writer.getLength()).isLessThan(4_096);
+    for (int sequence = 1; sequence <= 1_024; sequence++) {
+      InputOutcome expected = outcomes.apply(sequence);
+      InputOutcome actual = session.findOutcome(sequence, 0);
+      assertThat(
+              actual.isSameAs(expected)
+                  || (expected.type() == InputOutcome.Type.REPLIED
+                      && actual.type() == InputOutcome.Type.APPLIED))
+          .as("sequence=%d", sequence)
+          .isTrue();
+    }
   }
 
   @Test
