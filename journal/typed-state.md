@@ -81,6 +81,7 @@ No move calls a codec for these, so a reordered record read 9 coins for 5. The h
 | Check at the target's first decoding | Too late: the actor can then only fail, and lose the bytes |
 | **Each activation lists the types that it passes to `Codecs`** (`HandlerTypes`) | Chosen. They count as the types of a state that has no other, and travel on through hosts that never decode it |
 
+The types of checkpoints and durable states do not count, since the store has its own rules. The test kit's wrapper first hid that an actor is durable, which stopped a valid rollback in `DurableSimulationTest`.
 It costs two writes of a thread-local for each turn. A hand-written state beside an unrelated, incompatibly changed type is refused needlessly, until
 its kind declares it. Bytes that a handler writes to its own `WireWriter` are hand-written, like any others. Wire version 4 carries no class names, so the
 target finds no counterpart there. `HandlerTypesTest` compiles two releases of one class.

@@ -1,5 +1,4 @@
 // The example game over TLS, with tokens and PostgreSQL.
-import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Postgres } from "../../independent-check/lib/postgres.js";
 import {

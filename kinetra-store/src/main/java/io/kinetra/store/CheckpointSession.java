@@ -248,7 +248,9 @@ final class CheckpointSession implements ActorLocal {
     if (merged.value().length + merged.reminders().length + merged.streams().getLength()
         > maxBytes / 2) {
       Write write = new Write(writer, sequence + 1, merged.toBytes(), wakeUp);
-      if (Codecs.toBytes(CheckpointStore.SAVE.inputCodec(), write).length > maxBytes) {
+      WireWriter encoded = new WireWriter();
+      CheckpointStore.SAVE.inputCodec().encode(write, encoded);
+      if (encoded.getLength() > maxBytes) {
         throw new IllegalArgumentException(TOO_LARGE);
       }
     }
@@ -432,7 +434,9 @@ final class CheckpointSession implements ActorLocal {
   }
 
   private long[] decodeTokens() {
-    return claim.encoded == null ? new long[0] : Codecs.fromBytes(TOKENS_CODEC, claim.encoded);
+    return claim.encoded == null
+        ? new long[0]
+        : TOKENS_CODEC.decode(new WireReader().wrap(claim.encoded));
   }
 
   private void confirmClaim() {

@@ -2,11 +2,11 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Codec;
-import io.kinetra.api.Codecs;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.core.actor.InputSessions;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.codec.IncompatibleSchemaException;
+import io.kinetra.core.codec.WireReader;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +84,7 @@ public final class Checkpoints<S> {
       restoreWatermarks(stored.streams());
       return stored.streams().isDeleted()
           ? Optional.empty()
-          : Optional.ofNullable(Codecs.fromBytes(codec, stored.value()));
+          : Optional.ofNullable(codec.decode(new WireReader().wrap(stored.value())));
     } catch (RuntimeException e) {
       throw new StartFailedException(e);
     }

@@ -1,7 +1,6 @@
 package io.kinetra.store;
 
 import io.kinetra.api.Codec;
-import io.kinetra.api.Codecs;
 import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.Schema;
@@ -56,7 +55,10 @@ record StoredState(
   }
 
   static <S> StoredState encode(Codec<S> codec, S state) {
-    return new StoredState(Codecs.toBytes(codec, state), getSchema(codec), EMPTY);
+    // Codecs.toBytes would make the checkpoint's type part of a hand-written moved state.
+    WireWriter writer = new WireWriter();
+    codec.encode(state, writer);
+    return new StoredState(writer.toByteArray(), getSchema(codec), EMPTY);
   }
 
   static byte[] getSchema(Codec<?> codec) {

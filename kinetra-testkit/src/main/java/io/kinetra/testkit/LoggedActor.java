@@ -13,6 +13,7 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.NumberedInput;
 import io.kinetra.core.actor.ReplicaEffects;
+import io.kinetra.core.actor.SelfDescribingActor;
 import io.kinetra.core.actor.SessionKeeper;
 import io.kinetra.core.codec.StreamStamp;
 import java.util.function.Supplier;
@@ -45,7 +46,8 @@ class LoggedActor<M, R> implements Actor<M, R> {
   }
 
   /** Leaves the sessions of a durable actor with its state. */
-  private static final class Keeper<M, R> extends LoggedActor<M, R> implements SessionKeeper<M, R> {
+  private static final class Keeper<M, R> extends LoggedActor<M, R>
+      implements SessionKeeper<M, R>, SelfDescribingActor {
     private final SessionKeeper<M, R> keeper;
 
     @SuppressWarnings("unchecked") // An actor keeps the sessions of its own messages.

@@ -28,6 +28,9 @@ public final class ActorExecutor {
   final WireReader reader = new WireReader();
   WireWriter writer = new WireWriter();
 
+  /** Whether a codec is writing to {@link #writer}. */
+  boolean isEncoding;
+
   /** The text of the last exception from a codec. */
   String codecFailure = "";
 

@@ -219,9 +219,17 @@ abstract class Scope implements ActorSystem {
   }
 
   private <T> @Nullable Refusal encode(Codec<T> codec, T value, long maxBytes) {
+    if (executor.isEncoding) {
+      throw new IllegalStateException("Codec.encode must not send a message, reply or update");
+    }
     WireWriter writer = executor.writer.clear();
     try {
-      codec.encode(value, writer);
+      executor.isEncoding = true;
+      try {
+        codec.encode(value, writer);
+      } finally {
+        executor.isEncoding = false;
+      }
     } catch (Throwable failure) {
       executor.codecFailure = reportFailure("encoder", failure);
       return Refusal.MALFORMED;

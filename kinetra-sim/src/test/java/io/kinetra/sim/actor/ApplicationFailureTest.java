@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
@@ -74,6 +75,29 @@ class ApplicationFailureTest {
     assertIsFailure(outcome);
     assertThat(ledger.getLatestActor(refs.get(0)).callbacks).endsWith("stop FAILED");
     assertThat(getValue(cluster.ask(1, refs.get(1), new Ledger.Append(1)))).isOne();
+  }
+
+  @Test
+  void sendsNoOtherMessagesBytesIfAnEncoderSends() {
+    var refs = ledger.createOn(cluster, 0, "actor", 2);
+    List<Outcome<String>> outcomes = new ArrayList<>();
+
+    cluster.execute(
+        0,
+        system -> {
+          Codec<String> sendingCodec =
+              Codecs.of(
+                  (text, writer) -> {
+                    writer.writeString(text);
+                    system.tell(refs.get(1), new Ledger.Append(1));
+                  },
+                  reader -> reader.readString());
+          system.runEffect(new Effect<>("throw", sendingCodec, Codecs.STRING), "", outcomes::add);
+        });
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(outcomes).containsExactly(new Outcome.Refused<>(Refusal.MALFORMED));
+    assertThat(ledger.getLatestActor(refs.get(1)).values).isEmpty();
   }
 
   @Test
