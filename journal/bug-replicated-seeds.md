@@ -25,4 +25,5 @@ Seeds are of `scenarios/search/replicated.yaml`, and those with an asterisk of `
 ## Not traced
 
 38000003311, 3451 (S6), 3709 (P4), 4702 and 4753 (S7) pass since 3403487e or a later build. 39000006357 (S7, a partial partition) failed once,
-and none of 12 other seeds of its schedule did.
+and none of 12 other seeds of its schedule did. Neither are 39000019123 (S7), 19380, 19466, 21173 and 21896 (P2), of which the first four have a
+`cluster.max_pause` of 5 s, and 39000006079 and 19523 (P3).

@@ -37,3 +37,8 @@ source as the keeper. Its test found a loss in the first version: a move took on
 `models/ledger.pml` has three activations of one name. It holds with one write (1,496,967 states) and two (10,799,448), and each of its eight
 mutations fails. Its first violation was the model's own: it counted an accepted loss only when that activation confirmed, although its row
 write may already have replaced the state. It checks safety only. It omits reservations' ranks, the loss of a primary and the operator's decision.
+
+## 3,840 members
+
+`./kinetra run scenarios/launch-night.yaml` loses one zone of three, and another 67 s later, with 200,000 states of 4 KiB. One seed passed: both failovers
+took 4.7 s, and no state was lost, so the copies had been restored in between. Its rates are thinned, and it takes 14 minutes of CPU time.

@@ -1,5 +1,5 @@
 # 120 machines of 32 cores in three zones, with 200,000 replicated states of 4 KiB, a thinned rate and links of 1 Gbit/s.
-# One zone is lost and returns empty. Another is lost 65 s after the first, which loses states unless all have their copies again.
+# One zone is lost and returns empty. Another is lost 67 s after the first, which loses states unless all have their copies again.
 name: launch-night
 duration: 90s
 cluster: {nodes: 3840, machines: 120, zones: 3, node_cores: 32}
