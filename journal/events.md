@@ -25,7 +25,7 @@ A pass over the subscribers is followed by a pause of three times its length, wi
   100 events a second. With padding the length seldom changes, and it is 5%.
 - Latencies of 12 s were the benchmark's own. Its sender shared a thread with the subscribers, and its timer ran once in each turn.
 
-**Search.** `EventChecker` finds three planted bugs. Of 2,700 seeds, two failed S12:
+**Search.** `EventChecker` finds three planted bugs. Of 3,200 seeds, two failed S12:
 
 - A subscriber stalled for 11 s. The renewal of its moving watch had followed the state to a target that failed, and waited five request timeouts. It now waits one, and is repeated.
   `WatchAcrossMoveTest` has that case; without the fix, 3 of 9 watches had ended after 5 s.

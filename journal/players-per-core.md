@@ -11,9 +11,10 @@ Ten players, 30 ticks and 10 inputs a second each, on one core. Kinetra's figure
 | 1 | 938 | | | 1,930 | 1,113 |
 | 2 | 1,043 | 965 | 812 | 1,572 | 911 |
 | 3 | 512 | 838 | 1,057 | 1,711 | 1,079 |
+| 4, with the clients on one core | | 1,136 | | 2,939 | 2,010 |
 
 **Both targets are missed:** twice Colyseus, and three quarters of Netty. A socket call costs about 13 microseconds here, so even the bare server has only
-1.6 to 1.7 times Colyseus's players. Kinetra's kernel time for sockets alone is about that server's whole time. A third goes to Java in the gateway, a fifth to the data loop, and
+1.5 to 1.7 times Colyseus's players. Kinetra's kernel time for sockets alone is about that server's whole time. A third goes to Java in the gateway, a fifth to the data loop, and
 18% of the samples to switching between the two threads, twice for each tick.
 
 Rounds in sequence could not tell the variants apart, so pairs ran at the same time on two cores, which were then swapped:
@@ -33,6 +34,7 @@ Three nodes shared two cores, and the clients had one. All three were saturated 
 |---|---|---|---|
 | 5,000 | 206 ms | A gateway | 3,192 ms over 30 s |
 | 5,000 | 513 ms | A gateway | 1,251 ms over 60 s |
+| 5,000 | 104 ms | A gateway | 177 ms over 60 s |
 | 1,500 | 132 ms | A gateway | 287 ms over 60 s |
 | 1,500 | 72 ms | The gateway that hosts the topic | 528 ms over 30 s |
 
