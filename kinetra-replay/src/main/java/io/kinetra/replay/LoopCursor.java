@@ -197,6 +197,7 @@ final class LoopCursor {
         datagram.offset(),
         datagram.length());
     if (channel == Channel.CONTROL
+        && !DatagramLog.isExitNotice(datagram)
         && process.sent().getMatch(sendCount++) == DatagramLog.NO_MATCH) {
       DropReason reason =
           destination == NodeAddresses.NO_NODE ? null : inferDropReason(destination);

@@ -72,6 +72,8 @@ class DerivedScenarioTest {
             tuple(Selection.ofNodes(0), true),
             tuple(Selection.ofNodes(2), false),
             tuple(Selection.ofNodes(3), true));
+    replay.run(directory.resolve("output"), List.of());
+    assertThat(Recordings.exportEvents(directory.resolve("output"), "datagram")).isNotEmpty();
   }
 
   @Test

@@ -1,6 +1,10 @@
 package io.kinetra.replay.merge;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.wire.ControlMessageType;
 import io.kinetra.recording.RecordedDatagram;
 import io.kinetra.trace.NodeAddresses;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -36,6 +40,18 @@ public final class DatagramLog {
 
   public static int getIndex(long reference) {
     return (int) reference;
+  }
+
+  /** No log holds an exit notice, because the witness that sends it has no recording. */
+  public static boolean isExitNotice(RecordedDatagram datagram) {
+    WireReader reader =
+        new WireReader().wrap(datagram.buffer(), datagram.offset(), datagram.length());
+    try {
+      return new DatagramHeader().tryRead(reader)
+          && ControlMessageType.read(reader) == ControlMessageType.EXIT_NOTICE;
+    } catch (MalformedMessageException e) {
+      return false; // Another build has recorded it.
+    }
   }
 
   void add(long localNanos, int peer, RecordedDatagram datagram) {

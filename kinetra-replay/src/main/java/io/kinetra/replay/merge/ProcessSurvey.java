@@ -9,8 +9,6 @@ import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
-import io.kinetra.core.transport.DatagramHeader;
-import io.kinetra.core.wire.ControlMessageType;
 import io.kinetra.recording.ControlValues;
 import io.kinetra.recording.Entry;
 import io.kinetra.recording.EntryType;
@@ -222,24 +220,13 @@ public final class ProcessSurvey {
 
   private void addDatagram(DatagramLog log, Entry entry) {
     RecordedDatagram datagram = RecordedDatagram.read(entry);
-    if (!isExitNotice(datagram)) {
+    if (!DatagramLog.isExitNotice(datagram)) {
       log.add(
           entry.getTimeNanos(),
           peerIndexes.computeIfAbsent(datagram.peer(), unused -> peerIndexes.size()),
           datagram);
     } else if (entry.getType() == EntryType.DATAGRAM) {
       exitNotices.add(new ReceivedExitNotice(datagram.peer(), entry.getTimeNanos()));
-    }
-  }
-
-  private static boolean isExitNotice(RecordedDatagram datagram) {
-    WireReader reader =
-        new WireReader().wrap(datagram.buffer(), datagram.offset(), datagram.length());
-    try {
-      return new DatagramHeader().tryRead(reader)
-          && ControlMessageType.read(reader) == ControlMessageType.EXIT_NOTICE;
-    } catch (MalformedMessageException e) {
-      return false; // Another build has recorded it.
     }
   }
 
