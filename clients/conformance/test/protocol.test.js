@@ -267,6 +267,15 @@ addRule("ends a subscription when the server disconnects the player", async (fix
   assert.equal(second.socket, undefined);
 });
 
+addRule("notices each end of a socket that follows a message at once", async (fixture) => {
+  for (let index = 0; index < 20; index++) {
+    const gateway = index % 2 === 0 ? fixture.first : fixture.second;
+    await gateway.accept();
+    gateway.send({ type: "GATEWAYS", urls: [] });
+    gateway.socket?.terminate();
+  }
+});
+
 addRule("leaves a silent gateway, and repeats no call", async ({ first, second, client }) => {
   const lostCall = client.call(ACTOR, "move", "lost");
   await first.accept({ ping_millis: 300 });

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the application's callbacks on its executor, one at a time and in order. */
 final class CallbackQueue {
-  /** Beyond this many bytes the client stops reading, and the gateway skips updates for it. */
+  /** With more bytes behind its first callback, the queue is full until it has emptied. */
   static final long MAX_SIZE = 16 << 20;
 
   /** What a callback occupies beside its body. */
@@ -29,8 +29,7 @@ final class CallbackQueue {
   private boolean isScheduled;
   private @Nullable Thread runningThread;
 
-  /** Completes when the queue is no longer full. */
-  private @Nullable CompletableFuture<Void> capacity;
+  private boolean isFull;
 
   CallbackQueue(Executor executor) {
     this.executor = executor;
@@ -40,18 +39,11 @@ final class CallbackQueue {
   synchronized void addCallback(int bodySize, Runnable action) {
     callbacks.add(new Callback(action, CALLBACK_SIZE + bodySize));
     size += CALLBACK_SIZE + bodySize;
+    isFull |= size - callbacks.element().size() > MAX_SIZE;
   }
 
   synchronized boolean isFull() {
-    return size > MAX_SIZE;
-  }
-
-  /** Returns a future that is complete once the queue is not full. */
-  synchronized CompletableFuture<Void> getCapacity() {
-    if (capacity == null && isFull()) {
-      capacity = new CompletableFuture<>();
-    }
-    return capacity != null ? capacity : CompletableFuture.completedFuture(null);
+    return isFull;
   }
 
   /** The caller must hold no lock, because the executor may run the callbacks at once. */
@@ -118,20 +110,13 @@ final class CallbackQueue {
 
   private boolean tryRunCallback() {
     Callback callback;
-    CompletableFuture<Void> newCapacity = null;
     synchronized (this) {
       callback = callbacks.poll();
       if (callback == null) {
         return false;
       }
       size -= callback.size();
-      if (!isFull()) {
-        newCapacity = capacity;
-        capacity = null;
-      }
-    }
-    if (newCapacity != null) {
-      newCapacity.complete(null);
+      isFull &= !callbacks.isEmpty();
     }
     try {
       callback.action().run();

@@ -158,8 +158,8 @@ final class ClientCore {
     }
   }
 
-  /** Applies the timeouts. A gateway is not silent while the client {@code isReadingPaused}. */
-  void poll(boolean isReadingPaused) {
+  /** Applies the timeouts. A client that {@code isBacklogged} with callbacks has no connection. */
+  void poll(boolean isBacklogged) {
     long nowMillis = environment.getMillis();
     long timeoutMillis =
         welcome == null
@@ -168,15 +168,17 @@ final class ClientCore {
     // A long time between two polls is a pause of this process, and not the gateway's silence.
     long elapsedMillis =
         Math.min(nowMillis - lastPollMillis, timeoutMillis / PINGS_PER_SILENCE_TIMEOUT + 1);
-    silenceMillis = isReadingPaused && welcome != null ? 0 : silenceMillis + elapsedMillis;
+    silenceMillis += elapsedMillis;
     lastPollMillis = nowMillis;
     requests.applyTimeouts(nowMillis);
     channels.refuseExpired(nowMillis);
-    if (socket != null && state != State.STOPPING && silenceMillis > timeoutMillis) {
-      handleClose(socket, "the gateway is silent");
+    if (socket != null
+        && state != State.STOPPING
+        && (isBacklogged || silenceMillis > timeoutMillis)) {
+      handleClose(socket, isBacklogged ? "the listeners are too slow" : "the gateway is silent");
     }
     pollToken();
-    if (nowMillis >= deadlineMillis) {
+    if (nowMillis >= deadlineMillis && !(isBacklogged && state == State.WAITING)) {
       handleDeadline();
     }
   }

@@ -154,9 +154,8 @@ final class ClientRuntime implements ClientCore.Environment, JdkSocket.Events {
   }
 
   @Override
-  public CompletableFuture<Void> onMessage(Socket socket, byte[] message) {
+  public void onMessage(Socket socket, byte[] message) {
     runOnCore(target -> target.handleMessage(socket, message));
-    return callbacks.getCapacity();
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.kinetra.protocol.FrameOutput;
 import io.kinetra.protocol.MalformedFrameException;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -17,8 +18,10 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A socket on the JDK's WebSocket. That may call its listener from within any of its methods, so
- * only the executor and the listener call those.
+ * A socket on the JDK's WebSocket. If that reads the end of the stream without an outstanding
+ * demand, it never reports the end. It renews the demand in time only if the listener runs within
+ * the read. So the HTTP client has a direct executor, the demand is unlimited, and nothing is sent,
+ * or therefore received, until the opening thread has left the WebSocket.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each last stage handles the failure, or has none.
 final class JdkSocket implements Socket, WebSocket.Listener {
@@ -26,8 +29,7 @@ final class JdkSocket implements Socket, WebSocket.Listener {
   interface Events {
     void onOpen(Socket socket);
 
-    /** The socket reads on when the result completes. */
-    CompletableFuture<Void> onMessage(Socket socket, byte[] message);
+    void onMessage(Socket socket, byte[] message);
 
     void onClose(Socket socket, String cause);
   }
@@ -39,11 +41,15 @@ final class JdkSocket implements Socket, WebSocket.Listener {
   private @Nullable WebSocket openSocket;
   private long queuedSize;
   private boolean isSending;
-  private boolean isAborted;
+  private volatile boolean isAborted;
 
   private JdkSocket(Executor executor, Events events) {
     this.executor = executor;
     this.events = events;
+  }
+
+  static HttpClient buildHttpClient(HttpClient.Builder builder) {
+    return builder.executor(Runnable::run).build();
   }
 
   static JdkSocket openSocket(
@@ -53,7 +59,9 @@ final class JdkSocket implements Socket, WebSocket.Listener {
         .thenComposeAsync(target -> builder.buildAsync(target, socket), executor)
         .whenCompleteAsync(
             (webSocket, failure) -> {
-              if (failure != null) {
+              if (failure == null) {
+                socket.handleOpened(webSocket);
+              } else {
                 events.onClose(socket, describeFailure(failure));
               }
             },
@@ -89,15 +97,7 @@ final class JdkSocket implements Socket, WebSocket.Listener {
 
   @Override
   public void onOpen(WebSocket webSocket) {
-    synchronized (this) {
-      openSocket = webSocket;
-      if (isAborted) {
-        abort();
-        return;
-      }
-    }
-    events.onOpen(this);
-    webSocket.request(1);
+    webSocket.request(Long.MAX_VALUE);
   }
 
   @Override
@@ -106,19 +106,17 @@ final class JdkSocket implements Socket, WebSocket.Listener {
     byte[] bytes = new byte[data.remaining()];
     data.get(bytes);
     try {
-      if (!isLast) {
-        messageParts.addBytes(bytes);
-        webSocket.request(1);
-        return null;
-      }
-      CompletableFuture<Void> capacity = events.onMessage(this, messageParts.takeAll(bytes));
-      if (capacity.isDone()) {
-        webSocket.request(1);
+      if (isLast) {
+        events.onMessage(this, messageParts.takeAll(bytes));
       } else {
-        capacity.thenRunAsync(() -> webSocket.request(1), executor);
+        messageParts.addBytes(bytes);
       }
     } catch (MalformedFrameException e) {
       events.onClose(this, describeFailure(e));
+    }
+    if (isAborted) {
+      // The end of the stream follows a GOODBYE, and must not meet the executor's half-done abort.
+      webSocket.abort();
     }
     return null;
   }
@@ -139,6 +137,17 @@ final class JdkSocket implements Socket, WebSocket.Listener {
   @Override
   public void onError(WebSocket webSocket, Throwable error) {
     events.onClose(this, describeFailure(error));
+  }
+
+  private void handleOpened(WebSocket webSocket) {
+    synchronized (this) {
+      openSocket = webSocket;
+      if (isAborted) {
+        abort();
+        return;
+      }
+    }
+    events.onOpen(this);
   }
 
   /** A failure only ends the sending, because a GOODBYE may still wait to be read. */

@@ -284,7 +284,7 @@ public final class KinetraClient implements AutoCloseable {
 
   /** Shared, because JDK 17 cannot close one. */
   private static final class DefaultHttpClient {
-    static final HttpClient INSTANCE = HttpClient.newHttpClient();
+    static final HttpClient INSTANCE = JdkSocket.buildHttpClient(HttpClient.newBuilder());
 
     private DefaultHttpClient() {}
   }
@@ -345,8 +345,8 @@ public final class KinetraClient implements AutoCloseable {
 
     /**
      * Sets where futures complete and listeners run, such as a game loop's queue, in place of the
-     * client's own threads. A thread that runs this executor must not wait for the client's
-     * futures.
+     * client's own threads. It must not run a task within {@code execute}, which the thread that
+     * reads the sockets calls. A thread that runs its tasks must not wait for the client's futures.
      */
     public Builder setExecutor(Executor callbackExecutor) {
       executor = Objects.requireNonNull(callbackExecutor, "callbackExecutor");
@@ -358,9 +358,12 @@ public final class KinetraClient implements AutoCloseable {
       return this;
     }
 
-    /** Sets the HTTP client that opens the sockets, for a private certificate or a proxy. */
-    public Builder setHttpClient(HttpClient client) {
-      httpClient = client;
+    /**
+     * Sets the HTTP client that opens the sockets, for a private certificate or a proxy. This
+     * replaces the builder's executor.
+     */
+    public Builder setHttpClient(HttpClient.Builder clientBuilder) {
+      httpClient = JdkSocket.buildHttpClient(clientBuilder);
       return this;
     }
 

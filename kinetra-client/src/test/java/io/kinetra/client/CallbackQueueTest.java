@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import org.junit.jupiter.api.Test;
 
@@ -14,18 +13,17 @@ class CallbackQueueTest {
   private final List<String> log = new ArrayList<>();
 
   @Test
-  void hasNoCapacityUntilTheBacklogHasShrunk() {
+  void isFullFromItsLimitUntilItHasEmptied() {
     Queue<Runnable> tasks = new ArrayDeque<>();
     CallbackQueue queue = new CallbackQueue(tasks::add);
-    assertThat(queue.getCapacity()).isDone();
-    queue.addCallback((int) CallbackQueue.MAX_SIZE, () -> log.add("large"));
+    queue.addCallback((int) CallbackQueue.MAX_SIZE, () -> log.add("full=" + queue.isFull()));
+    assertThat(queue.isFull()).as("one large body is no backlog").isFalse();
+    queue.addCallback((int) CallbackQueue.MAX_SIZE, () -> log.add("full=" + queue.isFull()));
+    queue.addCallback(0, () -> log.add("full=" + queue.isFull()));
     queue.scheduleCallbacks();
-    CompletableFuture<Void> capacity = queue.getCapacity();
-    assertThat(capacity).isNotDone();
 
     tasks.remove().run();
-    assertThat(capacity).isDone();
-    assertThat(log).containsExactly("large");
+    assertThat(log).containsExactly("full=true", "full=true", "full=false");
   }
 
   @Test

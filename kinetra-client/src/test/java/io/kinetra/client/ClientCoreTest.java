@@ -74,9 +74,9 @@ class ClientCoreTest implements ClientCore.Environment, ClientListener {
         new ClientCore.Options(List.of(url), "", true, 5_000, 3_000), this, this, random);
   }
 
-  private void advanceTime(long millis, boolean isReadingPaused) {
+  private void advanceTime(long millis, boolean isBacklogged) {
     for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis += 50) {
-      core.poll(isReadingPaused);
+      core.poll(isBacklogged);
     }
   }
 
@@ -102,11 +102,21 @@ class ClientCoreTest implements ClientCore.Environment, ClientListener {
     acceptConnection();
     nowMillis += 60_000;
     advanceTime(100, false);
-    advanceTime(60_000, true);
     assertThat(core.isConnected()).isTrue();
 
     advanceTime(3_100, false);
     assertThat(core.isConnected()).isFalse();
+  }
+
+  @Test
+  void staysDisconnectedWhileItsListenersAreBehind() {
+    acceptConnection();
+    advanceTime(60_000, true);
+    assertThat(socket.isAborted).isTrue();
+    assertThat(openedUrls).hasSize(1);
+
+    acceptConnection();
+    assertThat(core.isConnected()).isTrue();
   }
 
   @Test
