@@ -7,13 +7,13 @@ An engine in C++ could not connect, and a service had to write its own HTTP clie
 
 ## Choices
 
-The rejected options were judged from their designs, and not built.
+But for one, the rejected options were judged from their designs, and not built.
 
 | Choice | Rejected | Why |
 |---|---|---|
 | Java: one lock around a core without I/O, and one ordered queue of callbacks | Futures that complete on a pool | A reply could then pass an update of an earlier activation |
 | Java: `join` in a callback throws | A sentence in the docs | The timeout is a callback too, so the wait would never end |
-| Java: reading stops while 16 MiB of callbacks wait | An unbounded queue | The gateway already skips updates for a slow reader |
+| Java: it disconnects while 16 MiB of callbacks wait | An unbounded queue; a pause of the reads | Every channel resumes. The pause was built first, and fails as described below |
 | Java: a second delta decoder, in `kinetra-protocol` | `DeltaCodec` of the core | A service would depend on the whole core. Both run the cases of `frames.json` |
 | Java: Jackson, used by one class | No JSON | A typed call should need no codec of the user's |
 | C++: a `Platform` with sockets, a clock and random bytes | The time as an argument of `Pump` | A `PONG` needs a reading after the `PING`, and an input one at its call |
@@ -28,13 +28,17 @@ All are single runs on a busy machine, and compare nothing.
 | Run | Result |
 |---|---|
 | `java-and-cpp-clients/load.js`: four nodes and both clients on three cores, 800 inputs in flight each, a freeze and a kill of their gateway in 46 s | 67,821 (Java) and 70,251 (C++) inputs, all `ok`, and each event once and in order |
-| Java, `ask` with 100 bytes, one node on the same two cores, three rounds of 3 s | One thread: p50 150, 92 and 85 µs, p99 4.6, 0.5 and 2.7 ms. 64 threads: 31,400, 24,800 and 25,900 a second, where the service's rate limit refused some and twice ended the connection |
-| Java, a listener that blocks for 12 s during 6,315 updates of 60 KB | 39 MiB of heap, no reconnect, 312 updates, and the last one was the latest |
+| Java, `ask` with 100 bytes, one node on the same two cores, three rounds of 3 s | One thread: p50 126, 73 and 76 µs, p99 4.1, 1.1 and 0.3 ms. 64 threads: 32,100, 25,400 and 28,000 a second, where the service's rate limit refused some and twice ended the connection |
+| Java, a listener that blocks for 12 s during 9,499 updates of 60 KB | 39 MiB of heap, 284 updates and one reconnect. The actor published nothing afterwards and has no `allowWatch(message)`, so the watch stayed detached |
 | libFuzzer with sanitizers, 150 s from nothing and 90 s from the tests' seeds | No failure in 8.3 million runs of the frames, 8.7 million of the deltas, and 0.6 million of the client |
 | The conformance suite with the C++ adapter under sanitizers | No report |
 
 ## What failed
 
+- On a loaded machine, the Java client twice missed the end of a socket. The JDK's WebSocket throws an `InternalError` if it reads the end of the
+  stream while its transport has no demand, and it renews that demand on the HTTP client's executor. Against a server that closes right after
+  its first message, the client hung at the first connection. Unlimited demand alone changed nothing (1, 1 and 5 connections). With a direct
+  executor too, five clients made 2,811 connections in 20 s without a hang. The conformance suite now has this case.
 - From an empty corpus, the fuzzer of the whole client never opened a session or applied a delta. The tests now write its seeds.
 - With four clients, the conformance faults missed their actors. Eight players on the six actors of one node are an imbalance, which
   placement removed within seconds: the set-up repeated until its timeout, and once a topic left between the last lookup and the kill.
