@@ -23,11 +23,11 @@ But for one, the rejected options were judged from their designs, and not built.
 
 ## Measurements
 
-All are single runs on a busy machine, and compare nothing.
+The machine was busy, and these compare nothing.
 
 | Run | Result |
 |---|---|
-| `java-and-cpp-clients/load.js`: four nodes and both clients on three cores, 800 inputs in flight each, a freeze and a kill of their gateway in 46 s | 67,821 (Java) and 70,251 (C++) inputs, all `ok`, and each event once and in order |
+| `java-and-cpp-clients/load.js`: four nodes and both clients on three cores, 800 inputs in flight each, a freeze and a kill of their gateway in 46 s | 67,821 (Java) and 70,251 (C++) inputs, and 82,714 and 88,495 in 45 s after the fix below. All were `ok`, and each event arrived once and in order |
 | Java, `ask` with 100 bytes, one node on the same two cores, three rounds of 3 s | One thread: p50 126, 73 and 76 µs, p99 4.1, 1.1 and 0.3 ms. 64 threads: 32,100, 25,400 and 28,000 a second, where the service's rate limit refused some and twice ended the connection |
 | Java, a listener that blocks for 12 s during 9,499 updates of 60 KB | 39 MiB of heap, 284 updates and one reconnect. The actor published nothing afterwards and has no `allowWatch(message)`, so the watch stayed detached |
 | libFuzzer with sanitizers, 150 s from nothing and 90 s from the tests' seeds | No failure in 8.3 million runs of the frames, 8.7 million of the deltas, and 0.6 million of the client |
