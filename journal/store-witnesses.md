@@ -54,8 +54,8 @@ standby's name is readable. A silent host in a URL's list delays a node's first 
 **Not detected, unlike in 0.3.0:** an `UPDATE` that sets one actor's row back and leaves the counters. 0.3.0 saw it if it was among a process's last 64 saves and
 the server then restarted. It is a write by the operator, like a purge, and no system can refuse it. Take two histories: in one, a node saves an actor once and another
 actor once more; in the other it saves the first twice, and SQL puts that row back and the other forward. The databases are equal. Only a record of each row outside
-the database separates them, and that record would be the store. So the guarantees assume that only Kinetra writes single rows. Rows that go back with their counters
-are refused (`StandaloneStoreTest`).
+the database separates them, and that record would be the store. So the guarantees assume that only Kinetra writes single rows. A node's memory is such a record only
+for its latest saves, and only until it ends, so it gives no promise. Rows that go back with their counters are refused (`StandaloneStoreTest`).
 
 ## A table in a refused database
 

@@ -103,6 +103,7 @@ final class FaultPlayer {
               cluster.perform(
                   new TimelineEvent.SetWireVersion(0, node, WireVersions.NEWEST, false));
               if (cluster.isRunning(node)
+                  && cluster.getProcess(node).getMaxWireVersion() < WireVersions.NEWEST
                   && !cluster.getProcess(node).getClusterState().isMember()) {
                 cluster.crash(node);
               }

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A state visits another release, which runs or refuses it, and must return unchanged. */
 class HandWrittenStateTest {
@@ -198,6 +199,14 @@ class HandWrittenStateTest {
       names = {"OPAQUE", "UNTYPED", "DECLARED", "HELD_COMPRESSED"})
   void doesNotMisreadAState(Encoding encoding) {
     assertStateSurvives(ReorderedWallet.class, encoding, "would misread");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without withState, no move sees a type that only a handler's own writer has encoded",
+      withExceptions = AssertionError.class)
+  void doesNotMisreadBytesThatNoCodeHasPassedToCodecs() {
+    assertStateSurvives(ReorderedWallet.class, Encoding.UNTYPED, "would misread");
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import io.kinetra.api.Application;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.lifecycle.ControlLoop;
 import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.data.DataOutput;
@@ -36,6 +37,7 @@ public final class SimulatedProcess {
   private ClusterState state = ClusterState.INITIAL;
   private View sharedView = View.EMPTY;
   private ProcessObserver observer = ProcessObserver.NONE;
+  private int maxWireVersion;
   private boolean isPaused;
 
   SimulatedProcess(Fabric fabric, SimulatedNode node, ProcessClock clock) {
@@ -88,6 +90,10 @@ public final class SimulatedProcess {
     return state;
   }
 
+  public int getMaxWireVersion() {
+    return maxWireVersion;
+  }
+
   public boolean isLeased() {
     return state.isLeased(clock.toLocalNanos(node.getNowNanos()));
   }
@@ -121,6 +127,7 @@ public final class SimulatedProcess {
 
   void start(
       NodeIdentity bareIdentity, long lockId, Config config, byte[] hint, NodeSoftware software) {
+    maxWireVersion = config.get(ControlConfig.MAX_WIRE_VERSION);
     long localNanos = clock.read(node.getNowNanos());
     List<Application> applications = software.createApplications(this);
     ApplicationCatalog catalog =

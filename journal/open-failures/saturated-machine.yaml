@@ -1,5 +1,6 @@
 # One of four busy machines becomes three times slower, so its matches' ticks alone exceed its capacity.
 name: starved
+seed: 3
 duration: 50s
 cluster: {nodes: 40, machines: 4, cores: 1}
 network: {latency: 1ms, jitter: 500us, bandwidth: 40Mbit, queue: 256KiB, datagram_rate: 5500}
