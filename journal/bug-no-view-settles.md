@@ -12,4 +12,5 @@ of the view in which it learns that, so an evicted member that never reported is
 
 **Test.** `SeedRangeTest.keepsSettlingUnderLossPausesAndRestarts` was an expected failure, at 1 of 150 seeds, and passed 400 of 400. Two of the schedules are in `scenarios/regressions`.
 
-**Open.** A new leader starts without reports. 96000006911, with three of eight nodes in a crash loop of 409 ms beside starved ones, still fails.
+**Open.** A new leader starts without reports. In seed 894 of that test, no restarted member is readmitted for 4 s, and four changes of leader follow, so no view
+settles for 11 s. That seed is an expected failure. 96000006911, with three of eight nodes in a crash loop of 409 ms beside starved ones, still fails.
