@@ -11,6 +11,7 @@ import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.EpochMessage;
 import io.kinetra.core.wire.Fragment;
 import io.kinetra.core.wire.RecoveryMessages.InEpoch;
+import io.kinetra.core.wire.RecoveryMessages.StateRequest;
 import io.kinetra.core.wire.ViewMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -140,7 +141,14 @@ public final class Messenger {
         hasIncarnation ? generation : 0,
         hasIncarnation ? membership.getTable().getOwnRefutation() : 0);
     int headerLength = writer.getLength();
-    message.writeWithType(writer.setWireVersion(wireVersion));
+    message.writeWithType(writer.setWireVersion(selectLayoutVersion(whole)));
     return headerLength;
+  }
+
+  /** A recovery needs the answer of every disk, also from a process that cannot join its view. */
+  private int selectLayoutVersion(ControlMessage message) {
+    return message instanceof StateRequest request && request.survivors().isEmpty()
+        ? WireVersions.OLDEST
+        : wireVersion;
   }
 }
