@@ -13,3 +13,7 @@ A handler that has changed the state has declared the message applied; its later
 
 **Two related finds of the same test.** A client's input to a durable actor was `ok` when its deferred reply timed out or its host crashed, although nothing had changed. Its session now holds `unknown` until the reply.
 And `cluster lost --end` dropped a lost actor's outbox and keys, which it now keeps. `DurableMessageTest` and `NumberedInputTest` have these cases.
+
+**Two wrong answers for idempotency keys,** found by the next such test. A key remembered its message by `Arrays.hashCode`, so `Buy(1, 32)` got the reply of `Buy(2, 1)`.
+It now has a 64-bit hash, or 31 bits over HTTP. And a true repeat was refused as `ALREADY_EXISTS` if a deploy had changed its bytes, although the first call had taken effect.
+Nothing can tell that from another message, so `askOnce` answers `Unknown`. An HTTP caller chooses its own bytes, and still gets 409.

@@ -75,9 +75,9 @@ public interface ActorSystem {
   /**
    * Sends a request that takes effect once, however often it is sent with {@code idempotencyKey}. A
    * repeat gets the first outcome, so repeat the call after {@link Outcome.Unknown}. The actor
-   * keeps a key with its state for 24 hours, and a durable actor also beyond {@code deleteState}.
-   * Another message with the key is refused as {@link Refusal#ALREADY_EXISTS}. A refusal that is
-   * not the handler's says nothing about earlier attempts.
+   * keeps a key with its state for 24 hours, and a durable actor also beyond {@code deleteState}. A
+   * message with the key and other bytes is not handled, and ends as a failure of type {@code
+   * Unknown}. A refusal that is not the handler's says nothing about earlier attempts.
    *
    * @throws IllegalArgumentException unless the key is 1 to 255 characters of well-formed text
    */

@@ -50,6 +50,8 @@ class HttpApiTest {
         .isEqualTo("eve:third");
     assertThat(postWithKey("joe", "k1", "fourth").parseBody().path("value").asText())
         .isEqualTo("joe:fourth");
+    assertThat(postWithKey("eve", "k3", "Aa").status()).isEqualTo(200);
+    assertThat(postWithKey("eve", "k3", "BB").status()).isEqualTo(409);
     assertThat(postWithKey("joe", "k".repeat(256), "fifth").status()).isEqualTo(400);
   }
 

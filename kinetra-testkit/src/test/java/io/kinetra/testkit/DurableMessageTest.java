@@ -404,10 +404,14 @@ class DurableMessageTest {
 
     events.clear();
     assertThat(getValue(askOnce("k1", "1"))).isEqualTo("1 ");
-    assertThat(askOnce("k1", "2")).isEqualTo(new Outcome.Refused<>(Refusal.ALREADY_EXISTS));
+    assertThat(askOnce("k1", "2")).isInstanceOf(Outcome.Unknown.class);
     assertThat(events).doesNotContain("b 1", "b 2");
     assertThat(askOnce("k2", "refuse")).isEqualTo(new Outcome.Refused<>(Refusal.NOT_FOUND));
     assertThat(ask("b", "?")).isEmpty();
+
+    // These two have one polynomial hash.
+    getValue(askOnce("k4", "Aa"));
+    assertThat(askOnce("k4", "BB")).isInstanceOf(Outcome.Unknown.class);
   }
 
   @Test

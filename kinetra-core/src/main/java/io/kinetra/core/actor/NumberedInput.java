@@ -7,7 +7,6 @@ import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.random.SeededRandom;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -194,10 +193,16 @@ public final class NumberedInput<M, R> implements Reply<R> {
   /** A key's session has the hash of its message as its id. */
   private void runKeyedCall(long nowSeconds) {
     long callersHash = header.sessionId() >> Integer.SIZE;
-    long messageHash = callersHash == 0 ? Arrays.hashCode(payload) : callersHash;
+    long messageHash =
+        callersHash == 0 ? StateExport.computeHash(payload, 0, payload.length) : callersHash;
     InputSession session = getTable().openSession(streamId, header, messageHash, nowSeconds);
     if (session == null) {
       refuseTransmission(Refusal.OVERLOADED, "the actor has no room for another idempotency key");
+    } else if (session.id != messageHash && callersHash == 0) {
+      // Another release, or another order of a map, encodes the same message differently.
+      sendWhenSaved(
+          InputAck.Type.DECIDED,
+          InputOutcome.createUnknown("a message with other bytes has used this idempotency key"));
     } else if (session.id != messageHash) {
       refuseTransmission(Refusal.ALREADY_EXISTS, "another message has used this idempotency key");
     } else if (session.lastSequence == 0) {

@@ -1,5 +1,6 @@
 package io.kinetra.gateway.server;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.TraceParent;
 import io.kinetra.gateway.auth.Caller;
@@ -25,7 +26,6 @@ import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -196,7 +196,10 @@ final class HttpApi {
       return key == null
           ? null
           : StreamStamp.forKey(
-              caller.id(), key, (31 * methodName.hashCode() + Arrays.hashCode(body)) << 1 | 1);
+              caller.id(),
+              key,
+              Hashing.komihash5_0().hashStream().putString(methodName).putByteArray(body).getAsInt()
+                  | 1);
     } catch (IllegalArgumentException e) {
       throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
     }
