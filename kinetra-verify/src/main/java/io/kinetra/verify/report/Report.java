@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The verdict and figures of one run; docs/reference/traces.md defines each. A maximum is 0 if
+ * The verdict and figures of one run; docs/reference/reports.md defines each. A maximum is 0 if
  * nothing happened that it measures.
  *
  * @param inconclusiveReasons why the run could not test its promises
