@@ -19,7 +19,7 @@ record FleetCase(
     int firstCore,
     int coreCount,
     ResultTable table) {
-  private static final int MEMBER_CORE_COUNT = 1;
+  private static final int MEMBER_CORE_COUNT = 2;
   private static final int[] WARM_UP_RATES = {2_000, 5_000, 10_000, 20_000};
   private static final double STEP_SECONDS = 5;
 
