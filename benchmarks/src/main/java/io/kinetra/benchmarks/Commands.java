@@ -5,11 +5,24 @@ import java.nio.charset.StandardCharsets;
 
 /** Runs system utilities. */
 final class Commands {
+  private static final int MAX_PIN_ATTEMPT_COUNT = 5;
+
   private Commands() {}
 
   /** Restricts all threads of a process to {@code cores}, such as {@code 0-3}. */
   static void pinProcess(long processId, String cores) throws IOException, InterruptedException {
-    runCommand("taskset", "--all-tasks", "--cpu-list", "--pid", cores, Long.toString(processId));
+    for (int attempt = 1; ; attempt++) {
+      try {
+        runCommand(
+            "taskset", "--all-tasks", "--cpu-list", "--pid", cores, Long.toString(processId));
+        return;
+      } catch (IOException e) {
+        // It fails if a thread ends meanwhile.
+        if (attempt == MAX_PIN_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Blocks until {@code command} ends, and throws with its output if it fails. */
