@@ -207,7 +207,10 @@ final class BenchmarkCluster implements AutoCloseable {
               "-Xmn1400m",
               "-XX:+AlwaysPreTouch",
               "-XX:+UseTransparentHugePages",
-              "-XX:CICompilerCount=3"));
+              "-XX:CICompilerCount=3",
+              // With a parallelism of 1, Hazelcast starts a thread for each callback.
+              "-Djava.util.concurrent.ForkJoinPool.common.parallelism="
+                  + Math.max(2, coreCount - 1)));
     } else if (system.isPekko()) {
       // The queue is allocated for each peer.
       options.add("-Dpekko.remote.artery.advanced.outbound-message-queue-size=3072");
