@@ -21,7 +21,7 @@ export const KEY_FILE = "cluster.key";
  *
  * @param {import("node:child_process").ChildProcess | undefined} child
  */
-function killWitness(child) {
+export function killWitness(child) {
   if (!child?.pid || child.exitCode !== null || child.signalCode !== null) {
     return;
   }
