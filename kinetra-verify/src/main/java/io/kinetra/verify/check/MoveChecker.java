@@ -7,6 +7,7 @@ import io.kinetra.verify.model.Situation;
 import io.kinetra.verify.report.Violations;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -134,7 +135,6 @@ final class MoveChecker {
               origin.stateNanos,
               "was shut down, although another node could have taken it"));
     } else if (successor == null || successor.inheritedCount == Activation.NOT_INHERITED) {
-
       losses.add(
           new Loss(
               origin,
@@ -158,17 +158,20 @@ final class MoveChecker {
   private boolean isExplained(Loss loss, Disturbances disturbances) {
     long stopNanos = loss.origin().stateNanos;
     long lookBackNanos = context.getMeasurement().getLookBackNanos(stopNanos);
-    long endNanos = loss.dueNanos();
-    // A replicated actor gets its state after its start.
-    if (loss.successor() != null && !hasNoState(loss.successor())) {
-      endNanos = Math.min(endNanos, loss.successor().startNanos);
-    }
+    Activation successor = loss.successor();
+    long transitEndNanos =
+        successor == null ? loss.dueNanos() : Math.min(loss.dueNanos(), successor.startNanos);
+    // A replicated actor gets its state after its start, when the move's path is known.
+    boolean awaitsState = successor != null && hasNoState(successor);
+    long endNanos = awaitsState ? loss.dueNanos() : transitEndNanos;
     if (!hasTarget(stopNanos)) {
       return true;
     }
     return !truth.isOnlyPlanned(lookBackNanos, Math.max(endNanos, stopNanos + MOVE_NANOS))
-        && (disturbances.findImpairedNodes(stopNanos, endNanos).stream()
+        && (disturbances.findImpairedNodes(stopNanos, transitEndNanos).stream()
                 .anyMatch(node -> mayHaveHeldState(node, loss))
+            || (awaitsState
+                && disturbances.findImpairedNodes(stopNanos, endNanos).intersects(findPath(loss)))
             || !truth.holdsThroughout(
                 stopNanos - Disturbances.AFTERMATH_NANOS, endNanos, Situation::isCoreReliable)
             || disturbances
@@ -176,11 +179,22 @@ final class MoveChecker {
                 .get(loss.origin().getHost()));
   }
 
+  /** Returns the hosts of the origin, the successor and the activations between them. */
+  private static BitSet findPath(Loss loss) {
+    BitSet nodes = new BitSet();
+    nodes.set(loss.origin().getHost());
+    for (Activation activation = loss.successor();
+        activation != null && activation != loss.origin();
+        activation = activation.previous) {
+      nodes.set(activation.getHost());
+    }
+    return nodes;
+  }
+
   /** Only its eviction releases the name from another target before the move times out. */
   private boolean mayHaveHeldState(int node, Loss loss) {
     Activation successor = loss.successor();
     return successor == null
-        || hasNoState(successor)
         || !loss.origin().hasMovedDirectlyTo(successor)
         || node == loss.origin().getHost()
         || node == successor.getHost()

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveCheckerTest {
   private final ScriptedHistory history =
@@ -52,6 +54,18 @@ class MoveCheckerTest {
   void rejectsASuccessorWithoutState() {
     history.stopActor(5, 4, 1, StopReason.MIGRATED).actor(7, 1, 2, ActorEvent.STARTED);
     history.assertRejected(20, "S6", "no activation began with it");
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {5.1, 7})
+  void rejectsAReplicatedSuccessorWithoutStateDespiteALaterCrashOffItsPath(double startSeconds) {
+    startReplicatedSuccessor(startSeconds).process(14, 2, ProcessEvent.CRASH);
+    history.assertRejected(20, "S6", "no activation began with it");
+  }
+
+  @Test
+  void acceptsAReplicatedSuccessorWithoutStateIfItsHostCrashes() {
+    startReplicatedSuccessor(5.1).process(8, 1, ProcessEvent.CRASH).assertAccepted(20);
   }
 
   @Test
@@ -101,6 +115,13 @@ class MoveCheckerTest {
   void rejectsAnUnknownOutcomeDuringAMove() {
     move(1).lose(0.5, 30, 0.001).endRequest(5, 7, 1, new Outcome.Unknown<>("timeout"), 0);
     history.assertRejected(20, "S6", "ended as unknown during a planned move");
+  }
+
+  private ScriptedHistory startReplicatedSuccessor(double startSeconds) {
+    return history
+        .useReplicatedWorkload()
+        .stopActor(5, 4, 1, StopReason.MIGRATED)
+        .actor(startSeconds, 1, 2, ActorEvent.STARTED);
   }
 
   private void beginLeave(int node) {
