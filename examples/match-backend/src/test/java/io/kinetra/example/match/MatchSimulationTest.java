@@ -6,6 +6,9 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
 import io.kinetra.api.Outcome;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.sim.EventLog.MemberChange;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.InMemoryCheckpointStore;
 import io.kinetra.testkit.SimulationRun;
@@ -14,7 +17,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 class MatchSimulationTest {
   private static final ActorRef<Command, Frame> MATCH = Match.KIND.getRef("final");
@@ -26,6 +32,9 @@ class MatchSimulationTest {
   private final Map<List<Integer>, TreeSet<Integer>> seenDigests = new HashMap<>();
 
   private int highestSeenTick;
+  private int highestRewindCount;
+  private int checkedRewindCount;
+  private int maxRewoundTickCount;
 
   /** Runs one player on each node, which steers at random ten times a second. */
   private void play(ActorSystem system) {
@@ -45,6 +54,11 @@ class MatchSimulationTest {
                       .computeIfAbsent(
                           List.of(arena.rewindCount(), arena.tick()), key -> new TreeSet<>())
                       .add(arena.digest());
+                  if (arena.rewindCount() > highestRewindCount) {
+                    highestRewindCount = arena.rewindCount();
+                    maxRewoundTickCount =
+                        Math.max(maxRewoundTickCount, highestSeenTick - ok.value().startTick());
+                  }
                   highestSeenTick = Math.max(highestSeenTick, arena.tick());
                 }
               });
@@ -62,16 +76,53 @@ class MatchSimulationTest {
   }
 
   @SimulationTest(seedCount = 20)
-  void playersAgreeOnEveryTickUnderRandomFaultsUnlessTheMatchIsRewound(SimulationRun run) {
+  void playersAgreeOnEveryTickUnderRandomFaultsUnlessSeveralNodesFail(SimulationRun run) {
     SimulatedCluster cluster = startCluster(run).runFor(Duration.ofSeconds(3));
+    cluster.addInvariant(
+        "a rewind follows failures of two nodes", () -> isRewindExplained(cluster));
 
     run.runWithRandomFaults(cluster, Duration.ofSeconds(40));
+    int seenTick = highestSeenTick;
     cluster.runUntilConverged(CONVERGENCE_TIMEOUT).runFor(Duration.ofSeconds(10));
 
     assertOneHistory();
+    assertThat(maxRewoundTickCount).isLessThan(6 * Arena.TICKS_PER_SECOND);
     int tick = showMatch(cluster, 0).value().arena().tick();
+    assertThat(tick).isGreaterThan(seenTick);
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(showMatch(cluster, 0).value().arena().tick()).isGreaterThan(tick);
+  }
+
+  /** Judges each rewind when a player first sees it: a single failure never causes one (S11). */
+  private boolean isRewindExplained(SimulatedCluster cluster) {
+    boolean isNew = highestRewindCount > checkedRewindCount;
+    checkedRewindCount = highestRewindCount;
+    return !isNew
+        || IntStream.range(0, cluster.getNodeCount())
+                .filter(node -> hasFailed(cluster, node))
+                .count()
+            >= 2;
+  }
+
+  /** Returns whether a generation of {@code node} was evicted or replaced without having left. */
+  private static boolean hasFailed(SimulatedCluster cluster, int node) {
+    List<MemberChange> changes =
+        cluster.getEvents().getMemberChanges().stream()
+            .filter(change -> change.member() == node)
+            .toList();
+    int newestGeneration = changes.stream().mapToInt(MemberChange::generation).max().orElse(0);
+    Set<Integer> leftGenerations =
+        changes.stream()
+            .filter(change -> change.status() == MemberStatus.LEFT)
+            .map(MemberChange::generation)
+            .collect(Collectors.toSet());
+    return changes.stream()
+        .filter(change -> change.generation() > 0 && !leftGenerations.contains(change.generation()))
+        .anyMatch(
+            change ->
+                change.generation() < newestGeneration
+                    || (change.status() == MemberStatus.DEAD
+                        && change.cause() == MemberCause.VIEW));
   }
 
   private void assertOneHistory() {
