@@ -1,6 +1,7 @@
 package io.kinetra.workload;
 
 import io.kinetra.events.Cursor;
+import io.kinetra.events.EventPage;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,6 +30,7 @@ final class EventChecker {
   private final BitSet refusedEvents = new BitSet();
   private int eventCount;
   private @Nullable Cursor lastConfirmed;
+  private @Nullable Cursor lastRead;
 
   /** One request to append; {@code predecessor} was confirmed before it began. */
   record Append(int event, @Nullable Cursor predecessor) {}
@@ -84,11 +86,18 @@ final class EventChecker {
     }
   }
 
+  /** Records how far the log reaches. It fits one page, so a page with a gap has its last entry. */
+  void recordPage(EventPage page) {
+    if (!page.entries().isEmpty()) {
+      Cursor cursor = page.entries().get(page.entries().size() - 1).cursor();
+      lastRead = lastRead == null || cursor.compareTo(lastRead) > 0 ? cursor : lastRead;
+    }
+  }
+
   /**
-   * Returns whether so many events may follow {@code cursor} that the log had to drop those before.
+   * Returns whether a page has shown so many entries after {@code cursor} that they fill the log.
    */
-  boolean isExplainedByRetention(Cursor from, Cursor cursor) {
-    return cursor.offset() > from.offset()
-        && cursor.offset() + MIN_RETAINED_COUNT <= eventCount - refusedEvents.cardinality();
+  boolean isRetentionFilledAfter(Cursor cursor) {
+    return lastRead != null && cursor.offset() + MIN_RETAINED_COUNT <= lastRead.offset();
   }
 }

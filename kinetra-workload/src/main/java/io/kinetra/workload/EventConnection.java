@@ -133,15 +133,18 @@ final class EventConnection implements SubscriberGroup.Sink<EventPage.Entry> {
 
   @Override
   public void sendPosition(Cursor cursor, boolean isGap) {
-    downlink.add(() -> handlePosition(client.cursor, cursor, isGap));
+    // Events that are appended while the downlink stalls do not explain this gap.
+    boolean isRetentionFilled = topic.checker().isRetentionFilledAfter(cursor);
+    downlink.add(() -> handlePosition(client.cursor, cursor, isGap, isRetentionFilled));
   }
 
-  private void handlePosition(@Nullable Cursor from, Cursor cursor, boolean isGap) {
+  private void handlePosition(
+      @Nullable Cursor from, Cursor cursor, boolean isGap, boolean isRetentionFilled) {
     if (!isGap && (hasPosition || (from != null && !from.equals(cursor)))) {
       reporter.accept("went from " + from + " to " + cursor + " without a gap");
     } else if (isGap && (from == null || cursor.compareTo(from) <= 0)) {
       reporter.accept("has a gap from " + from + " back to " + cursor);
-    } else if (isGap && from != null && !topic.checker().isExplainedByRetention(from, cursor)) {
+    } else if (isGap && from != null && !(isRetentionFilled && cursor.offset() > from.offset())) {
       if (topic.type() == ActorType.REPLICATED) {
         events.checks.recordStateLoss(system.getNanoTime(), topic.nameId());
       } else if (topic.type() == ActorType.DURABLE || events.clients.keepsStatesInMemory()) {

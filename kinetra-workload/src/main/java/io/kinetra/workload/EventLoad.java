@@ -28,12 +28,14 @@ final class EventLoad {
     final SubscriberGroup<EventPage.Entry> group;
     final ActorRef<TopicMessage, EventPage> topic;
     private final ActorSystem system;
+    private final EventChecker checker;
     private final Cancellable follower;
     private int connectionCount;
 
     private Feed(ActorSystem system, Topic topic) {
       this.system = system;
       this.topic = topic.kind().getRef(topic.getName());
+      checker = topic.checker();
       group = new SubscriberGroup<>(this);
       follower = new ActorFollower<>(system, this.topic, TopicMessage.Read.END, group);
     }
@@ -53,8 +55,13 @@ final class EventLoad {
       system.ask(
           topic,
           read,
-          outcome ->
-              callback.accept(outcome instanceof Outcome.Ok<EventPage> ok ? ok.value() : null));
+          outcome -> {
+            EventPage page = outcome instanceof Outcome.Ok<EventPage> ok ? ok.value() : null;
+            if (page != null) {
+              checker.recordPage(page);
+            }
+            callback.accept(page);
+          });
     }
 
     @Override
