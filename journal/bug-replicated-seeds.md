@@ -18,9 +18,21 @@ Seeds are of `scenarios/search/replicated.yaml`, and those with an asterisk of `
 | Seeds | Cause |
 |---|---|
 | 38000003293, 3900, 4000, 38100007178, 7337, 7713, 39000002862 | The only host waits for a stalled store, which the checkers did not excuse |
-| 38000002447* (S3) | A held-up request to the slow actor blocked a loop after its fault. That actor now spends no time after the fault's end |
 | 39000008364, 8775 (S11) | A member that was a quorum returned with an empty disk, and an operator recovered. S11's checker now counts that as a greater failure |
 | 38000004482, 4895 | A quorum's disks were rolled back or emptied, so the runs are inconclusive |
+
+## Open
+
+In 38000002447* (S3, with 3 to 50 nodes), a delayed request to the slow actor blocks a loop after its fault. For a while that actor spent no time after
+the fault's end, which only lowered the load. The load is restored, and the seed is an [expected failure](open-failures/README.md).
+
+## Checks that had become weaker
+
+| Check | What it accepted | Now |
+|---|---|---|
+| `MoveChecker` | A replicated successor without state, if any node was impaired within 10 s | After the successor's start, only the hosts on the move's path count |
+| `MatchSimulationTest` | Any rewind under random faults | A rewind follows failures of two nodes and takes back under 6 s, and the match passes the highest tick seen |
+| `EventChecker` | A gap after 53 appends that were not refused, stored or not | The topic's pages must have shown 53 later entries when the gap is sent. The offsets at the run's end would also count later appends |
 
 ## Not traced
 

@@ -22,10 +22,6 @@ final class SlowActorLoad {
   private static final String NAME = "slow";
 
   private final Scenario scenario;
-
-  /** When the last fault ends on this process's clock. */
-  private volatile long endNanos = Long.MAX_VALUE;
-
   private final List<Fault> faults;
   private final ActorKind<Long, Long> serialKind;
   private final ActorKind<Long, Long> parallelKind;
@@ -38,10 +34,7 @@ final class SlowActorLoad {
             .toList();
     Actor<Long, Long> actor =
         (context, handlerNanos, reply) -> {
-          // A request that was held up must not prolong the fault beyond its schedule.
-          if (context.getNanoTime() < endNanos) {
-            cpuSpender.accept(handlerNanos);
-          }
+          cpuSpender.accept(handlerNanos);
           reply.send(handlerNanos);
         };
     serialKind =
@@ -63,8 +56,6 @@ final class SlowActorLoad {
   }
 
   void start(ActorSystem system, long originNanos, SeededRandom random) {
-    long lastNanos = faults.stream().mapToLong(Fault::getEndNanos).max().orElse(0);
-    endNanos = lastNanos > scenario.durationNanos() ? Long.MAX_VALUE : originNanos + lastNanos;
     for (Fault fault : faults) {
       FaultEffect.SlowHandler slow = (FaultEffect.SlowHandler) fault.effect();
       ActorKind<Long, Long> kind = slow.isParallel() ? parallelKind : serialKind;
