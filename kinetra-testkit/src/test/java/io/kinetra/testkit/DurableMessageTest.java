@@ -404,14 +404,14 @@ class DurableMessageTest {
 
     events.clear();
     assertThat(getValue(askOnce("k1", "1"))).isEqualTo("1 ");
-    assertThat(askOnce("k1", "2")).isInstanceOf(Outcome.Unknown.class);
+    assertThat(askOnce("k1", "2")).asString().startsWith("Unknown").contains("other bytes");
     assertThat(events).doesNotContain("b 1", "b 2");
     assertThat(askOnce("k2", "refuse")).isEqualTo(new Outcome.Refused<>(Refusal.NOT_FOUND));
     assertThat(ask("b", "?")).isEmpty();
 
     // These two have one polynomial hash.
     getValue(askOnce("k4", "Aa"));
-    assertThat(askOnce("k4", "BB")).isInstanceOf(Outcome.Unknown.class);
+    assertThat(askOnce("k4", "BB")).asString().startsWith("Unknown").contains("other bytes");
   }
 
   @Test

@@ -98,6 +98,9 @@ final class EventChecker {
    * Returns whether a page has shown so many entries after {@code cursor} that they fill the log.
    */
   boolean isRetentionFilledAfter(Cursor cursor) {
-    return lastRead != null && cursor.offset() + MIN_RETAINED_COUNT <= lastRead.offset();
+    long filledOffset = cursor.offset() + MIN_RETAINED_COUNT;
+    return lastRead != null
+        && filledOffset <= lastRead.offset()
+        && filledOffset <= eventCount - refusedEvents.cardinality();
   }
 }

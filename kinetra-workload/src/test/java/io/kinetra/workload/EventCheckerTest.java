@@ -23,7 +23,17 @@ class EventCheckerTest {
   }
 
   @Test
+  void doesNotTrustOffsetsBeyondTheAppends() {
+    IntStream.range(0, 10).forEach(index -> checker.beginAppend());
+
+    recordPageAfterGap(60);
+
+    assertThat(checker.isRetentionFilledAfter(GAP_END)).isFalse();
+  }
+
+  @Test
   void explainsAGapOnlyByAFullLog() {
+    IntStream.range(0, 58).forEach(index -> checker.beginAppend());
     recordPageAfterGap(52);
     assertThat(checker.isRetentionFilledAfter(GAP_END)).isFalse();
     recordPageAfterGap(53);
