@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.kinetra</groupId>
   <artifactId>kinetra-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Kinetra</name>
   <description>An actor cluster for game backends with one owner per name.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kinetra</groupId>
     <artifactId>kinetra-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>kinetra-benchmarks</artifactId>
   <description>Kinetra beside Pekko Cluster Sharding and Hazelcast, on the same workloads.</description>

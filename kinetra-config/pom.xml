@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kinetra</groupId>
     <artifactId>kinetra-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>kinetra-config</artifactId>
   <description>Line-aware YAML reading and the bad-input error, for scenario and configuration files, and owner-only files.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kinetra</groupId>
     <artifactId>kinetra-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>kinetra-node</artifactId>
   <description>The socket transport, encryption and event loops of a real node.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kinetra</groupId>
     <artifactId>kinetra-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>kinetra-verify</artifactId>
   <description>The checkers of the promises, their report, and the index of a checked trace.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kinetra</groupId>
     <artifactId>kinetra-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>kinetra-workload</artifactId>
   <description>The load that a scenario puts on a cluster, written on the actor API.</description>

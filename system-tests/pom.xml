@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kinetra</groupId>
     <artifactId>kinetra-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>system-tests</artifactId>
   <description>Tests with real node processes, a real database and real browsers.</description>

@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.16)
-project(kinetra VERSION 0.3.0 LANGUAGES CXX)
+project(kinetra VERSION 0.4.0 LANGUAGES CXX)
 
 option(KINETRA_BUILD_BEAST "Build kinetra::beast, which needs Boost's headers and OpenSSL" ON)
 option(KINETRA_BUILD_TESTS "Build the tests, the example and the conformance adapter" OFF)

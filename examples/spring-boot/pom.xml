@@ -10,7 +10,7 @@
   </parent>
   <groupId>io.kinetra</groupId>
   <artifactId>spring-boot-example</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <description>A node and its gateway as beans of a Spring Boot application.</description>
 
   <properties>
