@@ -37,9 +37,29 @@ One durable actor holds the bans and the last two minutes' revocations, and each
 drop a ban by its retention. A ban has a duration, because `iat` is optional and comes from another clock. Under the load of 5,000 subscribers, on saturated cores,
 a disconnection took 46 ms at the median and at most 651 ms.
 
-**Open.** A disconnection without a ban misses a client that is between two gateways. No gateway knows whether a resuming client began before it. Refusing
-each resumption for a while would also end a new login that calls `moveNear`. The fix is a fact that the client returns in `HELLO`, such as the list's version at its first `WELCOME`.
-The reply also does not wait for the gateways: while a node was cut off, 2 of 96 revocations took 3.1 s on real nodes. Forty simulated runs did not reproduce that.
+### Two revocations were 3.1 s late
+
+An independent model-run test cut off one of three nodes, and 2 of 96 answered revocations reached a healthy gateway 3.1 s later. Its logs show the cause: the node that
+was cut off hosted the actor. It still had its lease and its database, so it saved the revocation and answered its own gateway, while its update reached no other.
+Forty simulated runs had missed that, because they asked through a healthy node.
+
+No system can tell a gateway that it cannot reach. So the reply now waits until each gateway has confirmed the version, or has left the view and its lease has expired.
+While a gateway is silent, the others obey at once and the reply takes as long as a failover.
+
+| Option | Why not |
+|---|---|
+| Gateways stop serving without a heartbeat from the actor | Its failover or a database outage would freeze every match |
+| The actor watches an actor on each gateway | Nodes with the role `gateway` host none |
+| The actor reads the view | The API has no view, and a replay would need it. Gateways report the ended ones instead |
+| A gateway's registration waits for the store | No gateway could start during a database outage |
+
+A registration is saved in the background. If the actor crashes before that, the gateway registers again as soon as its watch attaches.
+While no gateway runs at all, a revocation is saved and stays unanswered. A node that rejoins admits no player until it has caught up.
+
+### A client between two gateways
+
+A disconnection without a ban missed it, because no gateway knew whether the client had begun before. Refusing each resumption for a while would also end a new login that
+calls `moveNear`. `WELCOME` now has the list's version as a `ticket`, which the next `HELLO` returns. The JSON protocol has no ticket, so its clients still need a ban.
 
 ## Presence
 

@@ -4,7 +4,7 @@
 
 /** @type {Record<string, [number, string]>} The code and the fields of each type. */
 const LAYOUTS = {
-  HELLO: [0x01, "version:uint stream:bytes epoch:uint token:text player:text"],
+  HELLO: [0x01, "version:uint stream:bytes epoch:uint token:text player:text ticket:uint"],
   TOKEN: [0x02, "token:text"],
   PONG: [0x03, "ping_id:uint client_millis:uint"],
   REQUEST: [0x04, "id:uint operation:u8 actor:text method:text body:rest"],
@@ -19,7 +19,7 @@ const LAYOUTS = {
   SUBSCRIBE: [0x0a, "channel:uint actor:text start:u8 cursor:bytes"],
   WELCOME: [
     0x41,
-    "caller:text url:text ping_millis:uint max_body_size:uint max_channel_count:uint window_count:uint window_size:uint",
+    "caller:text url:text ping_millis:uint max_body_size:uint max_channel_count:uint window_count:uint window_size:uint ticket:uint",
   ],
   GATEWAYS: [0x42, "urls:texts"],
   PING: [0x43, "ping_id:uint"],

@@ -97,15 +97,16 @@ async function beginInputs({ first, client }, bodies) {
 }
 
 addRule(
-  "names one stream in each HELLO, with the number of WELCOMEs",
+  "names one stream in each HELLO, with the number of WELCOMEs and the last ticket",
   async ({ first, second, client }) => {
     const refused = await first.expectFrame({ type: "HELLO", epoch: 0, token: "expired" });
     first.send({ type: "GOODBYE", status: STATUS.unauthenticated, action: 2 });
-    const accepted = await second.accept();
+    const accepted = await second.accept({ ticket: 2 ** 40 });
     second.stop();
     const { hello } = await first.accept();
 
     assert.deepEqual([accepted.hello.epoch, accepted.hello.token, hello.epoch], [0, "valid", 1]);
+    assert.deepEqual([accepted.hello.ticket, hello.ticket], [0, 2 ** 40]);
     assert.deepEqual([accepted.hello.stream, hello.stream], [refused.stream, refused.stream]);
     assert.ok(hello.stream.length === 16 && new Set(hello.stream).size > 4, "a random stream");
     await expectEvents(client, ["refused unauthenticated"]);

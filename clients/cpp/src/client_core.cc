@@ -123,7 +123,7 @@ std::int64_t ClientCore::GetSilenceTimeoutMillis() const {
 bool ClientCore::TryHandleEvent() {
   const SocketEvent event = socket_ ? socket_->TakeEvent() : SocketEvent();
   if (event.type == SocketEvent::Type::kOpened) {
-    socket_->SendMessageBytes(EncodeHello(stream_, epoch_, token_, options_.player));
+    socket_->SendMessageBytes(EncodeHello(stream_, epoch_, token_, options_.player, ticket_));
   } else if (event.type == SocketEvent::Type::kMessage) {
     HandleMessage(event.data);
   } else if (event.type == SocketEvent::Type::kClosed) {
@@ -157,6 +157,7 @@ bool ClientCore::HandleFrame(const GatewayFrame& frame) {
       }
       limits_ = frame.limits;
       epoch_++;
+      ticket_ = frame.ticket;
       gateways_.HandleWelcome(frame.body);
       return true;
     case FrameType::kPing:

@@ -87,6 +87,7 @@ class ClientCore {
   std::string token_;
   std::string last_failure_;
   std::uint64_t epoch_ = 0;
+  std::uint64_t ticket_ = 0;
   std::int64_t failure_count_ = 0;
   std::int64_t renewal_delay_millis_ = 0;
   std::int64_t silence_millis_ = 0;

@@ -108,6 +108,7 @@ void ReadFields(FieldReader& fields, GatewayFrame& frame) {
       frame.body = fields.ReadText();
       frame.limits = {fields.ReadUint(), fields.ReadUint(), fields.ReadUint(), fields.ReadUint(),
                       fields.ReadUint()};
+      frame.ticket = fields.ReadUint();
       break;
     case FrameType::kGateways:
       while (fields.HasBytes()) {
@@ -244,10 +245,11 @@ std::optional<GatewayFrame> ReadGatewayFrame(FieldReader& message) {
 }
 
 std::string EncodeHello(std::string_view stream, std::uint64_t epoch, std::string_view token,
-                        std::string_view player) {
+                        std::string_view player, std::uint64_t ticket) {
   FieldWriter fields;
   fields.WriteUint(kProtocolVersion).WriteBytes(stream).WriteUint(epoch);
-  return fields.WriteBytes(token).WriteBytes(player).BuildFrame(ClientFrameType::kHello);
+  fields.WriteBytes(token).WriteBytes(player).WriteUint(ticket);
+  return fields.BuildFrame(ClientFrameType::kHello);
 }
 
 std::string EncodeToken(std::string_view token) {

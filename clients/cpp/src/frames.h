@@ -87,6 +87,7 @@ struct GatewayFrame {
   GoodbyeAction action{};
   std::uint64_t delay_millis = 0;
   Limits limits;
+  std::uint64_t ticket = 0;
   std::vector<std::string_view> urls;
 };
 
@@ -97,7 +98,7 @@ std::optional<GatewayFrame> ReadGatewayFrame(FieldReader& message);
 enum class Operation : std::uint8_t { kCall, kTell, kCreate, kLookup };
 
 std::string EncodeHello(std::string_view stream, std::uint64_t epoch, std::string_view token,
-                        std::string_view player);
+                        std::string_view player, std::uint64_t ticket);
 std::string EncodeToken(std::string_view token);
 std::string EncodePong(std::uint64_t ping_id, std::int64_t client_millis);
 std::string EncodeRequest(std::uint64_t id, Operation operation, std::string_view actor,

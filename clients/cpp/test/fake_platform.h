@@ -38,7 +38,7 @@ class FakePlatform final : public Platform {
   void AcceptConnection(Client& client) {
     AdvanceTime(client, 200);
     events.push_back({SocketEvent::Type::kOpened, {}});
-    DeliverMessage({0x41, 8, 0, 0, '\xE8', 7, 100, 4, 4, 120, 0x43, 1, 0});
+    DeliverMessage({0x41, 9, 0, 0, '\xE8', 7, 100, 4, 4, 120, 0, 0x43, 1, 0});
     client.Pump();
   }
 

@@ -36,8 +36,8 @@ std::string EncodeFrame(const Json& frame) {
   const std::string actor = get_text("actor");
   const std::int64_t expiry_millis = frame.value("expiry_millis", std::int64_t{-1});
   const std::map<std::string, std::string> encodings_by_type = {
-      {"HELLO",
-       EncodeHello(get_bytes("stream"), get_uint("epoch"), get_text("token"), get_text("player"))},
+      {"HELLO", EncodeHello(get_bytes("stream"), get_uint("epoch"), get_text("token"),
+                            get_text("player"), get_uint("ticket"))},
       {"TOKEN", EncodeToken(get_text("token"))},
       {"PONG", EncodePong(get_uint("ping_id"), frame.value("client_millis", std::int64_t{0}))},
       {"REQUEST", EncodeRequest(get_uint("id"), static_cast<Operation>(get_uint("operation")),
@@ -79,6 +79,7 @@ Json DescribeFrame(const GatewayFrame& frame) {
                  {"max_channel_count", frame.limits.max_channel_count},
                  {"window_count", frame.limits.window_count},
                  {"window_size", frame.limits.window_size},
+                 {"ticket", frame.ticket},
                  {"urls", frame.urls}};
   fields["channel"] = fields["id"] = fields["ping_id"] = frame.id;
   fields["sequence"] = fields["sequence_step"] = fields["first_unapplied"] = frame.sequence;

@@ -86,6 +86,7 @@ export class ClientCore {
   /** Ends the state. In READY it is the time of the next request for a token. */
   #deadlineMillis = 0;
   #epoch = 0;
+  #ticket = 0;
   #failureCount = 0;
   #token = "";
   /** The only request for a token whose answer counts. */
@@ -282,6 +283,7 @@ export class ClientCore {
         epoch: this.#epoch,
         token: this.#token,
         player: this.#options.player,
+        ticket: this.#ticket,
       }),
     );
   }
@@ -323,6 +325,7 @@ export class ClientCore {
     } else if (frame.type === "WELCOME") {
       this.#welcome = frame;
       this.#epoch++;
+      this.#ticket = frame.ticket;
       this.#gateways.handleWelcome(frame.url);
     } else if (frame.type === "PING") {
       this.#handlePing(frame.pingId);

@@ -118,6 +118,7 @@ function readFields(type, reader) {
         maxChannelCount: reader.readUint(),
         windowCount: reader.readUint(),
         windowSize: reader.readUint(),
+        ticket: reader.readUint(),
       };
     case 0x42: {
       const urls = [];
@@ -265,10 +266,13 @@ function encodeFrame(type, ...fields) {
   return joinBytes([[type], encodeUint(size), ...fields]);
 }
 
-/** @param {{ version: number, stream: Uint8Array, epoch: number, token: string, player: string }} frame */
-export function encodeHello({ version, stream, epoch, token, player }) {
+/**
+ * @param {{ version: number, stream: Uint8Array, epoch: number, token: string, player: string,
+ *   ticket: number }} frame
+ */
+export function encodeHello({ version, stream, epoch, token, player, ticket }) {
   const fields = [encodeUint(version), encodeBytes(stream), encodeUint(epoch)];
-  return encodeFrame(0x01, ...fields, encodeText(token), encodeText(player));
+  return encodeFrame(0x01, ...fields, encodeText(token), encodeText(player), encodeUint(ticket));
 }
 
 /** @param {{ token: string }} frame */

@@ -36,6 +36,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount: number;
     windowCount: number;
     windowSize: number;
+    ticket: number;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -62,6 +63,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     type: "GATEWAYS";
     urls: string[];
     pingId?: undefined;
@@ -89,6 +91,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     type: "PING";
     pingId: number;
@@ -116,6 +119,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     type: "RESULT";
@@ -143,6 +147,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -170,6 +175,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -197,6 +203,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -224,6 +231,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -251,6 +259,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -278,6 +287,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -305,6 +315,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -332,6 +343,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -359,6 +371,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -386,6 +399,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -413,6 +427,7 @@ export declare function decodeFrames(message: Uint8Array): ({
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -446,6 +461,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount: number;
     windowCount: number;
     windowSize: number;
+    ticket: number;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -472,6 +488,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     type: "GATEWAYS";
     urls: string[];
     pingId?: undefined;
@@ -499,6 +516,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     type: "PING";
     pingId: number;
@@ -526,6 +544,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     type: "RESULT";
@@ -553,6 +572,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -580,6 +600,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -607,6 +628,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -634,6 +656,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -661,6 +684,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -688,6 +712,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -715,6 +740,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -742,6 +768,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -769,6 +796,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -796,6 +824,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -823,6 +852,7 @@ declare function readFields(type: number, reader: Reader): {
     maxChannelCount?: undefined;
     windowCount?: undefined;
     windowSize?: undefined;
+    ticket?: undefined;
     urls?: undefined;
     pingId?: undefined;
     id?: undefined;
@@ -845,13 +875,17 @@ declare function readFields(type: number, reader: Reader): {
 } | undefined;
 /** @param {ArrayLike<number>[]} arrays */
 export declare function joinBytes(arrays: ArrayLike<number>[]): Uint8Array<ArrayBuffer>;
-/** @param {{ version: number, stream: Uint8Array, epoch: number, token: string, player: string }} frame */
-export declare function encodeHello({ version, stream, epoch, token, player }: {
+/**
+ * @param {{ version: number, stream: Uint8Array, epoch: number, token: string, player: string,
+ *   ticket: number }} frame
+ */
+export declare function encodeHello({ version, stream, epoch, token, player, ticket }: {
     version: number;
     stream: Uint8Array;
     epoch: number;
     token: string;
     player: string;
+    ticket: number;
 }): Uint8Array<ArrayBuffer>;
 /** @param {{ token: string }} frame */
 export declare function encodeToken({ token }: {

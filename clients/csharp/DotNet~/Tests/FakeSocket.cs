@@ -9,7 +9,7 @@ namespace Kinetra.Tests
     internal sealed class FakeSocket : ISocket
     {
         /// <summary>WELCOME with a ping interval of a second and the default limits, and PING.</summary>
-        private const string Greeting = "410e0000e80780800480028008808010430100";
+        private const string Greeting = "410f0000e8078080048002800880801000430100";
 
         private readonly Queue<(SocketEvent, Body)> _events = new Queue<(SocketEvent, Body)>();
 

@@ -51,6 +51,7 @@ namespace Kinetra.Core
         private Task<string>? _tokenTask;
         private string _token = "";
         private long _epoch;
+        private long _ticket;
         private int _failureCount;
         private long _renewalDelayMillis;
         private long _silenceMillis;
@@ -204,7 +205,7 @@ namespace Kinetra.Core
             switch (_socket?.Receive(out body))
             {
                 case SocketEvent.Opened:
-                    _socket.Send(ClientFrames.EncodeHello(ProtocolVersion, _stream, _epoch, _token, _options.Player));
+                    _socket.Send(ClientFrames.EncodeHello(ProtocolVersion, _stream, _epoch, _token, _options.Player, _ticket));
                     return true;
                 case SocketEvent.Message:
                     HandleMessage(body.Bytes);
@@ -247,6 +248,7 @@ namespace Kinetra.Core
                 case WelcomeFrame welcome when _welcome == null:
                     _welcome = welcome;
                     _epoch++;
+                    _ticket = welcome.Ticket;
                     _gateways.HandleWelcome(welcome.Url);
                     break;
                 case PingFrame ping when _welcome != null:

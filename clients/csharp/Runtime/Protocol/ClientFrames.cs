@@ -20,8 +20,8 @@ namespace Kinetra.Protocol
         private const int ReplyFlag = 1;
         private const int ExpiryFlag = 2;
 
-        public static byte[] EncodeHello(long version, byte[] stream, long epoch, string token, string player) =>
-            new Writer().AddUint(version).AddBytes(stream).AddUint(epoch).AddText(token).AddText(player).ToFrame(0x01);
+        public static byte[] EncodeHello(long version, byte[] stream, long epoch, string token, string player, long ticket) =>
+            new Writer().AddUint(version).AddBytes(stream).AddUint(epoch).AddText(token).AddText(player).AddUint(ticket).ToFrame(0x01);
 
         public static byte[] EncodeToken(string token) => new Writer().AddText(token).ToFrame(0x02);
 

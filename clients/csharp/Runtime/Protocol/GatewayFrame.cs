@@ -61,6 +61,7 @@ namespace Kinetra.Protocol
             MaxChannelCount = reader.ReadUint();
             WindowCount = reader.ReadUint();
             WindowSize = reader.ReadUint();
+            Ticket = reader.ReadUint();
         }
 
         public string Caller { get; }
@@ -70,6 +71,7 @@ namespace Kinetra.Protocol
         public long MaxChannelCount { get; }
         public long WindowCount { get; }
         public long WindowSize { get; }
+        public long Ticket { get; }
     }
 
     internal sealed class GatewaysFrame : GatewayFrame

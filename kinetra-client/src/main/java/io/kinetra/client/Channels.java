@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Channels {
   /** Until the first WELCOME, the window is a gateway's default, and nothing else has a limit. */
   private static final GatewayFrame.Welcome INITIAL_LIMITS =
-      new GatewayFrame.Welcome("", "", 0, Long.MAX_VALUE, Long.MAX_VALUE, 1_024, 256 << 10);
+      new GatewayFrame.Welcome("", "", 0, Long.MAX_VALUE, Long.MAX_VALUE, 1_024, 256 << 10, 0);
 
   private final Map<Long, Channel> channelsByNumber = new LinkedHashMap<>();
   private final Map<String, WatchChannel> watchesByActor = new HashMap<>();

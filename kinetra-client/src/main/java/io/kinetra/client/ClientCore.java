@@ -87,6 +87,7 @@ final class ClientCore {
   private @Nullable RawOutcome stopRefusal;
   private String token = "";
   private long epoch;
+  private long ticket;
   private int failureCount;
   private long renewalDelayMillis;
   private long silenceMillis;
@@ -186,7 +187,8 @@ final class ClientCore {
   void handleOpen(Socket source) {
     if (source == socket) {
       silenceMillis = 0;
-      sendFrame(new ClientFrame.Hello(Frame.VERSION, stream, epoch, token, options.player()));
+      sendFrame(
+          new ClientFrame.Hello(Frame.VERSION, stream, epoch, token, options.player(), ticket));
     }
   }
 
@@ -223,6 +225,7 @@ final class ClientCore {
     } else if (frame instanceof GatewayFrame.Welcome first && welcome == null) {
       welcome = first;
       epoch++;
+      ticket = first.ticket();
       gateways.handleWelcome(first.url());
     } else if (frame instanceof GatewayFrame.Ping ping && welcome != null) {
       handlePing(source, ping, welcome);

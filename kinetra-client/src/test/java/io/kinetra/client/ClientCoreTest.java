@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** The core in virtual time, against a gateway that the test plays. */
 class ClientCoreTest implements ClientCore.Environment, ClientListener {
   private static final GatewayFrame WELCOME =
-      new GatewayFrame.Welcome("ann", "", 1_000, 100, 3, 4, 200);
+      new GatewayFrame.Welcome("ann", "", 1_000, 100, 3, 4, 200, 0);
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<List<RawOutcome>> outcomesByMessage = new ArrayList<>();

@@ -4,31 +4,27 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codecs;
-import io.kinetra.api.Refusal;
-import io.kinetra.api.Reply;
 import io.kinetra.api.Service;
-import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The durable actor through which a server ends players' access on every gateway. Call {@link
  * #configure} and add a store on each node, and send a {@link Revocation} to {@link #REF}. The
- * reply means that it is saved, and on its way to the gateways. It may be repeated after any other
- * outcome.
+ * reply means that it is saved, and that every gateway has applied it or has lost its lease. Repeat
+ * it after any other outcome.
  */
 public final class Revocations {
   private static final ActorKind<Command, Entries> KIND =
       DurableKind.<Entries, Command, Entries>of(
               "kinetra.revocations",
               Codecs.forType(Entries.class),
-              () -> new Entries(0, List.of()),
+              () -> new Entries(0, List.of(), List.of()),
               Codecs.forType(Command.class),
               Codecs.forType(Entries.class),
-              () -> Revocations::handleCommand)
+              RevocationActor::new)
           .toKind()
           .withParallelExecution();
 
@@ -37,14 +33,8 @@ public final class Revocations {
   private static final Duration MAX_BAN_DURATION = Duration.ofDays(7);
   private static final int MAX_TEXT_LENGTH = 512;
 
-  /** By then, a gateway that has not read an entry has lost its lease and its connections. */
-  private static final Duration MIN_RETENTION = Duration.ofMinutes(2);
-
-  /** In characters, of which each takes up to three bytes of a checkpoint. */
-  private static final int MAX_SIZE = 1 << 20;
-
-  /** Bans leave the rest to the revocations that are kept only briefly. */
-  private static final int MAX_SIZE_FOR_BAN = MAX_SIZE / 4 * 3;
+  /** How long an entry outlasts its ban, for clients that resume and gateways that lag. */
+  public static final Duration MIN_RETENTION = Duration.ofMinutes(2);
 
   private static final int ENTRY_OVERHEAD = 32;
 
@@ -118,6 +108,18 @@ public final class Revocations {
   /** A gateway's request for the version, and for the entries if {@code includesEntries}. */
   public record Read(boolean includesEntries) implements Command {}
 
+  /**
+   * A gateway's report that it has applied {@code version}. The first one makes later revocations
+   * wait for it. The reply names some gateways that may have ended.
+   *
+   * @param endedGateways those that can no longer serve a player
+   */
+  public record Confirm(GatewayId gateway, long version, List<GatewayId> endedGateways)
+      implements Command {}
+
+  /** One gateway while its node is one member; {@code instance} is random. */
+  public record GatewayId(String nodeAddress, int generation, long instance) {}
+
   /** A revocation, and the version that has added it. */
   public record Entry(long version, Instant time, Revocation revocation) {
     /** Returns the end of its ban, which is {@code time} if it has none. */
@@ -127,7 +129,7 @@ public final class Revocations {
           : time;
     }
 
-    private int getSize() {
+    int getSize() {
       int size = ENTRY_OVERHEAD + revocation.player().length();
       if (revocation instanceof Disconnect disconnect) {
         return size + disconnect.message().length();
@@ -136,42 +138,18 @@ public final class Revocations {
     }
   }
 
-  /** The bans and the recent revocations in order, or the one that {@code version} has added. */
-  public record Entries(long version, List<Entry> entries) implements Versioned {}
+  /**
+   * The bans and the recent revocations in order, or the one that {@code version} has added.
+   *
+   * @param gateways in the state all that have confirmed, and otherwise as {@link Confirm} says
+   */
+  public record Entries(long version, List<Entry> entries, List<GatewayId> gateways)
+      implements Versioned {}
 
   private static void checkText(String name, String text) {
     if (text.length() > MAX_TEXT_LENGTH) {
       throw new IllegalArgumentException(
           name + " has length=" + text.length() + ", expected at most " + MAX_TEXT_LENGTH);
     }
-  }
-
-  private static void handleCommand(
-      DurableContext<Entries, Command, Entries> context, Command command, Reply<Entries> reply) {
-    Entries state = context.getState();
-    if (command instanceof Read read) {
-      reply.send(read.includesEntries() ? state : new Entries(state.version(), List.of()));
-      return;
-    }
-    Entry added = new Entry(state.version() + 1, context.getWallTime(), (Revocation) command);
-    List<Entry> entries = new ArrayList<>(state.entries());
-    entries.removeIf(entry -> isObsolete(entry, added));
-    entries.add(added);
-    boolean isBan = added.getBanEnd().isAfter(added.time());
-    if (entries.stream().mapToInt(Entry::getSize).sum() > (isBan ? MAX_SIZE_FOR_BAN : MAX_SIZE)) {
-      reply.refuse(Refusal.OVERLOADED, "the list is full with entry count=" + entries.size());
-      return;
-    }
-    context.persist(new Entries(added.version(), entries));
-    context.publish(new Entries(added.version(), List.of(added)));
-    reply.send(new Entries(added.version(), List.of()));
-  }
-
-  /** A lifted ban goes at once, because it would outlast the entry that lifts it. */
-  private static boolean isObsolete(Entry entry, Entry added) {
-    return entry.getBanEnd().plus(MIN_RETENTION).isBefore(added.time())
-        || (added.revocation() instanceof LiftBan lift
-            && entry.revocation() instanceof Disconnect disconnect
-            && disconnect.player().equals(lift.player()));
   }
 }

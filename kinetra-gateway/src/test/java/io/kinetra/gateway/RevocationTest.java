@@ -28,7 +28,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The server ends a player's access on both of two gateways. No grant expires by itself here. */
 @Timeout(60)
@@ -134,17 +133,51 @@ class RevocationTest implements GatewayApplication {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No gateway knows whether a resuming client began before the disconnection",
-      withExceptions = AssertionError.class)
   void disconnectsAClientThatIsBetweenTwoGateways() throws Exception {
-    TestBinarySocket.open(first, "ann", 0).abort();
+    revoke(new Revocations.Disconnect("ann", "before this client", Duration.ZERO));
+    long ticket = takeTicket(first, TestBinarySocket.createHello("ann", 0));
+    revoke(new Revocations.Disconnect("ann", "logged in elsewhere", Duration.ZERO));
+
+    TestGateway second = startGateway(1, CONFIG);
+    for (TestGateway gateway : List.of(first, second)) {
+      TestBinarySocket resumed = new TestBinarySocket(gateway);
+      resumed.send(TestBinarySocket.createHello("ann", 1, ticket));
+      assertThat(resumed.takeFrame(frame -> true))
+          .isEqualTo(
+              new GatewayFrame.Goodbye(Status.FORBIDDEN, Action.STOP, 0, "logged in elsewhere"));
+    }
+  }
+
+  @Test
+  void letsAClientResumeThatBeganAfterTheDisconnection() throws Exception {
+    TestGateway second = startGateway(1, CONFIG);
     revoke(new Revocations.Disconnect("ann", "", Duration.ZERO));
+    long ticket = takeTicket(second, TestBinarySocket.createHello("ann", 0));
+    revoke(new Revocations.Disconnect("bob", "", Duration.ZERO));
 
-    TestBinarySocket resumed = new TestBinarySocket(startGateway(1, CONFIG));
-    resumed.send(TestBinarySocket.createHello("ann", 1));
+    assertThat(takeTicket(first, TestBinarySocket.createHello("ann", 1, ticket)))
+        .isGreaterThan(ticket);
+  }
 
-    assertThat(resumed.takeFrame(frame -> true)).isInstanceOf(GatewayFrame.Goodbye.class);
+  /** Returns the ticket of a connection, which then breaks. */
+  private static long takeTicket(TestGateway gateway, ClientFrame.Hello hello) throws Exception {
+    TestBinarySocket socket = new TestBinarySocket(gateway);
+    socket.send(hello);
+    long ticket = socket.takeFrame(GatewayFrame.Welcome.class).ticket();
+    socket.abort();
+    return ticket;
+  }
+
+  @Test
+  void answersOnlyOnceEveryGatewayHasTheBanAndWaitsForNoClosedOne() throws Exception {
+    TestGateway second = startGateway(1, CONFIG);
+    for (int index = 0; index < 20; index++) {
+      revoke(new Revocations.Disconnect("cheater-" + index, "", Duration.ofHours(1)));
+      assertThat(lookUpRoom(index % 2 == 0 ? first : second, "cheater-" + index)).isEqualTo(403);
+    }
+
+    second.close();
+    revoke(new Revocations.Disconnect("ann", "", Duration.ZERO));
   }
 
   @Test

@@ -55,7 +55,11 @@ final class TestBinarySocket implements WebSocket.Listener {
   }
 
   static ClientFrame.Hello createHello(String identity, int epoch) {
-    return new ClientFrame.Hello(Frame.VERSION, new byte[16], epoch, identity, identity);
+    return createHello(identity, epoch, /* ticket= */ 0);
+  }
+
+  static ClientFrame.Hello createHello(String identity, int epoch, long ticket) {
+    return new ClientFrame.Hello(Frame.VERSION, new byte[16], epoch, identity, identity, ticket);
   }
 
   static long getMillis() {

@@ -276,6 +276,11 @@ public final class KinetraNode implements AutoCloseable {
     return state.view().getNumber() == 0 ? 0 : state.view().getWireVersion();
   }
 
+  /** Returns the first core's view and lease, for Kinetra's own modules. It does not block. */
+  public ClusterState getClusterState() {
+    return runtime.firstCore.clusterState;
+  }
+
   /** Returns the gateways that the members of the current view advertise. */
   public GatewayUrls getGatewayUrls() {
     ClusterState state = runtime.firstCore.clusterState;

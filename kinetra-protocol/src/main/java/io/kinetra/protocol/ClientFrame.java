@@ -2,8 +2,11 @@ package io.kinetra.protocol;
 
 /** A frame that a client sends. */
 public sealed interface ClientFrame extends Frame {
-  /** The first frame. {@code stream} names the client, and {@code epoch} counts its connections. */
-  record Hello(long version, byte[] stream, long epoch, String token, String player)
+  /**
+   * The first frame. {@code stream} names the client, {@code epoch} counts its connections, and
+   * {@code ticket} is that of its last welcome, or 0.
+   */
+  record Hello(long version, byte[] stream, long epoch, String token, String player, long ticket)
       implements ClientFrame {
     static final int TYPE = 0x01;
 
@@ -19,7 +22,8 @@ public sealed interface ClientFrame extends Frame {
           .writeBytes(stream)
           .writeUint(epoch)
           .writeText(token)
-          .writeText(player);
+          .writeText(player)
+          .writeUint(ticket);
     }
   }
 
@@ -235,7 +239,8 @@ public sealed interface ClientFrame extends Frame {
               input.readBytes(),
               input.readUint(),
               input.readText(),
-              input.readText());
+              input.readText(),
+              input.readUint());
       case Token.TYPE -> new Token(input.readText());
       case Pong.TYPE -> new Pong(input.readUint(), input.readUint());
       case Request.TYPE ->

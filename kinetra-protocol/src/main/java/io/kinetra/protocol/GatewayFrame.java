@@ -19,7 +19,8 @@ public sealed interface GatewayFrame extends Frame {
       long maxBodySize,
       long maxChannelCount,
       long windowCount,
-      long windowSize)
+      long windowSize,
+      long ticket)
       implements GatewayFrame {
     static final int TYPE = 0x41;
 
@@ -37,7 +38,8 @@ public sealed interface GatewayFrame extends Frame {
           .writeUint(maxBodySize)
           .writeUint(maxChannelCount)
           .writeUint(windowCount)
-          .writeUint(windowSize);
+          .writeUint(windowSize)
+          .writeUint(ticket);
     }
   }
 
@@ -283,6 +285,7 @@ public sealed interface GatewayFrame extends Frame {
           new Welcome(
               input.readText(),
               input.readText(),
+              input.readUint(),
               input.readUint(),
               input.readUint(),
               input.readUint(),

@@ -6,12 +6,14 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.core.model.ClusterState;
 import io.kinetra.events.Cursor;
 import io.kinetra.events.EventPage;
 import io.kinetra.events.Revocations;
 import io.kinetra.events.TopicKind;
 import io.kinetra.events.TopicMessage;
 import io.kinetra.events.follow.ActorFollower;
+import io.kinetra.events.follow.RevocationFollower;
 import io.kinetra.events.follow.StateFollower;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.DurableKind;
@@ -79,54 +81,96 @@ class TopicSimulationTest {
     return cluster.findNode(((Outcome.Ok<?>) cluster.lookup(0, actor)).host());
   }
 
-  /** Returns the copy that a gateway on {@code node} has. */
-  private static List<Revocations.Entry> followRevocations(SimulatedCluster cluster, int node) {
-    List<Revocations.Entry> copy = new ArrayList<>();
-    StateFollower.Listener<Revocations.Entries> listener =
-        new StateFollower.Listener<>() {
-          @Override
-          public void replaceState(Revocations.Entries state) {
-            copy.clear();
-            applyChange(state);
-          }
+  /** The copy of the revocations that a gateway on one node has. */
+  private static final class GatewayCopy implements StateFollower.Listener<Revocations.Entries> {
+    final List<Revocations.Entry> entries = new ArrayList<>();
+    private final SimulatedCluster cluster;
+    private final int node;
+    private RevocationFollower follower;
 
-          @Override
-          public void applyChange(Revocations.Entries change) {
-            copy.addAll(change.entries());
-          }
-        };
-    cluster.execute(
-        node,
-        system -> {
-          var unused =
-              new StateFollower<>(
-                  system,
-                  Revocations.REF,
-                  new Revocations.Read(false),
-                  new Revocations.Read(true),
-                  listener);
-        });
-    return copy;
+    GatewayCopy(SimulatedCluster cluster, int node) {
+      this.cluster = cluster;
+      this.node = node;
+      cluster.execute(
+          node, system -> follower = new RevocationFollower(system, this::getState, this));
+      cluster.runUntil("node=" + node + " serves", TIMEOUT, this::isServing);
+    }
+
+    private ClusterState getState() {
+      return cluster.getProcess(node).getClusterState();
+    }
+
+    boolean isServing() {
+      return cluster.isRunning(node)
+          && follower != null
+          && follower.isCurrent()
+          && cluster.getProcess(node).isLeased();
+    }
+
+    @Override
+    public void replaceState(Revocations.Entries state) {
+      entries.clear();
+      applyChange(state);
+    }
+
+    @Override
+    public void applyChange(Revocations.Entries change) {
+      entries.addAll(change.entries());
+    }
   }
 
+  /** Each node is cut off in turn, so once it is the host, which still reaches the store. */
   @SimulationTest(seedCount = 3)
-  void deliversARevocationWithinASecondOfItsReplyWhileANodeIsCutOff(SimulationRun run) {
+  void answersARevocationOnlyOnceEveryServingGatewayHasIt(SimulationRun run) {
     SimulatedCluster cluster = startCluster(run);
-    int victim = (int) Math.floorMod(cluster.getSeed(), 3L);
-    List<Revocations.Entry> copy = followRevocations(cluster, (victim + 1) % 3);
-    cluster.runFor(Duration.ofSeconds(3)).isolate(victim);
+    List<GatewayCopy> copies =
+        IntStream.range(0, 3).mapToObj(node -> new GatewayCopy(cluster, node)).toList();
+    List<Revocations.Revocation> answered = new ArrayList<>();
+    cluster.addInvariant(
+        "every serving gateway has the last answered revocation",
+        () ->
+            answered.isEmpty()
+                || copies.stream()
+                    .filter(GatewayCopy::isServing)
+                    .allMatch(
+                        copy ->
+                            copy.entries.stream()
+                                .map(Revocations.Entry::revocation)
+                                .anyMatch(answered.get(answered.size() - 1)::equals)));
 
-    for (long endNanos = cluster.getNowNanos() + 12_000_000_000L;
-        cluster.getNowNanos() < endNanos; ) {
-      Revocations.RevokeGrant revocation =
-          new Revocations.RevokeGrant("at " + cluster.getNowNanos(), "");
-      if (cluster.ask((victim + 2) % 3, Revocations.REF, revocation) instanceof Outcome.Ok) {
-        cluster.runUntil(
-            "the copy has " + revocation,
-            Duration.ofSeconds(1),
-            () -> copy.stream().anyMatch(entry -> entry.revocation().equals(revocation)));
+    for (int victim = 0; victim < 3; victim++) {
+      cluster.isolate(victim);
+      sendRevocations(cluster, answered, Duration.ofSeconds(8));
+      int answeredCount = answered.size();
+      sendRevocations(cluster, answered, Duration.ofSeconds(2));
+      assertThat(answered).as("without node=%d", victim).hasSizeGreaterThan(answeredCount);
+      cluster.heal();
+      sendRevocations(cluster, answered, Duration.ofSeconds(3));
+      cluster.runUntil(
+          "all gateways serve", TIMEOUT, () -> copies.stream().allMatch(GatewayCopy::isServing));
+    }
+  }
+
+  /** Sends one from each node every 250 ms. */
+  private static void sendRevocations(
+      SimulatedCluster cluster, List<Revocations.Revocation> answered, Duration duration) {
+    for (int step = 0; step < duration.toMillis() / 250; step++) {
+      for (int node = 0; node < 3; node++) {
+        Revocations.Revocation revocation =
+            new Revocations.RevokeGrant(node + " at " + cluster.getNowNanos(), "");
+        cluster.execute(
+            node,
+            system ->
+                system.ask(
+                    Revocations.REF,
+                    revocation,
+                    outcome -> {
+                      if (outcome instanceof Outcome.Ok) {
+                        answered.add(revocation);
+                      }
+                    }));
       }
-      cluster.runFor(Duration.ofMillis(100));
+      cluster.runFor(Duration.ofMillis(250));
     }
   }
 
@@ -209,7 +253,7 @@ class TopicSimulationTest {
     ask(cluster, 0, Revocations.REF, new Revocations.Disconnect("banned", "", Duration.ofDays(1)));
     int host = findHost(cluster, Revocations.REF);
     int node = (host + 1) % 3;
-    List<Revocations.Entry> copy = followRevocations(cluster, node);
+    List<Revocations.Entry> copy = new GatewayCopy(cluster, node).entries;
     ask(cluster, node, Revocations.REF, new Revocations.RevokeGrant("before", ""));
 
     cluster.crash(host).runUntilConverged(TIMEOUT);

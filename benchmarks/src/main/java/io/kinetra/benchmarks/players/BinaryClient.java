@@ -16,6 +16,7 @@ abstract class BinaryClient implements Sockets.Client {
   private final String token;
   private final byte[] stream = new byte[16];
   private int epoch;
+  private long ticket;
   private boolean isReady;
 
   BinaryClient(String token) {
@@ -42,7 +43,7 @@ abstract class BinaryClient implements Sockets.Client {
 
   @Override
   public final void handleOpen(Channel channel) {
-    sendFrames(channel, new ClientFrame.Hello(Frame.VERSION, stream, epoch, token, ""));
+    sendFrames(channel, new ClientFrame.Hello(Frame.VERSION, stream, epoch, token, "", ticket));
   }
 
   @Override
@@ -56,8 +57,9 @@ abstract class BinaryClient implements Sockets.Client {
           isReady = true;
           handleReady(channel);
         }
-      } else if (frame instanceof GatewayFrame.Welcome) {
+      } else if (frame instanceof GatewayFrame.Welcome welcome) {
         epoch++;
+        ticket = welcome.ticket();
       } else if (frame != null && !(frame instanceof GatewayFrame.Gateways)) {
         handleFrame(channel, frame);
       }

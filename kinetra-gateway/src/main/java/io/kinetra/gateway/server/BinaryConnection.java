@@ -188,7 +188,14 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     epoch = (int) hello.epoch();
     ClientSession opened =
         ClientSession.open(
-            this, this, new ClientSession.Hello(hello.token(), hello.player(), stream, epoch));
+            this,
+            this,
+            new ClientSession.Hello(
+                hello.token(),
+                hello.player(),
+                stream,
+                epoch,
+                epoch == 0 ? RevocationFeed.NO_CONNECTION : hello.ticket()));
     session = opened;
     Caller caller = opened.getCaller();
     streamId = Objects.requireNonNull(opened.getStamp()).streamId();
@@ -202,7 +209,8 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
             gateway.limits.maxRequestSize(),
             MAX_CHANNEL_COUNT,
             InputWindow.MAX_COUNT,
-            inputWindow.getMaxSize()));
+            inputWindow.getMaxSize(),
+            opened.getRevocationVersion()));
     namedGatewayUrls = gateway.otherGateways.chooseUrls();
     sendGateways(namedGatewayUrls);
     sendFrame(gateway.createPing());

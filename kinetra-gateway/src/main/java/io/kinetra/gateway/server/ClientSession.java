@@ -33,8 +33,12 @@ final class ClientSession {
     default void recheckAccess(Predicate<String> actorFilter) {}
   }
 
-  /** What a client says of itself; an absent text is empty. */
-  record Hello(String token, String player, String stream, int epoch) {}
+  /**
+   * What a client says of itself; an absent text is empty.
+   *
+   * @param revocationVersion that of its last connection, or {@link RevocationFeed#NO_CONNECTION}
+   */
+  record Hello(String token, String player, String stream, int epoch, long revocationVersion) {}
 
   final Grants grants;
   final Watches watches;
@@ -49,6 +53,7 @@ final class ClientSession {
   private final TellBarrier tellBarrier;
   private Caller caller;
   private Credential credential;
+  private long revocationVersion;
   private int pendingRequestCount;
   private boolean isClosed;
 
@@ -88,7 +93,9 @@ final class ClientSession {
     if (session.isPlayer) {
       gateway.playerSessions.addSession(session);
       try {
-        gateway.checkBan(session.caller); // A later revocation finds the session.
+        // A later revocation finds the session.
+        session.revocationVersion =
+            gateway.checkRevocations(session.caller, hello.revocationVersion());
         session.watches.connectPlayer();
       } catch (RefusedException e) {
         session.close();
@@ -100,6 +107,11 @@ final class ClientSession {
 
   Caller getCaller() {
     return caller;
+  }
+
+  /** Returns the version of the revocations at which this session was admitted. */
+  long getRevocationVersion() {
+    return revocationVersion;
   }
 
   /** Returns null if the client has named no stream. */

@@ -96,7 +96,9 @@ final class GatewayContext {
         routes.friendSource() == null ? null : new PresenceFeed(limits.presenceIntervalNanos());
     playerSessions = new PlayerSessions(limits.maxConnectionsPerPlayer(), presence);
     revocations =
-        Revocations.isConfigured(node.getServices()) ? new RevocationFeed(playerSessions) : null;
+        Revocations.isConfigured(node.getServices())
+            ? new RevocationFeed(node, playerSessions)
+            : null;
     otherGateways = new OtherGateways(node);
     topics =
         IntStream.range(0, node.getCoreCount()).mapToObj(core -> new Topics(this, core)).toList();
@@ -150,9 +152,14 @@ final class GatewayContext {
 
   /** Throws a refusal if {@code caller} is a player who is banned, or may be. */
   void checkBan(Caller caller) {
-    if (revocations != null && authenticator.isIdentifiedPlayer(caller)) {
-      revocations.checkPlayer(caller.id());
-    }
+    long unused = checkRevocations(caller, RevocationFeed.NO_CONNECTION);
+  }
+
+  /** See {@link RevocationFeed#checkPlayer}; it returns 0 if no revocation can apply. */
+  long checkRevocations(Caller caller, long admittedVersion) {
+    return revocations != null && authenticator.isIdentifiedPlayer(caller)
+        ? revocations.checkPlayer(caller.id(), admittedVersion)
+        : 0;
   }
 
   /** Returns why this gateway should get no clients, although its node is ready. */

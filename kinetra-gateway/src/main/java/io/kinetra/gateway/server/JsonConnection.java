@@ -103,7 +103,11 @@ final class JsonConnection extends WebSocketConnection<JsonWriter> {
             this,
             this,
             new ClientSession.Hello(
-                hello.getToken(), hello.getPlayer(), hello.getStream(), hello.getEpoch()));
+                hello.getToken(),
+                hello.getPlayer(),
+                hello.getStream(),
+                hello.getEpoch(),
+                RevocationFeed.NO_CONNECTION));
     List<String> otherUrls = gateway.otherGateways.chooseUrls();
     namedGatewayUrls = hello.watchesGateways() ? otherUrls : null;
     Map<String, Object> value = new TreeMap<>();

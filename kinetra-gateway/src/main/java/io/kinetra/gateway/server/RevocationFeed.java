@@ -3,10 +3,12 @@ package io.kinetra.gateway.server;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Cancellable;
 import io.kinetra.events.Revocations;
+import io.kinetra.events.follow.RevocationFollower;
 import io.kinetra.events.follow.StateFollower;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
+import io.kinetra.node.KinetraNode;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,44 +16,64 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the {@link Revocations} to this gateway's players. It runs on the data loop. */
 final class RevocationFeed implements StateFollower.Listener<Revocations.Entries> {
+  /** In place of the version of a client's last connection, if it has had none or cannot tell. */
+  static final long NO_CONNECTION = Long.MAX_VALUE;
+
   private static final int MIN_PURGE_COUNT = 1_024;
 
+  /** A player's latest {@link Revocations.Disconnect}, and the one whose ban ends last. */
+  private record Disconnections(Revocations.Entry latest, Revocations.Entry longest) {
+    Disconnections addLater(Disconnections later) {
+      return longest.getBanEnd().isAfter(later.longest.getBanEnd())
+          ? new Disconnections(later.latest, longest)
+          : later;
+    }
+  }
+
+  private final KinetraNode node;
   private final PlayerSessions sessions;
-
-  /** Null until the first read. I/O threads read it. */
-  private volatile @Nullable Map<String, Revocations.Entry> bansByPlayer;
-
   private int purgeCount = MIN_PURGE_COUNT;
-  private long appliedVersion;
+  private boolean hasState;
 
-  RevocationFeed(PlayerSessions sessions) {
+  // I/O threads read these.
+  private volatile Map<String, Disconnections> disconnectionsByPlayer = new ConcurrentHashMap<>();
+  private volatile @Nullable RevocationFollower follower;
+  private volatile long appliedVersion;
+
+  RevocationFeed(KinetraNode node, PlayerSessions sessions) {
+    this.node = node;
     this.sessions = sessions;
   }
 
   Cancellable start(ActorSystem system) {
-    return new StateFollower<>(
-        system,
-        Revocations.REF,
-        new Revocations.Read(/* includesEntries= */ false),
-        new Revocations.Read(/* includesEntries= */ true),
-        this);
+    RevocationFollower started = new RevocationFollower(system, node::getClusterState, this);
+    follower = started;
+    return started;
   }
 
   boolean isReady() {
-    return bansByPlayer != null;
+    RevocationFollower started = follower;
+    return started != null && started.isCurrent();
   }
 
-  /** Throws a refusal if {@code player} is banned, or the bans are not known yet. */
-  void checkPlayer(String player) {
-    Map<String, Revocations.Entry> bans = bansByPlayer;
-    if (bans == null) {
+  /**
+   * Throws a refusal if {@code player} is banned, was disconnected after {@code admittedVersion},
+   * or may be. Otherwise it returns a version up to which the player has passed this check.
+   */
+  long checkPlayer(String player, long admittedVersion) {
+    if (!isReady()) {
       throw new RefusedException(
           Reason.UNAVAILABLE, "this gateway has not read the bans yet; try another gateway");
     }
-    Revocations.Entry ban = bans.get(player);
-    if (ban != null && isActive(ban)) {
-      throw new RefusedException(Reason.FORBIDDEN, getMessage(ban));
+    long version = appliedVersion; // It is written after the map.
+    Disconnections found = disconnectionsByPlayer.get(player);
+    if (found != null && isActive(found.longest())) {
+      throw new RefusedException(Reason.FORBIDDEN, getMessage(found.longest()));
     }
+    if (found != null && found.latest().version() > admittedVersion) {
+      throw new RefusedException(Reason.FORBIDDEN, getMessage(found.latest()));
+    }
+    return version;
   }
 
   private static boolean isActive(Revocations.Entry ban) {
@@ -65,37 +87,34 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
 
   @Override
   public void replaceState(Revocations.Entries state) {
-    Map<String, Revocations.Entry> bans = new ConcurrentHashMap<>();
-    state.entries().forEach(entry -> updateBans(bans, entry));
-    if (bansByPlayer == null) {
+    Map<String, Disconnections> replacement = new ConcurrentHashMap<>();
+    state.entries().forEach(entry -> addEntry(replacement, entry));
+    disconnectionsByPlayer = replacement;
+    if (!hasState) {
+      hasState = true;
       appliedVersion = state.version(); // No player has been admitted so far.
     }
-    bansByPlayer = bans;
     applyToSessions(state);
   }
 
   @Override
   public void applyChange(Revocations.Entries change) {
-    Map<String, Revocations.Entry> bans = bansByPlayer;
-    if (bans != null) {
-      change.entries().forEach(entry -> updateBans(bans, entry));
-      if (bans.size() > purgeCount) {
-        bans.values().removeIf(ban -> !isActive(ban));
-        purgeCount = Math.max(MIN_PURGE_COUNT, 2 * bans.size());
-      }
+    Map<String, Disconnections> current = disconnectionsByPlayer;
+    change.entries().forEach(entry -> addEntry(current, entry));
+    if (current.size() > purgeCount) {
+      Instant horizon = Instant.now().minus(Revocations.MIN_RETENTION);
+      current.values().removeIf(entries -> entries.longest().getBanEnd().isBefore(horizon));
+      purgeCount = Math.max(MIN_PURGE_COUNT, 2 * current.size());
     }
     applyToSessions(change);
   }
 
-  private static void updateBans(Map<String, Revocations.Entry> bans, Revocations.Entry entry) {
+  private static void addEntry(Map<String, Disconnections> map, Revocations.Entry entry) {
     String player = entry.revocation().player();
     if (entry.revocation() instanceof Revocations.LiftBan) {
-      bans.remove(player);
-    } else if (isActive(entry)) {
-      bans.merge(
-          player,
-          entry,
-          (earlier, later) -> earlier.getBanEnd().isAfter(later.getBanEnd()) ? earlier : later);
+      map.remove(player);
+    } else if (entry.revocation() instanceof Revocations.Disconnect) {
+      map.merge(player, new Disconnections(entry, entry), Disconnections::addLater);
     }
   }
 

@@ -1,0 +1,172 @@
+package io.kinetra.events.follow;
+
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Cancellable;
+import io.kinetra.api.Outcome;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import io.kinetra.events.Revocations;
+import io.kinetra.events.Revocations.Entries;
+import io.kinetra.events.Revocations.GatewayId;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One gateway's copy of the {@link Revocations}. It confirms each version that it has applied, and
+ * reports the gateways that the cluster has removed, because an actor cannot read the view.
+ */
+public final class RevocationFollower implements Cancellable {
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+  private static final long NO_VERSION = -1;
+
+  private final ActorSystem system;
+  private final Supplier<ClusterState> clusterState;
+  private final StateFollower.Listener<Entries> listener;
+  private final long instance;
+  private final Cancellable follower;
+  private final Cancellable retryTimer;
+
+  /** The id under which the actor waits for this gateway, and its version at that time. */
+  private @Nullable GatewayId registeredId;
+
+  private long registeredVersion;
+  private long appliedVersion = NO_VERSION;
+
+  /** The gateways that the actor's last reply has named. */
+  private List<GatewayId> suspects = List.of();
+
+  private boolean isConfirmationDue;
+  private boolean isAsking;
+  private boolean isCancelled;
+
+  /** The generation in which this copy has had every answered revocation, or 0. */
+  private volatile int currentGeneration;
+
+  /** Begins to follow; {@code system} is that of a task on the node of {@code clusterState}. */
+  public RevocationFollower(
+      ActorSystem system,
+      Supplier<ClusterState> clusterState,
+      StateFollower.Listener<Entries> listener) {
+    this.system = system;
+    this.clusterState = clusterState;
+    this.listener = listener;
+    instance = system.getRandom().nextLong();
+    follower =
+        new StateFollower<>(
+            system,
+            Revocations.REF,
+            new Revocations.Read(/* includesEntries= */ false),
+            new Revocations.Read(/* includesEntries= */ true),
+            new ConfirmingListener());
+    retryTimer =
+        system.scheduleAtFixedRate(
+            RETRY_INTERVAL,
+            (skippedCount, latenessNanos) -> {
+              isConfirmationDue |= !suspects.isEmpty() || !isCurrent();
+              sendConfirmation();
+            });
+  }
+
+  /** Returns whether the copy has every answered revocation; any thread may call it. */
+  public boolean isCurrent() {
+    int generation = currentGeneration;
+    return generation != 0 && generation == clusterState.get().generation();
+  }
+
+  /** Stops following, and tells the actor not to wait for this gateway. */
+  @Override
+  public void cancel() {
+    isCancelled = true;
+    currentGeneration = 0;
+    follower.cancel();
+    isConfirmationDue = true;
+    sendConfirmation();
+  }
+
+  private void sendConfirmation() {
+    ClusterState state = clusterState.get();
+    if (!isConfirmationDue || isAsking || !state.isMember()) {
+      return;
+    }
+    if (appliedVersion == NO_VERSION) {
+      if (isCancelled) {
+        retryTimer.cancel();
+      }
+      return;
+    }
+    GatewayId id = new GatewayId(system.getNodeAddress(), state.generation(), instance);
+    List<GatewayId> endedGateways = isCancelled ? List.of(id) : listEndedGateways();
+    isConfirmationDue = false;
+    isAsking = true;
+    system.ask(
+        Revocations.REF,
+        new Revocations.Confirm(id, appliedVersion, endedGateways),
+        outcome -> {
+          isAsking = false;
+          if (!(outcome instanceof Outcome.Ok<Entries> ok)) {
+            isConfirmationDue = true;
+          } else if (endedGateways.contains(id)) {
+            retryTimer.cancel();
+          } else {
+            handleReply(id, ok.value());
+          }
+        });
+  }
+
+  private void handleReply(GatewayId id, Entries reply) {
+    if (!id.equals(registeredId)) {
+      registeredId = id;
+      registeredVersion = reply.version();
+    }
+    updateCurrentGeneration();
+    suspects = reply.gateways();
+    isConfirmationDue |= !listEndedGateways().isEmpty();
+    sendConfirmation();
+  }
+
+  /** The revocations up to {@link #registeredVersion} have not waited for this gateway. */
+  private void updateCurrentGeneration() {
+    if (registeredId != null && appliedVersion >= registeredVersion && !isCancelled) {
+      currentGeneration = registeredId.generation();
+    }
+  }
+
+  /** Returns the suspects whose member has left the view, and whose lease has certainly expired. */
+  private List<GatewayId> listEndedGateways() {
+    ClusterState state = clusterState.get();
+    if (!state.isMember() || system.getNanoTime() < state.fenceNanos()) {
+      return List.of();
+    }
+    return suspects.stream().filter(gateway -> isRemoved(state.view(), gateway)).toList();
+  }
+
+  private static boolean isRemoved(View view, GatewayId gateway) {
+    int slot = view.findSlot(NodeAddress.parse(gateway.nodeAddress()));
+    return view.getNumber() >= gateway.generation()
+        && (slot < 0 || view.getGeneration(slot) != gateway.generation());
+  }
+
+  private final class ConfirmingListener implements StateFollower.Listener<Entries> {
+    @Override
+    public void replaceState(Entries state) {
+      listener.replaceState(state);
+      confirmVersion(state.version());
+    }
+
+    @Override
+    public void applyChange(Entries change) {
+      listener.applyChange(change);
+      confirmVersion(change.version());
+    }
+
+    private void confirmVersion(long version) {
+      appliedVersion = version;
+      updateCurrentGeneration();
+      isConfirmationDue = true;
+      sendConfirmation();
+    }
+  }
+}
