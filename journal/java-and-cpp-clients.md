@@ -45,3 +45,9 @@ The machine was busy, and these compare nothing.
   Fewer clients would have lowered the load, and `placement.enabled: false` is no default. An actor now watches each of them, which keeps
   placement away and still lets a drain move them. No placement move happens during these tests any more.
 - Clang 14's analyzer reports moves of `std::function` as leaks, so that one check is off.
+
+## Faults during moves
+
+Pinning the conformance suite's actors had made each fault hit its host, but removed every move from those tests. The pinned actors stay. A fourth player of each client now uses
+logs that change their anchor every 200 ms, among the failing node and two others, and the test fails unless each has moved twice just before the fault and once after it.
+A log had 12 to 23 activations in a test. A node that was down returns just before the next fault, and the kill runs both with and without its exit notice.

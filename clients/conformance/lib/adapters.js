@@ -13,6 +13,10 @@ const JAVA = [
 
 /** @type {Record<string, string[]>} The command of each client's bot for the example game. */
 export const EXAMPLES = {
+  javascript: [
+    process.execPath,
+    resolvePath("target/javascript/node_modules/@kinetra/client/example/coin-race-bot.js"),
+  ],
   csharp: [resolvePath("../../scripts/dotnet"), resolvePath("target/csharp/Example.dll")],
   java: [...JAVA, "io.kinetra.example.client.CoinRaceBot"],
   cpp: [resolvePath("target/cpp/coin_race_bot")],

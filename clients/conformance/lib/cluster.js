@@ -17,8 +17,11 @@ export class Cluster {
   #postgres = new Postgres(BASE_PORT - 1);
   #secret = `kinetra-key-v1:${randomBytes(32).toString("base64")}`;
 
-  /** @param {number} nodeCount */
-  async start(nodeCount) {
+  /**
+   * @param {number} nodeCount
+   * @param {string[]} [settings] Each is `KEY=VALUE`.
+   */
+  async start(nodeCount, settings = []) {
     const keyFile = join(this.#directory, "token.key");
     writeFileSync(keyFile, `${this.#secret}\n`, { mode: 0o600 });
     await this.#postgres.start();
@@ -28,18 +31,18 @@ export class Cluster {
       `--base-port=${BASE_PORT}`,
       `--app=${resolvePath("target/game.jar")}`,
       `--app=${resolvePath("target/application.jar")}`,
-      `--set=gateway.token_key_file=${keyFile}`,
+      ...[`gateway.token_key_file=${keyFile}`, ...settings].map((setting) => `--set=${setting}`),
     );
   }
 
-  /** Keeps the nodes' logs in `target/cluster`. */
-  async stop() {
+  /** Keeps the nodes' logs in `logDirectory`. */
+  async stop(logDirectory = "target/cluster") {
     try {
       await this.runCommand("down");
     } finally {
       const filter = (/** @type {string} */ path) => !/recordings|\.jar$/.test(path);
-      rmSync(resolvePath("target/cluster"), { recursive: true, force: true });
-      cpSync(join(this.#directory, "cluster"), resolvePath("target/cluster"), {
+      rmSync(resolvePath(logDirectory), { recursive: true, force: true });
+      cpSync(join(this.#directory, "cluster"), resolvePath(logDirectory), {
         recursive: true,
         filter,
       });

@@ -25,6 +25,8 @@ const SHORT_TOKEN_SECONDS = 4;
 
 const cluster = new Cluster();
 const healthyUrl = cluster.getGatewayUrl(HEALTHY_NODE);
+/** @type {string[]} */
+const downAddresses = [];
 let nameCount = 0;
 
 before(() => cluster.start(NODE_COUNT));
@@ -108,18 +110,68 @@ async function findGateway(client, actor) {
 }
 
 /**
- * Runs a fault of `node`. Of each client, one player loses its gateway, one its actors' host, and one both.
+ * @param {Load} load
+ * @param {string} actor
+ */
+function countActivations(load, actor) {
+  return new Set(load.client.listUpdates(actor).map((update) => update.fencingToken)).size;
+}
+
+/**
+ * Names logs that keep moving between `node` and two others, and topics that placement may move.
+ *
+ * @param {Driver} scout
+ * @param {number} node
+ */
+async function createMovingActors(scout, node) {
+  const anchors = await Promise.all(
+    [node, HEALTHY_NODE, (node % (NODE_COUNT - 1)) + 1].map((host) =>
+      startActor(scout, "plain", host, true),
+    ),
+  );
+  const suffix = anchors.map((anchor) => anchor.replace("plain/", "~")).join("");
+  return KINDS.map((kind) => createName(`${kind}/moving`) + suffix);
+}
+
+/**
+ * Waits until each log of `actors` has moved `moveCount` more times.
+ *
+ * @param {Load} load
+ * @param {string[]} actors
+ * @param {number} moveCount
+ */
+function waitForMoves(load, actors, moveCount) {
+  const waits = actors
+    .filter((actor) => !isTopic(actor))
+    .map((actor) => {
+      const expectedCount = countActivations(load, actor) + moveCount;
+      return waitUntil(
+        () => countActivations(load, actor) >= expectedCount,
+        () => `a move of actor=${actor}`,
+      );
+    });
+  return Promise.all(waits);
+}
+
+/**
+ * Runs a fault of `node`. Of each client, one player loses its gateway, one its actors' host, one
+ * both, and one its gateway while its actors move to and from that node.
  *
  * @param {TestContext} context
  * @param {number} node
- * @param {"freeze" | "drain" | "kill"} fault
+ * @param {string[]} command The words of `kinetra cluster` before the node.
  */
-async function runFault(context, node, fault) {
+async function runFault(context, node, command) {
+  // Placement gives actors to a node that has just returned, so those moves overlap the fault too.
+  for (const address of downAddresses.splice(0)) {
+    await cluster.runCommand("restart", "--watch=0s", address);
+  }
   const scout = startClient(context, /** @type {Adapter} */ (ADAPTERS[0]));
   /** @param {boolean} isOnNode */
   const startActors = (isOnNode) =>
     Promise.all(KINDS.map((kind) => startActor(scout, kind, node, isOnNode)));
   const [hostedActors, otherActors] = [await startActors(true), await startActors(false)];
+  const movingActors = await createMovingActors(scout, node);
   // The client knows no other gateway than the one that fails, unless that one has named it.
   const urls = [cluster.getGatewayUrl(node)];
   const groups = await Promise.all(
@@ -128,28 +180,42 @@ async function runFault(context, node, fault) {
         startLoad(context, adapter, { urls }, otherActors),
         startLoad(context, adapter, {}, hostedActors),
         startLoad(context, adapter, { urls }, hostedActors),
+        startLoad(context, adapter, { urls }, movingActors),
       ]),
     ),
   );
+  const loads = groups.flat();
+  const movingLoad = /** @type {Load} */ (loads.at(-1));
+  await waitForMoves(movingLoad, movingActors, 2);
   for (const actor of hostedActors) {
     assert.equal(await findGateway(scout, actor), urls[0], `the host of actor=${actor}`);
   }
-  const loads = groups.flat();
 
-  await cluster.runCommand(
-    fault,
-    ...(fault === "kill" ? ["--silent"] : []),
-    cluster.getAddress(node),
-  );
+  await cluster.runCommand(...command, cluster.getAddress(node));
+  downAddresses.push(...(command[0] === "freeze" ? [] : [cluster.getAddress(node)]));
   await Promise.all(loads.map((load) => load.waitForProgress()));
-  if (fault === "freeze") {
+  if (command[0] === "freeze") {
     // The node wakes with the clients' old frames in its sockets, and with its old actors.
     await cluster.runCommand("resume", cluster.getAddress(node));
     await cluster.waitUntilReady(node);
   }
+  await waitForMoves(movingLoad, movingActors, 1);
+  context.diagnostic(
+    `activations: ${movingActors.map((actor) => countActivations(movingLoad, actor))}`,
+  );
 
-  const crashedActors = hostedActors.filter((actor) => fault !== "drain" && /^plain/.test(actor));
-  await finishLoads(context, loads, (actor) => crashedActors.includes(actor));
+  /** @param {string} actor */
+  const canLoseState = (actor) => command[0] !== "drain" && /^plain/.test(actor);
+  const crashedActors = hostedActors.filter(canLoseState);
+  /** @param {string} actor */
+  const hasOtherOrigin = (actor) =>
+    new Set(movingLoad.client.listUpdates(actor).map(({ body }) => parseLog(body).origin)).size > 1;
+  const lostMovingActors = movingActors.filter(
+    (actor) => canLoseState(actor) && (isTopic(actor) || hasOtherOrigin(actor)),
+  );
+  await finishLoads(context, loads, (actor) =>
+    [...crashedActors, ...lostMovingActors].includes(actor),
+  );
   for (const [gatewayLoad, hostLoad] of groups) {
     assert.ok(gatewayLoad.client.countEvents("connected") > 1, "the fault has hit the gateway");
     for (const topic of crashedActors.filter(isTopic)) {
@@ -160,10 +226,10 @@ async function runFault(context, node, fault) {
       );
     }
     for (const actor of hostedActors.filter((actor) => !isTopic(actor))) {
-      const tokens = new Set(
-        hostLoad.client.listUpdates(actor).map((update) => update.fencingToken),
+      assert.ok(
+        countActivations(hostLoad, actor) > 1,
+        `the fault has hit the host of actor=${actor}`,
       );
-      assert.ok(tokens.size > 1, `the fault has hit the host of actor=${actor}`);
     }
   }
 }
@@ -334,6 +400,30 @@ for (const adapter of ADAPTERS) {
       }
     });
 
+    test("stays disconnected if that happened while it had no connection", async (context) => {
+      const player = createName(adapter.name);
+      const link = await Link.start(context, cluster.getGatewayUrl(1));
+      const options = { player, urls: [link.url], discoversGateways: false };
+      const client = startClient(context, adapter, options);
+      const service = startClient(context, adapter, {
+        getToken: () =>
+          cluster.issueToken("login", { role: "service", kinds: ["kinetra.revocations"] }),
+      });
+      await client.waitUntilConnected();
+      link.holdsClientBytes = true;
+      link.resetClients();
+      const body = JSON.stringify({ player });
+      assert.equal(
+        (await service.call("kinetra.revocations/all", "disconnect", body)).status,
+        "ok",
+      );
+      link.holdsClientBytes = false;
+
+      await waitUntil(() => client.events.some(({ status }) => status === "forbidden"));
+      assert.equal(client.countEvents("connected"), 1);
+      await startClient(context, adapter, { player }).waitUntilConnected();
+    });
+
     test("keeps its one-way messages in order through a move and a close", async (context) => {
       const player = createName(adapter.name);
       const [client, reader] = [
@@ -453,8 +543,10 @@ for (const adapter of ADAPTERS) {
 }
 
 test("clients continue through a frozen gateway and host", (context) =>
-  runFault(context, 3, "freeze"));
+  runFault(context, 3, ["freeze"]));
 test("clients continue through a draining gateway and host", (context) =>
-  runFault(context, 2, "drain"));
+  runFault(context, 2, ["drain"]));
 test("clients continue through a killed gateway and host", (context) =>
-  runFault(context, 1, "kill"));
+  runFault(context, 1, ["kill"]));
+test("clients continue through a gateway and host that lose their power", (context) =>
+  runFault(context, 3, ["kill", "--silent"]));

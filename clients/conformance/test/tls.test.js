@@ -1,6 +1,7 @@
-// Each client's WebSocket verifies certificates, through TLS proxies before scripted gateways.
+// Each client's WebSocket verifies certificates, and works with the TLS of a real gateway.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { connect } from "node:net";
@@ -10,8 +11,10 @@ import { pipeline } from "node:stream";
 import { after, test } from "node:test";
 import { createServer } from "node:tls";
 import { ADAPTERS } from "../lib/adapters.js";
+import { Cluster } from "../lib/cluster.js";
 import { Driver } from "../lib/driver.js";
 import { ScriptedGateway } from "../lib/scripted-gateway.js";
+import { waitUntil } from "../lib/wait.js";
 
 const directory = mkdtempSync(join(tmpdir(), "kinetra-tls-"));
 after(() => rmSync(directory, { recursive: true }));
@@ -95,3 +98,29 @@ for (const adapter of ADAPTERS) {
     assert.equal(impostor.socket, undefined);
   });
 }
+
+test("clients send and watch long bodies over a real gateway's TLS", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop("target/tls-cluster"));
+  await cluster.start(1, [
+    `gateway.tls_certificate_file=${join(directory, "valid.pem")}`,
+    `gateway.tls_key_file=${join(directory, "valid.key")}`,
+  ]);
+  const urls = [cluster.getGatewayUrl(0).replace("http:", "https:")];
+  for (const adapter of ADAPTERS) {
+    await context.test(adapter.name, async (context) => {
+      const client = new Driver(adapter, { urls, getToken: () => cluster.issueToken("ann") });
+      context.after(() => client.close());
+      const actor = `echo/${adapter.name}`;
+      await client.waitUntilConnected();
+      assert.equal((await client.create(actor)).status, "ok");
+      client.watch(actor);
+      for (const body of [randomBytes(60_000), randomBytes(1), randomBytes(60_000)]) {
+        const outcome = await client.sendInput(actor, "echo", body, { expectsReply: true });
+        assert.ok(outcome.body.equals(body), `status=${outcome.status}`);
+        await waitUntil(() => client.listUpdates(actor).at(-1)?.body.equals(body));
+      }
+      assert.equal(client.countEvents("connected"), 1);
+    });
+  }
+});

@@ -7,6 +7,7 @@ import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Reply;
+import io.kinetra.api.StartReason;
 import io.kinetra.conformance.Log.Append;
 import io.kinetra.events.OnlinePlayers;
 import io.kinetra.events.Revocations;
@@ -16,6 +17,7 @@ import io.kinetra.gateway.Routes;
 import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,7 @@ import java.util.stream.IntStream;
  */
 public final class ConformanceApplication implements GatewayApplication {
   private static final int FRIEND_COUNT = 500;
+  private static final Duration ANCHOR_CHANGE_INTERVAL = Duration.ofMillis(200);
   private static final Codec<Log> LOG_CODEC = Codecs.forType(Log.class);
   private static final Codec<Append> APPEND_CODEC = Codecs.forType(Append.class);
   private static final List<ActorKind<Append, Log>> LOG_KINDS =
@@ -103,8 +106,25 @@ public final class ConformanceApplication implements GatewayApplication {
         name, LOG_CODEC, () -> Log.EMPTY, APPEND_CODEC, LOG_CODEC, DurableLog::new);
   }
 
+  /** Keeps a log with the name {@code NAME~ANCHOR~ANCHOR} moving between those plain logs. */
+  private static void startMoves(ActorContext<Append, Log> context) {
+    String[] names = context.getSelf().getName().split("~", -1);
+    if (names.length > 1) {
+      context.scheduleAtFixedRate(
+          ANCHOR_CHANGE_INTERVAL,
+          (skippedCount, latenessNanos) ->
+              context.placeNear(
+                  LOG_KINDS.get(0).getRef(names[context.getRandom().nextInt(1, names.length)])));
+    }
+  }
+
   private static final class PlainLog implements Actor<Append, Log> {
     private Log log = Log.EMPTY;
+
+    @Override
+    public void onStart(ActorContext<Append, Log> context, StartReason reason) {
+      startMoves(context);
+    }
 
     @Override
     public void onMessage(ActorContext<Append, Log> context, Append message, Reply<Log> reply) {
@@ -126,6 +146,11 @@ public final class ConformanceApplication implements GatewayApplication {
 
   /** It writes nothing itself, so only an input's confirmation protects a number from a crash. */
   private static final class DurableLog implements DurableActor<Log, Append, Log> {
+    @Override
+    public void onStart(DurableContext<Log, Append, Log> context, StartReason reason) {
+      startMoves(context);
+    }
+
     @Override
     public void onMessage(
         DurableContext<Log, Append, Log> context, Append message, Reply<Log> reply) {
