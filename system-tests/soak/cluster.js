@@ -1,9 +1,10 @@
 // Starts and supervises PostgreSQL and the node processes, and runs the operator's commands.
-import { execFileSync, spawn } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { appendFileSync, closeSync, openSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 import { Postgres } from "../../independent-check/lib/postgres.js";
 import { DATABASE_PORT, requirePrivateNetwork } from "./network.js";
 
@@ -45,6 +46,8 @@ export class Cluster {
     this.nodes = Array.from({ length: options.nodes }, (_, index) =>
       describeNode(index, options.output),
     );
+    /** No random fault hits the first zone under `--level-heap`. */
+    this.longLivedNodes = this.nodes.filter((node) => options.levelHeap && node.zone === "z0");
     this.seeds = this.nodes.map((node) => node.address).join(",");
     process.on("exit", () => this.nodes.forEach((node) => node.process?.kill("SIGKILL")));
     this.database = new Postgres(DATABASE_PORT);
@@ -181,6 +184,17 @@ export class Cluster {
       .filter((line) => pattern.test(line))
       .map((line) => Number(line.split(" ").at(-1)));
     return values.length > 0 ? values.reduce((sum, value) => sum + value) : "-";
+  }
+
+  /** Resolves to the bytes of the node's reachable objects, which takes a full collection. */
+  async measureLiveHeap(node) {
+    const jcmd = process.env.JAVA_HOME ? join(process.env.JAVA_HOME, "bin/jcmd") : "jcmd";
+    const { stdout } = await promisify(execFile)(
+      jcmd,
+      [`${node.process.pid}`, "GC.class_histogram"],
+      { maxBuffer: Infinity },
+    );
+    return Number(/^Total +\d+ +(\d+)$/m.exec(stdout)[1]);
   }
 
   /** `probe` is "live" or "ready". */

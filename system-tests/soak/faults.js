@@ -28,7 +28,7 @@ export class Faults {
   }
 
   pickNode(excludedNode) {
-    const candidates = this.getOtherNodes([excludedNode]);
+    const candidates = this.getOtherNodes([excludedNode, ...this.cluster.longLivedNodes]);
     return candidates[this.getRandomInteger(candidates.length)];
   }
 

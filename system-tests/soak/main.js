@@ -103,6 +103,14 @@ async function finishStep(hasAnnouncedLoss) {
   });
 }
 
+async function sampleLiveHeaps() {
+  for (const node of cluster.longLivedNodes) {
+    const byteCount = await cluster.measureLiveHeap(node);
+    writeLog(`  node=${node.index} live_heap_mb=${(byteCount / 1e6).toFixed(1)}`);
+    checker.recordLiveHeap(node.process.pid, byteCount);
+  }
+}
+
 function beginStep(step) {
   checker.step = step;
   writeLog(`STEP ${step.name}`);
@@ -122,7 +130,9 @@ async function runSteps() {
     await cluster.startStoppedNodes();
     await sleep(3000);
     await finishStep(await waitForTicks());
+    await sampleLiveHeaps();
   }
+  checker.checkLiveHeaps();
 }
 
 writeLog(`soak/run ${process.argv.slice(2).join(" ")}`);

@@ -26,6 +26,9 @@ const DEFAULT_STEPS = [
   "cut",
 ];
 
+/** The default under `--level-heap`. No step restarts all nodes, which would hide a leak. */
+const LEVEL_HEAP_STEPS = DEFAULT_STEPS.filter((step) => !/^(deploy|full-stop)/.test(step));
+
 const DEFAULTS = {
   players: 400,
   playersPerMatch: MAX_PLAYERS_PER_MATCH,
@@ -39,6 +42,7 @@ const DEFAULTS = {
   steps: DEFAULT_STEPS.join(","),
   rounds: 1,
   witnessed: false,
+  levelHeap: false,
   lossInterval: 60,
   rampSeconds: 10,
   maxPause: "",
@@ -70,7 +74,8 @@ export function parseOptions() {
       `--players-per-match=${options.playersPerMatch} must be <= ${MAX_PLAYERS_PER_MATCH}`,
     );
   }
-  return { ...options, output: resolve(options.output), steps: options.steps.split(",") };
+  const steps = options.levelHeap && !values.steps ? LEVEL_HEAP_STEPS : options.steps.split(",");
+  return { ...options, output: resolve(options.output), steps };
 }
 
 /** One match in eight has only spectators, so that no input can restart it after a crash. */

@@ -2,6 +2,10 @@
 const MAX_LOGGED_PER_RULE = 6;
 const MAX_LISTED_ACTORS = 8;
 const MAX_PAUSE_STEP_GAP_MILLIS = 15_000;
+const MIN_HEAP_SAMPLE_COUNT = 9;
+const MAX_HEAP_GROWTH_RATIO = 1.1;
+
+const getMedian = (values) => values.toSorted((left, right) => left - right)[values.length >> 1];
 
 const describeActors = (actors) => ({
   count: actors.length,
@@ -13,6 +17,7 @@ export class RunChecker {
   violations = [];
   countsByRule = {};
   #log;
+  #heapSamplesByPid = new Map();
 
   constructor(log) {
     this.#log = log;
@@ -49,6 +54,27 @@ export class RunChecker {
   checkStalledMatches(actors) {
     if (actors.length > 0) {
       this.report({ rule: "no-ticks-30s-after-step", ...describeActors(actors) });
+    }
+  }
+
+  recordLiveHeap(pid, byteCount) {
+    this.#heapSamplesByPid.set(pid, [...(this.#heapSamplesByPid.get(pid) ?? []), byteCount]);
+  }
+
+  /** Compares the last two thirds. In the first, clients and actors gather on the survivors. */
+  checkLiveHeaps() {
+    for (const [pid, samples] of this.#heapSamplesByPid) {
+      if (samples.length < MIN_HEAP_SAMPLE_COUNT) {
+        this.report({ rule: "too-few-heap-samples", pid, sampleCount: samples.length });
+        continue;
+      }
+      const third = Math.floor(samples.length / 3);
+      const middleBytes = getMedian(samples.slice(-2 * third, -third));
+      const lastBytes = getMedian(samples.slice(-third));
+      this.#log(`  pid=${pid} live_heap_bytes: middle=${middleBytes} last=${lastBytes}`);
+      if (lastBytes > MAX_HEAP_GROWTH_RATIO * middleBytes) {
+        this.report({ rule: "heap-grows", pid, middleBytes, lastBytes });
+      }
     }
   }
 

@@ -10,7 +10,14 @@ const STEP_END = {
   unexpectedExits: [],
 };
 
+function checkHeapSamples(checker, samples) {
+  samples.forEach((byteCount) => checker.recordLiveHeap(1, byteCount));
+  checker.checkLiveHeaps();
+}
+
 const VIOLATIONS = {
+  "heap-grows": (checker) => checkHeapSamples(checker, [92, 96, 100, 104, 108, 112, 116, 120, 124]),
+  "too-few-heap-samples": (checker) => checkHeapSamples(checker, [100, 100, 100]),
   "command-failed": (checker) => checker.checkCommand("cluster restart", 3),
   "graceful-stop-failed": (checker) => checker.checkGracefulStop([0, 3]),
   "state-lost": (checker) => checker.checkAnnouncedLosses(["match/0"]),
@@ -41,6 +48,7 @@ test("accepts a correct step", () => {
     checker.checkAnnouncedLosses([]);
     checker.checkStalledMatches([]);
     checker.checkStepEnd(STEP_END);
+    checkHeapSamples(checker, [50, 70, 90, 100, 95, 105, 100, 140, 102]);
   });
   assert.deepEqual(rules, []);
 });
