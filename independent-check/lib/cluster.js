@@ -17,8 +17,6 @@ import { waitForAgreement } from "./statuses.js";
  * @import { Schedule, Step } from "./schedules.js"
  */
 
-const PORTS_PER_NODE = 5;
-
 export class Cluster {
   /** @type {Fault[]} */
   faults = [];
@@ -26,29 +24,32 @@ export class Cluster {
   activeStep;
   #processes;
   #postgres;
+  #boundAddresses;
 
   /**
    * @param {string} directory
-   * @param {number} basePort the first of five ports for each node
+   * @param {number} basePort the first port; each node takes one, and four for each core
    * @param {Schedule} schedule
    */
   constructor(directory, basePort, schedule) {
     this.directory = directory;
-    this.basePort = basePort;
     this.schedule = schedule;
     this.nodes = [...schedule.hosts.keys()];
+    const udpPortCount = 2 * (schedule.coreCount ?? 1);
+    const portsPerNode = 2 * udpPortCount + 1;
     const endpoints = schedule.hosts.map((host, node) => ({
       host,
-      bound: basePort + PORTS_PER_NODE * node,
-      advertised: basePort + PORTS_PER_NODE * node + 3,
+      bound: basePort + portsPerNode * node,
+      advertised: basePort + portsPerNode * node + udpPortCount + 1,
     }));
+    this.#boundAddresses = endpoints.map(({ bound }) => `127.0.0.1:${bound}`);
     this.addresses = endpoints.map(({ host, advertised }) => `${host}:${advertised}`);
-    this.gateways = endpoints.map(({ bound }) => `127.0.0.1:${bound + 2}`);
+    this.gateways = endpoints.map(({ bound }) => `127.0.0.1:${bound + udpPortCount}`);
     this.network = new Worker(new URL("network.js", import.meta.url), {
-      workerData: { endpoints },
+      workerData: { endpoints, udpPortCount },
     });
-    this.#processes = new Processes(directory);
-    this.#postgres = schedule.store && new Postgres(basePort + PORTS_PER_NODE * this.nodes.length);
+    this.#processes = new Processes(directory, schedule.hasWitnessedKills);
+    this.#postgres = schedule.store && new Postgres(basePort + portsPerNode * this.nodes.length);
   }
 
   async start() {
@@ -199,8 +200,7 @@ export class Cluster {
    * @param {string[]} extraOptions
    */
   async #runClusterCommand(subcommand, ...extraOptions) {
-    const seeds = this.nodes.map((node) => `127.0.0.1:${this.basePort + PORTS_PER_NODE * node}`);
-    const options = ["--seeds", seeds.join(), "--key-file", KEY_FILE];
+    const options = ["--seeds", this.#boundAddresses.join(), "--key-file", KEY_FILE];
     await this.#processes.run("cluster", subcommand, ...options, ...extraOptions);
   }
 
@@ -217,7 +217,7 @@ export class Cluster {
       cpSync(join(this.directory, `old-data-${node}`), dataDirectory, { recursive: true });
     }
     const settings = {
-      bind: `127.0.0.1:${this.basePort + PORTS_PER_NODE * node}`,
+      bind: this.#boundAddresses[node],
       advertise: this.addresses[node],
       seeds: this.addresses.join(),
       machine: this.schedule.sharesMachines ? this.schedule.hosts[node] : `machine-${node}`,
@@ -227,9 +227,11 @@ export class Cluster {
       "gateway.bind": this.gateways[node],
       "config.gateway.player_request_rate": 10_000,
       ...(this.schedule.forcesRouters && { "config.link.router_threshold": 0 }),
+      ...(this.schedule.coreCount && { "config.node.cores": this.schedule.coreCount }),
       "config.ownership.policy": this.schedule.policy ?? "exclusive",
     };
     this.#processes.startNode(`node-${node}`, settings, {
+      ...(this.schedule.coreCount && { CHECK_PARALLEL: "1" }),
       ...(this.schedule.hasStreams && { CHECK_STREAMS: "1" }),
       ...(this.#postgres && { CHECK_COURIERS: "1", KINETRA_STORE_URL: this.#postgres.url }),
     });

@@ -6,22 +6,28 @@ import { join, resolve } from "node:path";
 import { parseArgs } from "node:util";
 import { DURABILITY_CHECKS } from "./durability/checks.js";
 import { DurabilityRun } from "./durability/run.js";
+import { UpgradeRun } from "./durability/upgrade.js";
 import { groupBy } from "./history.js";
+import { PREVIOUS_RELEASE } from "./processes.js";
 import { readRecord } from "./record.js";
 import { recordSchedule } from "./run.js";
 import { SCHEDULES } from "./schedules.js";
 import { applyChecks, checkRecord } from "./verdicts.js";
 
 const MAX_PRINTED_VIOLATIONS = 3;
-const SCHEDULE_NAMES = [...Object.keys(SCHEDULES), "durability"];
+const UPGRADE_NAMES = ["upgrade", "upgrade-sqlite"];
+const SCHEDULE_NAMES = [
+  ...Object.keys(SCHEDULES),
+  "durability",
+  ...(process.env.KINETRA_PREVIOUS_PACKAGE ? UPGRADE_NAMES : []),
+];
 const DURABILITY_FILE = "durability-v1.json";
 
 /**
  * @param {string} directory
- * @param {number} basePort
+ * @param {DurabilityRun | UpgradeRun} run
  */
-async function recordDurabilityRun(directory, basePort) {
-  const run = new DurabilityRun(directory, basePort);
+async function recordPhases(directory, run) {
   try {
     await run.runPhases();
   } finally {
@@ -37,7 +43,14 @@ async function recordDurabilityRun(directory, basePort) {
 async function recordRun(directory, basePort, scheduleName) {
   console.error(`output: ${directory}`);
   if (scheduleName === "durability") {
-    return recordDurabilityRun(directory, basePort);
+    return recordPhases(directory, new DurabilityRun(directory, basePort));
+  }
+  if (UPGRADE_NAMES.includes(scheduleName)) {
+    if (!existsSync(PREVIOUS_RELEASE)) {
+      throw new Error(`schedule=${scheduleName} needs KINETRA_PREVIOUS_PACKAGE, a .tar.gz file`);
+    }
+    const usesSqlite = scheduleName === "upgrade-sqlite";
+    return recordPhases(directory, new UpgradeRun(directory, basePort, usesSqlite));
   }
   const schedule = SCHEDULES[scheduleName];
   if (!schedule) {

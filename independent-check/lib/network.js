@@ -10,6 +10,7 @@ import { parentPort, workerData } from "node:worker_threads";
  *
  * @typedef {object} NetworkSettings
  * @property {{host: string, bound: number, advertised: number}[]} endpoints of each node
+ * @property {number} udpPortCount the consecutive ports of a node, two for each core
  */
 
 const LOSS_RATE = 0.05;
@@ -19,7 +20,7 @@ const GARBAGE_RATE = 0.2;
 const MAX_GARBAGE_LENGTH = 4_000;
 
 /** @type {NetworkSettings} */
-const { endpoints } = workerData;
+const { endpoints, udpPortCount } = workerData;
 /** @type {Pick<Fault, "kind" | "nodes"> | undefined} */
 let fault;
 parentPort?.on("message", (message) => (fault = message));
@@ -80,15 +81,17 @@ function forwardDatagram(socket, datagram, port) {
   }
 }
 
-for (const channelOffset of [0, 1]) {
+for (let portOffset = 0; portOffset < udpPortCount; portOffset++) {
   endpoints.forEach(({ host, bound, advertised }, destination) => {
     const socket = createSocket({ type: "udp4", recvBufferSize: 4 << 20 });
     socket.on("message", (datagram, sender) => {
-      const source = endpoints.findIndex((other) => other.bound + channelOffset === sender.port);
+      const source = endpoints.findIndex(
+        (other) => other.bound <= sender.port && sender.port < other.bound + udpPortCount,
+      );
       if (!isDropped(source, destination)) {
-        forwardDatagram(socket, datagram, bound + channelOffset);
+        forwardDatagram(socket, datagram, bound + portOffset);
       }
     });
-    socket.bind(advertised + channelOffset, host);
+    socket.bind(advertised + portOffset, host);
   });
 }

@@ -7,13 +7,15 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-const DISTRIBUTION = fileURLToPath(new URL("../target/live", import.meta.url));
-const LAUNCHER = join(DISTRIBUTION, "kinetra");
+const TARGET_DIRECTORY = fileURLToPath(new URL("../target", import.meta.url));
 /** Those of `cluster up`, and a heap that a leaking actor can fill. */
 const JAVA_OPTS = "-XX:+UseSerialGC -Xms64m -Xmn40m -Xmx512m";
 const READY_TIMEOUT_MS = 60_000;
 
-export const APPLICATION_JAR = join(DISTRIBUTION, "application.jar");
+/** The distributions that `run` has unpacked, each with the application compiled against it. */
+export const CURRENT_RELEASE = join(TARGET_DIRECTORY, "live");
+export const PREVIOUS_RELEASE = join(TARGET_DIRECTORY, "previous");
+export const APPLICATION_JAR = join(CURRENT_RELEASE, "application.jar");
 export const KEY_FILE = "cluster.key";
 
 /**
@@ -40,9 +42,13 @@ export class Processes {
   /** @type {Map<string, {child: import("node:child_process").ChildProcess, exit: Promise<any[]>}>} */
   #processes = new Map();
   #directory;
+  #hasWitnessedKills;
+  /** The distribution of the next process. */
+  release = CURRENT_RELEASE;
 
   /** @param {string} directory the working directory, which also gets the logs */
-  constructor(directory) {
+  constructor(directory, hasWitnessedKills = Boolean(process.env.CHECK_WITNESSED_KILLS)) {
+    this.#hasWitnessedKills = hasWitnessedKills;
     this.#directory = directory;
     process.on("exit", () => this.sendSignal([...this.#processes.keys()], "SIGKILL"));
   }
@@ -54,7 +60,7 @@ export class Processes {
    */
   start(name, commandArguments, variables) {
     const log = openSync(join(this.#directory, `${name}.log`), "a");
-    const child = spawn(LAUNCHER, commandArguments, {
+    const child = spawn(join(this.release, "kinetra"), commandArguments, {
       cwd: this.#directory,
       env: { JAVA_OPTS, ...process.env, ...variables },
       stdio: ["ignore", log, log],
@@ -83,7 +89,7 @@ export class Processes {
    */
   async run(...commandArguments) {
     const options = { cwd: this.#directory, env: { JAVA_OPTS, ...process.env } };
-    return promisify(execFile)(LAUNCHER, commandArguments, options);
+    return promisify(execFile)(join(this.release, "kinetra"), commandArguments, options);
   }
 
   /**
@@ -91,7 +97,7 @@ export class Processes {
    * @param {NodeJS.Signals} signal
    */
   sendSignal(names, signal) {
-    if (signal === "SIGKILL" && !process.env.CHECK_WITNESSED_KILLS) {
+    if (signal === "SIGKILL" && !this.#hasWitnessedKills) {
       names.forEach((name) => killWitness(this.#processes.get(name)?.child));
     }
     names.forEach((name) => this.#processes.get(name)?.child.kill(signal));

@@ -22,6 +22,7 @@ import { readSegments } from "./streams/record.js";
  * @typedef {object} ActorEvent
  * @property {number} timeMs
  * @property {number} node
+ * @property {number} [core]
  * @property {string} actor
  * @property {string} token
  * @property {string} type start, restore, handle, suspend, resume or stop
@@ -62,7 +63,9 @@ import { readSegments } from "./streams/record.js";
  * @property {number} unauthenticatedCount
  * @property {{node: number, generation: number, refutation: number, status: string}[]} members
  *
- * @typedef {{requests: Request[], updates: Update[], faults: Fault[], statuses: Status[], policy?: "available", hasStreams?: boolean, endMs?: number, replay?: import("./replay.js").Replay, delivery?: import("./delivery/checks.js").DeliveryRecord}} ClientRecord
+ * @typedef {Map<number, {node: number, core: number}>} CoreIndex by the advertised port
+ *
+ * @typedef {{requests: Request[], updates: Update[], faults: Fault[], statuses: Status[], policy?: "available", hasStreams?: boolean, coreCount?: number, endMs?: number, replay?: import("./replay.js").Replay, delivery?: import("./delivery/checks.js").DeliveryRecord}} ClientRecord
  * @typedef {ClientRecord & {events: ActorEvent[], streamDrops?: ActorEvent[], failedMoves?: {actor?: string, token?: string}[], nodeCount?: number, segments?: import("./streams/record.js").Segment[]}} RunRecord
  */
 
@@ -95,19 +98,35 @@ export function readRecord(directory) {
   if (version !== 1 && version !== FORMAT_VERSION) {
     throw new Error(`clients.json has version=${version}; expected 1 to ${FORMAT_VERSION}`);
   }
+  const cores = indexCores(addresses, record.coreCount ?? 1);
   return {
     statuses: [],
     ...record,
-    events: readEvents(directory, "actors", addresses),
+    events: readEvents(directory, "actors", cores),
     delivery: record.delivery && {
       ...record.delivery,
-      events: readEvents(directory, "couriers", addresses),
+      events: readEvents(directory, "couriers", cores),
     },
-    streamDrops: readEvents(directory, "stream-drops", addresses),
+    streamDrops: readEvents(directory, "stream-drops", cores),
     failedMoves: readFailedMoves(directory),
     nodeCount: addresses.length,
-    segments: [...readSegments(directory, addresses)],
+    segments: [...readSegments(directory, cores)],
   };
+}
+
+/**
+ * @param {string[]} addresses the advertised address of each node's first core
+ * @param {number} coreCount
+ * @returns {CoreIndex}
+ */
+function indexCores(addresses, coreCount) {
+  const cores = new Map();
+  for (const [node, address] of addresses.entries()) {
+    for (let core = 0; core < coreCount; core++) {
+      cores.set(Number(address.split(":").at(-1)) + 2 * core, { node, core });
+    }
+  }
+  return cores;
 }
 
 /**
@@ -129,18 +148,19 @@ function readFailedMoves(directory) {
  *
  * @param {string} directory
  * @param {string} prefix
- * @param {string[]} addresses
+ * @param {CoreIndex} cores
  */
-function readEvents(directory, prefix, addresses) {
+function readEvents(directory, prefix, cores) {
   return readdirSync(directory)
     .filter((name) => name.startsWith(prefix) && name.endsWith(".tsv"))
     .flatMap((name) => readFileSync(join(directory, name), "utf8").split("\n").slice(0, -1))
     .map((line) => {
       const [nanos, address, actor, token, type, count, detail] = line.split("\t");
-      const node = addresses.indexOf(address ?? "");
+      const { node = -1, core } = cores.get(Number(address?.split(":").at(-1))) ?? {};
       return {
         timeMs: Number(nanos) / 1e6,
         node,
+        core,
         actor,
         token,
         type,

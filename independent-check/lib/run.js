@@ -13,7 +13,7 @@ import { StatusPoller } from "./statuses.js";
  * @param {import("./schedules.js").Schedule} schedule
  */
 export async function recordSchedule(directory, basePort, schedule) {
-  const { policy, hasStreams, store } = schedule;
+  const { policy, hasStreams, coreCount, store } = schedule;
   const cluster = new Cluster(directory, basePort, schedule);
   await cluster.start();
   const { gateways, addresses, faults } = cluster;
@@ -22,7 +22,15 @@ export async function recordSchedule(directory, basePort, schedule) {
   const writers = Object.assign(new Writers(), { gateways });
   writers.start(store ? OLD_ACTORS : []);
   /** @type {import("./record.js").ClientRecord} */
-  const record = { requests: [], updates: clients.updates, statuses, faults, policy, hasStreams };
+  const record = {
+    requests: [],
+    updates: clients.updates,
+    statuses,
+    faults,
+    policy,
+    hasStreams,
+    coreCount,
+  };
   /** @type {number[]} */
   let deadLetterCounts;
   try {

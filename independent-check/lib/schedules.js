@@ -20,6 +20,8 @@
  * @property {boolean} [sharesMachines] whether the nodes of a host have one machine label
  * @property {boolean} [forcesRouters] whether `link.router_threshold` is 0
  * @property {boolean} [hasStreams] whether the nodes send streams, and actors keep moving
+ * @property {number} [coreCount] `node.cores`; above 1, the counters are parallel
+ * @property {boolean} [hasWitnessedKills] whether a kill spares the exit witness, as `kill -9` does
  * @property {"available"} [policy]
  * @property {"direct" | "pooled"} [store] how the nodes reach PostgreSQL; it adds couriers and saves
  */
@@ -72,9 +74,9 @@ const createDeliverySchedule = (store, policy) => ({
 /**
  * Faults that must cost no call come first, because `calls-succeed` ends at the first other one.
  *
- * @type {Record<string, Schedule>}
+ * @satisfies {Record<string, Schedule>}
  */
-export const SCHEDULES = {
+const ONE_CORE_SCHEDULES = {
   processes: {
     hosts: ONE_HOST,
     steps: [
@@ -211,4 +213,11 @@ export const SCHEDULES = {
       createStep("long-pause", [1], 12_000, 8_000),
     ],
   },
+};
+
+/** @type {Record<string, Schedule>} */
+export const SCHEDULES = {
+  ...ONE_CORE_SCHEDULES,
+  "processes-cores": { ...ONE_CORE_SCHEDULES.processes, coreCount: 2 },
+  "moves-cores": { ...ONE_CORE_SCHEDULES.moves, coreCount: 2, hasWitnessedKills: true },
 };

@@ -1,4 +1,5 @@
 import { AVAILABLE_CHECKS } from "./available.js";
+import { CORE_CHECKS } from "./cores.js";
 import { DELIVERY_CHECKS, SAVE_CHECKS } from "./delivery/checks.js";
 import { History } from "./history.js";
 import { ISOLATION_CHECKS } from "./isolation.js";
@@ -34,7 +35,7 @@ const POLICY_INDEPENDENT_NAMES = [
  *
  * @param {RunRecord} record
  */
-function selectChecks({ faults, policy, hasStreams, delivery, replay }) {
+function selectChecks({ faults, policy, hasStreams, coreCount, delivery, replay }) {
   const deliveryChecks = delivery && { ...DELIVERY_CHECKS, ...SAVE_CHECKS };
   const replayChecks = replay && REPLAY_CHECKS;
   const commonChecks = { ...ACTOR_CHECKS, ...MEMBERSHIP_CHECKS };
@@ -59,6 +60,7 @@ function selectChecks({ faults, policy, hasStreams, delivery, replay }) {
     ...(faults.some(({ forwardedCount }) => forwardedCount !== undefined) && ROUTER_CHECKS),
     ...(kinds.has("harmful-actor") && ISOLATION_CHECKS),
     ...(kinds.has("overload") && { ...OVERLOAD_CHECKS, ...BYSTANDER_CHECKS }),
+    ...(coreCount && CORE_CHECKS),
     ...(hasStreams && { ...STREAM_CHECKS, ...BYSTANDER_CHECKS }),
     ...deliveryChecks,
     ...replayChecks,

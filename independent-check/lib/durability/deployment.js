@@ -16,6 +16,7 @@ export const listNames = (nodes) => nodes.map((node) => `node-${node}`);
 export class Deployment {
   version = 1;
   hasNextWireVersion = false;
+  applicationJar = APPLICATION_JAR;
   #directory;
   #firstBasePort;
   #basePort;
@@ -33,6 +34,7 @@ export class Deployment {
     this.#writers = writers;
     this.processes = new Processes(directory);
     this.postgres = new Postgres(basePort + 30);
+    this.storeUrl = this.postgres.url;
   }
 
   /**
@@ -152,11 +154,11 @@ export class Deployment {
       seeds: this.#listSeeds(),
       key_file: KEY_FILE,
       data_directory: this.getDisk(node),
-      app: APPLICATION_JAR,
+      app: this.applicationJar,
       "gateway.bind": this.getGateway(node),
       ...(!this.hasNextWireVersion && { "config.wire.max_version": 4 }),
     };
-    const variables = { KINETRA_STORE_URL: this.postgres.url, CHECK_VERSION: `${this.version}` };
+    const variables = { KINETRA_STORE_URL: this.storeUrl, CHECK_VERSION: `${this.version}` };
     this.processes.startNode(
       `node-${node}`,
       { ...settings, ...otherSettings },

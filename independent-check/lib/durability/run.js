@@ -1,120 +1,79 @@
 // Three nodes with the default settings save to PostgreSQL, while an operator loses and restores them.
 import { setTimeout as sleep } from "node:timers/promises";
 import { KEY_FILE } from "../processes.js";
-import { Alarms } from "./alarms.js";
-import { CURRENT_DISKS, Deployment, NODES, PORTS_PER_NODE, listNames } from "./deployment.js";
+import { CURRENT_DISKS, NODES, PORTS_PER_NODE, listNames } from "./deployment.js";
 import { OPERATIONS } from "./operations.js";
-import { Writers } from "./writers.js";
+import { PhasedRun } from "./phases.js";
 
 /**
- * @import { DurabilityRecord, Phase } from "./checks.js"
+ * @import { Phase } from "./checks.js"
  * @import { Command } from "./deployment.js"
  */
 
 const FREEZE_MS = 12_000;
-const RESTART_EXIT_STATUS = 75;
 const REFUSAL_MS = 5_000;
 const STATE_DIGEST_SQL =
   "SELECT count(*), md5(string_agg(actor::text, '' ORDER BY kind, name)) FROM kinetra_checkpoint_v1 actor WHERE kind NOT LIKE 'kinetra.%'";
 
-export class DurabilityRun {
-  #firstBasePort;
-  #deployment;
-  #writers = new Writers();
-  #alarms = new Alarms(this.#writers);
-
-  /** @type {Phase[]} */
-  #phases = [];
-  /** @type {DurabilityRecord["finalStates"]} */
-  #finalStates = {};
-
-  /**
-   * @param {string} directory
-   * @param {number} basePort the first of 31 ports
-   */
-  constructor(directory, basePort) {
-    this.#firstBasePort = basePort;
-    this.#deployment = new Deployment(directory, basePort, this.#writers);
-  }
-
-  /** @returns {DurabilityRecord} */
-  getRecord() {
-    return {
-      appends: this.#writers.appends,
-      phases: this.#phases,
-      finalStates: this.#finalStates,
-      reminders: this.#alarms.reminders,
-    };
-  }
-
+export class DurabilityRun extends PhasedRun {
   async runPhases() {
-    await this.#deployment.postgres.start();
-    await this.#deployment.processes.run("key", "generate", KEY_FILE);
-    await this.#deployment.restartAll("init", { 0: "empty", 1: "empty", 2: "empty" });
-    this.#writers.start();
-    await this.#alarms.start();
-    await this.#runPhase("start", async () => {});
-    this.#deployment.copyDisks("first");
+    await this.deployment.postgres.start();
+    await this.deployment.processes.run("key", "generate", KEY_FILE);
+    await this.deployment.restartAll("init", { 0: "empty", 1: "empty", 2: "empty" });
+    this.writers.start();
+    await this.alarms.start();
+    await this.runPhase("start", async () => {});
+    this.deployment.copyDisks("first");
     for (const actor of ["journal/0", "durable/0"]) {
       for (const point of ["BEFORE_SAVE", "AFTER_SAVE"]) {
-        await this.#runPhase(`freeze ${actor} ${point}`, () => this.#freezeInHandler(actor, point));
+        await this.runPhase(`freeze ${actor} ${point}`, () => this.#freezeInHandler(actor, point));
       }
     }
     await this.#runDeploys();
-    await this.#runPhase("database crash", async () => {
-      this.#deployment.postgres.crash();
+    await this.runPhase("database crash", async () => {
+      this.deployment.postgres.crash();
       await sleep(3_000);
-      await this.#deployment.postgres.start();
+      await this.deployment.postgres.start();
     });
-    await this.#runPhase("database freeze", () => this.#deployment.postgres.pause(FREEZE_MS));
+    await this.runPhase("database freeze", () => this.deployment.postgres.pause(FREEZE_MS));
     await this.#runCommands();
     for (const [name, operation] of Object.entries(OPERATIONS)) {
-      await this.#runPhase(name, async (phase) => {
+      await this.runPhase(name, async (phase) => {
         phase.observations = [];
-        for await (const observation of operation(this.#deployment, this.#writers)) {
+        for await (const observation of operation(this.deployment, this.writers)) {
           phase.observations.push(observation);
         }
       });
     }
     await this.#runRecoveries();
-    await this.#alarms.stop();
-    await this.#writers.stop();
-    await this.#deployment.restartAll("recover", CURRENT_DISKS);
-    this.#finalStates = await this.#writers.readStates();
-    await this.#alarms.readStates();
+    await this.readFinalStates();
   }
 
   async #runCommands() {
-    await this.#runPhase("cluster drain", async (phase) => {
+    await this.runPhase("cluster drain", async (phase) => {
       phase.isPlanned = true;
-      await this.#deployment.runClusterCommand("drain", this.#deployment.getAddress(1));
-      phase.drainStatuses.push(await this.#deployment.processes.waitForExit("node-1"));
-      this.#deployment.startNode(1);
-      await this.#deployment.waitForPath([1], "/health/ready");
+      await this.deployment.runClusterCommand("drain", this.deployment.getAddress(1));
+      phase.drainStatuses.push(await this.deployment.processes.waitForExit("node-1"));
+      this.deployment.startNode(1);
+      await this.deployment.waitForPath([1], "/health/ready");
     });
-    await this.#runPhase("cluster restart", async (phase) => {
+    await this.runPhase("cluster restart", async (phase) => {
       phase.isPlanned = true;
-      this.#deployment.hasNextWireVersion = true;
-      // As a supervisor does.
-      const restarts = NODES.map(async (node) => {
-        const exitStatus = await this.#deployment.processes.waitForExit(`node-${node}`);
-        phase.drainStatuses.push(exitStatus === RESTART_EXIT_STATUS ? 0 : exitStatus || null);
-        this.#deployment.startNode(node);
-      });
-      await Promise.all([this.#deployment.runClusterCommand("restart"), ...restarts]);
+      this.deployment.hasNextWireVersion = true;
+      await this.restartByCommand(phase);
     });
-    await this.#runPhase("cluster upgrade", async (phase) => {
+    await this.runPhase("cluster upgrade", async (phase) => {
       phase.isPlanned = true;
-      await this.#deployment.runClusterCommand("upgrade");
+      await this.deployment.runClusterCommand("upgrade");
     });
-    await this.#runPhase("immediate restart", async () => {
-      await this.#deployment.restartNode(0, "SIGKILL");
+    await this.runPhase("immediate restart", async () => {
+      await this.deployment.restartNode(0, "SIGKILL");
     });
   }
 
   async #runRecoveries() {
     const empty = { 0: "empty", 1: "empty", 2: "empty" };
-    const otherPort = this.#firstBasePort + NODES.length * PORTS_PER_NODE;
+    const otherPort = this.firstBasePort + NODES.length * PORTS_PER_NODE;
     const isTakeover = true;
     /** @type {[string, Command, Record<number, string>, number?, boolean?][]} */
     const steps = [
@@ -128,26 +87,26 @@ export class DurabilityRun {
         "recovery of the first cluster's oldest disks",
         "recover",
         { 0: "first", 1: "first", 2: "first" },
-        this.#firstBasePort,
+        this.firstBasePort,
         isTakeover,
       ],
     ];
     for (const [name, command, disks, basePort, needsAcceptance] of steps) {
-      await this.#runPhase(name, async (phase) => {
-        await this.#deployment.processes.stop(listNames(NODES), "SIGKILL");
-        this.#writers.isPaused = true;
+      await this.runPhase(name, async (phase) => {
+        await this.deployment.processes.stop(listNames(NODES), "SIGKILL");
+        this.writers.isPaused = true;
         if (needsAcceptance) {
-          await this.#deployment.startAll(disks, basePort);
+          await this.deployment.startAll(disks, basePort);
           phase.observations = await this.#observeRefusal(command);
-          const commandArguments = this.#deployment.listCommandArguments(command);
-          await this.#deployment.runClusterCommand(...commandArguments, "--accept-store");
-          await this.#deployment.waitForPath(NODES, "/health/ready");
+          const commandArguments = this.deployment.listCommandArguments(command);
+          await this.deployment.runClusterCommand(...commandArguments, "--accept-store");
+          await this.deployment.waitForPath(NODES, "/health/ready");
         } else {
-          await this.#deployment.restartAll(command, disks, basePort);
+          await this.deployment.restartAll(command, disks, basePort);
         }
         await sleep(1_000);
-        await this.#writers.appendInOrder(command);
-        this.#writers.isPaused = false;
+        await this.writers.appendInOrder(command);
+        this.writers.isPaused = false;
       });
     }
   }
@@ -159,17 +118,17 @@ export class DurabilityRun {
    * @returns {Promise<NonNullable<Phase["observations"]>>}
    */
   async #observeRefusal(command) {
-    const deployment = this.#deployment;
+    const deployment = this.deployment;
     const digestBefore = await deployment.postgres.runSql(STATE_DIGEST_SQL);
     const result = await deployment.tryClusterCommand(...deployment.listCommandArguments(command));
-    const firstIndex = this.#writers.appends.length;
-    this.#writers.isPaused = false;
+    const firstIndex = this.writers.appends.length;
+    this.writers.isPaused = false;
     await sleep(REFUSAL_MS);
-    this.#writers.isPaused = true;
+    this.writers.isPaused = true;
     const readiness = await Promise.all(
       NODES.map((node) => deployment.isOk(node, "/health/ready")),
     );
-    const appends = this.#writers.appends.slice(firstIndex);
+    const appends = this.writers.appends.slice(firstIndex);
     const answer = appends.find(({ outcome }) => outcome === "ok");
     const status = await deployment.tryClusterCommand("status");
     const digestAfter = await deployment.postgres.runSql(STATE_DIGEST_SQL);
@@ -187,32 +146,14 @@ export class DurabilityRun {
     for (const [name, version] of Object.entries({ deploy: 2, rollback: 1, "second deploy": 2 })) {
       const restartNodes = async (/** @type {Phase} */ phase) => {
         phase.isPlanned = true;
-        this.#deployment.version = version;
+        this.deployment.version = version;
         for (const node of NODES) {
-          phase.drainStatuses.push(await this.#deployment.restartNode(node, "SIGTERM"));
+          phase.drainStatuses.push(await this.deployment.restartNode(node, "SIGTERM"));
           await sleep(1_000);
         }
       };
-      await this.#runPhase(name, restartNodes);
+      await this.runPhase(name, restartNodes);
     }
-  }
-
-  /**
-   * @param {string} name
-   * @param {(phase: Phase) => Promise<void>} action
-   */
-  async #runPhase(name, action) {
-    console.error(`phase: ${name}`);
-    /** @type {Phase} */
-    const phase = { name, isPlanned: false, silentActors: [], drainStatuses: [] };
-    this.#writers.phase = this.#phases.push(phase) - 1;
-    await action(phase);
-    const stoppedActors = this.#alarms.findStoppedActors();
-    phase.silentActors = await this.#writers.findSilentActors(this.#deployment.version);
-    phase.stoppedActors = await stoppedActors;
-    // The next phase's fault may end requests that are still pending.
-    this.#writers.phase = -1;
-    await sleep(2_500);
   }
 
   /**
@@ -220,14 +161,14 @@ export class DurabilityRun {
    * @param {string} point
    */
   async #freezeInHandler(actor, point) {
-    const append = this.#writers.append(actor, point);
+    const append = this.writers.append(actor, point);
     await sleep(1_000);
-    if (!NODES.some((node) => this.#deployment.processes.isFrozen(`node-${node}`))) {
+    if (!NODES.some((node) => this.deployment.processes.isFrozen(`node-${node}`))) {
       throw new Error(`no node froze at ${point}`);
     }
     await sleep(FREEZE_MS);
-    this.#deployment.processes.sendSignal(listNames(NODES), "SIGCONT");
+    this.deployment.processes.sendSignal(listNames(NODES), "SIGCONT");
     await append;
-    await this.#deployment.waitForPath(NODES, "/health/ready");
+    await this.deployment.waitForPath(NODES, "/health/ready");
   }
 }

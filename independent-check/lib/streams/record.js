@@ -3,6 +3,8 @@ import { readFileSync, readdirSync } from "node:fs";
 import { join } from "node:path";
 
 /**
+ * @import { CoreIndex } from "../record.js"
+ *
  * @typedef {{sequence: number, sentMs: number, handledMs: number}} Item
  *
  * @typedef {object} Segment consecutive messages of one sender that one activation has handled
@@ -20,17 +22,17 @@ const FIELD_COUNT = 12;
 
 /**
  * @param {string} directory
- * @param {string[]} addresses the advertised address of each node
+ * @param {CoreIndex} cores
  * @returns {Generator<Segment>}
  */
-export function* readSegments(directory, addresses) {
+export function* readSegments(directory, cores) {
   for (const name of readdirSync(directory).filter((file) => /^streams-\d+\.v1$/.test(file))) {
     const { buffer, byteOffset, length } = readFileSync(join(directory, name));
     const fields = new BigInt64Array(buffer, byteOffset, length / BigInt64Array.BYTES_PER_ELEMENT);
     for (let offset = 0; offset + FIELD_COUNT <= fields.length; offset += FIELD_COUNT) {
       // A process that was killed in the middle of a segment has not written its last field.
       if (fields[offset + FIELD_COUNT - 1] !== 0n) {
-        yield decodeSegment(fields.subarray(offset, offset + FIELD_COUNT), addresses);
+        yield decodeSegment(fields.subarray(offset, offset + FIELD_COUNT), cores);
       }
     }
   }
@@ -38,13 +40,12 @@ export function* readSegments(directory, addresses) {
 
 /**
  * @param {BigInt64Array} fields
- * @param {string[]} addresses
+ * @param {CoreIndex} cores
  * @returns {Segment}
  */
-function decodeSegment(fields, addresses) {
+function decodeSegment(fields, cores) {
   const [senderId, senderPort, sinkIndex, firstToken, token, hostPort] = fields;
-  const findNode = (/** @type {bigint | undefined} */ port) =>
-    addresses.findIndex((address) => address.endsWith(`:${port}`));
+  const findNode = (/** @type {bigint | undefined} */ port) => cores.get(Number(port))?.node ?? -1;
   const decodeItem = (/** @type {number} */ offset) => ({
     sequence: Number(fields[offset]),
     sentMs: Number(fields[offset + 1]) / 1e6,

@@ -23,7 +23,7 @@ import java.util.List;
  * Exposes {@link Counter} on demand (counter), by creation (room) and with checkpoints (ledger),
  * {@link HarmfulActor}, {@link Alarm}, {@link Courier}, {@link Flooder}, and {@link Journal} in the
  * version that {@code CHECK_VERSION} selects. {@code CHECK_STREAMS} adds the traffic of {@link
- * StreamSender}.
+ * StreamSender}, and {@code CHECK_PARALLEL} lets the counters use every core.
  */
 public final class CheckApplication implements GatewayApplication {
   private final ActorLog log = new ActorLog("actors");
@@ -90,11 +90,13 @@ public final class CheckApplication implements GatewayApplication {
   }
 
   private ActorKind<Increment, Count> createKind(String name, boolean isDurable) {
-    return ActorKind.of(
-        name,
-        Codecs.forType(Increment.class),
-        Codecs.forType(Count.class),
-        () -> new Counter(log, isDurable));
+    ActorKind<Increment, Count> kind =
+        ActorKind.of(
+            name,
+            Codecs.forType(Increment.class),
+            Codecs.forType(Count.class),
+            () -> new Counter(log, isDurable));
+    return System.getenv("CHECK_PARALLEL") == null ? kind : kind.withParallelExecution();
   }
 
   @Override
