@@ -84,14 +84,28 @@ public final class YamlReader {
     options.setCodePointLimit(MAX_CHARACTER_COUNT);
     options.setNestingDepthLimit(MAX_DEPTH);
     options.setMergeOnCompose(true);
+    NoBreakSpaceFinder finder = new NoBreakSpaceFinder(reader);
     try {
       Node root =
-          new Composer(new CountingParser(reader, options), new Resolver(), options)
+          new Composer(new CountingParser(finder, options), new Resolver(), options)
               .getSingleNode();
       return root == null
           ? YamlValue.ofText(getOrigin(null), key, "")
           : convert(root, getOrigin(root.getStartMark()), key, 0);
     } catch (MarkedYAMLException e) {
+      Mark mark = e.getProblemMark();
+      int line = mark == null ? -1 : finder.findFirstLine(mark.getLine());
+      if (hasLines && line >= 0) {
+        throw new BadInputException(
+            source
+                + ":"
+                + (line + 1)
+                + ": invalid YAML: replace the no-break space (U+00A0) with a space; line "
+                + (mark.getLine() + 1)
+                + ": "
+                + e.getProblem(),
+            e);
+      }
       throw new BadInputException(
           getOrigin(e.getProblemMark())
               + ": invalid YAML: "

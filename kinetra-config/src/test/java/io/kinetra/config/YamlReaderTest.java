@@ -28,6 +28,18 @@ class YamlReaderTest {
     assertThat(root.getRequired("size").createError("x")).hasMessage(file + ":3: SIZE: x");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a: 1\nb:\u00a02\n\nc: 3\n",
+        "# a:\u00a0b\nb:\u00a02\n\nc: 3\n",
+        "a:\n\u00a0\u00a0b: 2\n  c: 3\n"
+      })
+  void namesTheLineOfANoBreakSpace(String text) {
+    assertThatThrownBy(() -> YamlReader.readText("a.yaml", text))
+        .hasMessageStartingWith("a.yaml:2: invalid YAML: replace the no-break space");
+  }
+
   @Test
   void refusesAnotherEncoding() throws IOException {
     Path file =
