@@ -1,5 +1,7 @@
 // The example game with the commands, URLs and store of docs/getting-started.md.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, get } from "node:http";
 import { describe, test } from "node:test";
 import {
   editUpdates,
@@ -135,6 +137,44 @@ describe("while all nodes run", { concurrency: true }, () => {
 
     await waitForText(page, "#seat-notice", "your score starts again");
     await page.close();
+  });
+
+  test("tells a player who has lost the seat while on another page", async () => {
+    const page = await openPage(`${ORIGIN}/?match=elsewhere`);
+    await waitForFrame(page, "frame.you?.window > 0");
+    await page.goto(`${ORIGIN}/health/live`);
+    const show = `curl -X POST -H 'Kinetra-Player: bob' ${ORIGIN}/v1/actors/match/elsewhere/show`;
+    await runShell(
+      `for i in $(seq 120); do ${show} | grep -qF '"players":[]' && exit; sleep 1; done; exit 1`,
+    );
+
+    await page.goto(`${ORIGIN}/?match=elsewhere`);
+
+    await waitForText(page, "#seat-notice", "your score starts again");
+    await page.close();
+  });
+
+  test("reloads while the page's node is frozen", async () => {
+    let isFrozen = false;
+    const proxy = createServer(({ url, headers }, response) => {
+      if (!isFrozen) {
+        get(`${ORIGIN}${url}`, { headers }, (answer) =>
+          answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers)),
+        );
+      }
+    }).unref();
+    await once(proxy.listen(0, "127.0.0.1"), "listening");
+    const { port } = /** @type {import("node:net").AddressInfo} */ (proxy.address());
+    const page = await openPage(`http://127.0.0.1:${port}/?match=frozen&gateways=${ORIGIN}`);
+    await page.evaluate("void navigator.serviceWorker.ready.then(() => (window.isCached = true))");
+    await page.waitForFunction("window.isCached");
+
+    isFrozen = true;
+    await page.reload();
+
+    await waitForText(page, "#status", "playing");
+    await page.close();
+    proxy.closeAllConnections();
   });
 
   // A game takes three minutes, so this edits real frames; MatchSimulationTest plays one through.

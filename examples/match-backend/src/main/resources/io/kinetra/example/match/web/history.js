@@ -4,10 +4,12 @@ import { getElement } from "./board.js";
 /** @import { Frame } from "./board.js" */
 
 const NOTICE_DURATION_MS = 15_000;
+/** The tab remembers its seat while it shows another page. */
+const SEAT_KEY = `seat${location.search}`;
 
 let rewindCount = Infinity;
 /** Whether the player's seat has had a steering window. A new seat has none. */
-let hasSteered = false;
+let hasSteered = sessionStorage.getItem(SEAT_KEY) === "true";
 
 /** @param {string} id */
 function showNotice(id) {
@@ -25,5 +27,8 @@ export function checkHistory({ arena, you }) {
     showNotice("seat-notice");
   }
   rewindCount = arena.rewindCount;
-  hasSteered = isSteering;
+  if (hasSteered !== isSteering) {
+    hasSteered = isSteering;
+    sessionStorage.setItem(SEAT_KEY, String(isSteering));
+  }
 }
