@@ -71,3 +71,8 @@ test("says which activations the chart leaves out", async () => {
   await open("actor=session-0");
   await waitForText("#hidden-activations", /activations \d to \d of 4/);
 });
+
+test("gives no detection time without a crash", async () => {
+  await open("");
+  await waitForText("#figures", "No crash detected");
+});

@@ -1,7 +1,7 @@
 // The replayed steps of one actor whose ring has wrapped, on a laptop's screen.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdirSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { directory, enter, open, page, resolvePath, useTrace, waitForText } from "./fixture.js";
@@ -124,4 +124,11 @@ test("takes a clock time that overlaps the run, and refuses one that does not ex
     await enter("#time", text);
     await waitForText("#input-problems", problem);
   }
+});
+
+test("finds a node by its address", async () => {
+  const addresses = JSON.parse(readFileSync(join(directory, "addresses.json"), "utf8"));
+  await open("");
+  await enter("#search-text", addresses[2]);
+  await waitForText("#subject-title", "Node 2");
 });

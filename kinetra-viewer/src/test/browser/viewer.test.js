@@ -120,6 +120,24 @@ test("goes back from a typed time", async () => {
   }
 });
 
+test("overwrites no history entry after going back", async () => {
+  await open("time=1000000000");
+  await enter("#time", "12");
+  await page.evaluate(`addEventListener("popstate", () => {
+    history.replaceState = () => (window.isOverwritten = true);
+  })`);
+  await page.goBack();
+  await page.evaluate("new Promise((resolve) => setTimeout(resolve, 400))");
+  assert.equal(await page.inputValue("#time"), "1.000000");
+  assert.equal(await page.evaluate("window.isOverwritten"), undefined);
+});
+
+test("suggests a name that is typed in another letter case", async () => {
+  await open("");
+  await page.fill("#search-text", "SESSION-17");
+  await waitForText("#suggestions button", "session-17");
+});
+
 test("plays and pauses", async () => {
   await open("time=1000000000");
   await page.selectOption("#speed", "60");

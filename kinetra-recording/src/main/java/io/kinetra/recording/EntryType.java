@@ -16,14 +16,15 @@ public enum EntryType {
   POLL,
   COMMAND,
 
+  // The next six and the two after LEFT are the data loop's inputs and outputs in format versions 1
+  // and 2, so releases up to 0.3.0 skip their entries. Three of these indexes have a new meaning.
   /** The generation under which the data loop runs from now on. */
   GENERATION,
   /** A release or a grant: the key, the fencing token and the event. */
   REGISTRATION,
-  // These four and the two after LEFT are the data loop's inputs and outputs in format versions 1
-  // and 2. The two indexes above were too, so releases up to 0.3.0 skip their entries.
   TASK,
-  CALL,
+  /** A completed move, at its source: the actor, its token, the target, the cause and the pause. */
+  MOVE,
   RETURN,
   CALLBACK,
 

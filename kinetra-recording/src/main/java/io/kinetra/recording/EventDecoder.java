@@ -7,6 +7,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.event.ViewOrigin;
@@ -83,6 +84,15 @@ public final class EventDecoder {
               ActorKey.read(reader),
               reader.readVarLong(),
               readConstant(reader, RegistrationEvent.class));
+      case MOVE ->
+          events.onRecordedMove(
+              nowNanos,
+              reader.readString(),
+              ActorKey.read(reader),
+              reader.readVarLong(),
+              NodeAddress.read(reader),
+              readConstant(reader, MoveCause.class),
+              reader.readVarLong());
       case ROUTE -> events.onRoute(nowNanos, ActorKey.read(reader), NodeAddress.read(reader));
       case DATAGRAM_REJECTED ->
           events.onDatagramRejected(

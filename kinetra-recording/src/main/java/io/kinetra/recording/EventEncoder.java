@@ -8,10 +8,12 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.event.ViewOrigin;
 import io.kinetra.core.event.ViewRules;
+import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.recording.actor.StackTraces;
@@ -102,6 +104,20 @@ public class EventEncoder implements EventSink {
             .writeVarLong(generation)
             .writeString(event.name())
             .writeString(stopReason == null ? "" : stopReason.name()));
+  }
+
+  @Override
+  public void onMove(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      Member target,
+      MoveCause cause,
+      long pauseNanos) {
+    key.write(payload.clear().writeString(kindName));
+    target.address().write(payload.writeVarLong(fencingToken));
+    sink.append(EntryType.MOVE, payload.writeString(cause.name()).writeVarLong(pauseNanos));
   }
 
   @Override

@@ -10,13 +10,17 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.data.hosting.ActorScan;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.event.RegistrationEvent;
+import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Loop;
 import org.jspecify.annotations.Nullable;
 
-/** Records the data loop's activations, routes and failures, and its datagrams on request. */
+/**
+ * Records the data loop's activations, moves, routes and failures, and its datagrams on request.
+ */
 final class EventRecorder implements LoopObserver, EventSink {
   private static final long COUNT_PERIOD_NANOS = 5_000_000_000L;
 
@@ -136,6 +140,19 @@ final class EventRecorder implements LoopObserver, EventSink {
       long nowNanos, ActorKey key, long fencingToken, RegistrationEvent event) {
     log.advanceTo(nowNanos);
     encoder.onRegistration(nowNanos, key, fencingToken, event);
+  }
+
+  @Override
+  public void onMove(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      Member target,
+      MoveCause cause,
+      long pauseNanos) {
+    log.advanceTo(nowNanos);
+    encoder.onMove(nowNanos, kindName, key, fencingToken, target, cause, pauseNanos);
   }
 
   @Override

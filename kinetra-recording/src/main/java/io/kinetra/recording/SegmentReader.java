@@ -119,10 +119,12 @@ public final class SegmentReader implements Closeable {
 
   /**
    * Format versions 1 and 2 identify a command by an index, and version 3 by its name. They also
-   * use two types for inputs of the data loop, which no reader decodes.
+   * use three types for inputs of the data loop, which no reader decodes.
    */
   private static Entry upgradeEntry(Entry entry) {
-    if (entry.getType() == EntryType.GENERATION || entry.getType() == EntryType.REGISTRATION) {
+    if (entry.getType() == EntryType.GENERATION
+        || entry.getType() == EntryType.REGISTRATION
+        || entry.getType() == EntryType.MOVE) {
       return new Entry(EntryType.TASK, entry.getTimeNanos(), entry.getPayload());
     }
     if (entry.getType() != EntryType.COMMAND) {

@@ -3,9 +3,11 @@ package io.kinetra.replay;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.event.RegistrationEvent;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.trace.ActorName;
 import io.kinetra.trace.ActorSelector;
 import io.kinetra.trace.NodeTrace;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -107,6 +109,26 @@ final class ActivationFilter implements PeriodFilter {
       long nowNanos, ActorKey key, long fencingToken, RegistrationEvent event) {
     if (isPassed(key)) {
       next.onRegistration(nowNanos, key, fencingToken, event);
+    }
+  }
+
+  @Override
+  public void onRecordedMove(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      NodeAddress target,
+      MoveCause cause,
+      long pauseNanos) {
+    if (isOpen && (selector == null || selector.matches(kindName, key.getName()))) {
+      next.recordMove(
+          nowNanos,
+          new ActorName(kindName, key.getName()),
+          fencingToken,
+          target,
+          cause,
+          pauseNanos);
     }
   }
 

@@ -127,22 +127,12 @@ public final class Replay {
     RunDirectory directory = RunDirectory.create(outputDirectory, manifest);
     TraceMerger.writeTrace(history, inferred, selector, extraEvents, directory);
     directory.writeWallClock(history.wallClock());
+    directory.writeAddresses(history.addresses().stream().map(Object::toString).toList());
     if (selector != null && actors != null) {
       directory.writeReplayedActor(describeActor(selector, actors));
     }
     directory.writeManifest(manifest.withUsage((System.nanoTime() - startNanos) / 1e9, 0));
-    if (outputDirectory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-      for (Path file :
-          List.of(
-              directory.getManifestPath(),
-              directory.getLengthsPath(),
-              directory.getWallClockPath(),
-              directory.getReplayedActorPath())) {
-        if (Files.exists(file)) {
-          Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
-        }
-      }
-    }
+    restrictPermissions(directory);
     progress.accept("checking the trace");
     Report check = RunChecker.check(List.of(outputDirectory));
     if (selector != null
@@ -161,6 +151,22 @@ public final class Replay {
         divergences,
         actors,
         getWarnings());
+  }
+
+  private static void restrictPermissions(RunDirectory directory) throws IOException {
+    if (directory.path().getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      for (Path file :
+          List.of(
+              directory.getManifestPath(),
+              directory.getLengthsPath(),
+              directory.getWallClockPath(),
+              directory.getAddressesPath(),
+              directory.getReplayedActorPath())) {
+        if (Files.exists(file)) {
+          Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+        }
+      }
+    }
   }
 
   /**

@@ -365,22 +365,32 @@ public final class NodeTrace implements EventSink {
       MoveCause cause,
       long pauseNanos) {
     listener.onMove(nowNanos, kindName, key, fencingToken, target, cause, pauseNanos);
-    int targetNode = addresses.findIndex(target.address());
     recordMove(
         nowNanos,
-        new ActorMove(
-            new ActorName(kindName, key.getName()),
-            fencingToken,
-            targetNode,
-            cause,
-            pauseNanos,
-            ""));
+        new ActorName(kindName, key.getName()),
+        fencingToken,
+        target.address(),
+        cause,
+        pauseNanos);
+  }
+
+  /** Records a completed move. */
+  public void recordMove(
+      long nowNanos,
+      ActorName actor,
+      long fencingToken,
+      NodeAddress target,
+      MoveCause cause,
+      long pauseNanos) {
+    writeMove(
+        nowNanos,
+        new ActorMove(actor, fencingToken, addresses.findIndex(target), cause, pauseNanos, ""));
   }
 
   @Override
   public void onMoveFailure(
       long nowNanos, String kindName, ActorKey key, long fencingToken, String reason) {
-    recordMove(
+    writeMove(
         nowNanos,
         new ActorMove(
             new ActorName(kindName, key.getName()),
@@ -436,7 +446,7 @@ public final class NodeTrace implements EventSink {
     }
   }
 
-  private void recordMove(long nowNanos, ActorMove move) {
+  private void writeMove(long nowNanos, ActorMove move) {
     move.write(begin(EventType.MOVE, nowNanos));
     writer.commit();
   }

@@ -49,6 +49,7 @@ public record RunDirectory(Path path) {
     }
     Files.deleteIfExists(directory.getHistoryPath());
     Files.deleteIfExists(directory.getWallClockPath());
+    Files.deleteIfExists(directory.getAddressesPath());
     Files.deleteIfExists(directory.getReplayedActorPath());
     directory.writeManifest(manifest);
     return directory;
@@ -139,6 +140,26 @@ public record RunDirectory(Path path) {
 
   public Path getWallClockPath() {
     return path.resolve("wall-clock.json");
+  }
+
+  /** Stores the address of each node of a replay. */
+  public void writeAddresses(List<String> addresses) throws IOException {
+    MAPPER.writeValue(getAddressesPath().toFile(), addresses);
+  }
+
+  /** Returns an empty list unless this is a replay by release 0.4.0 or later. */
+  public List<String> readAddresses() {
+    try {
+      return Files.exists(getAddressesPath())
+          ? MAPPER.readValue(getAddressesPath().toFile(), new TypeReference<List<String>>() {})
+          : List.of();
+    } catch (IOException e) {
+      throw new BadInputException(getAddressesPath() + " cannot be read: " + e.getMessage(), e);
+    }
+  }
+
+  public Path getAddressesPath() {
+    return path.resolve("addresses.json");
   }
 
   public void writeReplayedActor(ReplayedActor actor) throws IOException {

@@ -103,6 +103,7 @@ public final class ActorExplainer {
         steps.addAll(chain.steps());
       }
     }
+    steps.addAll(explainWaits(activation, successor));
     history.overlaps().stream()
         .filter(overlap -> overlap.firstIndex() == position)
         .map(this::describeOverlap)
@@ -112,6 +113,24 @@ public final class ActorExplainer {
       replay.stepGaps().forEach(gap -> steps.add(gap.toStep(activation.host())));
     }
     return new Chain(formatTitle(position, successor), steps.stream().sorted(Step.ORDER).toList());
+  }
+
+  /** Returns the losses of the quorum that suspended the activation or delayed its successor. */
+  private List<Step> explainWaits(
+      ActorHistory.Activation activation, ActorHistory.@Nullable Activation successor) {
+    Interval lifetime = activation.lifetime();
+    long endNanos = lifetime.endNanos();
+    if (activation.ending().equals("crashed") || activation.ending().equals("lost")) {
+      endNanos =
+          Math.max(
+              endNanos,
+              successor == null ? index.getEndNanos() : successor.lifetime().startNanos());
+    }
+    return new Interval(lifetime.startNanos(), endNanos)
+        .subtract(activation.running()).stream()
+            .flatMap(wait -> QuorumExplainer.explainOutages(index, overview, wait).stream())
+            .filter(step -> step.timeNanos() <= lifetime.endNanos() + AFTERMATH_NANOS)
+            .toList();
   }
 
   private String formatTitle(int position, ActorHistory.@Nullable Activation successor) {

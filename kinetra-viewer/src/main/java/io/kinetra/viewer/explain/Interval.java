@@ -1,5 +1,6 @@
 package io.kinetra.viewer.explain;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** The run times from {@code startNanos} up to, but not including, {@code endNanos}. */
@@ -13,6 +14,22 @@ public record Interval(long startNanos, long endNanos) {
                     Math.max(startNanos, other.startNanos), Math.min(endNanos, other.endNanos)))
         .filter(common -> common.startNanos < common.endNanos)
         .toList();
+  }
+
+  /** Returns the parts outside {@code others}, which must be in the order of their starts. */
+  List<Interval> subtract(List<Interval> others) {
+    List<Interval> parts = new ArrayList<>();
+    long nextNanos = startNanos;
+    for (Interval common : intersect(others)) {
+      if (nextNanos < common.startNanos) {
+        parts.add(new Interval(nextNanos, common.startNanos));
+      }
+      nextNanos = Math.max(nextNanos, common.endNanos);
+    }
+    if (nextNanos < endNanos) {
+      parts.add(new Interval(nextNanos, endNanos));
+    }
+    return parts;
   }
 
   long computeLengthNanos() {

@@ -11,13 +11,14 @@ import io.kinetra.verify.history.ActorEvents;
 import io.kinetra.verify.history.TraceIndex;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Suggests names for a search text. A full name is always found; a part of one, in a sample of the
- * names.
+ * Suggests names for a search text. A full name is always found; a part of one or another letter
+ * case, in a sample of the names.
  */
 final class NameSearch {
   private static final int MAX_RESULT_COUNT = 8;
@@ -69,9 +70,10 @@ final class NameSearch {
 
   private static void countActivations(
       List<TraceEvent> events, String text, Map<ActorName, Long> counts) {
+    String lowerCaseText = text.toLowerCase(Locale.ROOT);
     for (TraceEvent event : events) {
       ActorName actor = Objects.requireNonNull(ActorName.find(event));
-      if (actor.toString().contains(text)) {
+      if (actor.toString().toLowerCase(Locale.ROOT).contains(lowerCaseText)) {
         boolean isStart =
             event.getType() == EventType.ACTOR
                 && Records.ActorChange.read(event).event() == ActorEvent.STARTED;

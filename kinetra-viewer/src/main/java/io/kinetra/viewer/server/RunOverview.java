@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the page loads once: the run's facts and everything that its timeline and map draw.
  *
+ * @param addresses each node's address, in a replay only
  * @param processes each node's process events
  */
 record RunOverview(
     String transport,
     int nodeCount,
     int machineCount,
+    List<String> addresses,
     boolean isExclusive,
     long clockErrorNanos,
     @Nullable ClockTime wallClock,
@@ -89,6 +91,7 @@ record RunOverview(
         manifest.transport(),
         manifest.nodeCount(),
         Math.max(1, manifest.machineCount()),
+        index.getTrace().getDirectories().get(0).readAddresses(),
         manifest.isExclusive(),
         index.getTrace().findClockErrorNanos(),
         clock == null ? null : ClockTime.of(clock.origin(), clock.errorNanos()),

@@ -65,7 +65,9 @@ function showFacts(run) {
       : []),
   ].join(" · ");
   getElement("figures", HTMLElement).textContent = [
-    `Worst detection ${report.detection_max_s.toFixed(1)} s`,
+    report.detection_max_s > 0
+      ? `Worst detection ${report.detection_max_s.toFixed(1)} s`
+      : "No crash detected",
     run.transport === "replay"
       ? "failover not recorded"
       : `failover ${report.failover_max_s.toFixed(1)} s`,

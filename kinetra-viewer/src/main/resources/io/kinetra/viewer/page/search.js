@@ -5,9 +5,10 @@ import { formatCount } from "./format.js";
 /** @import { Store } from "./store.js" */
 
 const TYPING_DELAY_MILLIS = 150;
+const MAX_ADDRESS_COUNT = 8;
 
 /**
- * Connects the search field, which takes a node number or a part of an actor's name.
+ * Connects the search field, which takes a node number, or a part of an address or of an actor's name.
  * @param {Store} store
  */
 export function attachSearch(store) {
@@ -33,6 +34,25 @@ export function attachSearch(store) {
       createElement("span", "muted", detail),
     );
 
+  /** @type {(node: number, isExact: boolean) => HTMLElement} */
+  const createNodeSuggestion = (node, isExact) =>
+    createSuggestion(`Node ${node}`, store.run.addresses[node] ?? "", isExact, {
+      node,
+      actor: "",
+      nodes: String(node),
+    });
+
+  /** @param {string} text a number alone names a node, and no port */
+  function suggestAddresses(text) {
+    const { addresses } = store.run;
+    const nodes = addresses.includes(text)
+      ? [addresses.indexOf(text)]
+      : [...addresses.keys()].filter((node) => /[.:]/.test(text) && addresses[node].includes(text));
+    return nodes
+      .slice(0, MAX_ADDRESS_COUNT)
+      .map((node) => createNodeSuggestion(node, addresses[node] === text));
+  }
+
   async function suggest() {
     clearTimeout(timerId);
     const text = input.value.trim();
@@ -42,9 +62,8 @@ export function attachSearch(store) {
     }
     const node = Number(/^\s*(?:node\s*)?(\d+)\s*$/i.exec(text)?.[1] ?? NaN);
     const choices = [
-      ...(node < store.run.nodeCount
-        ? [createSuggestion(`Node ${node}`, "", true, { node, actor: "", nodes: String(node) })]
-        : []),
+      ...(node < store.run.nodeCount ? [createNodeSuggestion(node, true)] : []),
+      ...suggestAddresses(text.toLowerCase()),
       ...matches.map(({ name, activationCount, isExact }) =>
         createSuggestion(name, formatCount(activationCount, "activation"), isExact, {
           actor: name,

@@ -18,13 +18,18 @@ const ADDRESS_DELAY_MILLIS = 150;
 export class Store {
   /** @type {(() => void)[]} */
   #listeners = [];
-  #isAddressStale = false;
+  #addressTimerId = 0;
 
   /** @param {Run} run */
   constructor(run) {
     this.run = run;
     this.position = this.#parseAddress();
-    addEventListener("hashchange", () => this.update(this.#parseAddress(), []));
+    addEventListener("hashchange", () => {
+      this.update(this.#parseAddress(), []);
+      // The next Back may come before the timer, which would then overwrite that entry.
+      this.#cancelAddressUpdate();
+    });
+    addEventListener("popstate", () => this.#cancelAddressUpdate());
     addEventListener("resize", () => this.update({}));
   }
 
@@ -46,13 +51,15 @@ export class Store {
     }
     this.position = next;
     this.#listeners.forEach((listener) => listener());
-    if (!this.#isAddressStale) {
-      this.#isAddressStale = true;
-      setTimeout(() => {
-        this.#isAddressStale = false;
-        history.replaceState(null, "", this.formatLink());
-      }, ADDRESS_DELAY_MILLIS);
-    }
+    this.#addressTimerId ||= window.setTimeout(() => {
+      this.#addressTimerId = 0;
+      history.replaceState(null, "", this.formatLink());
+    }, ADDRESS_DELAY_MILLIS);
+  }
+
+  #cancelAddressUpdate() {
+    clearTimeout(this.#addressTimerId);
+    this.#addressTimerId = 0;
   }
 
   /**

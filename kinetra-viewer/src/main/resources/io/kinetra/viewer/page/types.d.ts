@@ -40,6 +40,8 @@ export interface Run {
   machineCount: number;
   isExclusive: boolean;
   clockErrorNanos: number;
+  /** Of each node of a replay, and otherwise empty. */
+  addresses: string[];
   wallClock: { originSeconds: number; originNanos: number; errorNanos: number } | null;
   endNanos: number;
   report: Report;

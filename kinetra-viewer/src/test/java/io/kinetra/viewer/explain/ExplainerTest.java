@@ -74,7 +74,24 @@ class ExplainerTest {
             "node 3 crashes",
             "ends with the process of node 3 [inferred]",
             "dropped (no_process)",
-            "the successor");
+            "the successor")
+        .doesNotContain("waits for a quorum");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "type: crash, nodes: [0, 1, 2] | down or paused: nodes 0-2",
+        "type: crash, nodes: [2, 3, 4] | down or paused: nodes 2-4",
+        "for: 20s, type: partition, groups: [[0, 1], [2, 3], [4]] | too few reach each other"
+      })
+  void namesALostQuorum(String fault, String expectedCause) throws IOException {
+    TraceIndex index =
+        SimulatedRun.run(directory, "expect: outage\nfaults: [{at: 5s, " + fault + "}]");
+
+    assertThat(explainActor(index, findActorOfNode3(index).name()))
+        .containsSubsequence("waits for a quorum", expectedCause);
   }
 
   @Test
