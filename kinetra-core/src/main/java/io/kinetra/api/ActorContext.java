@@ -70,7 +70,8 @@ public interface ActorContext<M, R> extends ActorSystem {
   /**
    * Runs {@code task} now, with the promise that a successor's {@link Actor#onStart} starts its
    * timers and watches again. Any other timer or watch from outside {@code onStart} keeps placement
-   * from moving this actor until it ends.
+   * from moving this actor until it ends. No numbered input waits for the calls and timers of
+   * {@code task}, and the handler of a durable message may start them.
    */
   void runAsStart(Runnable task);
 

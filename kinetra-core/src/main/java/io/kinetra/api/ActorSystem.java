@@ -1,5 +1,6 @@
 package io.kinetra.api;
 
+import io.kinetra.core.callback.CallbackBinder;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
@@ -123,56 +124,56 @@ public interface ActorSystem {
 
   /** Like {@link #ask(ActorRef, Object, Consumer)}, with a composable result. */
   default <M, R> AsyncResult<R> ask(ActorRef<M, R> target, M message) {
-    AsyncResult<R> result = new AsyncResult<>();
+    AsyncResult<R> result = new AsyncResult<>(CallbackBinder.of(this));
     ask(target, message, result::complete);
     return result;
   }
 
   /** Like {@link #ask(ActorRef, Object, Duration, Consumer)}, with a composable result. */
   default <M, R> AsyncResult<R> ask(ActorRef<M, R> target, M message, Duration timeout) {
-    AsyncResult<R> result = new AsyncResult<>();
+    AsyncResult<R> result = new AsyncResult<>(CallbackBinder.of(this));
     ask(target, message, timeout, result::complete);
     return result;
   }
 
   /** Like {@link #askOnce(ActorRef, String, Object, Consumer)}, with a composable result. */
   default <M, R> AsyncResult<R> askOnce(ActorRef<M, R> target, String idempotencyKey, M message) {
-    AsyncResult<R> result = new AsyncResult<>();
+    AsyncResult<R> result = new AsyncResult<>(CallbackBinder.of(this));
     askOnce(target, idempotencyKey, message, result::complete);
     return result;
   }
 
   /** Like {@link #request(ActorRef, Request, Consumer)}, with a composable result. */
   default <M, R, T extends R> AsyncResult<T> request(ActorRef<M, R> target, Request<M, T> request) {
-    AsyncResult<T> result = new AsyncResult<>();
+    AsyncResult<T> result = new AsyncResult<>(CallbackBinder.of(this));
     request(target, request, result::complete);
     return result;
   }
 
   /** Like {@link #create(ActorRef, Placement, Consumer)}, with a composable result. */
   default AsyncResult<Owner> create(ActorRef<?, ?> target, Placement placement) {
-    AsyncResult<Owner> result = new AsyncResult<>();
+    AsyncResult<Owner> result = new AsyncResult<>(CallbackBinder.of(this));
     create(target, placement, result::complete);
     return result;
   }
 
   /** Like {@link #lookup(ActorRef, Consumer)}, with a composable result. */
   default AsyncResult<Owner> lookup(ActorRef<?, ?> target) {
-    AsyncResult<Owner> result = new AsyncResult<>();
+    AsyncResult<Owner> result = new AsyncResult<>(CallbackBinder.of(this));
     lookup(target, result::complete);
     return result;
   }
 
   /** Like {@link #runEffect(Effect, Object, Consumer)}, with a composable result. */
   default <I, O> AsyncResult<O> runEffect(Effect<I, O> effect, I input) {
-    AsyncResult<O> result = new AsyncResult<>();
+    AsyncResult<O> result = new AsyncResult<>(CallbackBinder.of(this));
     runEffect(effect, input, result::complete);
     return result;
   }
 
   /**
    * Starts {@code call}, and again as {@code policy} says. The result is refused only if every
-   * attempt was. Each wait is a timer of {@link #schedule}.
+   * attempt was. Each wait is a timer of {@link #schedule}, and continues the trace.
    */
   default <T> AsyncResult<T> retry(RetryPolicy policy, Supplier<AsyncResult<T>> call) {
     return new RetriedCall<>(this, policy, call).startAttempt();

@@ -1,5 +1,6 @@
 package io.kinetra.api;
 
+import io.kinetra.core.callback.CallbackBinder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -37,10 +38,15 @@ public final class AsyncResult<T> {
     }
   }
 
+  /** A step may belong to another input than the call that completes it. */
+  private CallbackBinder binder;
+
   private @Nullable Outcome<T> outcome;
   private @Nullable Consumer<Outcome<T>> listener;
 
-  AsyncResult() {}
+  AsyncResult(CallbackBinder binder) {
+    this.binder = binder;
+  }
 
   /** Returns a result that is {@link Outcome.Ok}, with no host and the token 0. */
   public static <T> AsyncResult<T> of(T value) {
@@ -48,7 +54,7 @@ public final class AsyncResult<T> {
   }
 
   public static <T> AsyncResult<T> ofOutcome(Outcome<T> outcome) {
-    AsyncResult<T> result = new AsyncResult<>();
+    AsyncResult<T> result = new AsyncResult<>(CallbackBinder.NONE);
     result.outcome = Objects.requireNonNull(outcome, "outcome");
     return result;
   }
@@ -57,7 +63,7 @@ public final class AsyncResult<T> {
    * Returns the values of {@code results} in their order, or a failure. It waits for all of them.
    */
   public static <T> AsyncResult<List<T>> all(List<? extends AsyncResult<? extends T>> results) {
-    AsyncResult<List<T>> joined = new AsyncResult<>();
+    AsyncResult<List<T>> joined = new AsyncResult<>(findBinder(results));
     List<AsyncResult<? extends T>> parts = List.copyOf(results);
     runAfterAll(parts, () -> joined.complete(joinOutcomes(parts)));
     return joined;
@@ -65,7 +71,7 @@ public final class AsyncResult<T> {
 
   /** Like {@link #all}, but always succeeds, with each outcome. */
   public static <T> AsyncResult<List<Outcome<T>>> allOutcomes(List<AsyncResult<T>> results) {
-    AsyncResult<List<Outcome<T>>> joined = new AsyncResult<>();
+    AsyncResult<List<Outcome<T>>> joined = new AsyncResult<>(findBinder(results));
     List<AsyncResult<T>> parts = List.copyOf(results);
     runAfterAll(
         parts,
@@ -77,7 +83,7 @@ public final class AsyncResult<T> {
 
   /** Converts the value; a failure passes unchanged. */
   public <U> AsyncResult<U> map(Function<? super T, ? extends U> mapper) {
-    AsyncResult<U> next = new AsyncResult<>();
+    AsyncResult<U> next = new AsyncResult<>(binder);
     onComplete(
         result ->
             next.complete(
@@ -89,11 +95,11 @@ public final class AsyncResult<T> {
 
   /** Starts {@code step} with the value; a failure passes unchanged. */
   public <U> AsyncResult<U> thenCompose(Function<? super T, AsyncResult<U>> step) {
-    AsyncResult<U> next = new AsyncResult<>();
+    AsyncResult<U> next = new AsyncResult<>(binder);
     onComplete(
         result -> {
           if (result instanceof Outcome.Ok<T> ok) {
-            step.apply(ok.value()).onComplete(new Forward<>(next, true));
+            step.apply(ok.value()).forwardTo(next, true);
           } else {
             next.complete(castFailure(result));
           }
@@ -110,13 +116,13 @@ public final class AsyncResult<T> {
 
   /** Starts {@code step} with a refused or unknown outcome; a value passes unchanged. */
   public AsyncResult<T> recover(Function<Outcome<T>, AsyncResult<T>> step) {
-    AsyncResult<T> next = new AsyncResult<>();
+    AsyncResult<T> next = new AsyncResult<>(binder);
     onComplete(
         result -> {
           if (result instanceof Outcome.Ok) {
             next.complete(result);
           } else {
-            step.apply(result).onComplete(new Forward<>(next, result instanceof Outcome.Unknown));
+            step.apply(result).forwardTo(next, result instanceof Outcome.Unknown);
           }
         });
     return next;
@@ -125,6 +131,15 @@ public final class AsyncResult<T> {
   /** Runs {@code callback} with the outcome, after the steps that were attached before. */
   public void onComplete(Consumer<Outcome<T>> callback) {
     Objects.requireNonNull(callback, "callback");
+    addListener(outcome == null ? binder.bindToInput(callback) : callback);
+  }
+
+  private void forwardTo(AsyncResult<T> target, boolean mayFollowEffect) {
+    target.binder = binder;
+    addListener(new Forward<>(target, mayFollowEffect));
+  }
+
+  private void addListener(Consumer<Outcome<T>> callback) {
     if (outcome != null) {
       callback.accept(outcome);
     } else {
@@ -168,6 +183,15 @@ public final class AsyncResult<T> {
 
   private T getValue() {
     return ((Outcome.Ok<T>) getOutcome()).value();
+  }
+
+  private static CallbackBinder findBinder(List<? extends AsyncResult<?>> results) {
+    for (AsyncResult<?> result : results) {
+      if (result.outcome == null) {
+        return result.binder;
+      }
+    }
+    return CallbackBinder.NONE;
   }
 
   private static void runAfterAll(List<? extends AsyncResult<?>> results, Runnable task) {

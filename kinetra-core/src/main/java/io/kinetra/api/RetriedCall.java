@@ -1,5 +1,6 @@
 package io.kinetra.api;
 
+import io.kinetra.core.callback.CallbackBinder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,8 @@ final class RetriedCall<T> {
   private final RetryPolicy policy;
   private final Supplier<AsyncResult<T>> call;
   private final long deadlineNanos;
-  private final AsyncResult<T> result = new AsyncResult<>();
+  private final AsyncResult<T> result;
+  private final Runnable nextAttempt;
   private long delayNanos;
 
   /** The latest unknown outcome, which a later refusal does not undo. */
@@ -19,6 +21,9 @@ final class RetriedCall<T> {
     this.system = system;
     this.policy = policy;
     this.call = call;
+    CallbackBinder binder = CallbackBinder.of(system);
+    result = new AsyncResult<>(binder);
+    nextAttempt = binder.bindToTrace(this::startAttempt);
     deadlineNanos = system.getNanoTime() + policy.timeout().toNanos();
     delayNanos = policy.firstDelay().toNanos();
   }
@@ -31,7 +36,7 @@ final class RetriedCall<T> {
   private void handleOutcome(Outcome<T> outcome) {
     unknown = outcome instanceof Outcome.Unknown ? outcome : unknown;
     if (policy.allowsRetry(outcome) && deadlineNanos - system.getNanoTime() >= delayNanos) {
-      system.schedule(delayNanos - system.getRandom().nextLong(delayNanos / 2), this::startAttempt);
+      system.schedule(delayNanos - system.getRandom().nextLong(delayNanos / 2), nextAttempt);
       delayNanos = Math.min(2 * delayNanos, policy.maxDelay().toNanos());
     } else {
       result.complete(outcome instanceof Outcome.Refused && unknown != null ? unknown : outcome);

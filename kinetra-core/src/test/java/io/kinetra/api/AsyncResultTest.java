@@ -2,6 +2,7 @@ package io.kinetra.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.core.callback.CallbackBinder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +52,9 @@ class AsyncResultTest {
   @Test
   void joinsInTheOrderOfTheCallsOnceAllHaveEnded() {
     List<AsyncResult<Integer>> calls =
-        new ArrayList<>(List.of(new AsyncResult<>(), new AsyncResult<>()));
+        new ArrayList<>(
+            List.of(
+                new AsyncResult<>(CallbackBinder.NONE), new AsyncResult<>(CallbackBinder.NONE)));
     var values = collectOutcomes(AsyncResult.all(calls).map(Object::toString));
     var outcomes = collectOutcomes(AsyncResult.allOutcomes(calls).map(List::size));
 
@@ -77,7 +80,7 @@ class AsyncResultTest {
   }
 
   private static AsyncResult<Integer> countUp(ArrayDeque<AsyncResult<Integer>> calls) {
-    calls.add(new AsyncResult<>());
+    calls.add(new AsyncResult<>(CallbackBinder.NONE));
     return calls
         .getLast()
         .thenCompose(count -> count == 200_000 ? AsyncResult.of(count) : countUp(calls));

@@ -11,7 +11,9 @@ import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
+import io.kinetra.api.RetryPolicy;
 import io.kinetra.gateway.Gateway;
 import io.kinetra.gateway.GatewayApplication;
 import io.kinetra.gateway.Routes;
@@ -38,6 +40,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -89,6 +92,38 @@ class OpenTelemetryTracerTest {
       ActorKind.<Long, Long>of(
               "worker", Codecs.LONG, Codecs.LONG, () -> OpenTelemetryTracerTest::handleInWorker)
           .withActivationOnDemand();
+
+  /** Refuses the first two messages. */
+  private static final ActorKind<Long, Long> BUSY =
+      ActorKind.<Long, Long>of(
+              "busy",
+              Codecs.LONG,
+              Codecs.LONG,
+              () -> {
+                AtomicInteger messageCount = new AtomicInteger();
+                return (context, message, reply) -> {
+                  if (messageCount.incrementAndGet() <= 2) {
+                    reply.refuse(Refusal.OVERLOADED, "");
+                  }
+                  reply.send(message);
+                };
+              })
+          .withActivationOnDemand();
+
+  private static final ActorKind<Long, Long> RETRIER =
+      DurableKind.<Long, Long, Long>of(
+              "retrier",
+              Codecs.LONG,
+              () -> 0L,
+              Codecs.LONG,
+              Codecs.LONG,
+              () ->
+                  (context, message, reply) ->
+                      context
+                          .retry(RetryPolicy.REFUSALS, () -> context.ask(BUSY.getRef("b"), message))
+                          .thenCompose(value -> context.ask(LOG.getRef("audit"), value))
+                          .replyTo(reply))
+          .toKind();
 
   private final List<Span> spans = new CopyOnWriteArrayList<>();
   private final HttpServer receiver =
@@ -162,6 +197,8 @@ class OpenTelemetryTracerTest {
                 .addKind(WALLET)
                 .addKind(MATCH)
                 .addKind(WORKER)
+                .addKind(BUSY)
+                .addKind(RETRIER)
                 .addEffect(PRICE, amount -> amount)
                 .addService(new OpenTelemetryTracer(sdk));
           }
@@ -286,6 +323,18 @@ class OpenTelemetryTracerTest {
         .filteredOn(span -> span.getName().equals("mailbox worker"))
         .singleElement()
         .matches(span -> span.getEndTimeUnixNano() > span.getStartTimeUnixNano());
+  }
+
+  @Test
+  void followsEveryAttemptOfARetriedCallAndTheStepsAfterIt() throws Exception {
+    List<Span> trace = waitForSpans(askInNewTrace(RETRIER.getRef("r"), 1), 15);
+
+    String prefix = "ask retrier > handle retrier > ask ";
+    assertThat(trace)
+        .map(this::formatPath)
+        .filteredOn(path -> path.endsWith("ask busy") || path.endsWith("ask log"))
+        .containsExactlyInAnyOrder(
+            prefix + "busy", prefix + "busy", prefix + "busy", prefix + "log");
   }
 
   @Test

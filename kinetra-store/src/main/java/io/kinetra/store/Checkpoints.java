@@ -5,6 +5,7 @@ import io.kinetra.api.Codec;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.core.actor.InputSessions;
 import io.kinetra.core.actor.StoreClaim;
+import io.kinetra.core.callback.CallbackBinder;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.WireReader;
 import java.util.Optional;
@@ -37,7 +38,7 @@ public final class Checkpoints<S> {
    * the store fails, so that a failure is never mistaken for an absent checkpoint.
    */
   public void restore(Consumer<Optional<S>> callback) {
-    restore(callback, MIN_RETRY_NANOS);
+    restore(CallbackBinder.of(context).bindToInput(callback), MIN_RETRY_NANOS);
   }
 
   /**
@@ -111,12 +112,13 @@ public final class Checkpoints<S> {
   }
 
   private void write(@Nullable StoredState state, Consumer<Boolean> callback) {
+    Consumer<Boolean> bound = CallbackBinder.of(context).bindToInput(callback);
     session.write(
         state,
         null,
         cause -> {
           failure = cause;
-          callback.accept(cause == null);
+          bound.accept(cause == null);
         });
   }
 }

@@ -30,9 +30,12 @@ public interface DurableActor<S, M, R> {
   default void onStart(DurableContext<S, M, R> context, StartReason reason) {}
 
   /**
-   * Handles one message; {@code reply} may be completed now or from a later callback. A message of
-   * {@link DurableContext#tellDurably} must take effect now: unless this changes the state or uses
-   * {@code reply}, the actor fails and the sender keeps the message.
+   * Handles one message; {@code reply} may be completed now or from a later callback.
+   *
+   * <p>A message of {@link DurableContext#tellDurably} must take effect now, because a crash would
+   * lose a later callback. The actor fails, and the sender keeps the message, if this neither
+   * changes the state nor uses {@code reply}, or if it starts a call, timer or watch outside {@link
+   * DurableContext#runAsStart}. Save what remains to be done, and set a reminder.
    */
   void onMessage(DurableContext<S, M, R> context, M message, Reply<R> reply);
 

@@ -3,10 +3,12 @@ package io.kinetra.store;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.core.actor.InputSessions;
+import io.kinetra.core.actor.InputWork;
 import io.kinetra.core.actor.NumberedInput;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms a durable actor's numbered inputs, each with the write that contains it. No other output
@@ -21,14 +23,14 @@ final class DurableInputs<M, R> implements NumberedInput.Host<M, R> {
 
   private record Acknowledgement(long version, Runnable sender) {}
 
-  private final GatedContext<M, R> context;
+  private final StateContext<?, M, R> context;
   private final DurableState<?> state;
   private final StateWriter writer;
   private final BiConsumer<M, Reply<R>> handler;
   private final ArrayDeque<Acknowledgement> waitingAcks = new ArrayDeque<>(0);
 
   DurableInputs(
-      GatedContext<M, R> context,
+      StateContext<?, M, R> context,
       DurableState<?> state,
       StateWriter writer,
       BiConsumer<M, Reply<R>> handler) {
@@ -69,6 +71,20 @@ final class DurableInputs<M, R> implements NumberedInput.Host<M, R> {
     long version = state.getVersion();
     handler.accept(message, reply);
     return state.getVersion() != version;
+  }
+
+  @Override
+  public @Nullable InputWork swapWork(@Nullable InputWork work) {
+    InputWork previous = context.inputWork;
+    context.inputWork = work;
+    return previous;
+  }
+
+  @Override
+  public boolean holdOutputs() {
+    boolean hasOutput = context.gate.hasUnsealedOutput();
+    context.isPersistRequested |= hasOutput;
+    return hasOutput || state.isStopped; // The stop becomes an output when the callback ends.
   }
 
   @Override

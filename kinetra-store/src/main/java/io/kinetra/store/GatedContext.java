@@ -15,7 +15,9 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.Tick;
 import io.kinetra.api.Watcher;
 import io.kinetra.core.actor.Activation;
+import io.kinetra.core.actor.InputWork;
 import io.kinetra.core.actor.StoreClaim;
+import io.kinetra.core.callback.CallbackBinder;
 import io.kinetra.core.codec.StreamStamp;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,7 +27,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A context that puts every output into an {@link OutputGate}, and wraps every callback. */
-abstract class GatedContext<M, R> implements ActorContext<M, R> {
+abstract class GatedContext<M, R> implements ActorContext<M, R>, CallbackBinder {
   final ActorContext<M, R> context;
   final OutputGate gate;
   private int pendingCallCount;
@@ -34,6 +36,9 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
 
   /** Whether another actor's callback has used this context since the last own one. */
   boolean hasExternalChange;
+
+  /** That of the running input. */
+  @Nullable InputWork inputWork;
 
   GatedContext(ActorContext<M, R> context) {
     this.context = context;
@@ -182,6 +187,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
 
   @Override
   public final <U> Cancellable watch(ActorRef<?, U> target, Watcher<U> watcher) {
+    checkSubscriptionAllowed();
     GatedWatch<U> watch = new GatedWatch<>(watcher);
     Runnable start = () -> watch.start(target);
     gate.addOutput(isStarting ? () -> context.runAsStart(start) : start, null, 0);
@@ -190,11 +196,15 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
 
   @Override
   public final Cancellable schedule(long delayNanos, Runnable task) {
-    return context.schedule(delayNanos, () -> runCallback(task));
+    return inputWork == null || isStarting
+        ? context.schedule(delayNanos, () -> runCallback(task))
+        : inputWork.startTimer(
+            delayNanos, task, bound -> context.schedule(delayNanos, () -> runCallback(bound)));
   }
 
   @Override
   public final Cancellable scheduleAtFixedRate(long periodNanos, Tick tick) {
+    checkSubscriptionAllowed();
     return context.scheduleAtFixedRate(
         periodNanos,
         (skippedCount, latenessNanos) -> runCallback(() -> tick.run(skippedCount, latenessNanos)));
@@ -292,6 +302,22 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
     return context.isReady();
   }
 
+  @Override
+  public final <T> Consumer<T> bindToInput(Consumer<T> callback) {
+    return inputWork == null || isStarting ? callback : inputWork.bindCallback(callback);
+  }
+
+  @Override
+  public final Runnable bindToTrace(Runnable task) {
+    return CallbackBinder.of(context).bindToTrace(task);
+  }
+
+  private void checkSubscriptionAllowed() {
+    if (inputWork != null && !isStarting) {
+      inputWork.checkAllowed();
+    }
+  }
+
   /** Holds the encoded value, because a later callback may change a mutable one. */
   private <T> void addOutput(
       Codec<T> codec, T value, Consumer<T> sender, @Nullable Reply<?> reply) {
@@ -308,10 +334,11 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
 
   private <T> Consumer<T> bindCallback(Consumer<T> callback) {
     StoreClaim.checkAccess(context);
+    Consumer<T> bound = bindToInput(callback);
     pendingCallCount++;
     return outcome -> {
       pendingCallCount--;
-      runCallback(() -> callback.accept(outcome));
+      runCallback(() -> bound.accept(outcome));
     };
   }
 

@@ -80,7 +80,9 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     inputGate = new InputGate(context, () -> {});
     this.actor = actor;
     claimChecks = new ClaimChecks(context, this::updateGates);
-    inputs = new DurableInputs<>(this, state, writer, this::runInputHandler);
+    inputs =
+        new DurableInputs<>(
+            this, state, writer, (message, reply) -> actor.onMessage(this, message, reply));
     Runnable checker = definition.isReplicated() ? writer::requireStore : claimChecks::startCheck;
     session.setClaimChecker(() -> runCallback(checker));
     claim.isWrittenAtShutdown = true;
@@ -211,12 +213,6 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     } else {
       input.refuseTransmission(Refusal.UNAVAILABLE, overdueCause);
     }
-  }
-
-  /** An input that is not written is repeated, so its outputs wait for its write. */
-  private void runInputHandler(M message, Reply<R> reply) {
-    actor.onMessage(this, message, reply);
-    isPersistRequested |= gate.hasUnsealedOutput();
   }
 
   void handleStop(StopReason reason) {

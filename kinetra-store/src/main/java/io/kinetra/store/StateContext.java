@@ -132,9 +132,10 @@ abstract class StateContext<S, M, R> extends GatedContext<M, R>
   @Override
   public void saveInBackground(Consumer<Optional<String>> callback) {
     beginChange();
+    Consumer<Optional<String>> bound = bindToInput(callback);
     writer.addBackgroundCallback(
         failure -> {
-          Runnable completion = () -> callback.accept(Optional.ofNullable(failure));
+          Runnable completion = () -> bound.accept(Optional.ofNullable(failure));
           if (isEndingBackgroundSaves) {
             completion.run();
           } else {

@@ -116,6 +116,10 @@ class DurableMessageTest {
         case "later" ->
             context.schedule(
                 Duration.ofMillis(10), () -> reply.refuse(Refusal.NOT_FOUND, "too late"));
+        case "restartable-later" -> context.runAsStart(() -> runCommand(context, "later", reply));
+        case "ask" -> context.ask(plainKind.getRef("p"), "asked").onComplete(unused -> {});
+        case "tick" -> context.scheduleAtFixedRate(1_000_000, (skippedCount, latenessNanos) -> {});
+        case "save" -> context.saveInBackground(unused -> {});
         case "throw" -> throw new IllegalStateException("planned");
         case "refuse" -> reply.refuse(Refusal.NOT_FOUND, "no such item");
         default -> {
@@ -328,7 +332,7 @@ class DurableMessageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"later", "ignore"})
+  @ValueSource(strings = {"later", "ignore", "1+later", "1+ask", "1+tick", "1+save"})
   void keepsAMessageThatItsHandlerLeavesToALaterCallback(String command) {
     start(Mode.DURABLE);
 
@@ -338,13 +342,15 @@ class DurableMessageTest {
     assertThat(ask("a", "count")).isEqualTo("1");
     assertThat(cluster.getEvents().getApplicationFailures().toString())
         .contains("takes effect in onMessage itself");
+    assertThat(ask("b", "?")).isEmpty();
+    assertThat(events).doesNotContain("plain asked");
   }
 
   @Test
   void reportsTheRefusalOfAMessageThatHasTakenEffect() {
     start(Mode.DURABLE);
 
-    ask("a", "b<1+later ?");
+    ask("a", "b<1+restartable-later ?");
     runSeconds(10);
 
     assertThat(ask("b", "?")).isEqualTo("1 ");

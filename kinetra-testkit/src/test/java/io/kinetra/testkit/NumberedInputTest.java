@@ -6,6 +6,8 @@ import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.AsyncResult;
+import io.kinetra.api.Cancellable;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
@@ -22,6 +24,7 @@ import io.kinetra.store.DurableKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +37,15 @@ import org.junit.jupiter.params.provider.EnumSource;
 class NumberedInputTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int HOST = 2;
+  private static final ActorKind<String, String> SLOW_ECHO =
+      ActorKind.<String, String>of(
+              "slow-echo",
+              Codecs.STRING,
+              Codecs.STRING,
+              () ->
+                  (context, word, reply) ->
+                      context.schedule(Duration.ofMillis(600), () -> reply.send(word)))
+          .withActivationOnDemand();
 
   private enum Mode {
     PLAIN,
@@ -46,6 +58,7 @@ class NumberedInputTest {
   private final List<String> updates = new ArrayList<>();
   private SimulatedCluster cluster;
   private ActorRef<String, String> ref;
+  private AsyncResult<String> sharedResult;
 
   /** Returns the new log, and answers unless the word says otherwise. */
   private String handleWord(
@@ -70,12 +83,55 @@ class NumberedInputTest {
     return log + word + " ";
   }
 
+  /** Logs a first step, and later refuses or logs a second, as in {@code ~ask-refuse}. */
+  private void deferWord(
+      ActorContext<String, String> context,
+      String word,
+      Reply<String> reply,
+      Consumer<String> log) {
+    handledWords.add(word);
+    Runnable lastStep =
+        word.endsWith("refuse")
+            ? () -> reply.refuse(Refusal.NOT_FOUND, "")
+            : () -> log.accept("end ");
+    log.accept("begin ");
+    switch (word.split("-", -1)[0]) {
+      case "~timer" -> context.schedule(Duration.ofMillis(600), lastStep);
+      case "~ask" -> context.ask(SLOW_ECHO.getRef("e"), "", unused -> lastStep.run());
+      case "~chain" ->
+          context
+              .lookup(ref)
+              .thenCompose(unused -> context.ask(SLOW_ECHO.getRef("e"), ""))
+              .onComplete(unused -> context.schedule(1, lastStep));
+      case "~shared" -> {
+        context.runAsStart(() -> sharedResult = context.ask(SLOW_ECHO.getRef("e"), ""));
+        sharedResult.onComplete(unused -> lastStep.run());
+      }
+      case "~guarded" -> {
+        Cancellable guard = context.schedule(Duration.ofSeconds(30), () -> {});
+        context.schedule(Duration.ofMillis(10), guard::cancel);
+      }
+      case "~long" -> context.schedule(Duration.ofSeconds(30), lastStep);
+      case "~restartable" ->
+          context.runAsStart(() -> context.schedule(Duration.ofSeconds(30), () -> {}));
+      case "~replied" -> {
+        context.schedule(Duration.ofSeconds(30), () -> {});
+        reply.send("");
+      }
+      default -> throw new IllegalArgumentException("word=" + word);
+    }
+  }
+
   private final class PlainLog implements Actor<String, String> {
     private String log = "";
 
     @Override
     public void onMessage(ActorContext<String, String> context, String word, Reply<String> reply) {
-      log = handleWord(context, log, word, reply);
+      if (word.startsWith("~")) {
+        deferWord(context, word, reply, step -> log += step);
+      } else {
+        log = handleWord(context, log, word, reply);
+      }
     }
 
     @Override
@@ -99,6 +155,10 @@ class NumberedInputTest {
     } else if (word.startsWith("defer")) {
       context.schedule(
           Duration.ofMillis(Long.parseLong(word.substring(5))), () -> reply.send(word));
+    } else if (word.startsWith("~")) {
+      deferWord(context, word, reply, step -> context.setState(context.getState() + step));
+    } else if (word.equals("ignore")) {
+      handledWords.add(word);
     } else if (word.equals("huge")) {
       context.setState("x".repeat(5 << 20));
     } else {
@@ -195,7 +255,7 @@ class NumberedInputTest {
     cluster =
         SimulatedCluster.builder(1, 5)
             .addApplication(store)
-            .addApplication(builder -> builder.addKind(kind))
+            .addApplication(builder -> builder.addKind(kind).addKind(SLOW_ECHO))
             .start()
             .runFor(Duration.ofSeconds(5));
     ref = kind.getRef("a");
@@ -242,6 +302,45 @@ class NumberedInputTest {
     cluster.runFor(Duration.ofMillis(200)).crash(HOST);
 
     first.expectEvents("4 UNKNOWN", "5 a!");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void decidesAnInputWhenTheCallsAndTimersOfItsHandlerHaveEnded(Mode mode) {
+    Connection connection = start(mode);
+    int sequence = 0;
+    for (String form : List.of("~timer", "~ask", "~chain", "~shared")) {
+      connection.send(form).expectEvents(++sequence + " APPLIED");
+      assertThat(readLog()).endsWith("begin end ");
+      connection.send(form + "-refuse").expectEvents(++sequence + " NOT_FOUND");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void waitsForNoTimerBeyondTheRequestTimeout(Mode mode) {
+    Connection connection = start(mode).send("~long", "~guarded", "~restartable", "~replied");
+    cluster.runFor(Duration.ofMillis(500));
+
+    assertThat(connection.events)
+        .containsExactly("1 UNKNOWN", "2 APPLIED", "3 APPLIED", "4 APPLIED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DURABLE, ~timer", "DURABLE, ~ask!", "REPLICATED, ~chain", "REPLICATED, ~shared"})
+  void doesNotConfirmAnInputWhoseLaterCallbackACrashHasLost(Mode mode, String word) {
+    Connection connection = start(mode).send(word, "a!");
+    waitForHandlers(2);
+    cluster.runFor(Duration.ofMillis(400)).crash(HOST);
+
+    connection.expectEvents("1 UNKNOWN", "2 a!");
+    assertThat(readLog()).isEqualTo("begin a ");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DURABLE", "REPLICATED"})
+  void doesNotConfirmAnInputThatItsHandlerMayOnlyHaveQueued(Mode mode) {
+    start(mode).send("ignore", "a").expectEvents("1 UNKNOWN", "2 APPLIED");
   }
 
   @ParameterizedTest

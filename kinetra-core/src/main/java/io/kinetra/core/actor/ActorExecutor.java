@@ -43,6 +43,9 @@ public final class ActorExecutor {
   /** The sampled trace of the running code; always null without a tracer. */
   @Nullable TraceParent trace;
 
+  /** That of the running input, if its actor is not durable. */
+  @Nullable InputWork inputWork;
+
   /** When the running handler began. */
   long nowNanos;
 

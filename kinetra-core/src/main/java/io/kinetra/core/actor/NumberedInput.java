@@ -30,6 +30,15 @@ public final class NumberedInput<M, R> implements Reply<R> {
     /** Returns false if the handler is known to have left the state unchanged. */
     boolean runHandler(M message, Reply<R> reply);
 
+    /** Makes the actor's new calls and timers part of {@code work}; returns the previous value. */
+    @Nullable InputWork swapWork(@Nullable InputWork work);
+
+    /**
+     * Makes the outputs of the running callback wait for the input's write, because an unwritten
+     * input is repeated. Returns false if it is known to have none.
+     */
+    boolean holdOutputs();
+
     /**
      * Runs {@code sender} once the sessions, as they are after this callback, survive whatever the
      * actor's state survives.
@@ -59,6 +68,18 @@ public final class NumberedInput<M, R> implements Reply<R> {
     }
 
     @Override
+    public @Nullable InputWork swapWork(@Nullable InputWork work) {
+      InputWork previous = activation.executor.inputWork;
+      activation.executor.inputWork = work;
+      return previous;
+    }
+
+    @Override
+    public boolean holdOutputs() {
+      return true;
+    }
+
+    @Override
     public void sendWhenSaved(Runnable sender, boolean isUrgent) {
       sender.run();
     }
@@ -71,6 +92,11 @@ public final class NumberedInput<M, R> implements Reply<R> {
   private static final InputOutcome UNANSWERED =
       InputOutcome.createUnknown("its handler has neither changed the state nor replied");
 
+  /** Stands until the reply or the end of the {@link InputWork}. */
+  private static final InputOutcome UNFINISHED =
+      InputOutcome.createUnknown(
+          "its handler has not replied, and began a call or timer that did not end in time");
+
   private static final InputOutcome EVICTED =
       InputOutcome.createUnknown("the receiver has evicted the sender's session after 30 days");
 
@@ -79,6 +105,8 @@ public final class NumberedInput<M, R> implements Reply<R> {
   private final byte[] payload;
   private final long streamId;
   private final InputHeader header;
+  private final InputWork work = new InputWork(this);
+  private final long deadlineNanos;
   private Host<M, R> host;
 
   /** The first answer of the handler. */
@@ -87,9 +115,10 @@ public final class NumberedInput<M, R> implements Reply<R> {
   /** Whether the handler has called a method of this reply, even without an effect. */
   private boolean isAnswered;
 
-  private boolean hasChangedState;
+  /** Whether the handler may have changed the state or, for a client, has had an output. */
+  private boolean hasEffect;
 
-  /** Set while the handler has returned and still owes its reply. */
+  /** Set while the handler has returned and the outcome is open. */
   private @Nullable InputSession waitingSession;
 
   private NumberedInput(
@@ -103,6 +132,10 @@ public final class NumberedInput<M, R> implements Reply<R> {
     this.payload = payload;
     this.streamId = streamId;
     this.header = header;
+    deadlineNanos =
+        header.origin() == InputHeader.Origin.KEY
+            ? Long.MAX_VALUE
+            : activation.getNanoTime() + activation.executor.environment.requestTimeoutNanos();
     host = new MemoryHost<>(activation);
   }
 
@@ -127,7 +160,15 @@ public final class NumberedInput<M, R> implements Reply<R> {
     return !isFromActor() || sessions.getSenders().isNextInput(streamId, header);
   }
 
-  private boolean isFromActor() {
+  long getRemainingNanos() {
+    return deadlineNanos - activation.getNanoTime();
+  }
+
+  boolean isOf(Scope scope) {
+    return activation.equals(scope);
+  }
+
+  boolean isFromActor() {
     return header.origin() == InputHeader.Origin.ACTOR;
   }
 
@@ -264,18 +305,46 @@ public final class NumberedInput<M, R> implements Reply<R> {
     } else {
       runHandler(message);
     }
-    if (outcome == null && header.isReplyExpected()) {
-      waitingSession = session;
-      if (!hasChangedState && header.origin() == InputHeader.Origin.CLIENT) {
-        getTable().addOutcome(streamId, session, header.sequence(), UNANSWERED);
-      }
-      session.awaitReply(
-          header.sequence(),
-          header.origin() == InputHeader.Origin.KEY
-              ? Long.MAX_VALUE
-              : activation.getNanoTime() + activation.executor.environment.requestTimeoutNanos());
-    } else {
-      decideOutcome(session, Objects.requireNonNullElse(outcome, InputOutcome.APPLIED));
+    if (outcome != null || !(isRequest() || (work.isPending() && !isAnswered))) {
+      decideOutcome(session, outcome == null ? getDefaultOutcome() : outcome);
+      return;
+    }
+    waitingSession = session;
+    if (header.origin() == InputHeader.Origin.CLIENT) {
+      getTable().addOutcome(streamId, session, header.sequence(), getDefaultOutcome());
+    }
+    session.awaitReply(header.sequence(), deadlineNanos);
+  }
+
+  /** Returns the outcome if nothing further happens. */
+  private InputOutcome getDefaultOutcome() {
+    if (isAnswered) {
+      return InputOutcome.APPLIED;
+    } else if (work.isPending() || work.hasLateTimer()) {
+      return UNFINISHED;
+    }
+    return hasEffect ? InputOutcome.APPLIED : UNANSWERED;
+  }
+
+  /** Runs a callback of the {@link InputWork}. */
+  void runContinuation(Runnable callback) {
+    if (outcome != null) {
+      callback.run();
+      return;
+    }
+    InputWork outer = host.swapWork(work);
+    try {
+      callback.run();
+    } finally {
+      host.swapWork(outer);
+    }
+    hasEffect = true;
+    host.holdOutputs();
+  }
+
+  void handleWorkEnd() {
+    if (waitingSession != null && !isRequest()) {
+      endWait(getDefaultOutcome());
     }
   }
 
@@ -284,11 +353,14 @@ public final class NumberedInput<M, R> implements Reply<R> {
   }
 
   private void runHandler(M message) {
+    // A key's repeat is unknown without a reply in any case.
+    InputWork outer = host.swapWork(header.origin() == InputHeader.Origin.KEY ? null : work);
     try {
-      hasChangedState = host.runHandler(message, this);
+      hasEffect = host.runHandler(message, this);
+      hasEffect |= host.holdOutputs() && !isFromActor();
       // Confirming it would lose what a later callback was to do. Repeating it until then could
       // apply it twice.
-      if (isFromActor() && !hasChangedState && !isAnswered) {
+      if (isFromActor() && !hasEffect && !isAnswered) {
         throw new IllegalStateException(
             "onMessage has neither changed the state nor answered a durable message. Such a message takes effect in onMessage itself, so save there what remains to be done");
       }
@@ -298,6 +370,8 @@ public final class NumberedInput<M, R> implements Reply<R> {
       outcome = InputOutcome.createUnknown(Scope.truncateCause(FailureText.describe(failure)));
       sendAck(InputAck.Type.FAILED, 0, outcome);
       throw failure;
+    } finally {
+      host.swapWork(outer);
     }
   }
 
@@ -324,14 +398,18 @@ public final class NumberedInput<M, R> implements Reply<R> {
   }
 
   private void setOutcome(InputOutcome answer) {
-    if (!isRequest() && outcome != null && !isAnswered) {
+    if (!isRequest() && outcome != null && outcome.isSameAs(InputOutcome.APPLIED) && !isAnswered) {
       activation.reportFailure(
           activation.toString(),
           new IllegalStateException(
-              "the message counted as applied when onMessage returned, so its sender does not get the later "
+              "the message counted as applied when onMessage and its calls and timers had ended, so its sender does not get the later "
                   + InputAck.toFailure(answer)));
     }
     isAnswered = true;
+    endWait(answer);
+  }
+
+  private void endWait(InputOutcome answer) {
     InputSession session = waitingSession;
     waitingSession = null;
     if (session != null && !activation.isEnded() && session.tryEndWait(header.sequence())) {
@@ -346,6 +424,7 @@ public final class NumberedInput<M, R> implements Reply<R> {
   public void send(R value) {
     activation.checkAccess();
     isAnswered = true;
+    handleWorkEnd();
     if (!isRequest() || outcome != null) {
       return;
     }

@@ -12,7 +12,9 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.api.Tick;
 import io.kinetra.api.Watcher;
+import io.kinetra.core.callback.CallbackBinder;
 import io.kinetra.core.codec.StreamStamp;
+import io.kinetra.core.codec.TraceParent;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.ViewNumbers;
 import java.time.Duration;
@@ -21,7 +23,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The one implementation of {@link ActorSystem}, on behalf of either an activation or the node. */
-abstract class Scope implements ActorSystem {
+abstract class Scope implements ActorSystem, CallbackBinder {
   private static final long MAX_DURATION_NANOS = 1L << 60;
   private static final int MAX_CAUSE_LENGTH = 1_000;
 
@@ -166,7 +168,11 @@ abstract class Scope implements ActorSystem {
   public final Cancellable schedule(long delayNanos, Runnable task) {
     checkAccess();
     long dueNanos = checkDuration("delayNanos", delayNanos, 0) + getNanoTime();
-    return new Timer(this, 0, Objects.requireNonNull(task, "task")).startAt(dueNanos);
+    Objects.requireNonNull(task, "task");
+    InputWork work = findInputWork();
+    return work == null || task instanceof StoreClaim.Task
+        ? new Timer(this, 0, task).startAt(dueNanos)
+        : work.startTimer(delayNanos, task, bound -> new Timer(this, 0, bound).startAt(dueNanos));
   }
 
   @Override
@@ -285,7 +291,7 @@ abstract class Scope implements ActorSystem {
 
   final <P> void startCall(Call<?> call, Codec<P> codec, P payload) {
     checkAccess();
-    traceCall(call);
+    bindCall(call);
     long maxBytes = executor.environment.maxMessageBytes() + call.getExtraBytes();
     Refusal refusal = canSend() ? encode(codec, payload, maxBytes) : Refusal.UNAVAILABLE;
     if (refusal == null) {
@@ -297,7 +303,28 @@ abstract class Scope implements ActorSystem {
     emitCall(call, refusal);
   }
 
-  private void traceCall(Call<?> call) {
+  @Override
+  public final <T> Consumer<T> bindToInput(Consumer<T> callback) {
+    InputWork work = findInputWork();
+    return work == null ? callback : work.bindCallback(callback);
+  }
+
+  @Override
+  public final Runnable bindToTrace(Runnable task) {
+    TraceParent trace = executor.trace;
+    return trace == null ? task : () -> Tracing.runInTrace(this, trace, task);
+  }
+
+  private @Nullable InputWork findInputWork() {
+    InputWork work = executor.inputWork;
+    return work != null && work.isOf(this) && !equals(executor.startingScope) ? work : null;
+  }
+
+  private <T> void bindCall(Call<T> call) {
+    // One write of the store serves many inputs, and starts the next.
+    if (executor.inputWork != null && !call.isStoreCall()) {
+      call.wrapCallback(this::bindToInput);
+    }
     if (executor.trace != null) {
       Tracing.traceCall(this, call, executor.trace);
     }
@@ -322,7 +349,7 @@ abstract class Scope implements ActorSystem {
     checkAccess();
     Call<Owner> call =
         new Call<>(type, target, executor.environment.requestTimeoutNanos(), null, callback);
-    traceCall(call);
+    bindCall(call);
     emitCall(call, canSend() ? null : Refusal.UNAVAILABLE);
   }
 
