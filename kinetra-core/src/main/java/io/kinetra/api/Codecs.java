@@ -1,6 +1,5 @@
 package io.kinetra.api;
 
-import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.List;
@@ -83,7 +82,6 @@ public final class Codecs {
 
   /** Encodes one value, for example in {@link Actor#saveState}. */
   public static <T> byte[] toBytes(Codec<T> codec, T value) {
-    CodecInterceptor.reportConversion(codec);
     WireWriter writer = new WireWriter();
     codec.encode(value, writer);
     return writer.toByteArray();
@@ -91,7 +89,6 @@ public final class Codecs {
 
   /** Decodes the result of {@link #toBytes}. */
   public static <T> T fromBytes(Codec<T> codec, byte[] bytes) {
-    CodecInterceptor.reportConversion(codec);
     return codec.decode(new WireReader().wrap(bytes));
   }
 }

@@ -8,6 +8,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.StoreClaim;
+import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.codec.WireReader;
@@ -248,9 +249,10 @@ final class CheckpointSession implements ActorLocal {
     if (merged.value().length + merged.reminders().length + merged.streams().getLength()
         > maxBytes / 2) {
       Write write = new Write(writer, sequence + 1, merged.toBytes(), wakeUp);
-      WireWriter encoded = new WireWriter();
-      CheckpointStore.SAVE.inputCodec().encode(write, encoded);
-      if (encoded.getLength() > maxBytes) {
+      byte[] encoded =
+          CodecInterceptor.runUnobserved(
+              () -> Codecs.toBytes(CheckpointStore.SAVE.inputCodec(), write));
+      if (encoded.length > maxBytes) {
         throw new IllegalArgumentException(TOO_LARGE);
       }
     }
@@ -420,8 +422,12 @@ final class CheckpointSession implements ActorLocal {
 
   private void encodeClaim(long[] tokens) {
     WireWriter encoded = new WireWriter(32);
-    TOKENS_CODEC.encode(tokens, encoded);
-    claim.encoded = encoded.writeInt(restorerHash).toByteArray();
+    claim.encoded =
+        CodecInterceptor.runUnobserved(
+            () -> {
+              TOKENS_CODEC.encode(tokens, encoded);
+              return encoded.writeInt(restorerHash).toByteArray();
+            });
   }
 
   private int decodeRestorerHash() {
@@ -429,14 +435,16 @@ final class CheckpointSession implements ActorLocal {
       return 0;
     }
     WireReader reader = new WireReader().wrap(claim.encoded);
-    long[] unusedTokens = TOKENS_CODEC.decode(reader);
+    long[] unusedTokens = readTokens(reader);
     return reader.getRemaining() == 0 ? 0 : reader.readInt();
   }
 
   private long[] decodeTokens() {
-    return claim.encoded == null
-        ? new long[0]
-        : TOKENS_CODEC.decode(new WireReader().wrap(claim.encoded));
+    return claim.encoded == null ? new long[0] : readTokens(new WireReader().wrap(claim.encoded));
+  }
+
+  private static long[] readTokens(WireReader reader) {
+    return CodecInterceptor.runUnobserved(() -> TOKENS_CODEC.decode(reader));
   }
 
   private void confirmClaim() {

@@ -2,12 +2,13 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.core.actor.InputSessions;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.callback.CallbackBinder;
+import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.IncompatibleSchemaException;
-import io.kinetra.core.codec.WireReader;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,8 @@ public final class Checkpoints<S> {
       restoreWatermarks(stored.streams());
       return stored.streams().isDeleted()
           ? Optional.empty()
-          : Optional.ofNullable(codec.decode(new WireReader().wrap(stored.value())));
+          : Optional.ofNullable(
+              CodecInterceptor.runUnobserved(() -> Codecs.fromBytes(codec, stored.value())));
     } catch (RuntimeException e) {
       throw new StartFailedException(e);
     }

@@ -3,7 +3,6 @@ package io.kinetra.store;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.core.actor.InputSessions;
-import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -182,7 +181,6 @@ final class DurableState<S> {
   /** A writer of its own would grow to the value's length each time, and so double the garbage. */
   private byte[] encodeInThreadBuffer() {
     WireWriter writer = THREAD_WRITERS.get().clear();
-    CodecInterceptor.reportConversion(codec);
     codec.encode(value, writer);
     if (writer.getBuffer().length > MAX_BUFFER_LENGTH) {
       THREAD_WRITERS.remove();

@@ -1,6 +1,8 @@
 package io.kinetra.store;
 
 import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
+import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.Schema;
@@ -55,10 +57,8 @@ record StoredState(
   }
 
   static <S> StoredState encode(Codec<S> codec, S state) {
-    // Codecs.toBytes would make the checkpoint's type part of a hand-written moved state.
-    WireWriter writer = new WireWriter();
-    codec.encode(state, writer);
-    return new StoredState(writer.toByteArray(), getSchema(codec), EMPTY);
+    byte[] value = CodecInterceptor.runUnobserved(() -> Codecs.toBytes(codec, state));
+    return new StoredState(value, getSchema(codec), EMPTY);
   }
 
   static byte[] getSchema(Codec<?> codec) {

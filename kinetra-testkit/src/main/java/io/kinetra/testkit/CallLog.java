@@ -1,7 +1,8 @@
 package io.kinetra.testkit;
 
 import io.kinetra.api.Codec;
-import io.kinetra.core.codec.WireWriter;
+import io.kinetra.api.Codecs;
+import io.kinetra.core.codec.CodecInterceptor;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -65,9 +66,9 @@ final class CallLog {
   }
 
   private <T> void addValue(int node, String action, Codec<T> codec, T value) {
-    WireWriter writer = new WireWriter();
-    codec.encode(value, writer);
-    String bytes = HexFormat.of().formatHex(writer.toByteArray());
+    String bytes =
+        HexFormat.of()
+            .formatHex(CodecInterceptor.runUnobserved(() -> Codecs.toBytes(codec, value)));
     add(
         new Call(
             clock.getAsLong(),

@@ -24,13 +24,14 @@ import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A state visits another release, which runs or refuses it, and must return unchanged. */
 class HandWrittenStateTest {
   private static final Duration STEP_DURATION = Duration.ofSeconds(3);
   private static final Wallet WALLET = new Wallet(5, 9);
+  private static final byte[] WALLET_BYTES = Codecs.toBytes(Codecs.forType(Wallet.class), WALLET);
 
   /** How an actor's {@code saveState} and {@code restoreState} use the codec. */
   private enum Encoding {
@@ -58,6 +59,8 @@ class HandWrittenStateTest {
 
     /** Like {@link #OPAQUE}, without {@code Codecs.toBytes} and {@code fromBytes}. */
     UNTYPED,
+    /** Like {@link #UNTYPED}, where no node sees a codec. */
+    HAND_WRITTEN,
 
     /** Like {@link #OPAQUE}, for a kind that declares its type. */
     DECLARED;
@@ -67,6 +70,7 @@ class HandWrittenStateTest {
           || this == CACHED_PREFIXED
           || this == OPAQUE
           || this == UNTYPED
+          || this == HAND_WRITTEN
           || this == DECLARED;
     }
 
@@ -114,6 +118,10 @@ class HandWrittenStateTest {
     @Override
     public void onMessage(
         ActorContext<String, String> context, String command, Reply<String> reply) {
+      if (encoding == Encoding.HAND_WRITTEN) {
+        handleWithoutCodec(command, reply);
+        return;
+      }
       if (encodedState != null) {
         state =
             encoding == Encoding.UNTYPED
@@ -132,6 +140,13 @@ class HandWrittenStateTest {
       }
       reply.send(
           command.equals("coins") ? Long.toString(getState().coins()) : getState().toString());
+    }
+
+    /** The bytes are those of the derived codec. */
+    private void handleWithoutCodec(String command, Reply<String> reply) {
+      encodedState = command.equals("fill") ? WALLET_BYTES : encodedState;
+      assertThat(encodedState).isEqualTo(WALLET_BYTES);
+      reply.send(command.equals("coins") ? Long.toString(WALLET.coins()) : WALLET.toString());
     }
 
     @Override
@@ -155,6 +170,7 @@ class HandWrittenStateTest {
           && encoding != Encoding.DECLARED
           && encoding != Encoding.OPAQUE
           && encoding != Encoding.UNTYPED
+          && encoding != Encoding.HAND_WRITTEN
           && encoding != Encoding.HELD_COMPRESSED
           && encoding != Encoding.DEFERRED_COMPRESSED) {
         getState();
@@ -187,6 +203,7 @@ class HandWrittenStateTest {
 
   private final ActorKind<?, ?>[] kindsByNode = new ActorKind<?, ?>[2];
   private SimulatedCluster cluster;
+  private String maxWireVersion = "6";
 
   @AfterEach
   void closeCluster() {
@@ -196,17 +213,30 @@ class HandWrittenStateTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"OPAQUE", "UNTYPED", "DECLARED", "HELD_COMPRESSED"})
+      names = {"OPAQUE", "UNTYPED", "HAND_WRITTEN", "DECLARED", "HELD_COMPRESSED"})
   void doesNotMisreadAState(Encoding encoding) {
     assertStateSurvives(ReorderedWallet.class, encoding, "would misread");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Without withState, no move sees a type that only a handler's own writer has encoded",
-      withExceptions = AssertionError.class)
-  void doesNotMisreadBytesThatNoCodeHasPassedToCodecs() {
-    assertStateSurvives(ReorderedWallet.class, Encoding.UNTYPED, "would misread");
+  /** The other release still has the sender's class, so only its handler shows the conflict. */
+  @ParameterizedTest
+  @CsvSource({"OPAQUE, 4", "OPAQUE, 6", "UNTYPED, 4", "UNTYPED, 6"})
+  void holdsBytesThatAHandlerIsAboutToMisread(Encoding encoding, String wireVersion) {
+    maxWireVersion = wireVersion;
+    ActorKind<String, String> kind = createKind(Wallet.class, encoding);
+    Arrays.fill(kindsByNode, kind);
+    startCluster(kind);
+    kindsByNode[1] = createKind(ReorderedWallet.class, encoding);
+    cluster.leave(1).runFor(STEP_DURATION).restart(1).runFor(STEP_DURATION);
+    cluster.leave(0).runFor(STEP_DURATION);
+
+    assertThat(cluster.ask(1, kind.getRef("a"), "coins"))
+        .asString()
+        .startsWith("Unknown")
+        .contains("would misread");
+    assertThat(askWallet(1, "coins")).isEqualTo("START_FAILED");
+    cluster.restart(0).runFor(STEP_DURATION).leave(1).runFor(STEP_DURATION);
+    assertThat(askWallet(0, "show")).isEqualTo(WALLET.toString());
   }
 
   @ParameterizedTest
@@ -222,15 +252,16 @@ class HandWrittenStateTest {
     assertStateSurvives(OldWallet.class, encoding, "would lose state.gems");
   }
 
-  @Test
-  void doesNotRunBytesThatAHandlerHasEncodedWithAnAppendedComponent() {
-    assertStateSurvives(Encoding.OPAQUE, OldWallet.class, Encoding.CACHED, "would lose state.gems");
+  @ParameterizedTest
+  @EnumSource(names = {"OPAQUE", "UNTYPED"})
+  void doesNotRunBytesThatAHandlerHasEncodedWithAnAppendedComponent(Encoding encoding) {
+    assertStateSurvives(encoding, OldWallet.class, Encoding.CACHED, "would lose state.gems");
   }
 
   @Test
   void doesNotRunBytesOfAnUnknownTypeWithAnAppendedComponent() {
     assertStateSurvives(
-        Encoding.UNTYPED, OldWallet.class, Encoding.CACHED, "saved without a schema");
+        Encoding.HAND_WRITTEN, OldWallet.class, Encoding.CACHED, "saved without a schema");
   }
 
   /** The second move is between two processes that have joined after the command. */
@@ -254,6 +285,7 @@ class HandWrittenStateTest {
   private void startCluster(ActorKind<String, String> kind) {
     cluster =
         SimulatedCluster.builder(1, 2)
+            .setConfig("wire.max_version", maxWireVersion)
             .addNodeApplication(node -> builder -> builder.addKind(kindsByNode[node]))
             .start();
     cluster.runUntilConverged(Duration.ofSeconds(10)).create(0, kind.getRef("a"), Placement.LOCAL);

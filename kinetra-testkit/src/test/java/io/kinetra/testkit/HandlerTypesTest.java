@@ -24,6 +24,7 @@ class HandlerTypesTest {
   private static final String SOURCE =
       """
       import io.kinetra.api.*;
+      import io.kinetra.core.codec.*;
 
       public class WalletActor implements Actor<String, Long> {
         public record Wallet(%s) {}
@@ -34,8 +35,16 @@ class HandlerTypesTest {
         private byte[] bytes;
 
         public void onMessage(ActorContext<String, Long> context, String text, Reply<Long> reply) {
-          bytes = bytes == null ? Codecs.toBytes(CODEC, new Wallet(%s)) : bytes;
-          reply.send(Codecs.fromBytes(CODEC, bytes).coins());
+          Wallet initial = new Wallet(%s);
+          if (text.equals("own writer")) {
+            WireWriter writer = new WireWriter().writeByte(1);
+            CODEC.encode(initial, writer);
+            bytes = bytes == null ? writer.toByteArray() : bytes;
+            reply.send(CODEC.decode(new WireReader().wrap(bytes, 1, bytes.length - 1)).coins());
+          } else {
+            bytes = bytes == null ? Codecs.toBytes(CODEC, initial) : bytes;
+            reply.send(Codecs.fromBytes(CODEC, bytes).coins());
+          }
         }
 
         public byte[] saveState() {
@@ -68,12 +77,14 @@ class HandlerTypesTest {
       delimiter = '|',
       textBlock =
           """
-          long gems, long coins            | 0, 0    | would misread
-          long coins                       | 0       | would lose value.gems
-          long coins, long gems, long keys | 0, 0, 0 |
+          toBytes    | long gems, long coins            | 0, 0    | would misread
+          toBytes    | long coins                       | 0       | would lose value.gems
+          toBytes    | long coins, long gems, long keys | 0, 0, 0 |
+          own writer | long gems, long coins            | 0, 0    | would misread
+          own writer | long coins, long gems, long keys | 0, 0, 0 |
           """)
-  void movesOnlyToAReleaseThatReadsThem(String components, String values, String refusal)
-      throws Exception {
+  void movesOnlyToAReleaseThatReadsThem(
+      String message, String components, String values, String refusal) throws Exception {
     ActorKind<String, Long> first = compileKind("long coins, long gems", "5, 9");
     List<ActorKind<String, Long>> kindsByNode = new ArrayList<>(List.of(first, first));
     try (SimulatedCluster cluster =
@@ -82,13 +93,13 @@ class HandlerTypesTest {
             .start()) {
       cluster.runUntilConverged(Duration.ofSeconds(10));
       cluster.create(0, first.getRef("a"), Placement.LOCAL);
-      cluster.ask(0, first.getRef("a"), "");
+      cluster.ask(0, first.getRef("a"), message);
       kindsByNode.set(0, compileKind(components, values));
 
       cluster.leave(0).runFor(STEP_DURATION).restart(0).runFor(STEP_DURATION);
       cluster.leave(1).runFor(Duration.ofSeconds(20));
 
-      assertThat(cluster.ask(0, first.getRef("a"), ""))
+      assertThat(cluster.ask(0, first.getRef("a"), message))
           .isInstanceOfSatisfying(Outcome.Ok.class, ok -> assertThat(ok.value()).isEqualTo(5L));
       if (refusal == null) {
         assertThat(cluster.isRunning(1)).isFalse();

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The actors that get numbered inputs. A state has one bit for each input that it contains. */
 final class InputActors {
@@ -27,6 +29,9 @@ final class InputActors {
   private static final Codec<Message> MESSAGE_CODEC = Codecs.forType(Message.class);
   private static final Codec<long[]> BITS_CODEC = Codecs.forType(long[].class);
   private static final Duration IDLE_TIMEOUT = Duration.ofMillis(200);
+
+  /** Longer than an input waits for its write. */
+  private static final Duration DEFERRAL = Duration.ofMillis(300);
 
   private final InputLoad load;
   private final List<ActorKind<Message, long[]>> kinds = new ArrayList<>();
@@ -58,41 +63,52 @@ final class InputActors {
 
   private void handleDurably(
       DurableContext<long[], Message, long[]> context, Message message, Reply<long[]> reply) {
-    long[] state = handleMessage(context, context.getState(), message, reply);
-    InputClient client = load.getClient(message.clientIndex());
-    if (message.sequence() == READ
-        || client.getInput(message.sequence()).action() == InputClient.Action.PERSIST) {
-      context.replicate(state);
-    } else {
-      context.setState(state);
-    }
+    boolean isPersisted =
+        message.sequence() == READ
+            || load.getClient(message.clientIndex()).getInput(message.sequence()).action()
+                == InputClient.Action.PERSIST;
+    Consumer<long[]> setter = isPersisted ? context::replicate : context::setState;
+    setter.accept(context.getState());
+    handleMessage(context, context::getState, setter, message, reply);
   }
 
-  /** Returns the new state. */
-  private long[] handleMessage(
-      ActorSystem system, long[] state, Message message, Reply<long[]> reply) {
+  private void handleMessage(
+      ActorSystem system,
+      Supplier<long[]> getter,
+      Consumer<long[]> setter,
+      Message message,
+      Reply<long[]> reply) {
     if (message.sequence() == READ) {
-      reply.send(state);
-      return state;
+      reply.send(getter.get());
+      return;
     }
     InputClient client = load.getClient(message.clientIndex());
     InputClient.Input input = client.getInput(message.sequence());
-    BitSet bits = BitSet.valueOf(state);
     load.checker.checkHandler(
         client,
         input,
-        client.selectSequences(bits),
+        client.selectSequences(BitSet.valueOf(getter.get())),
         load.getTrueNanos(),
         load.createReporter(system, client));
-    switch (input.action()) {
-      case THROW -> throw new IllegalStateException("an input of the workload fails on purpose");
-      case REFUSE -> reply.refuse(Refusal.MALFORMED, "");
-      case SET_STATE, PERSIST -> {
-        bits.set(client.getBit(input.sequence()));
-        reply.send(new long[] {input.sequence()});
-      }
+    Runnable action =
+        () -> {
+          switch (input.action()) {
+            case THROW ->
+                throw new IllegalStateException("an input of the workload fails on purpose");
+            case REFUSE -> reply.refuse(Refusal.MALFORMED, "");
+            case SET_STATE, PERSIST -> {
+              BitSet bits = BitSet.valueOf(getter.get());
+              bits.set(client.getBit(input.sequence()));
+              setter.accept(bits.toLongArray());
+              reply.send(new long[] {input.sequence()});
+            }
+          }
+        };
+    if (input.isDeferred()) {
+      system.schedule(DEFERRAL, action);
+    } else {
+      action.run();
     }
-    return bits.toLongArray();
   }
 
   private final class PlainActor implements Actor<Message, long[]> {
@@ -101,7 +117,7 @@ final class InputActors {
     @Override
     public void onMessage(
         ActorContext<Message, long[]> context, Message message, Reply<long[]> reply) {
-      state = handleMessage(context, state, message, reply);
+      handleMessage(context, () -> state, bits -> state = bits, message, reply);
     }
 
     @Override

@@ -116,6 +116,7 @@ final class InputChecker {
     if (client.actorType != InputClients.ActorType.PLAIN
         && !(isStateLost && client.actorType == InputClients.ActorType.REPLICATED)
         && input.action() != InputClient.Action.THROW
+        && !input.isDeferred() // The end of an activation ends its timers.
         && !hasFailingActor(client, input)) {
       reporter.accept(
           "input=" + input.sequence() + " of a durable actor is unknown without a cause");

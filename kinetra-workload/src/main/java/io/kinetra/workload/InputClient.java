@@ -25,7 +25,12 @@ final class InputClient {
       Action action,
       boolean isReplyExpected,
       long expiryNanos,
-      int priorFailureCount) {}
+      int priorFailureCount) {
+    /** Returns whether a timer, and not the handler itself, performs the action. */
+    boolean isDeferred() {
+      return sequence % 20 == 0 && action != Action.THROW;
+    }
+  }
 
   final int index;
   final InputClients.ActorType actorType;

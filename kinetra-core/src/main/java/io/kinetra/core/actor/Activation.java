@@ -437,7 +437,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
         extras.handOver = null;
       }
     } catch (Throwable failure) {
-      end(StopReason.FAILED, null, null, reportFailure(toString(), failure));
+      UndecodedActor.endUnlessHeld(this, failure, reportFailure(toString(), failure));
     }
     if (observer != null) {
       observer.onInputHandled();
@@ -495,9 +495,9 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     }
   }
 
-  /** Forgets an actor whose state is refused, so that it gets no stop callback. */
-  void discardActor() {
-    actor = null;
+  /** Replaces an actor whose state is refused, so that it gets no stop callback. */
+  void replaceActor(@Nullable Actor<M, R> holder) {
+    actor = holder;
   }
 
   void end(

@@ -2,11 +2,9 @@ package io.kinetra.core.actor;
 
 import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.TraceParent;
-import io.kinetra.core.codec.ValueFormats;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +48,7 @@ public final class ActorExecutor {
   long nowNanos;
 
   private final @Nullable DirectPort port;
-  private final Consumer<ValueFormats.Provider> conversionListener = this::handleConversion;
+  private final HandlerTypes handlerTypes = new HandlerTypes(this);
   @Nullable Turn turn;
   private int operationsUntilProbe;
 
@@ -85,7 +83,7 @@ public final class ActorExecutor {
       activation.executor = this;
     }
     activation.isInTurn = true;
-    CodecInterceptor.setConversionListener(conversionListener);
+    CodecInterceptor.swapCurrent(handlerTypes);
     do {
       Input input = next.getInput(next.handledCount);
       if ((nowNanos >= next.leaseExpiryNanos || next.isCancelled())
@@ -102,16 +100,10 @@ public final class ActorExecutor {
         && !activation.isEnded()
         && activation.isHoldingMessages() == wasHoldingMessages
         && next.outputBytes < environment.maxOutputBytes() / 2);
-    CodecInterceptor.setConversionListener(null);
+    CodecInterceptor.swapCurrent(null);
     activation.isInTurn = false;
 
     turn = null;
-  }
-
-  private void handleConversion(ValueFormats.Provider codec) {
-    if (turn != null) {
-      HandlerTypes.add(turn.getActivation(), codec);
-    }
   }
 
   /** Makes the calling thread the only one that may use this executor. */

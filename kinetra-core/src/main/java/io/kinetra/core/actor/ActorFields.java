@@ -2,6 +2,7 @@ package io.kinetra.core.actor;
 
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.lang.reflect.Field;
@@ -26,10 +27,13 @@ public final class ActorFields {
     byte[] encode(Object actor) {
       Object value = readField(field, actor);
       WireWriter writer = new WireWriter();
-      if (value != null) {
-        codec.encode(value, writer.writeByte(1));
-      }
-      return writer.toByteArray();
+      return CodecInterceptor.runUnobserved(
+          () -> {
+            if (value != null) {
+              codec.encode(value, writer.writeByte(1));
+            }
+            return writer.toByteArray();
+          });
     }
   }
 

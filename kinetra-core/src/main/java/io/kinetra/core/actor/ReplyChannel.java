@@ -3,7 +3,6 @@ package io.kinetra.core.actor;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
-import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.StreamStamp;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,7 @@ final class ReplyChannel<R> implements Reply<R> {
     } catch (Throwable failure) {
       String cause = activation.reportFailure(activation.toString(), failure);
       reply.fail(cause);
-      activation.end(StopReason.FAILED, null, null, cause);
+      UndecodedActor.endUnlessHeld(activation, failure, cause);
     }
   }
 

@@ -125,7 +125,7 @@ final class StateImport extends CodecInterceptor {
       return attempt.restoreWithoutKeptComponents(activation);
     }
     if (refusal != null && attempt.arrival.isRefusable()) {
-      activation.discardActor();
+      activation.replaceActor(null);
       throw new IncompatibleSchemaException("the moved state is refused: " + refusal);
     }
     if (refusal != null || attempt.keptComponents != null || attempt.isDecodedLater()) {

@@ -4,6 +4,8 @@ import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.UnsupportedValueException;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +14,43 @@ import org.jspecify.annotations.Nullable;
  * other member can keep. It refuses every message, and its next move passes on the state unchanged.
  */
 final class UndecodedActor<M, R> implements Actor<M, R> {
+  /** Ends a callback of the replaced actor, without failing the activation that holds its state. */
+  private static final class StateHeldException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    StateHeldException(String refusal) {
+      super(refusal);
+    }
+  }
+
   private final byte[] state;
   private final String detail;
 
   private UndecodedActor(byte[] state, String detail) {
     this.state = state;
     this.detail = detail;
+  }
+
+  /**
+   * Holds a state that a callback is about to misread, and returns what to throw. A start fails
+   * instead, which returns the state to its sender.
+   */
+  static <M, R> RuntimeException refuseState(
+      Activation<M, R> activation, byte[] state, String refusal) {
+    if (activation.getRunningInput() instanceof Input.Start) {
+      return new IncompatibleSchemaException("the moved state is refused: " + refusal);
+    }
+    if (!(activation.getActor() instanceof UndecodedActor)) {
+      activation.replaceActor(replaceActor(activation, state, refusal));
+    }
+    return new StateHeldException(refusal);
+  }
+
+  /** Fails {@code activation} for the exception of a callback, unless it holds its state. */
+  static void endUnlessHeld(Activation<?, ?> activation, Throwable failure, String cause) {
+    if (!(failure instanceof StateHeldException)) {
+      activation.end(StopReason.FAILED, null, null, cause);
+    }
   }
 
   /** Reports {@code refusal}, and returns the actor that holds {@code state}. */

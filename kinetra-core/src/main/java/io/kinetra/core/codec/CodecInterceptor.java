@@ -1,11 +1,13 @@
 package io.kinetra.core.codec;
 
 import java.util.ServiceLoader;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Observes the calls of all derived codecs on one thread. It never changes their results. */
+/**
+ * Observes the calls of all derived codecs on one thread. It may throw, but never changes their
+ * results.
+ */
 public abstract class CodecInterceptor {
   /** Null if no driver is on the class path; no thread then has an interceptor. */
   private static final @Nullable CodecSupport SUPPORT =
@@ -17,11 +19,6 @@ public abstract class CodecInterceptor {
 
   private static @Nullable CodecInterceptor getCurrent() {
     return SUPPORT == null ? null : SUPPORT.getThreadState().interceptor;
-  }
-
-  /** Returns whether the calling thread has an interceptor. */
-  public static boolean isObserving() {
-    return getCurrent() != null;
   }
 
   /** Encodes {@code value}, and then tells this thread's interceptor. */
@@ -46,36 +43,35 @@ public abstract class CodecInterceptor {
     return codec.getFormats().getFormat().read(reader, 0);
   }
 
-  /** Sets what {@link #reportConversion} tells on the calling thread. */
-  public static void setConversionListener(@Nullable Consumer<ValueFormats.Provider> listener) {
-    if (SUPPORT != null) {
-      SUPPORT.getThreadState().conversionListener = listener;
+  /** Sets the calling thread's interceptor, which may be null; returns the previous one. */
+  public static @Nullable CodecInterceptor swapCurrent(@Nullable CodecInterceptor interceptor) {
+    if (SUPPORT == null) {
+      return null;
     }
+    CodecSupport.ThreadState state = SUPPORT.getThreadState();
+    CodecInterceptor previous = state.interceptor;
+    state.interceptor = interceptor;
+    return previous;
   }
 
-  /** Reports that application code converts between bytes and a value of {@code codec}. */
-  public static void reportConversion(Object codec) {
-    if (SUPPORT != null && codec instanceof ValueFormats.Provider derived) {
-      Consumer<ValueFormats.Provider> listener = SUPPORT.getThreadState().conversionListener;
-      if (listener != null) {
-        listener.accept(derived);
-      }
+  /** Runs {@code task} without an interceptor, because its bytes are no part of a moved state. */
+  public static <T extends @Nullable Object> T runUnobserved(Supplier<T> task) {
+    return runWith(null, task);
+  }
+
+  private static <T extends @Nullable Object> T runWith(
+      @Nullable CodecInterceptor interceptor, Supplier<T> task) {
+    CodecInterceptor outer = swapCurrent(interceptor);
+    try {
+      return task.get();
+    } finally {
+      swapCurrent(outer);
     }
   }
 
   /** Runs {@code task} with this object as the calling thread's interceptor. */
   protected final <T extends @Nullable Object> T runObserved(Supplier<T> task) {
-    if (SUPPORT == null) {
-      return task.get();
-    }
-    CodecSupport.ThreadState state = SUPPORT.getThreadState();
-    CodecInterceptor outer = state.interceptor;
-    state.interceptor = this;
-    try {
-      return task.get();
-    } finally {
-      state.interceptor = outer;
-    }
+    return runWith(this, task);
   }
 
   /** Follows the encoding of a value, which begins at offset {@code start} of {@code writer}. */

@@ -1,6 +1,5 @@
 package io.kinetra.core.codec;
 
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +11,6 @@ public interface CodecSupport {
   final class ThreadState {
     public final long threadId;
     @Nullable CodecInterceptor interceptor;
-
-    /** Learns the codecs that the thread passes to {@code Codecs}. */
-    @Nullable Consumer<ValueFormats.Provider> conversionListener;
 
     public ThreadState(long threadId) {
       this.threadId = threadId;
