@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drain keeps its actors' states through evictions and slow links, or reports their loss. */
 class DrainStateTest {
@@ -419,14 +418,12 @@ class DrainStateTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A drain sends 4 MiB of states at once, and replies wait behind them",
-      withExceptions = AssertionError.class)
-  void endsNoRequestAsUnknownOnADelayedLinkWithLoss() {
+  @ParameterizedTest(name = "actorCount={0}, stateLength={1}")
+  @CsvSource({"200, 50000", "50, 200000"})
+  void endsNoRequestAsUnknownOnADelayedLinkWithLoss(int actorCount, long stateLength) {
     List<Outcome<Long>> outcomes = new ArrayList<>();
     try (SimulatedCluster cluster = createBuilder().start()) {
-      List<ActorRef<Long, Long>> refs = createBuffers(cluster, 200, 50_000);
+      List<ActorRef<Long, Long>> refs = createBuffers(cluster, actorCount, stateLength);
       cluster.inject(new FaultEffect.Delay(50_000_000, 0, Selection.ALL, Selection.ALL));
       cluster.inject(new FaultEffect.Loss(0.02, 1, 0, Selection.ALL, Selection.ALL));
 

@@ -248,6 +248,25 @@ public final class LinkLayer implements Loop {
     return gate.estimateWaitNanos(slot);
   }
 
+  /** Returns the bytes to {@code slot} that are unsent or unacknowledged. */
+  public int getQueuedBytes(int slot) {
+    Link link = table.findLink(slot);
+    return link == null ? 0 : link.getQueuedBytes();
+  }
+
+  /** Returns the bytes that the direct link to {@code slot} carries in one round trip. */
+  public int getWindowBytes(int slot) {
+    Link link = table.findLink(slot);
+    return link == null ? table.averagePath.getWindowBytes() : outgoing.getWindowBytes(link);
+  }
+
+  /** Returns how long the direct link to {@code slot} needs for {@code length} bytes. */
+  public long estimateTransferNanos(int slot, int length) {
+    Link link = table.findLink(slot);
+    PathEstimator path = link == null ? table.averagePath : link.path;
+    return StreamHeader.toNanos(path.getSmoothedRttTicks()) * length / getWindowBytes(slot);
+  }
+
   /** Returns whether the queue is so long that requests are refused and updates dropped. */
   public boolean isBacklogged(int slot) {
     return gate.isBacklogged(slot);

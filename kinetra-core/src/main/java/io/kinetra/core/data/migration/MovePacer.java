@@ -1,6 +1,8 @@
 package io.kinetra.core.data.migration;
 
+import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.data.migration.OutboundMigration.Phase;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Collection;
 
 /** Decides how many actors stop for a move now, so that their states do not wait for the links. */
@@ -12,14 +14,8 @@ final class MovePacer {
   /** This many states of any size may be in transit, so that the link is not idle between them. */
   private static final int MIN_TRANSFER_COUNT = 2;
 
-  /** No further actor stops while this much state is on its way, because it would have to queue. */
-  private static final int MAX_ACTIVE_STATE_BYTES = 128 << 10;
-
-  /** States from this length on also follow the measured rate, so that they fill a delayed link. */
-  private static final int LARGE_STATE_LENGTH = 16 << 10;
-
-  /** As many bytes of such states may be in transit as have lately arrived within this time. */
-  private static final double RATE_WINDOW_NANOS = 500e6;
+  /** The states for one target fill this many of its link's windows, so a reply waits little. */
+  static final int WINDOW_COUNT = 2;
 
   /**
    * The limit on the states in transit, with the estimated ones of the actors that are stopping.
@@ -41,10 +37,13 @@ final class MovePacer {
   /** The time by which the moves so far would have started at the paced rate. */
   private long pacedNanos = Long.MIN_VALUE;
 
-  /** An exponentially decaying sum of the moved states' lengths, as of {@link #arrivalNanos}. */
-  private double recentBytes;
+  private final LinkLayer links;
 
-  private long arrivalNanos;
+  /** By target, the bytes of the states that its link has yet to carry. */
+  private final Int2LongOpenHashMap waitingBytesBySlot = new Int2LongOpenHashMap(0);
+
+  private final Int2LongOpenHashMap offeredBytesBySlot = new Int2LongOpenHashMap(0);
+
   private int drainingNeighborCount;
   private long effectWaitNanos;
   private long effectCheckNanos;
@@ -52,6 +51,10 @@ final class MovePacer {
 
   /** A decaying maximum of the latest states' lengths, which are known only after a stop. */
   private int estimatedLength = MAX_ESTIMATED_BYTES;
+
+  MovePacer(LinkLayer links) {
+    this.links = links;
+  }
 
   void setDrainingNeighborCount(int count) {
     drainingNeighborCount = count;
@@ -67,22 +70,24 @@ final class MovePacer {
     long stateBytes = 0;
     int stateCount = 0;
     int stoppingCount = 0;
+    waitingBytesBySlot.clear();
+    offeredBytesBySlot.clear();
     for (OutboundMigration migration : active) {
       if (migration.phase == Phase.STOPPING) {
         stoppingCount++;
+        waitingBytesBySlot.addTo(migration.targetSlot, estimatedLength);
       } else if (migration.phase != Phase.ORPHANED
           && migration.state != null
           && !migration.isSendingParts) {
         stateBytes += migration.getStateLength();
         stateCount++;
+        (migration.phase == Phase.OFFERED ? offeredBytesBySlot : waitingBytesBySlot)
+            .addTo(migration.targetSlot, migration.getStateLength());
       }
     }
-    long windowBytes = stateBytes < MAX_ACTIVE_STATE_BYTES ? MAX_ESTIMATED_BYTES : 0;
-    if (estimatedLength >= LARGE_STATE_LENGTH) {
-      windowBytes = Math.max(windowBytes, (long) getRecentBytes(nowNanos));
-    }
     long sizeLimit =
-        Math.max(MIN_TRANSFER_COUNT - stateCount, (windowBytes - stateBytes) / estimatedLength);
+        Math.max(
+            MIN_TRANSFER_COUNT - stateCount, (MAX_ESTIMATED_BYTES - stateBytes) / estimatedLength);
     pacedNanos = Math.max(pacedNanos, nowNanos - POLL_INTERVAL_NANOS);
     long rateLimit = Math.floorDiv(nowNanos - pacedNanos, getIntervalNanos()) + 1;
     return Math.min(
@@ -107,17 +112,20 @@ final class MovePacer {
     return effectWaitNanos;
   }
 
-  void addArrival(long nowNanos, int stateLength) {
-    recentBytes = getRecentBytes(nowNanos) + stateLength;
-    arrivalNanos = nowNanos;
+  /**
+   * Returns whether the link to {@code slot} has room for another state, as of {@link
+   * #computeStopLimit}. Other traffic does not count, because it could keep a drain waiting for
+   * ever.
+   */
+  boolean hasRoom(int slot) {
+    long queuedBytes = Math.min(offeredBytesBySlot.get(slot), links.getQueuedBytes(slot));
+    return waitingBytesBySlot.get(slot) + queuedBytes
+        < (long) WINDOW_COUNT * links.getWindowBytes(slot);
   }
 
-  private double getRecentBytes(long nowNanos) {
-    return recentBytes * StrictMath.exp(Math.min(0, arrivalNanos - nowNanos) / RATE_WINDOW_NANOS);
-  }
-
-  void addStop() {
+  void addStop(int targetSlot) {
     pacedNanos += getIntervalNanos();
+    waitingBytesBySlot.addTo(targetSlot, estimatedLength);
   }
 
   private long getIntervalNanos() {

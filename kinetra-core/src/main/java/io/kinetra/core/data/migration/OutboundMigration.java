@@ -107,6 +107,9 @@ final class OutboundMigration {
   /** Whether messages were taken from the mailbox, because the drain could wait no longer. */
   boolean hasBypassedBacklog;
 
+  /** Whether replies would wait too long behind the whole state on the link to a target. */
+  boolean isSlowToSend;
+
   /** Whether {@link StateSender} is occupied with the state. */
   boolean isSendingParts;
 
@@ -128,9 +131,10 @@ final class OutboundMigration {
     return state == null ? 0 : state.length;
   }
 
-  /** Returns whether the state is too long even for an offer without messages. */
+  /** Returns whether the state is too long for its link, or even for an offer without messages. */
   boolean needsParts() {
-    return state != null && state.length + computeHeaderLength() > Records.MAX_MESSAGE_LENGTH;
+    return state != null
+        && (isSlowToSend || state.length + computeHeaderLength() > Records.MAX_MESSAGE_LENGTH);
   }
 
   private long computeHeaderLength() {

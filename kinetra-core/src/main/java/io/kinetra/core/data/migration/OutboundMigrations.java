@@ -63,11 +63,14 @@ public final class OutboundMigrations extends DataComponent {
   /** The prepared moves that wait for their turn, oldest first. */
   private final ArrayDeque<OutboundMigration> prepared = new ArrayDeque<>();
 
+  /** The prepared moves that the running poll has passed over, newest first. */
+  private final ArrayDeque<OutboundMigration> skipped = new ArrayDeque<>(0);
+
   /** The moves from STOPPING on, and the stops from FLUSHED on. */
   private final ObjectLinkedOpenHashSet<OutboundMigration> active =
       new ObjectLinkedOpenHashSet<>(0);
 
-  private final MovePacer pacer = new MovePacer();
+  private final MovePacer pacer = new MovePacer(links);
   private final TimerGroups preparationTimers = new TimerGroups(time);
   private boolean hasDueStop;
 
@@ -89,8 +92,7 @@ public final class OutboundMigrations extends DataComponent {
     this.buffers = buffers;
     pending = new PendingMigrations(context, outputs, buffers);
     successors =
-        new SuccessorStarter(
-            context, host, directory, registrar, hosts, targets, inbound, pending, pacer);
+        new SuccessorStarter(context, host, directory, registrar, hosts, targets, inbound, pending);
     heldStates = new HeldStates(context, registrar, this::startLocalRetry);
   }
 
@@ -328,20 +330,34 @@ public final class OutboundMigrations extends DataComponent {
         cluster.isDraining()
             && pacer.mustAwaitEffects(time.getNowNanos(), host.hasWaitingFinalEffect());
     long stopLimit = pacer.computeStopLimit(time.getNowNanos(), active);
-    for (int stopCount = 0; stopCount < stopLimit && !prepared.isEmpty(); stopCount++) {
-      if (stopCount == MAX_STOP_COUNT_PER_POLL) {
-        hasDueStop = true;
-        return;
+    for (int stopCount = 0; stopCount < stopLimit && !prepared.isEmpty(); ) {
+      hasDueStop = stopCount == MAX_STOP_COUNT_PER_POLL;
+      if (hasDueStop || (mustAwaitEffects && !prepared.element().isForced())) {
+        break;
       }
-      if (mustAwaitEffects && !prepared.element().isForced()) {
-        return;
-      }
-      pacer.addStop();
       OutboundMigration migration = prepared.remove();
-      if (migration.phase == Phase.PREPARING) {
+      if (migration.phase != Phase.PREPARING) {
+        continue;
+      }
+      if (isWaitingForLink(migration)) {
+        skipped.push(migration);
+      } else {
+        stopCount++;
+        pacer.addStop(migration.targetSlot);
         requestStop(migration);
       }
     }
+    while (!skipped.isEmpty()) {
+      prepared.addFirst(skipped.pop());
+    }
+  }
+
+  /** The move to a silent member goes on, to another target or to its end. */
+  private boolean isWaitingForLink(OutboundMigration migration) {
+    return migration.needsTarget()
+        && migration.targetSlot >= 0
+        && !pacer.hasRoom(migration.targetSlot)
+        && !cluster.isUnresponsive(migration.targetSlot);
   }
 
   /** Handles a message of the member in {@code slot} about a state in transit. */

@@ -5,13 +5,15 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.routing.OutputLog;
 import io.kinetra.core.wire.HostingMessages;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a state that exceeds one link message in parts, ahead of its offer and one state at a time.
- * Only the offer lets the target start the actor, so until then its failure loses nothing.
+ * Sends a state that exceeds one link message, or is slow to send, in parts, ahead of its offer and
+ * one state at a time to each member. Only the offer lets the target start the actor, so until then
+ * its failure loses nothing.
  */
 final class StateSender extends DataComponent {
   enum Progress {
@@ -41,7 +43,7 @@ final class StateSender extends DataComponent {
   }
 
   private final OutputLog outputs;
-  private @Nullable Transfer transfer;
+  private final Int2ObjectOpenHashMap<Transfer> transfersBySlot = new Int2ObjectOpenHashMap<>(0);
 
   StateSender(DataContext context, OutputLog outputs) {
     super(context);
@@ -50,10 +52,12 @@ final class StateSender extends DataComponent {
 
   /** Starts or continues to send the state of {@code migration} to the member in {@code slot}. */
   Progress sendState(OutboundMigration migration, int slot) {
-    if (transfer != null && (transfer.slot != slot || !hasSameTarget(transfer))) {
+    Transfer own = findTransfer(migration);
+    if (own != null && (own.slot != slot || !hasSameTarget(own))) {
       cancelTransfer(migration);
     }
-    Transfer current = transfer == null ? startTransfer(migration, slot) : transfer;
+    Transfer running = transfersBySlot.get(slot);
+    Transfer current = running == null ? startTransfer(migration, slot) : running;
     if (!current.migration.equals(migration) || current.isAwaitingSync) {
       return Progress.PENDING;
     }
@@ -65,27 +69,32 @@ final class StateSender extends DataComponent {
   }
 
   void handleReserved(int slot, ActorKey key) {
-    if (transfer != null
-        && transfer.slot == slot
-        && transfer.migration.actor.getKey().equals(key)) {
+    Transfer transfer = transfersBySlot.get(slot);
+    if (transfer != null && transfer.migration.actor.getKey().equals(key)) {
       transfer.isReserved = true;
     }
   }
 
   /** Makes the target free whatever it still holds of the state of {@code migration}. */
   void cancelTransfer(OutboundMigration migration) {
-    if (transfer != null && transfer.migration.equals(migration)) {
+    Transfer transfer = findTransfer(migration);
+    if (transfer != null) {
       if (hasSameTarget(transfer)) {
         sender.send(transfer.slot, new HostingMessages.ReserveState(migration.actor.getKey(), 0));
       }
       migration.isSendingParts = false;
-      transfer = null;
+      transfersBySlot.remove(transfer.slot);
     }
+  }
+
+  private @Nullable Transfer findTransfer(OutboundMigration migration) {
+    Transfer transfer = transfersBySlot.get(migration.targetSlot);
+    return transfer != null && transfer.migration.equals(migration) ? transfer : null;
   }
 
   private Transfer startTransfer(OutboundMigration migration, int slot) {
     Transfer started = new Transfer(migration, slot, cluster.getView().getGeneration(slot));
-    transfer = started;
+    transfersBySlot.put(slot, started);
     migration.isSendingParts = true;
     migration.targetSlot = slot;
     migration.targetGeneration = started.generation;
@@ -100,12 +109,14 @@ final class StateSender extends DataComponent {
   private void sendParts(Transfer current) {
     byte[] state = Objects.requireNonNull(current.migration.state);
     while (current.sentLength < state.length) {
+      int windowBytes = links.getWindowBytes(current.slot);
       if (!links.hasCapacity(current.slot, PART_LENGTH)
+          || links.getQueuedBytes(current.slot) >= (long) MovePacer.WINDOW_COUNT * windowBytes
           || links.estimateWaitNanos(current.slot) > MAX_WAIT_NANOS) {
         return;
       }
       int start = current.sentLength;
-      current.sentLength = Math.min(state.length, start + PART_LENGTH);
+      current.sentLength = Math.min(state.length, start + Math.min(PART_LENGTH, windowBytes));
       sender.send(
           current.slot,
           new HostingMessages.StatePart(Arrays.copyOfRange(state, start, current.sentLength)));

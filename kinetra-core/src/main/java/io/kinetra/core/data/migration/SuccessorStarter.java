@@ -28,6 +28,9 @@ final class SuccessorStarter extends DataComponent {
   /** The limit on a message's bounces and on the successors that it starts, together. */
   private static final int MAX_START_ATTEMPT_COUNT = 200;
 
+  /** A request waits here for half of its timeout, and its reply may then wait behind one state. */
+  private static final int TRANSFER_TIMEOUT_DIVISOR = 4;
+
   private final ActorHost host;
   private final Directory directory;
   private final Registrar<? extends MovableActor> registrar;
@@ -38,7 +41,6 @@ final class SuccessorStarter extends DataComponent {
   private final MigrationBuffers buffers;
   private final StateSender stateSender;
   private final StateReceiver stateReceiver;
-  private final MovePacer pacer;
   private final long requestTimeoutNanos;
   final DurationHistogram pauses = new DurationHistogram();
 
@@ -53,8 +55,7 @@ final class SuccessorStarter extends DataComponent {
       HostSelector hosts,
       TargetSelector targets,
       InboundMigrations inbound,
-      PendingMigrations pending,
-      MovePacer pacer) {
+      PendingMigrations pending) {
     super(context);
     this.host = host;
     this.directory = directory;
@@ -63,7 +64,6 @@ final class SuccessorStarter extends DataComponent {
     this.targets = targets;
     this.inbound = inbound;
     this.pending = pending;
-    this.pacer = pacer;
     requestTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
     buffers = pending.buffers;
     stateSender = pending.stateSender;
@@ -153,6 +153,9 @@ final class SuccessorStarter extends DataComponent {
   private void startSuccessor(OutboundMigration migration) {
     MovableActor actor = migration.actor;
     int target = migration.isLocal() ? -1 : targets.selectTarget(migration);
+    if (target >= 0 && !migration.isSendingParts) {
+      migration.isSlowToSend = isSlowToSend(migration.getStateLength(), target);
+    }
     long length = migration.computeOfferLength();
     if (target >= 0 && length > Records.MAX_MESSAGE_LENGTH) {
       handleExcessBacklog(migration);
@@ -167,6 +170,13 @@ final class SuccessorStarter extends DataComponent {
     } else {
       offerState(migration, target, (int) length);
     }
+  }
+
+  /** Parts cost two round trips, and gain nothing for a state that the link takes at once. */
+  private boolean isSlowToSend(int stateLength, int target) {
+    return stateLength > MovePacer.WINDOW_COUNT * links.getWindowBytes(target)
+        && links.estimateTransferNanos(target, stateLength)
+            > requestTimeoutNanos / TRANSFER_TIMEOUT_DIVISOR;
   }
 
   private void offerState(OutboundMigration migration, int target, int offerLength) {
@@ -214,7 +224,6 @@ final class SuccessorStarter extends DataComponent {
     boolean hasMoved = migration.state != null && answer == Answer.STARTED;
     if (hasMoved) {
       moveCount++;
-      pacer.addArrival(time.getNowNanos(), migration.getStateLength());
       pauses.add(time.getNowNanos() - migration.stopNanos);
       events.onMove(
           time.getNowNanos(),
