@@ -14,7 +14,7 @@ the executor. A traced call wraps its callback, so `Call` has no new field eithe
 | Who makes spans | The application's SDK, behind `Tracer` | An own OTLP exporter, which would repeat sampling, batching and retries |
 | A write | A span for each traced callback, until its version is durable | The write's effect as a span. One write serves many callbacks, and the next would inherit the trace of the first |
 | Held outputs | Each keeps the trace of its callback | The trace of the callback that releases them |
-| Timers | Not followed | A timer that schedules itself would put a whole match into one trace |
+| Timers | Not followed, except for the backoff of `retry`, which first lost its trace there | A timer that schedules itself would put a whole match into one trace |
 | Loops of calls | The trace ends after 64 steps | |
 
 A tracer draws no random number of an actor and adds no output, so a replay needs none.

@@ -83,5 +83,17 @@ No move calls a codec for these, so a reordered record read 9 coins for 5. The h
 
 The types of checkpoints and durable states do not count, since the store has its own rules. The test kit's wrapper first hid that an actor is durable, which stopped a valid rollback in `DurableSimulationTest`.
 It costs two writes of a thread-local for each turn. A hand-written state beside an unrelated, incompatibly changed type is refused needlessly, until
-its kind declares it. Bytes that a handler writes to its own `WireWriter` are hand-written, like any others. Wire version 4 carries no class names, so the
-target finds no counterpart there. `HandlerTypesTest` compiles two releases of one class.
+its kind declares it. `HandlerTypesTest` compiles two releases of one class.
+
+## A handler's own writer, and a handler that changes its codec
+
+Only `Codecs.toBytes` and `fromBytes` recorded a type, so `codec.encode(value, ownWriter)` was still misread. `HandlerTypes` is now the interceptor of every turn, which replaced the separate listener.
+It ignores the executor's own buffers. The first version missed that `CheckpointSession` encodes its tokens with a derived codec, and refused a valid deploy in `CheckpointReleasesTest`.
+
+The target finds a type's counterpart by its class name. That fails under wire version 4, which carries none, and if the new release keeps the class but decodes with another.
+So the check is repeated when a handler decodes exactly the moved bytes. "Too late" above was wrong: those bytes are at hand, so the activation holds them, and only that one request is `unknown`.
+
+**What no runtime can know.** Take a hand-written encoder that writes `5, 9`, and a new decoder that reads the first number as gems. That is a bug if the old release wrote coins first, and correct if it wrote gems first.
+The bytes, the new code and everything that either release passes to the runtime are the same in both cases, so any rule that refuses the first refuses the second. The second is every deploy with an unchanged format.
+The same holds for the repeated check once a handler has transformed the bytes, as by decompressing them: they look like a value from a message, of a type that the sender never used.
+A hand-written format therefore needs its own version. `HandWrittenStateTest` has what is refused: bytes that a handler is about to misread, and hand-written bytes that a derived codec would shorten.
