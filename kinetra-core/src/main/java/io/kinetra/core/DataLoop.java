@@ -72,8 +72,6 @@ public final class DataLoop implements Loop {
   /** The snapshots that wait until every actor has left the previous generation. */
   private final ArrayDeque<ClusterState> pendingStates = new ArrayDeque<>(1);
 
-  private long copyMessageCount;
-
   public DataLoop(
       NodeIdentity identity,
       Config settings,
@@ -259,11 +257,6 @@ public final class DataLoop implements Loop {
     return copies;
   }
 
-  /** Returns the number of messages that it has received as a backup or from one. */
-  public long getCopyMessageCount() {
-    return copyMessageCount;
-  }
-
   public LinkCounters getLinkCounters() {
     return links.getCounters();
   }
@@ -353,10 +346,8 @@ public final class DataLoop implements Loop {
             inbound.flush();
             router.handleMessage(slot, type.readBody(message));
           }
-          case COPY, COPY_PART, COPY_ACK, DROP_COPY, COPIES_OPENED -> {
-            copyMessageCount++;
-            copies.handleMessage(slot, type.readBody(message));
-          }
+          case COPY, COPY_PART, COPY_ACK, DROP_COPY, COPIES_OPENED ->
+              copies.handleMessage(slot, type.readBody(message));
           case UPDATE -> {
             inbound.flush();
             actors.handleUpdate(slot, senderRefutation, WatchMessages.Update.read(message));

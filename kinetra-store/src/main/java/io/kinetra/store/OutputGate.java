@@ -40,6 +40,7 @@ final class OutputGate {
   private final ActorContext<?, ?> context;
   private final Runnable accessCheck;
   private long heldBytes;
+  private int replyCount;
 
   /** {@code accessCheck} throws on a thread that must not add outputs. */
   OutputGate(ActorContext<?, ?> context, Runnable accessCheck) {
@@ -55,7 +56,7 @@ final class OutputGate {
     Output output = new Output(release, reply, payloadLength + OUTPUT_OVERHEAD_BYTES);
     output.trace = Tracing.getTrace(context);
     outputs.add(output);
-    heldBytes += output.byteCount;
+    countOutput(output, 1);
     if (heldBytes > MAX_HELD_BYTES) {
       throw new IllegalStateException(
           "the outputs that wait for a write exceed " + MAX_HELD_BYTES + " bytes");
@@ -71,6 +72,11 @@ final class OutputGate {
   /** Marks the last output as a call, whose loss neither a caller nor a dead letter would show. */
   void markCall() {
     outputs.getLast().isCall = true;
+  }
+
+  /** Returns whether a caller waits for one of the outputs. */
+  boolean hasReply() {
+    return replyCount > 0;
   }
 
   boolean hasCall() {
@@ -91,7 +97,7 @@ final class OutputGate {
   void releaseOutputs(long durableVersion) {
     while (!outputs.isEmpty() && outputs.element().version <= durableVersion) {
       Output output = outputs.remove();
-      heldBytes -= output.byteCount;
+      countOutput(output, -1);
       Tracing.runInTrace(context, output.trace, output.release);
     }
   }
@@ -127,10 +133,15 @@ final class OutputGate {
     return heldBytes > BACKLOG_BYTES;
   }
 
+  private void countOutput(Output output, int sign) {
+    heldBytes += (long) sign * output.byteCount;
+    replyCount += output.reply != null && output.reply.isRequest() ? sign : 0;
+  }
+
   private void discardFrom(long version, String cause) {
     for (Output output : outputs) {
       if (output.version >= version) {
-        heldBytes -= output.byteCount;
+        countOutput(output, -1);
         if (output.reply != null) {
           output.reply.fail(cause);
         } else if (output.drop != null) {

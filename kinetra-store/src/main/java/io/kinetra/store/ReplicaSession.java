@@ -53,6 +53,7 @@ final class ReplicaSession {
       ActorContext<?, ?> context,
       StateWriter.EncodedVersion version,
       boolean needsStore,
+      boolean isUrgent,
       CheckpointSession.WriteCallback callback) {
     CheckpointSession session = CheckpointSession.of(context);
     StoredState state = version.state();
@@ -65,6 +66,7 @@ final class ReplicaSession {
         new ReplicaEffects.Change(
             version.version(),
             needsStore,
+            isUrgent,
             encodeWakeUp(version.wakeUp()),
             merged == null ? ReplicaRows.NO_BYTES : merged.value(),
             merged == null ? ReplicaRows.NO_BYTES : merged.encodeTrailer()),

@@ -37,7 +37,13 @@ abstract class StateContext<S, M, R> extends GatedContext<M, R>
     session = CheckpointSession.of(context);
     writer =
         new StateWriter(
-            context, state, definition, this::createWakeUp, this::updateGates, this::runGuarded);
+            context,
+            state,
+            definition,
+            gate,
+            this::createWakeUp,
+            this::updateGates,
+            this::runGuarded);
   }
 
   abstract CheckpointStore.WakeUp createWakeUp();

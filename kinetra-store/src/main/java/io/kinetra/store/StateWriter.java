@@ -35,6 +35,7 @@ final class StateWriter {
 
   private final ActorContext<?, ?> context;
   private final DurableState<?> state;
+  private final OutputGate gate;
   private final boolean isRestarted;
   private final boolean isReplicated;
   private final Supplier<WakeUp> wakeUpSource;
@@ -78,10 +79,12 @@ final class StateWriter {
       ActorContext<?, ?> context,
       DurableState<?> state,
       DurableKind.Definition<?, ?, ?> definition,
+      OutputGate gate,
       Supplier<WakeUp> wakeUpSource,
       Runnable listener,
       Consumer<Runnable> guard) {
     this.guard = guard;
+    this.gate = gate;
     this.context = context;
     this.state = state;
     isRestarted = definition.isRestarted();
@@ -230,6 +233,7 @@ final class StateWriter {
         context,
         encoded,
         /* needsStore= */ true,
+        /* isUrgent= */ false,
         cause -> callbacks.forEach(callback -> callback.complete(cause)));
   }
 
@@ -261,7 +265,8 @@ final class StateWriter {
           callbacks.forEach(callback -> callback.complete(cause));
         };
     if (isReplicated) {
-      ReplicaSession.write(context, encoded, needsStore() || !callbacks.isEmpty(), completion);
+      ReplicaSession.write(
+          context, encoded, needsStore() || !callbacks.isEmpty(), gate.hasReply(), completion);
     } else {
       session.write(encoded.state(), encoded.wakeUp(), completion);
     }

@@ -47,26 +47,37 @@ public final class ReplicaEffects {
    * activation has claimed the row.
    *
    * @param needsStore whether the result also waits for the store
+   * @param isUrgent whether a reply waits for the result
    * @param wakeUp the name's wake-up once its row is complete
    * @param stateEnd the rest of {@code state}, which spares the sender a copy. Decoding joins the
    *     two
    */
   public record Change(
-      long version, boolean needsStore, byte[] wakeUp, byte[] state, byte[] stateEnd) {
+      long version,
+      boolean needsStore,
+      boolean isUrgent,
+      byte[] wakeUp,
+      byte[] state,
+      byte[] stateEnd) {
     private static final byte[] NO_BYTES = {};
 
     /** Decodes a change, with the state in an array of the length that {@code allocator} gets. */
     public static Change read(WireReader reader, IntFunction<byte[]> allocator) {
       long version = reader.readVarLong();
       boolean needsStore = reader.readBoolean();
+      boolean isUrgent = reader.readBoolean();
       byte[] wakeUp = reader.readBytes();
       byte[] state = allocator.apply(reader.getRemaining());
       System.arraycopy(reader.getBuffer(), reader.skip(state.length), state, 0, state.length);
-      return new Change(version, needsStore, wakeUp, state, NO_BYTES);
+      return new Change(version, needsStore, isUrgent, wakeUp, state, NO_BYTES);
     }
 
     private void write(WireWriter writer) {
-      writer.writeVarLong(version).writeBoolean(needsStore).writeBytes(wakeUp);
+      writer
+          .writeVarLong(version)
+          .writeBoolean(needsStore)
+          .writeBoolean(isUrgent)
+          .writeBytes(wakeUp);
       writer.writeRawBytes(state, 0, state.length).writeRawBytes(stateEnd, 0, stateEnd.length);
     }
   }

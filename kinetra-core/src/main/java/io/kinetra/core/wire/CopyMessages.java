@@ -49,6 +49,7 @@ public final class CopyMessages {
    *
    * @param metadata null if it equals that of the receiver's record
    * @param isDelta whether the payload edits the state of the receiver's record
+   * @param isUrgent whether a reply waits for the ack, so that the receiver should batch briefly
    * @param remainingLength the bytes of the payload that follow in {@link CopyPart}s
    */
   @Since(V6)
@@ -58,11 +59,13 @@ public final class CopyMessages {
       long sequence,
       byte @Nullable [] metadata,
       boolean isDelta,
+      boolean isUrgent,
       int remainingLength,
       byte[] payload)
       implements DataMessage {
     private static final int METADATA_FLAG = 1;
     private static final int DELTA_FLAG = 2;
+    private static final int URGENT_FLAG = 4;
 
     public static Copy read(WireReader reader) {
       int flags = reader.readUnsignedByte();
@@ -72,6 +75,7 @@ public final class CopyMessages {
           reader.readVarLong(),
           (flags & METADATA_FLAG) == 0 ? null : reader.readBytes(),
           (flags & DELTA_FLAG) != 0,
+          (flags & URGENT_FLAG) != 0,
           reader.readVarInt(),
           reader.readRawBytes(reader.getRemaining()));
     }
@@ -83,7 +87,10 @@ public final class CopyMessages {
 
     @Override
     public void write(WireWriter writer) {
-      writer.writeByte((metadata == null ? 0 : METADATA_FLAG) | (isDelta ? DELTA_FLAG : 0));
+      writer.writeByte(
+          (metadata == null ? 0 : METADATA_FLAG)
+              | (isDelta ? DELTA_FLAG : 0)
+              | (isUrgent ? URGENT_FLAG : 0));
       key.write(writer);
       writer.writeVarLong(token).writeVarLong(sequence);
       (metadata == null ? writer : writer.writeBytes(metadata)).writeVarLong(remainingLength);

@@ -79,13 +79,13 @@ class DataMessageTest {
             "47 01 03 02"),
         new Golden(new CopyMessages.CloseCopies(), true, "48"),
         new Golden(
-            new CopyMessages.Copy(KEY, 1, 2, new byte[] {7}, false, 3, PAYLOAD),
+            new CopyMessages.Copy(KEY, 1, 2, new byte[] {7}, false, false, 3, PAYLOAD),
             false,
             "49 01 KEY 01 02 0107 03 5566"),
         new Golden(
-            new CopyMessages.Copy(KEY, 1, 2, null, true, 0, PAYLOAD),
+            new CopyMessages.Copy(KEY, 1, 2, null, true, true, 0, PAYLOAD),
             false,
-            "49 02 KEY 01 02 00 5566"),
+            "49 06 KEY 01 02 00 5566"),
         new Golden(new CopyMessages.CopyPart(PAYLOAD), false, "4a 5566"),
         new Golden(new CopyMessages.CopyAck(1, 2, true, false), false, "4b 01 02 01 00"),
         new Golden(new CopyMessages.DropCopy(KEY), false, "3b KEY"));

@@ -11,7 +11,8 @@ import java.util.function.Supplier;
  * <p>A call waits for three loops at worst: for its timer, its host and its reply. So each loop has
  * a third of the latency budget, of which the interval gets the share that the loop is idle: the
  * rest is for its work and for catching up after a pause. Calls through routers or backups wait for
- * more loops, whose interval ends as soon as it fills a datagram.
+ * more loops, whose interval ends as soon as it fills a datagram. A replicated tick waits for only
+ * three: its host twice, and a backup.
  *
  * <p>Each cycle begins with a reference epoch, which batches little or not at all. Batching follows
  * only if it would have saved wake-ups in that epoch. If the traffic then falls, the interval is
@@ -22,8 +23,9 @@ final class BatchPolicy {
   /**
    * Totals of the loop since its start.
    *
-   * @param messageCount the messages that it has received
-   * @param detourCount the messages that it has exchanged with routers or backups, or as one
+   * @param messageCount the messages that it has received, without those that batching merges
+   * @param detourCount the messages that it has exchanged with routers or as one, and the copies
+   *     for which a reply has waited
    */
   record Traffic(long messageCount, long detourCount) {
     static final Traffic NONE = new Traffic(0, 0);

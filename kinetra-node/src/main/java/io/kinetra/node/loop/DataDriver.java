@@ -244,8 +244,8 @@ public final class DataDriver {
   private BatchPolicy.Traffic readTraffic() {
     LinkCounters links = loop.getLinkCounters();
     return new BatchPolicy.Traffic(
-        links.receivedMessageCount,
-        links.routedMessageCount + links.forwardedFrameCount + loop.getCopyMessageCount());
+        links.receivedMessageCount - loop.getCopies().getAckCount(),
+        links.routedMessageCount + links.forwardedFrameCount + loop.getCopies().getUrgentCount());
   }
 
   private void submitInput(LongConsumer input) {

@@ -70,6 +70,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   private byte[] openWakeUp = NO_BYTES;
   private byte[] completeWakeUp = NO_BYTES;
   private long version;
+  private boolean isUrgent;
   private int groupHash;
   private @Nullable CopyHeader sentHeader;
   private byte[] sentMetadata = NO_BYTES;
@@ -145,6 +146,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     if (change.version() > version && (phase == Phase.SERVING || phase == Phase.LOST)) {
       version = change.version();
       state = change.state();
+      isUrgent = change.isUrgent();
       completeWakeUp = change.wakeUp();
       stateSequence = ++lastSequence;
       firstChangeSequence = Math.min(firstChangeSequence, stateSequence);
@@ -477,7 +479,8 @@ final class Replica implements RowClient.Listener, CopyListener {
       sufficientSequence = header.isSufficient() ? sentSequence : sufficientSequence;
       // The holders had room for the last confirmed state, which replaces a rejected one.
       byte[] copied = isRejected ? changes.getConfirmedState(isInStore ? NO_BYTES : state) : state;
-      copies.write(key, new ReplicaRecord(token, sentSequence, sentMetadata, copied), this);
+      copies.write(
+          key, new ReplicaRecord(token, sentSequence, sentMetadata, copied), this, isUrgent);
     }
   }
 

@@ -10,6 +10,8 @@ import io.kinetra.core.wire.DataMessage;
 public final class Copies {
   public final CopySender sender;
   public final CopyTable table;
+  private long receivedUrgentCount;
+  private long ackCount;
 
   public Copies(DataContext context) {
     sender = new CopySender(context);
@@ -25,8 +27,15 @@ public final class Copies {
   /** Handles one of {@link CopyMessages}. */
   public void handleMessage(int slot, DataMessage message) {
     switch (message.type()) {
-      case COPY -> getReceiver(slot).handleCopy((CopyMessages.Copy) message);
-      case COPY_ACK -> sender.handleAck(slot, (CopyMessages.CopyAck) message);
+      case COPY -> {
+        CopyMessages.Copy copy = (CopyMessages.Copy) message;
+        receivedUrgentCount += copy.isUrgent() ? 1 : 0;
+        getReceiver(slot).handleCopy(copy);
+      }
+      case COPY_ACK -> {
+        ackCount++;
+        sender.handleAck(slot, (CopyMessages.CopyAck) message);
+      }
       case COPY_PART -> getReceiver(slot).handlePart(((CopyMessages.CopyPart) message).payload());
       case DROP_COPY -> getReceiver(slot).records.remove(((CopyMessages.DropCopy) message).key());
       case OPEN_COPIES -> table.handleOpen(slot, (CopyMessages.OpenCopies) message);
@@ -34,6 +43,16 @@ public final class Copies {
       case CLOSE_COPIES -> table.handleClose(slot);
       default -> throw new IllegalArgumentException("type=" + message.type() + " is no copying");
     }
+  }
+
+  /** Returns the number of written and received records for which a reply has waited. */
+  public long getUrgentCount() {
+    return sender.urgentCount + receivedUrgentCount;
+  }
+
+  /** Returns the number of received acks, each of which answers a whole turn of its holder. */
+  public long getAckCount() {
+    return ackCount;
   }
 
   public CopyStatus getStatus() {

@@ -57,7 +57,14 @@ final class CopyReceiver extends DataComponent {
     byte[] payload = Arrays.copyOf(copy.payload(), partialLength + copy.remainingLength());
     partial =
         new Copy(
-            copy.key(), copy.token(), copy.sequence(), copy.metadata(), copy.isDelta(), 0, payload);
+            copy.key(),
+            copy.token(),
+            copy.sequence(),
+            copy.metadata(),
+            copy.isDelta(),
+            copy.isUrgent(),
+            0,
+            payload);
     countPiece();
   }
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class CopySender extends DataComponent {
   private final HostedCopies copies;
   private List<String> kindNames = List.of();
+  long urgentCount;
   private BooleanSupplier isStoreComplete = () -> false;
 
   /** Null unless this node is a member under wire version 6, and has a replicated kind. */
@@ -59,11 +60,17 @@ public final class CopySender extends DataComponent {
    * @param listener replaces the name's earlier listener
    */
   public void write(ActorKey key, ReplicaRecord record, CopyListener listener) {
+    write(key, record, listener, /* isUrgent= */ false);
+  }
+
+  /** The same; {@code isUrgent} tells whether a reply waits for the confirmation. */
+  public void write(ActorKey key, ReplicaRecord record, CopyListener listener, boolean isUrgent) {
+    urgentCount += isUrgent ? 1 : 0;
     if (record.state().length > ReplicaRecord.MAX_STATE_LENGTH
         || record.metadata().length > ReplicaRecord.MAX_METADATA_LENGTH) {
       time.defer(() -> listener.onRefused(key, record, CopyRefusal.TOO_LARGE));
     } else if (cluster.getState().isMember()) {
-      copies.write(key, record, listener);
+      copies.write(key, record, listener, isUrgent);
     }
   }
 

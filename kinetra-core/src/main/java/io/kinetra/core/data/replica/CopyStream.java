@@ -246,6 +246,7 @@ final class CopyStream extends DataComponent {
                 record.sequence(),
                 hasMetadata ? null : record.metadata(),
                 delta != null,
+                isWrite && progress.copy.isUrgent,
                 payload.length - end,
                 end == payload.length ? payload : Arrays.copyOf(payload, end)));
     addPiece(new Remainder(progress, record, payload, end, isWrite), length);

@@ -33,7 +33,7 @@ final class HostedCopies extends DataComponent {
     return byteCount;
   }
 
-  void write(ActorKey key, ReplicaRecord record, CopyListener listener) {
+  void write(ActorKey key, ReplicaRecord record, CopyListener listener, boolean isUrgent) {
     HostedCopy copy = copies.get(key);
     if (copy == null) {
       copy = new HostedCopy(key, record, listener);
@@ -48,6 +48,7 @@ final class HostedCopies extends DataComponent {
     } else {
       return;
     }
+    copy.isUrgent = isUrgent;
     byteCount += ReplicaRecord.estimateSize(record);
     for (CopyStream stream : quorum.streams) {
       stream.addWrite(copy);

@@ -18,6 +18,9 @@ final class HostedCopy {
   /** Whether {@link #listener} knows that {@link #newest} was refused. */
   boolean isRefusalReported;
 
+  /** Whether a reply waits for {@link #newest}. */
+  boolean isUrgent;
+
   Phase phase = Phase.ACTIVE;
 
   /** By {@link CopyStream#index}; an entry of a closed stream is stale. */
