@@ -3,6 +3,7 @@ package io.kinetra.store;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.core.actor.InputSessions;
+import io.kinetra.core.codec.ArrayPool;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class DurableState<S> {
   private static final ThreadLocal<WireWriter> THREAD_WRITERS =
       ThreadLocal.withInitial(WireWriter::new);
+  private static final ThreadLocal<ArrayPool> THREAD_POOLS =
+      ThreadLocal.withInitial(ArrayPool::new);
   private static final int MAX_BUFFER_LENGTH = 128 << 10;
 
   final Reminders reminders;
@@ -185,7 +188,18 @@ final class DurableState<S> {
     if (writer.getBuffer().length > MAX_BUFFER_LENGTH) {
       THREAD_WRITERS.remove();
     }
-    return writer.toByteArray();
+    byte[] bytes = THREAD_POOLS.get().take(writer.getLength());
+    System.arraycopy(writer.getBuffer(), 0, bytes, 0, bytes.length);
+    return bytes;
+  }
+
+  /**
+   * Reuses the value's array of {@code encoded}, a result of {@link #encode} that nothing reads.
+   */
+  static void recycle(@Nullable StoredState encoded) {
+    if (encoded != null) {
+      THREAD_POOLS.get().add(encoded.value());
+    }
   }
 
   StoredState encodeInitialValue() {

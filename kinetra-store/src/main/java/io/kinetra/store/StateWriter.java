@@ -122,7 +122,7 @@ final class StateWriter {
   /** Makes the current version one that is written until it is durable; throws if none can be. */
   void requireCurrentVersion() {
     if (state.getVersion() > Math.max(requiredVersion, durableVersion)) {
-      pending = encodeCurrentVersion();
+      setPending(encodeCurrentVersion());
     }
     requiredVersion = state.getVersion();
   }
@@ -235,6 +235,7 @@ final class StateWriter {
         /* needsStore= */ true,
         /* isUrgent= */ false,
         cause -> callbacks.forEach(callback -> callback.complete(cause)));
+    recycleUnlessPending(encoded);
   }
 
   private void armCopyTimer() {
@@ -267,8 +268,24 @@ final class StateWriter {
     if (isReplicated) {
       ReplicaSession.write(
           context, encoded, needsStore() || !callbacks.isEmpty(), gate.hasReply(), completion);
+      recycleUnlessPending(encoded);
     } else {
       session.write(encoded.state(), encoded.wakeUp(), completion);
+    }
+  }
+
+  private void setPending(@Nullable EncodedVersion next) {
+    EncodedVersion previous = pending;
+    pending = next;
+    if (previous != null) {
+      recycleUnlessPending(previous);
+    }
+  }
+
+  /** A replicated actor's write copies the state at once, whereas a session may keep it. */
+  private void recycleUnlessPending(EncodedVersion encoded) {
+    if (isReplicated && (pending == null || pending.version() != encoded.version())) {
+      DurableState.recycle(encoded.state());
     }
   }
 
@@ -334,7 +351,9 @@ final class StateWriter {
     if (spans != null) {
       spans.endWaits(durableVersion, null);
     }
-    pending = version >= requiredVersion ? null : pending;
+    if (version >= requiredVersion) {
+      setPending(null);
+    }
     failure = NO_ANSWER;
     isOverdue = false;
     retryNanos = Checkpoints.MIN_RETRY_NANOS;

@@ -183,6 +183,29 @@ public final class ActorExecutor {
     return true;
   }
 
+  /**
+   * Lends what {@link Scope#encode} wrote to {@code call} until the turn's outputs are released, if
+   * it can. An observer of the activation needs a payload instead.
+   */
+  boolean tryLendEncoded(Scope caller, Call<?> call) {
+    Turn running = turn;
+    if (running == null
+        || running.callWriter == null
+        || running.isCallWriterLent
+        || !caller.equals(running.getActivation())
+        || writer.getLength() > MAX_RETAINED_BUFFER_BYTES
+        || running.getActivation().getExtras().observer != null) {
+      return false;
+    }
+    WireWriter spare = running.callWriter;
+    running.isCallWriterLent = true;
+    running.outputBytes += writer.getLength() + Input.OVERHEAD_BYTES;
+    running.callWriter = writer;
+    call.lentPayload = writer;
+    writer = spare;
+    return true;
+  }
+
   /** Returns a copy of what {@link Scope#encode} wrote. */
   byte[] takeEncoded() {
     byte[] payload = writer.toByteArray();

@@ -6,6 +6,8 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.codec.StreamStamp;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -45,6 +47,9 @@ public final class Call<T> extends Input implements Output {
 
   /** The encoded message or input, until it is taken. */
   public byte[] payload = NO_PAYLOAD;
+
+  /** In place of {@link #payload}, a buffer that is valid until this output has been released. */
+  @Nullable WireWriter lentPayload;
 
   /** Present for a client's stream, a durable message or an idempotency key. */
   public @Nullable StreamStamp stamp;
@@ -144,6 +149,15 @@ public final class Call<T> extends Input implements Output {
     byte[] taken = payload;
     payload = NO_PAYLOAD;
     return taken;
+  }
+
+  /** Like {@link #takePayload}, also for a lent one, which the caller must read at once. */
+  public WireReader readPayload() {
+    WireWriter lent = lentPayload;
+    lentPayload = null;
+    return lent == null
+        ? new WireReader().wrap(takePayload())
+        : new WireReader().wrap(lent.getBuffer(), 0, lent.getLength());
   }
 
   /** Sets the outcome of a call that is not queued, with the size that it has as an input. */

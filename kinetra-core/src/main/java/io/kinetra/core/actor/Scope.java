@@ -298,7 +298,9 @@ abstract class Scope implements ActorSystem, CallbackBinder {
       if (trySendEncoded(call)) {
         return;
       }
-      call.payload = executor.takeEncoded();
+      if (!call.isCallOf(ReplicaEffects.REPLICATE) || !executor.tryLendEncoded(this, call)) {
+        call.payload = executor.takeEncoded();
+      }
     }
     emitCall(call, refusal);
   }

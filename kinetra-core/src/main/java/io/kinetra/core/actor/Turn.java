@@ -28,6 +28,11 @@ public final class Turn {
    */
   public @Nullable WireWriter replyWriter;
 
+  /** Like {@link #replyWriter}, for the input of one call that the data loop reads at once. */
+  public @Nullable WireWriter callWriter;
+
+  boolean isCallWriterLent;
+
   public int inputCount;
 
   /** The number of leading inputs that were handled. A watchdog may read a stale value. */
@@ -117,6 +122,7 @@ public final class Turn {
     outputBytes = 0;
     if (!outputs.isEmpty()) {
       outputs.clear();
+      isCallWriterLent = false;
       excessUpdateIndex = -1;
     }
   }

@@ -204,6 +204,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
   private static Turn createInlineTurn() {
     Turn turn = new Turn(QUANTUM_NANOS);
     turn.replyWriter = new WireWriter();
+    turn.callWriter = new WireWriter();
     return turn;
   }
 

@@ -9,7 +9,7 @@ import io.kinetra.core.actor.ReplicaEffects.Change;
 import io.kinetra.core.actor.ReplicaEffects.Restore;
 import io.kinetra.core.actor.ReplicaEffects.RowClaim;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.ArrayPool;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.DataComponent;
@@ -127,8 +127,7 @@ public final class Replicas extends DataComponent {
           replica != null ? replica : add(actor, restore.claimId(), restore.writeCount(), null);
       replica.handleRestore(call, restore.wakeUp());
     } else if (replica != null) {
-      replica.handleChange(
-          call, Change.read(new WireReader().wrap(call.takePayload()), stateArrays::take));
+      replica.handleChange(call, Change.read(call.readPayload(), stateArrays::take));
     }
   }
 
