@@ -51,26 +51,34 @@ public final class DeltaCodec {
 
   /** Returns the edits that turn {@code base} into {@code next}, or null if they are no shorter. */
   public static byte @Nullable [] encode(byte[] base, byte[] next) {
-    byte[] aligned = base.length == next.length ? new DeltaCodec(base, next).encodeAligned() : null;
-    return aligned != null ? aligned : new DeltaCodec(base, next).encodeEdits();
+    return encode(base, next, new WireWriter(Math.min(next.length, 512)));
   }
 
-  /** Like {@link #apply}, but it overwrites and returns {@code base} if no edit shifts it. */
-  public static byte[] applyInPlace(byte[] base, byte[] delta, int maxLength) {
+  /** The same, with {@code buffer} for the unfinished result. */
+  public static byte @Nullable [] encode(byte[] base, byte[] next, WireWriter buffer) {
+    byte[] aligned =
+        base.length == next.length
+            ? new DeltaCodec(base, next).encodeAligned(buffer.clear())
+            : null;
+    return aligned != null ? aligned : new DeltaCodec(base, next).encodeEdits(buffer.clear());
+  }
+
+  /** Applies {@code delta} to {@code base} itself, unless an edit shifts or lengthens it. */
+  public static boolean tryApplyInPlace(byte[] base, byte[] delta) {
     WireReader reader = new WireReader().wrap(delta);
     long length = 0;
     while (reader.getRemaining() > 0) {
       length += reader.readVarInt();
       int token = reader.readUnsignedByte();
       if ((token & MAX_NIBBLE) != 0) {
-        return apply(base, delta, maxLength);
+        return false;
       }
       int insertLength = (int) readNibble(token >>> 4, reader);
       reader.skip(insertLength);
       length += insertLength;
     }
     if (length > base.length) {
-      return apply(base, delta, maxLength);
+      return false;
     }
     reader.wrap(delta);
     for (int position = 0; reader.getRemaining() > 0; ) {
@@ -79,7 +87,7 @@ public final class DeltaCodec {
       System.arraycopy(delta, reader.skip(insertLength), base, position, insertLength);
       position += insertLength;
     }
-    return base;
+    return true;
   }
 
   /**
@@ -131,9 +139,8 @@ public final class DeltaCodec {
   }
 
   /** A state of fixed layout needs no search, and its holder can then update it in place. */
-  private byte @Nullable [] encodeAligned() {
+  private byte @Nullable [] encodeAligned(WireWriter delta) {
     int maxLength = next.length / ALIGNED_DIVISOR;
-    WireWriter delta = new WireWriter(Math.min(maxLength, 512));
     while (delta.getLength() < maxLength) {
       int copyLength = Arrays.mismatch(base, nextIndex, base.length, next, nextIndex, next.length);
       if (copyLength < 0) {
@@ -155,8 +162,7 @@ public final class DeltaCodec {
     return null;
   }
 
-  private byte @Nullable [] encodeEdits() {
-    WireWriter delta = new WireWriter(Math.min(next.length, 512));
+  private byte @Nullable [] encodeEdits(WireWriter delta) {
     while (delta.getLength() < next.length) {
       int copyLength = Arrays.mismatch(base, baseIndex, base.length, next, nextIndex, next.length);
       if (copyLength < 0) {

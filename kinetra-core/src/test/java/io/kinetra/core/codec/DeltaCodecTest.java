@@ -74,7 +74,9 @@ class DeltaCodecTest {
       if (delta != null) {
         deltaCount++;
         assertThat(delta.length).as("round=%d", round).isLessThan(next.length);
-        assertThat(DeltaCodec.applyInPlace(base.clone(), delta, next.length)).isEqualTo(next);
+        byte[] patched = base.clone();
+        boolean isPatched = DeltaCodec.tryApplyInPlace(patched, delta);
+        assertThat(patched).isEqualTo(isPatched ? next : base);
         assertThat(DeltaCodec.apply(base, delta, next.length))
             .as("round=%d", round)
             .isEqualTo(next);
@@ -107,7 +109,8 @@ class DeltaCodecTest {
 
     byte[] delta = DeltaCodec.encode(base, next);
 
-    assertThat(DeltaCodec.applyInPlace(base, delta, 256)).isSameAs(base).isEqualTo(next);
+    assertThat(DeltaCodec.tryApplyInPlace(base, delta)).isTrue();
+    assertThat(base).isEqualTo(next);
   }
 
   private byte[] applyRandomEdit(byte[] bytes, int alphabetSize) {

@@ -89,15 +89,31 @@ final class CopyReceiver extends DataComponent {
   }
 
   private void store(Copy copy) {
-    ReplicaRecord base = records.get(copy.key());
+    HeldCopies.Entry entry = records.findEntry(copy.key());
+    boolean isPatched =
+        entry != null && copy.isDelta() && DeltaCodec.tryApplyInPlace(entry.state, copy.payload());
+    if (entry != null && isPatched && copy.metadata() == null) {
+      entry.token = copy.token();
+      entry.sequence = copy.sequence();
+      countPiece();
+    } else {
+      replaceRecord(copy, entry == null ? null : entry.toRecord(), isPatched);
+    }
+  }
+
+  /** {@code isPatched} tells whether the state of {@code base} is already that of {@code copy}. */
+  private void replaceRecord(Copy copy, @Nullable ReplicaRecord base, boolean isPatched) {
     byte[] metadata = copy.metadata() == null && base != null ? base.metadata() : copy.metadata();
     if (metadata == null || (copy.isDelta() && base == null)) {
       throw new MalformedMessageException("the copy of name=" + copy.key() + " lacks its base");
     }
-    byte[] state =
-        base != null && copy.isDelta()
-            ? DeltaCodec.applyInPlace(base.state(), copy.payload(), ReplicaRecord.MAX_STATE_LENGTH)
-            : copy.payload();
+    byte[] state = copy.payload();
+    if (base != null && copy.isDelta()) {
+      state =
+          isPatched
+              ? base.state()
+              : DeltaCodec.apply(base.state(), copy.payload(), ReplicaRecord.MAX_STATE_LENGTH);
+    }
     ReplicaRecord record = new ReplicaRecord(copy.token(), copy.sequence(), metadata, state);
     // Metadata may grow beyond the budget, so that a host can always name, mark or close a record.
     if (state.length <= (base == null ? 0 : base.state().length)
