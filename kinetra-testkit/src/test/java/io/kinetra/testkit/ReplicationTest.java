@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicated actors through the failures that they must survive, and those that they cannot. */
 class ReplicationTest {
@@ -291,9 +290,6 @@ class ReplicationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a failed activation keeps its name until the store has completed its row",
-      withExceptions = AssertionError.class)
   void restartsAFailedActorWhileTheStoreIsDown() {
     try (SimulatedCluster unused = counters.start(SimulatedCluster.builder(1, 3))) {
       List<String> names = counters.startCounters(1);

@@ -96,6 +96,11 @@ final class Activations extends DataComponent {
   private Input.Start createStart(
       HostedActor actor, StartReason reason, @Nullable PendingStart cause) {
     if (cause == null || cause.getState() == null) {
+      ReplicaRecord failed = cause == null ? null : cause.getFailedReplica();
+      if (cause != null && failed != null) {
+        inheritances.moved.startSuccessor(
+            actor, Objects.requireNonNull(cause.getPredecessor()), failed);
+      }
       return new Input.Start(reason, null, null);
     }
     MovedStates.Content content = MovedStates.decodeContent(cause.getState());
@@ -302,7 +307,7 @@ final class Activations extends DataComponent {
     completeStart(actor, Refusal.START_FAILED);
     notifyStartListeners(actor);
     messages.addAll(takeMessages(actor));
-    replicas.handleEnd(actor, /* hasFinished= */ reason == StopReason.FINISHED || hasFailed);
+    replicas.handleEnd(actor, reason);
     outbound.handleEnd(actor, nextState, hasFailed ? null : cause, messages);
   }
 

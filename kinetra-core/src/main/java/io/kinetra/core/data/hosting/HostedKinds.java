@@ -12,6 +12,7 @@ import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.placement.KindAnchors;
 import io.kinetra.core.data.placement.WorkCounters;
 import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.Predecessor;
@@ -132,6 +133,11 @@ final class HostedKinds implements ActorHost {
   public void awaitFinalWrites(MovableActor actor, Runnable listener) {
     runtime.replicas.awaitClose(
         actor, () -> effects.finalWrites.awaitWrites((HostedActor) actor, listener));
+  }
+
+  @Override
+  public @Nullable ReplicaRecord tryTakeFailedReplica(MovableActor actor) {
+    return runtime.replicas.tryStartRestart(actor);
   }
 
   @Override

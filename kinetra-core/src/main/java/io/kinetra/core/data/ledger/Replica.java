@@ -2,6 +2,7 @@ package io.kinetra.core.data.ledger;
 
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.actor.ReplicaEffects.Change;
@@ -95,6 +96,9 @@ final class Replica implements RowClient.Listener, CopyListener {
   /** Whether the holders have rejected a state, so that only the store confirms. */
   private boolean isRejected;
 
+  /** From a failure until the store answers, the row stays open for a successor on this node. */
+  private boolean isRestartable;
+
   private boolean isEnded;
   private boolean isFinished;
   private Runnable closeListener = () -> {};
@@ -169,9 +173,10 @@ final class Replica implements RowClient.Listener, CopyListener {
     advance();
   }
 
-  void handleEnd(boolean hasFinished) {
+  void handleEnd(StopReason reason) {
+    isRestartable = reason == StopReason.FAILED && canCopiesConfirm();
     isEnded = true;
-    isFinished |= hasFinished;
+    isFinished |= reason == StopReason.FINISHED || reason == StopReason.FAILED;
     changes.clear();
     restoreCall = null;
     advance();
@@ -195,6 +200,17 @@ final class Replica implements RowClient.Listener, CopyListener {
     }
     setPhase(Phase.MOVING);
     return createRecord();
+  }
+
+  /** The same for a failed activation. If its successor never starts, the copies only finish it. */
+  @Nullable ReplicaRecord tryStartRestart() {
+    if (phase != Phase.SERVING || !isRestartable) {
+      return null;
+    }
+    setPhase(Phase.MOVING);
+    advance();
+    byte[] metadata = new CopyHeader(Use.ASK_STORE, groupHash).encode();
+    return new ReplicaRecord(token, lastSequence, metadata, state);
   }
 
   /** The source of the move from the activation with {@code sourceToken} has dropped its copies. */
@@ -489,7 +505,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     if (row.isBusy()) {
       return;
     }
-    if (needsCompleteRow()) {
+    if (needsCompleteRow() && !isRestartable) {
       // A write that has begun keeps the copies from confirming until the store answers.
       boolean mayStayOpen =
           mark == Mark.OPEN && !needsCompleteRowItself() && copies.isAwaitingFirstPair();
@@ -506,6 +522,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   /** A database that an operator has accepted since the last write may lack the row's opening. */
   private boolean isRowOutdated() {
     return storedSequence < requiredStoreSequence
+        || isRestartable
         || isProbingStore()
         || storedEpochNumber != owner.storeEpochNumber;
   }
@@ -530,6 +547,7 @@ final class Replica implements RowClient.Listener, CopyListener {
             storedSequence = sequence;
             storedEpochNumber = epochNumber;
             probedWithdrawalNumber = withdrawalNumber;
+            isRestartable = false;
             hasRival = false; // A rival asks the row, which now tells of this activation.
             setMark(newMark);
           } else {

@@ -2,6 +2,7 @@ package io.kinetra.core.data.ledger;
 
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.ReplicaEffects;
@@ -159,6 +160,15 @@ public final class Replicas extends DataComponent {
     return replica == null ? null : replica.tryStartMove();
   }
 
+  /**
+   * Follows the {@link #handleEnd} of an actor that a message should start again. Returns the
+   * record for a successor on this node, or null if that must wait for the complete row.
+   */
+  public @Nullable ReplicaRecord tryStartRestart(MovableActor actor) {
+    Replica replica = find(actor);
+    return replica == null ? null : replica.tryStartRestart();
+  }
+
   public void handleSourceRelease(MovedReleased message) {
     Replica replica = replicasByName.get(message.key());
     if (replica != null) {
@@ -177,10 +187,10 @@ public final class Replicas extends DataComponent {
   }
 
   /** Starts to complete the row of the ended {@code actor}, unless its state moves. */
-  public void handleEnd(MovableActor actor, boolean hasFinished) {
+  public void handleEnd(MovableActor actor, StopReason reason) {
     Replica replica = find(actor);
     if (replica != null) {
-      replica.handleEnd(hasFinished);
+      replica.handleEnd(reason);
     }
   }
 

@@ -2,6 +2,7 @@ package io.kinetra.core.data.migration;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.Predecessor;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,12 @@ public interface ActorHost {
 
   /** Runs {@code listener} after the writes that {@code actor} started as it ended. */
   void awaitFinalWrites(MovableActor actor, Runnable listener);
+
+  /**
+   * Returns the record from which a successor of the failed {@code actor} must start on this node,
+   * or null. It ends the wait for the last write of a replicated actor.
+   */
+  @Nullable ReplicaRecord tryTakeFailedReplica(MovableActor actor);
 
   /** Returns whether effects that actors started as they ended are waiting for their turn. */
   boolean hasWaitingFinalEffect();

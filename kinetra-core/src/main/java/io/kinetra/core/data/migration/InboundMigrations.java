@@ -9,6 +9,7 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
@@ -48,6 +49,7 @@ public final class InboundMigrations extends DataComponent {
     private final Consumer<@Nullable Refusal> listener;
     private @Nullable Predecessor predecessor;
     private @Nullable Predecessor origin;
+    private @Nullable ReplicaRecord failedReplica;
     private boolean hasPredecessorRestored;
     private boolean isLastOffer;
     private boolean mustKeepState;
@@ -77,6 +79,11 @@ public final class InboundMigrations extends DataComponent {
     @Override
     public byte @Nullable [] getState() {
       return state;
+    }
+
+    @Override
+    public @Nullable ReplicaRecord getFailedReplica() {
+      return failedReplica;
     }
 
     @Override
@@ -264,6 +271,7 @@ public final class InboundMigrations extends DataComponent {
         new InboundMigration(migration.state, actor.listWatermarks(), migration.messages, listener);
     successor.hasPredecessorRestored = actor.hasRestored;
     successor.mustKeepState = !migration.isOfForcedDrain();
+    successor.failedReplica = migration.failedReplica;
     successor.startFailure = migration.startFailure;
     claim(
         actor.getKey(),

@@ -238,6 +238,7 @@ public final class MigrationBuffers extends DataComponent {
     if (migration == null || !migration.isBufferOpen() || !tryReserveBytes(migration, message)) {
       return false;
     }
+    migration.messageListener.accept(message);
     if (!actor.tryAcceptInOrder(cluster.getView(), message.slot(), message.envelope())) {
       inbound.refuse(message, DeadLetters.OVERTAKEN);
     } else if (migration.phase == Phase.STOPPING

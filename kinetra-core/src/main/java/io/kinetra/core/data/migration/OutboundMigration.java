@@ -2,6 +2,7 @@ package io.kinetra.core.data.migration;
 
 import io.kinetra.api.Cancellable;
 import io.kinetra.core.actor.HandOverRequest;
+import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.wire.HostingMessages;
 import io.kinetra.core.wire.link.Records;
@@ -85,6 +86,12 @@ final class OutboundMigration {
 
   /** Whether the successor starts here, as a further attempt with one of the {@link HeldStates}. */
   boolean isLocalRetry;
+
+  /** The record of a failed replicated actor, from which its successor starts here. */
+  @Nullable ReplicaRecord failedReplica;
+
+  /** Receives each message that arrives for {@link #messages}. */
+  Consumer<BufferedMessage> messageListener = message -> {};
 
   /** Whether a forced drain ends the actor unless a target keeps this state, readable or not. */
   boolean isLastOffer;
@@ -218,7 +225,7 @@ final class OutboundMigration {
 
   /** Returns whether the successor must start on this node. */
   boolean isLocal() {
-    return isLocalRetry || !startFailure.isEmpty();
+    return isLocalRetry || failedReplica != null || !startFailure.isEmpty();
   }
 
   boolean needsTarget() {

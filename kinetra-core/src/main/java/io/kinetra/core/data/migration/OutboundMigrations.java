@@ -273,7 +273,26 @@ public final class OutboundMigrations extends DataComponent {
             active.add(migration);
           }
         };
-    outputs.awaitAllOutput(actor.getKey(), () -> host.awaitFinalWrites(actor, markFlushed));
+    outputs.awaitAllOutput(
+        actor.getKey(),
+        () -> {
+          host.awaitFinalWrites(actor, markFlushed);
+          if (state == null && migration.phase == Phase.STOPPED) {
+            migration.messageListener = message -> prepareRestart(migration, message);
+            migration.messages.forEach(migration.messageListener);
+          }
+        });
+  }
+
+  /** Spares a message to a failed replicated actor the wait for the store. */
+  private void prepareRestart(OutboundMigration migration, BufferedMessage message) {
+    if (migration.phase == Phase.STOPPED
+        && migration.failedReplica == null
+        && host.isStartedBy(message.envelope())
+        && !host.isQuarantined(migration.actor.getKey())) {
+      migration.failedReplica = host.tryTakeFailedReplica(migration.actor);
+      migration.isOverdue &= migration.failedReplica == null;
+    }
   }
 
   /**

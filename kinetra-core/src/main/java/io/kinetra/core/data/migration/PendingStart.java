@@ -3,6 +3,7 @@ package io.kinetra.core.data.migration;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
+import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.wire.Predecessor;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,11 @@ public interface PendingStart {
 
   /** Returns the state to restore, or null. */
   default byte @Nullable [] getState() {
+    return null;
+  }
+
+  /** Returns the record of a replicated predecessor that has failed on this node, or null. */
+  default @Nullable ReplicaRecord getFailedReplica() {
     return null;
   }
 
