@@ -346,7 +346,8 @@ public final class DataLoop implements Loop {
             inbound.flush();
             router.handleMessage(slot, type.readBody(message));
           }
-          case COPY, COPY_PART, COPY_ACK, DROP_COPY, COPIES_OPENED ->
+          case COPY -> copies.handleCopy(slot, message);
+          case COPY_PART, COPY_ACK, DROP_COPY, COPIES_OPENED ->
               copies.handleMessage(slot, type.readBody(message));
           case UPDATE -> {
             inbound.flush();

@@ -66,7 +66,8 @@ public final class ReplicaEffects {
       long version = reader.readVarLong();
       boolean needsStore = reader.readBoolean();
       boolean isUrgent = reader.readBoolean();
-      byte[] wakeUp = reader.readBytes();
+      int wakeUpLength = reader.readVarInt();
+      byte[] wakeUp = wakeUpLength == 0 ? NO_BYTES : reader.readRawBytes(wakeUpLength);
       byte[] state = allocator.apply(reader.getRemaining());
       System.arraycopy(reader.getBuffer(), reader.skip(state.length), state, 0, state.length);
       return new Change(version, needsStore, isUrgent, wakeUp, state, NO_BYTES);

@@ -63,31 +63,39 @@ public final class DeltaCodec {
     return aligned != null ? aligned : new DeltaCodec(base, next).encodeEdits(buffer.clear());
   }
 
-  /** Applies {@code delta} to {@code base} itself, unless an edit shifts or lengthens it. */
-  public static boolean tryApplyInPlace(byte[] base, byte[] delta) {
-    WireReader reader = new WireReader().wrap(delta);
+  /**
+   * Applies the rest of {@code delta} to {@code base} itself, unless an edit shifts or lengthens
+   * it. In either case the reader keeps its position.
+   */
+  public static boolean tryApplyInPlace(byte[] base, WireReader delta) {
+    byte[] buffer = delta.getBuffer();
+    int offset = delta.getPosition();
+    int length = delta.getRemaining();
+    boolean isAligned = isAligned(delta, base.length);
+    delta.wrap(buffer, offset, length);
+    for (int position = 0; isAligned && delta.getRemaining() > 0; ) {
+      position += delta.readVarInt();
+      int insertLength = (int) readNibble(delta.readUnsignedByte() >>> 4, delta);
+      System.arraycopy(buffer, delta.skip(insertLength), base, position, insertLength);
+      position += insertLength;
+    }
+    delta.wrap(buffer, offset, length);
+    return isAligned;
+  }
+
+  private static boolean isAligned(WireReader delta, int baseLength) {
     long length = 0;
-    while (reader.getRemaining() > 0) {
-      length += reader.readVarInt();
-      int token = reader.readUnsignedByte();
+    while (delta.getRemaining() > 0) {
+      length += delta.readVarInt();
+      int token = delta.readUnsignedByte();
       if ((token & MAX_NIBBLE) != 0) {
         return false;
       }
-      int insertLength = (int) readNibble(token >>> 4, reader);
-      reader.skip(insertLength);
+      int insertLength = (int) readNibble(token >>> 4, delta);
+      delta.skip(insertLength);
       length += insertLength;
     }
-    if (length > base.length) {
-      return false;
-    }
-    reader.wrap(delta);
-    for (int position = 0; reader.getRemaining() > 0; ) {
-      position += reader.readVarInt();
-      int insertLength = (int) readNibble(reader.readUnsignedByte() >>> 4, reader);
-      System.arraycopy(delta, reader.skip(insertLength), base, position, insertLength);
-      position += insertLength;
-    }
-    return true;
+    return length <= baseLength;
   }
 
   /**

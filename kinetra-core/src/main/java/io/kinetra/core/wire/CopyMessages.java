@@ -67,7 +67,14 @@ public final class CopyMessages {
     private static final int DELTA_FLAG = 2;
     private static final int URGENT_FLAG = 4;
 
+    private static final byte[] NO_BYTES = {};
+
     public static Copy read(WireReader reader) {
+      return readHeader(reader).readPayload(reader);
+    }
+
+    /** Returns the message without its payload, which is the rest of {@code reader}. */
+    public static Copy readHeader(WireReader reader) {
       int flags = reader.readUnsignedByte();
       return new Copy(
           ActorKey.read(reader),
@@ -77,7 +84,13 @@ public final class CopyMessages {
           (flags & DELTA_FLAG) != 0,
           (flags & URGENT_FLAG) != 0,
           reader.readVarInt(),
-          reader.readRawBytes(reader.getRemaining()));
+          NO_BYTES);
+    }
+
+    /** Completes a result of {@link #readHeader}. */
+    public Copy readPayload(WireReader reader) {
+      byte[] bytes = reader.readRawBytes(reader.getRemaining());
+      return new Copy(key, token, sequence, metadata, isDelta, isUrgent, remainingLength, bytes);
     }
 
     @Override

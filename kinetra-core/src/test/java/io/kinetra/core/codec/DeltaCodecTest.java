@@ -75,7 +75,7 @@ class DeltaCodecTest {
         deltaCount++;
         assertThat(delta.length).as("round=%d", round).isLessThan(next.length);
         byte[] patched = base.clone();
-        boolean isPatched = DeltaCodec.tryApplyInPlace(patched, delta);
+        boolean isPatched = DeltaCodec.tryApplyInPlace(patched, new WireReader().wrap(delta));
         assertThat(patched).isEqualTo(isPatched ? next : base);
         assertThat(DeltaCodec.apply(base, delta, next.length))
             .as("round=%d", round)
@@ -109,7 +109,7 @@ class DeltaCodecTest {
 
     byte[] delta = DeltaCodec.encode(base, next);
 
-    assertThat(DeltaCodec.tryApplyInPlace(base, delta)).isTrue();
+    assertThat(DeltaCodec.tryApplyInPlace(base, new WireReader().wrap(delta))).isTrue();
     assertThat(base).isEqualTo(next);
   }
 

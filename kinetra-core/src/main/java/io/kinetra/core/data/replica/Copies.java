@@ -1,6 +1,7 @@
 package io.kinetra.core.data.replica;
 
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.CopyMessages;
@@ -24,14 +25,16 @@ public final class Copies {
     sender.handleView();
   }
 
-  /** Handles one of {@link CopyMessages}. */
+  /** Handles the body of a {@link CopyMessages.Copy}, whose delta it applies without copying it. */
+  public void handleCopy(int slot, WireReader body) {
+    CopyMessages.Copy header = CopyMessages.Copy.readHeader(body);
+    receivedUrgentCount += header.isUrgent() ? 1 : 0;
+    getReceiver(slot).handleCopy(header, body);
+  }
+
+  /** Handles any other of {@link CopyMessages}. */
   public void handleMessage(int slot, DataMessage message) {
     switch (message.type()) {
-      case COPY -> {
-        CopyMessages.Copy copy = (CopyMessages.Copy) message;
-        receivedUrgentCount += copy.isUrgent() ? 1 : 0;
-        getReceiver(slot).handleCopy(copy);
-      }
       case COPY_ACK -> {
         ackCount++;
         sender.handleAck(slot, (CopyMessages.CopyAck) message);

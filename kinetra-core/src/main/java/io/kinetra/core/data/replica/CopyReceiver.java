@@ -2,6 +2,7 @@ package io.kinetra.core.data.replica;
 
 import io.kinetra.core.codec.DeltaCodec;
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.model.MemberRef;
@@ -44,17 +45,19 @@ final class CopyReceiver extends DataComponent {
     this.isDelayed = isDelayed;
   }
 
-  void handleCopy(Copy copy) {
-    if (copy.remainingLength() == 0) {
-      store(copy);
+  /** {@code payload} is at the end of {@code header}. */
+  void handleCopy(Copy header, WireReader payload) {
+    if (header.remainingLength() == 0) {
+      store(header, payload);
       return;
     }
+    Copy copy = header.readPayload(payload);
     partialLength = copy.payload().length;
     if (copy.remainingLength() > ReplicaRecord.MAX_STATE_LENGTH - partialLength) {
       throw new MalformedMessageException(
           "remainingLength=" + copy.remainingLength() + " exceeds the limit on a state");
     }
-    byte[] payload = Arrays.copyOf(copy.payload(), partialLength + copy.remainingLength());
+    byte[] bytes = Arrays.copyOf(copy.payload(), partialLength + copy.remainingLength());
     partial =
         new Copy(
             copy.key(),
@@ -64,7 +67,7 @@ final class CopyReceiver extends DataComponent {
             copy.isDelta(),
             copy.isUrgent(),
             0,
-            payload);
+            bytes);
     countPiece();
   }
 
@@ -79,7 +82,7 @@ final class CopyReceiver extends DataComponent {
       countPiece();
     } else {
       partial = null;
-      store(copy);
+      store(copy, new WireReader().wrap(copy.payload()));
     }
   }
 
@@ -88,32 +91,29 @@ final class CopyReceiver extends DataComponent {
     unackedCount = 0;
   }
 
-  private void store(Copy copy) {
-    HeldCopies.Entry entry = records.findEntry(copy.key());
-    boolean isPatched =
-        entry != null && copy.isDelta() && DeltaCodec.tryApplyInPlace(entry.state, copy.payload());
-    if (entry != null && isPatched && copy.metadata() == null) {
-      entry.token = copy.token();
-      entry.sequence = copy.sequence();
+  private void store(Copy header, WireReader payload) {
+    HeldCopies.Entry entry = records.findEntry(header.key());
+    if (entry != null
+        && header.isDelta()
+        && header.metadata() == null
+        && DeltaCodec.tryApplyInPlace(entry.state, payload)) {
+      entry.token = header.token();
+      entry.sequence = header.sequence();
       countPiece();
     } else {
-      replaceRecord(copy, entry == null ? null : entry.toRecord(), isPatched);
+      replaceRecord(header.readPayload(payload), entry == null ? null : entry.toRecord());
     }
   }
 
-  /** {@code isPatched} tells whether the state of {@code base} is already that of {@code copy}. */
-  private void replaceRecord(Copy copy, @Nullable ReplicaRecord base, boolean isPatched) {
+  private void replaceRecord(Copy copy, @Nullable ReplicaRecord base) {
     byte[] metadata = copy.metadata() == null && base != null ? base.metadata() : copy.metadata();
     if (metadata == null || (copy.isDelta() && base == null)) {
       throw new MalformedMessageException("the copy of name=" + copy.key() + " lacks its base");
     }
-    byte[] state = copy.payload();
-    if (base != null && copy.isDelta()) {
-      state =
-          isPatched
-              ? base.state()
-              : DeltaCodec.apply(base.state(), copy.payload(), ReplicaRecord.MAX_STATE_LENGTH);
-    }
+    byte[] state =
+        base != null && copy.isDelta()
+            ? DeltaCodec.apply(base.state(), copy.payload(), ReplicaRecord.MAX_STATE_LENGTH)
+            : copy.payload();
     ReplicaRecord record = new ReplicaRecord(copy.token(), copy.sequence(), metadata, state);
     // Metadata may grow beyond the budget, so that a host can always name, mark or close a record.
     if (state.length <= (base == null ? 0 : base.state().length)
