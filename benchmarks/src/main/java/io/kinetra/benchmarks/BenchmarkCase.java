@@ -27,6 +27,7 @@ enum BenchmarkCase {
   FLEET(Setup.OWN_CLUSTERS, trial -> {}),
   TICKS(Setup.OWN_CLUSTERS, trial -> {}),
   REPLICATED(Setup.OWN_CLUSTERS, trial -> {}),
+  RESTARTS(Setup.OWN_CLUSTERS, trial -> {}),
   KILL(Setup.OWN_CLUSTERS, trial -> {});
 
   /** The cases of one setup share a cluster. */

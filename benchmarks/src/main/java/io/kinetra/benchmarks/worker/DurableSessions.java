@@ -9,7 +9,6 @@ import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.Watcher;
-import io.kinetra.benchmarks.worker.StateSettings.Confirmation;
 import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
@@ -55,7 +54,7 @@ final class DurableSessions {
       State next = new State(counter, settings.applyChange(context.getState().bytes(), counter));
       switch (settings.confirmation()) {
         case NOTHING -> context.setState(next);
-        case STORE -> context.persist(next);
+        case STORE, STORE_WITH_RESTART -> context.persist(next);
         case COPY -> context.replicate(next);
       }
       return counter;
@@ -74,10 +73,13 @@ final class DurableSessions {
                 Codecs.forType(Response.class),
                 SessionActor::new)
             .withoutIdleTimeout();
-    kind =
-        (settings.confirmation() == Confirmation.COPY ? definition.withReplication() : definition)
-            .toKind()
-            .withParallelExecution();
+    DurableKind<State, Request, Response> completed =
+        switch (settings.confirmation()) {
+          case NOTHING, STORE -> definition;
+          case STORE_WITH_RESTART -> definition.withRestartAfterHostLoss();
+          case COPY -> definition.withReplication();
+        };
+    kind = completed.toKind().withParallelExecution();
   }
 
   static byte[] createInitialBytes(StateSettings settings) {

@@ -12,6 +12,8 @@ public record StateSettings(
   public enum Confirmation {
     NOTHING,
     STORE,
+    /** The same, for a kind that restarts after the loss of its host. */
+    STORE_WITH_RESTART,
     /** A copy on another machine; in Hazelcast, two synchronous backups. */
     COPY
   }
