@@ -56,6 +56,10 @@ final class EpochGuard implements StoreEpochLink.Guard {
   private volatile boolean wasVerified;
   private final AtomicInteger takeoverCount = new AtomicInteger();
   private volatile boolean isTakenOver;
+  private final AtomicInteger acceptanceCount = new AtomicInteger();
+
+  /** That of the last row that the node has not refused, or 0 after a takeover. */
+  private long acceptedNumber;
 
   /** Stands in for the view's epoch while that has none, as before wire version 6. */
   private StoreEpoch localEpoch = StoreEpoch.NONE;
@@ -132,6 +136,11 @@ final class EpochGuard implements StoreEpochLink.Guard {
   @Override
   public int getTakeoverCount() {
     return takeoverCount.get();
+  }
+
+  @Override
+  public int getAcceptanceCount() {
+    return acceptanceCount.get();
   }
 
   @Override
@@ -229,8 +238,12 @@ final class EpochGuard implements StoreEpochLink.Guard {
       table.replaceRow(reading, raise.next(), membership);
       return null;
     }
-    StoreEpoch epoch =
-        Objects.requireNonNull(reading.row()).toViewEpoch(store.getStoreId(), known.foundingId());
+    EpochRow row = Objects.requireNonNull(reading.row());
+    StoreEpoch epoch = row.toViewEpoch(store.getStoreId(), known.foundingId());
+    if (acceptedNumber != 0 && acceptedNumber != row.acceptedNumber()) {
+      acceptanceCount.incrementAndGet();
+    }
+    acceptedNumber = row.acceptedNumber();
     if (verdict instanceof EpochRules.Serve) {
       table.activate(reading, membership);
       activation = new Activation(membership.epoch(), membership.hasViewEpochs());
@@ -312,6 +325,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
     table.setRefused(true);
     if (reason.isTakeover() && !isTakenOver) {
       isTakenOver = true;
+      acceptedNumber = 0; // A write could replace what the other cluster has saved.
       takeoverCount.incrementAndGet();
     }
     return new StoreFailure(reason.getPredicate());

@@ -85,6 +85,9 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
             this, state, writer, (message, reply) -> actor.onMessage(this, message, reply));
     Runnable checker = definition.isReplicated() ? writer::requireStore : claimChecks::startCheck;
     session.setClaimChecker(() -> runCallback(checker));
+    if (!definition.isReplicated()) { // The node writes a replicated actor's row in each epoch.
+      claim.acceptanceListener = () -> runCallback(writer::requireStore);
+    }
     claim.isWrittenAtShutdown = true;
   }
 

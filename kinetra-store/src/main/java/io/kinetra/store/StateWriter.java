@@ -141,7 +141,7 @@ final class StateWriter {
     persistedVersion = state.getVersion();
   }
 
-  /** Checks a replicated actor's claim with a write to its row, for which all outputs wait. */
+  /** Writes the state to the store again, which checks the claim. All outputs wait for that. */
   void requireStore() {
     state.markSessionsChanged();
     markPersisted();

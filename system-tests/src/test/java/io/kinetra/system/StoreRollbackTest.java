@@ -58,6 +58,32 @@ class StoreRollbackTest {
   }
 
   @Test
+  void savesTheStatesOfRunningActorsInAnAcceptedDatabase() throws Exception {
+    try (PostgresServer standby = new PostgresServer(primary)) {
+      restartNode(primary.getUrl().replace("//", "//" + standby.getAddress() + ","));
+      node.spendCoins("a", 1);
+      standby.waitForCommitsOf(primary);
+      standby.crash();
+      node.spendCoins("idle", 20);
+      primary.crash();
+      standby.start();
+      standby.promote();
+      node.waitForRefusal(PROMOTED);
+
+      node.acceptStore();
+      waitUntil(
+          () ->
+              standby.queryNumber(
+                      "SELECT count(state) FROM kinetra_checkpoint_v1 WHERE name = 'idle'")
+                  == 1);
+      node.stop();
+      node.start(standby.getUrl());
+
+      assertThat(node.spendCoins("idle", 0)).isEqualTo(20);
+    }
+  }
+
+  @Test
   void servesTheSavesWhenTheFormerPrimaryIsBackBeforeAnAcceptance() throws Exception {
     try (PostgresServer standby = new PostgresServer(primary)) {
       restartNode(primary.getUrl().replace("//", "//" + standby.getAddress() + ","));

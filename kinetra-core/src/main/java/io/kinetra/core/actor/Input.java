@@ -126,23 +126,36 @@ public abstract class Input {
   /** The lease is back, and the name had no other owner. */
   public static final class Resume extends Input {}
 
-  /** An activation on another side of a split may have taken this one's {@link StoreClaim}. */
+  /** The store may no longer have what this activation has claimed or saved. */
   public static final class ClaimCheck extends Input {
-    /** Whether it makes one attempt and holds no message. */
-    public final boolean isPeriodic;
+    /** Why the check is due. */
+    public enum Cause {
+      /** An activation on another side of a split may have taken the {@link StoreClaim}. */
+      MERGE,
+      /** The same, but the check makes one attempt and holds no message. */
+      PERIOD,
+      /** An operator has accepted a database that may lack saves. */
+      ACCEPTANCE
+    }
+
+    public final Cause cause;
 
     private final Consumer<ActorContext<?, ?>> sessionOpener;
 
     /** See {@link FencedStores#openSession} for {@code sessionOpener}. */
-    public ClaimCheck(boolean isPeriodic, Consumer<ActorContext<?, ?>> sessionOpener) {
-      this.isPeriodic = isPeriodic;
+    public ClaimCheck(Cause cause, Consumer<ActorContext<?, ?>> sessionOpener) {
+      this.cause = cause;
       this.sessionOpener = sessionOpener;
     }
 
     void checkClaim(ActorContext<?, ?> context) {
       sessionOpener.accept(context);
       StoreClaim claim = context.getLocal(StoreClaim.class, StoreClaim::new);
-      (isPeriodic ? claim.periodicChecker : claim.checker).run();
+      switch (cause) {
+        case MERGE -> claim.checker.run();
+        case PERIOD -> claim.periodicChecker.run();
+        case ACCEPTANCE -> claim.acceptanceListener.run();
+      }
     }
   }
 

@@ -32,6 +32,9 @@ public final class StoreClaim implements ActorLocal {
 
   public Runnable periodicChecker = () -> {};
 
+  /** Runs after an operator has accepted a database that may lack this activation's saves. */
+  public Runnable acceptanceListener = () -> {};
+
   /**
    * The calls of periodic checks and of the outbox that have no outcome yet. No move waits for
    * them.

@@ -36,6 +36,12 @@ public final class StoreEpochLink {
     /** Returns how often the node has begun to refuse the store because another one uses it. */
     int getTakeoverCount();
 
+    /**
+     * Returns how often the node has continued on an accepted database, other than after a
+     * takeover.
+     */
+    int getAcceptanceCount();
+
     /** Returns whether another cluster or recovery has the store now. */
     boolean isTakenOver();
 

@@ -9,6 +9,7 @@ import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.Input.ClaimCheck;
 import io.kinetra.core.actor.InputSessions;
 import io.kinetra.core.actor.StateArrival;
 import io.kinetra.core.actor.Timer;
@@ -48,7 +49,8 @@ public record RecordedInput(
     CLAIM_CHECK,
     PERIODIC_CLAIM_CHECK,
     /** A numbered input, or a client's message to an actor that checks its epoch. */
-    STAMPED;
+    STAMPED,
+    STORE_ACCEPTED;
 
     boolean isCallback() {
       return this == RESULT || this == EXPIRY || this == WATCH_CHANGE || this == UPDATE;
@@ -117,8 +119,9 @@ public record RecordedInput(
       case SUSPEND -> new Input.Suspend();
       case RESUME -> new Input.Resume();
       case STOP -> new Input.Stop(StopReason.valueOf(body.readString()), readOwner(body));
-      case CLAIM_CHECK, PERIODIC_CLAIM_CHECK ->
-          new Input.ClaimCheck(type == Type.PERIODIC_CLAIM_CHECK, stores::openSession);
+      case CLAIM_CHECK -> new ClaimCheck(ClaimCheck.Cause.MERGE, stores::openSession);
+      case PERIODIC_CLAIM_CHECK -> new ClaimCheck(ClaimCheck.Cause.PERIOD, stores::openSession);
+      case STORE_ACCEPTED -> new ClaimCheck(ClaimCheck.Cause.ACCEPTANCE, stores::openSession);
       case HAND_OVER -> null;
       case RESULT, EXPIRY, WATCH_CHANGE, UPDATE ->
           toCallback(handles.findObject(body.readVarLong()), handles);
@@ -187,8 +190,12 @@ public record RecordedInput(
       return Type.STOP;
     } else if (input instanceof Input.Suspend) {
       return Type.SUSPEND;
-    } else if (input instanceof Input.ClaimCheck check) {
-      return check.isPeriodic ? Type.PERIODIC_CLAIM_CHECK : Type.CLAIM_CHECK;
+    } else if (input instanceof ClaimCheck check) {
+      return switch (check.cause) {
+        case MERGE -> Type.CLAIM_CHECK;
+        case PERIOD -> Type.PERIODIC_CLAIM_CHECK;
+        case ACCEPTANCE -> Type.STORE_ACCEPTED;
+      };
     }
     return input instanceof Input.Resume ? Type.RESUME : Type.HAND_OVER;
   }

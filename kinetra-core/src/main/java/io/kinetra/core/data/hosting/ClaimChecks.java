@@ -3,6 +3,7 @@ package io.kinetra.core.data.hosting;
 import io.kinetra.api.Cancellable;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.Input.ClaimCheck.Cause;
 import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.control.ControlConfig;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Under either policy, a takeover of the store counts as a merge. Its checks end only once this
  * node may use the store again, so no actor answers from a state that may have been replaced.
+ *
+ * <p>After an operator has accepted a database, a round lets durable actors save again. Any input
+ * is preceded by that, since a timer or a move could otherwise end the actor as saved.
  */
 final class ClaimChecks extends DataComponent {
   /** A forgotten address costs one needless check. */
@@ -64,10 +68,11 @@ final class ClaimChecks extends DataComponent {
   /** The names that the running round has yet to check, unless a message has caused that. */
   private final ArrayDeque<ActorKey> uncheckedKeys = new ArrayDeque<>(0);
 
-  /** Whether that round follows a merge, so that each name's check precedes its next message. */
-  private boolean isMergeRound;
+  /** That of the running round. Unless it is periodic, each check precedes the next message. */
+  private Cause cause = Cause.PERIOD;
 
   private int takeoverCount;
+  private int acceptanceCount;
   private long nextRoundNanos;
   private @Nullable Cancellable stepTimer;
 
@@ -95,27 +100,45 @@ final class ClaimChecks extends DataComponent {
     return takeoverCount != previousCount;
   }
 
+  /** A running round of a merge must end first. */
+  private boolean tryObserveAcceptance() {
+    StoreEpochLink link = stores.findEpochLink();
+    if (link == null || (cause == Cause.MERGE && !isRoundComplete())) {
+      return false;
+    }
+    int previousCount = acceptanceCount;
+    acceptanceCount = link.guard.getAcceptanceCount();
+    return acceptanceCount != previousCount;
+  }
+
   void handleView(ShardTable previous) {
     if (!stores.hasCheckpoints()) {
       return;
     }
     boolean mayHaveMerged = isEnabled && observeMembers(previous);
     if (mayHaveMerged) {
-      mailboxes.spillBatches();
-      startRound(/* isMerge= */ true);
+      startRound(Cause.MERGE);
     }
     if (mayHaveMerged || stepTimer == null || isRoundDue()) {
       runStep();
     }
   }
 
-  private void startRound(boolean isMerge) {
-    isMergeRound = isMerge;
+  private void startRound(Cause newCause) {
+    if (newCause == Cause.MERGE && cause == Cause.ACCEPTANCE && !isRoundComplete()) {
+      acceptanceCount--; // That round is repeated afterwards.
+    }
+    cause = newCause;
+    if (cause != Cause.PERIOD) {
+      mailboxes.messageListener = this::checkBeforeMessage;
+      mailboxes.spillBatches();
+    }
+    mailboxes.isReportingAllInputs = cause == Cause.ACCEPTANCE;
     nextRoundNanos = time.getNowNanos() + ROUND_INTERVAL_NANOS;
     isCheckedByName.clear();
     uncheckedKeys.clear();
     // Until the scan has reached an actor, its mailbox may hold a message without a check.
-    mailboxes.turnListener = isMerge ? this::checkBeforeMessage : null;
+    mailboxes.turnListener = cause != Cause.PERIOD ? this::checkBeforeMessage : null;
     scan.restart();
     scanTask.start();
   }
@@ -138,7 +161,7 @@ final class ClaimChecks extends DataComponent {
   }
 
   private void checkBeforeMessage(HostedActor actor) {
-    if (isMergeRound) {
+    if (cause != Cause.PERIOD) {
       Boolean isChecked = isCheckedByName.get(actor.getKey());
       if (isChecked == null ? scanTask.isRunning() : !isChecked) {
         isCheckedByName.put(actor.getKey(), true);
@@ -148,10 +171,11 @@ final class ClaimChecks extends DataComponent {
   }
 
   private boolean isRoundDue() {
-    return isEnabled
-        && uncheckedKeys.isEmpty()
-        && !scanTask.isRunning()
-        && time.getNowNanos() >= nextRoundNanos;
+    return isEnabled && isRoundComplete() && time.getNowNanos() >= nextRoundNanos;
+  }
+
+  private boolean isRoundComplete() {
+    return uncheckedKeys.isEmpty() && !scanTask.isRunning();
   }
 
   private void runStep() {
@@ -160,15 +184,15 @@ final class ClaimChecks extends DataComponent {
     }
     stepTimer = time.scheduleAfter(STEP_INTERVAL_NANOS, this::runStep);
     if (tryObserveTakeover()) {
-      mailboxes.messageListener = this::checkBeforeMessage;
-      mailboxes.spillBatches();
-      startRound(/* isMerge= */ true);
+      startRound(Cause.MERGE);
+    } else if (tryObserveAcceptance()) {
+      startRound(Cause.ACCEPTANCE);
     }
     if (!cluster.isLeased() || cluster.isDraining()) {
       return;
     }
     if (isRoundDue()) {
-      startRound(/* isMerge= */ false);
+      startRound(Cause.PERIOD);
     }
     int maxCount = Math.max(1, MAX_CLUSTER_CHECKS_PER_STEP / cluster.getView().getMemberCount());
     for (int count = 0, keyCount = 0;
@@ -180,7 +204,7 @@ final class ClaimChecks extends DataComponent {
         count++;
       }
     }
-    if (uncheckedKeys.isEmpty() && !scanTask.isRunning()) {
+    if (isRoundComplete()) {
       isCheckedByName.clear();
       mailboxes.messageListener = isEnabled ? mailboxes.messageListener : null;
     }
@@ -188,7 +212,7 @@ final class ClaimChecks extends DataComponent {
 
   private void addCheck(@Nullable HostedActor actor) {
     if (actor != null && !actor.isEnded() && actor.activation.hasStoreClaim()) {
-      mailboxes.addFirst(actor, new Input.ClaimCheck(!isMergeRound, stores::openSession));
+      mailboxes.addFirst(actor, new Input.ClaimCheck(cause, stores::openSession));
     }
   }
 

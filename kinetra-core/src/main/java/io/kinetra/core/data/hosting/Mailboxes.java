@@ -25,6 +25,9 @@ final class Mailboxes extends DataComponent {
   /** Runs before a message is queued for an actor. */
   @Nullable Consumer<HostedActor> messageListener;
 
+  /** Whether {@link #messageListener} also runs before other inputs than messages. */
+  boolean isReportingAllInputs;
+
   /** Runs before a turn is filled from the mailbox of an actor. */
   @Nullable Consumer<HostedActor> turnListener;
 
@@ -61,7 +64,7 @@ final class Mailboxes extends DataComponent {
 
   /** Queues a message for {@code actor} that has waited on this node since {@code queuedNanos}. */
   void addBuffered(HostedActor actor, Input input, long queuedNanos) {
-    if (messageListener != null && input instanceof Delivery) {
+    if (messageListener != null && (isReportingAllInputs || input instanceof Delivery)) {
       messageListener.accept(actor);
     }
     accept(actor, input, queuedNanos);
