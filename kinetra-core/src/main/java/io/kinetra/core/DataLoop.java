@@ -21,6 +21,7 @@ import io.kinetra.core.data.hosting.ActorRuntime;
 import io.kinetra.core.data.hosting.ActorScan;
 import io.kinetra.core.data.hosting.ExecutorDriver;
 import io.kinetra.core.data.hosting.ExecutorStatus;
+import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.data.link.LinkCounters;
 import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.data.link.LinkListener;
@@ -251,6 +252,16 @@ public final class DataLoop implements Loop {
   /** Returns the number of hosted names; another thread may read a stale value. */
   public int getActorCount() {
     return actors.getActorCount();
+  }
+
+  /** Takes what {@link #listFinalStates} returned in the previous process, before any view. */
+  public void addFinalStates(List<FinalState> states) {
+    actors.inheritances.addFinalStates(states);
+  }
+
+  /** Returns the replicated states that the store lacks. No further input may follow. */
+  public List<FinalState> listFinalStates() {
+    return actors.inheritances.listFinalStates();
   }
 
   public Copies getCopies() {

@@ -4,6 +4,7 @@ import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.data.hosting.ExecutorConfig;
+import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
@@ -93,6 +94,7 @@ final class CoreRuntime {
             new DataOwner(),
             builder.wallClock,
             clock.getAsLong());
+    data.addFinalStates(dataDirectory == null ? List.of() : dataDirectory.readFinalStates());
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     control =
         new ControlDriver(
@@ -180,6 +182,14 @@ final class CoreRuntime {
   void awaitStop(long timeoutMillis) throws InterruptedException {
     controlThread.join(timeoutMillis);
     data.awaitStop(timeoutMillis);
+  }
+
+  /** Follows {@link #awaitStop} at the end of a drain. */
+  void writeFinalStates() {
+    List<FinalState> states = data.listFinalStates();
+    if (states != null && dataDirectory != null) {
+      dataDirectory.writeFinalStates(states);
+    }
   }
 
   void submitDrain(boolean isForced) {

@@ -466,6 +466,9 @@ final class NodeRuntime {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    if (drainMonitor.isDraining()) {
+      cores.forEach(CoreRuntime::writeFinalStates);
+    }
     resources.closeAll();
     String address = settings.identity().address().toString();
     if (failure == null) {

@@ -15,6 +15,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.hosting.ActorLoad;
 import io.kinetra.core.data.hosting.ActorScan;
+import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.data.link.LinkCounters;
 import io.kinetra.core.data.migration.DrainListener;
 import io.kinetra.core.model.ClusterState;
@@ -121,6 +122,17 @@ public final class DataDriver {
     } finally {
       threads.shutDown();
     }
+  }
+
+  /** Must precede {@link #start}. */
+  public void addFinalStates(List<FinalState> states) {
+    loop.addFinalStates(states);
+  }
+
+  /** Follows {@link #awaitStop}; returns null if the loop's thread has not ended. */
+  public @Nullable List<FinalState> listFinalStates() {
+    Thread thread = threads.getLoopThread();
+    return thread == null || thread.isAlive() ? null : loop.listFinalStates();
   }
 
   /** Returns the loop's present thread, or null while it is being replaced. */

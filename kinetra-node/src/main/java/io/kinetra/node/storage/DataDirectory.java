@@ -2,6 +2,7 @@ package io.kinetra.node.storage;
 
 import io.kinetra.config.PrivateFiles;
 import io.kinetra.core.control.recovery.StoredState;
+import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.Closeable;
 import java.io.IOException;
@@ -21,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The locked directory of one node. It holds {@code lock}, {@code version}, {@code hint} and {@code
- * store_id}.
+ * The locked directory of one node. It holds {@code lock}, {@code version}, {@code hint}, {@code
+ * store_id} and {@code final_states}.
  */
 public final class DataDirectory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
@@ -38,6 +39,7 @@ public final class DataDirectory implements Closeable {
   private record Write(byte[] hint, Runnable onSynced) {}
 
   private final HintFile hintFile;
+  private final FinalStateFile finalStateFile;
   private final Path storeIdFile;
   private final Path versionFile;
   private final DirectoryLock lock;
@@ -54,6 +56,7 @@ public final class DataDirectory implements Closeable {
   public DataDirectory(Path path) throws IOException {
     PrivateFiles.createDirectories(path);
     hintFile = new HintFile(path);
+    finalStateFile = new FinalStateFile(path);
     storeIdFile = path.resolve("store_id");
     versionFile = path.resolve("version");
     lock = new DirectoryLock(path);
@@ -139,6 +142,27 @@ public final class DataDirectory implements Closeable {
     }
     if (hintFile.isFailing() && !writer.isShutdown()) {
       retry = writer.schedule(() -> writeUntilStored(write), 1, TimeUnit.SECONDS);
+    }
+  }
+
+  /** Returns the replicated states that the last drain could not write to the store. */
+  public List<FinalState> readFinalStates() {
+    return finalStateFile.read();
+  }
+
+  /** Replaces those states, and blocks until the disk has them. It logs a failure. */
+  public void writeFinalStates(List<FinalState> states) {
+    try {
+      finalStateFile.write(states);
+      if (!states.isEmpty()) {
+        hintFile.syncDirectory();
+        LOGGER.warn(
+            "The checkpoint store lacks {} replicated states. Restart this node with its data"
+                + " directory, which has them",
+            states.size());
+      }
+    } catch (IOException e) {
+      LOGGER.error("Cannot keep {} replicated states: {}", states.size(), e.toString());
     }
   }
 

@@ -69,7 +69,7 @@ public final class ActorRuntime extends DataComponent {
   final Activations activations;
   final HostedKinds kinds;
   final Replicas replicas;
-  final Inheritances inheritances;
+  public final Inheritances inheritances;
   final Router router;
   final Directory directory;
   public final Deliveries deliveries;

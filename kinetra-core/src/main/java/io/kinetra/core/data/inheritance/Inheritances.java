@@ -8,6 +8,7 @@ import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.data.ledger.Replicas;
 import io.kinetra.core.data.migration.ActorHost;
 import io.kinetra.core.data.migration.MovableActor;
@@ -45,6 +46,7 @@ public final class Inheritances extends DataComponent {
   private final ActorHost actorHost;
   private final ReturnedCopies returned;
   private final SurvivingCopies surviving;
+  private final FinalCopies finalCopies;
 
   // What the ended generation has left, until the next one shows whether a recovery ended it.
   private View lastView = View.EMPTY;
@@ -71,6 +73,7 @@ public final class Inheritances extends DataComponent {
     reserver = new Reserver(context, transfers);
     moved = new MovedCopies(context, this);
     returned = new ReturnedCopies(context, this);
+    finalCopies = new FinalCopies(context, this, actorHost::isStoreResponsive);
     surviving = new SurvivingCopies(context, this);
   }
 
@@ -79,6 +82,7 @@ public final class Inheritances extends DataComponent {
     return inheritancesByHost.isEmpty()
         && returned.isEmpty()
         && surviving.isEmpty()
+        && finalCopies.isEmpty()
         && moved.isEmpty();
   }
 
@@ -118,6 +122,17 @@ public final class Inheritances extends DataComponent {
     heldCopies.clear();
     returned.handleFirstView();
     surviving.handleFirstView();
+    finalCopies.handleFirstView();
+  }
+
+  /** Takes the states of this node's previous process, before the first view. */
+  public void addFinalStates(List<FinalState> states) {
+    finalCopies.addAll(states);
+  }
+
+  /** Returns the states for this node's next process; the loop must run no more. */
+  public List<FinalState> listFinalStates() {
+    return Stream.concat(finalCopies.streamStates(), replicas.streamFinalStates()).toList();
   }
 
   /** Reads {@code frozen} only as the stream is consumed. */

@@ -1,7 +1,9 @@
 package io.kinetra.core.data.ledger;
 
+import io.kinetra.core.actor.ReplicaEffects.Row;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copy from which an activation starts.
@@ -20,5 +22,18 @@ public record Origin(
     FINAL,
     /** A holder that is gone may have confirmed later changes. */
     DOUBTFUL
+  }
+
+  /** An open row proves nothing, unless the copy is of the activation that it names or later. */
+  boolean canContinue(Row open) {
+    return record.token() >= open.token()
+        && CopyHeader.decode(record.metadata()).use() != CopyHeader.Use.IN_STORE;
+  }
+
+  /** Returns the copy as a row, unless {@code open} is as new; it requires {@link #canContinue}. */
+  @Nullable Row findNewerRow(Row open) {
+    return record.token() > open.token() || record.sequence() > open.sequence()
+        ? new Row(record.token(), record.sequence(), record.state())
+        : null;
   }
 }

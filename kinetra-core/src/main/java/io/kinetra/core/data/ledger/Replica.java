@@ -193,6 +193,13 @@ final class Replica implements RowClient.Listener, CopyListener {
     return hasChanges ? createRecord() : null;
   }
 
+  /** Returns null if the row has the state, or heirs may continue from it without the store. */
+  @Nullable FinalState findFinalState(long clusterId) {
+    return hasUnstoredState() && !canHeirsBypassStore()
+        ? new FinalState(clusterId, key, token, lastSequence, state)
+        : null;
+  }
+
   /** Returns the record for a successor, or null if the state must pass through the store. */
   @Nullable ReplicaRecord tryStartMove() {
     if (!canCopiesConfirm()) {
@@ -327,26 +334,15 @@ final class Replica implements RowClient.Listener, CopyListener {
     advance();
   }
 
-  /**
-   * An open row proves nothing, unless a final copy is of the activation that it names or later.
-   */
   private void compareWithOrigin(Row stored) {
-    ReplicaRecord copy = origin == null ? null : origin.record();
-    if (origin == null
-        || copy == null
-        || copy.token() < stored.token()
-        || CopyHeader.decode(copy.metadata()).use() == Use.IN_STORE) {
+    if (origin == null || !origin.canContinue(stored)) {
       setPhase(Phase.LOST);
       return;
     }
-    boolean isNewer = copy.token() > stored.token() || copy.sequence() > stored.sequence();
-    state = isNewer ? copy.state() : state;
-    if (origin.evidence() == Evidence.FINAL) {
-      setPhase(Phase.SERVING);
-    } else {
-      unsavedRemnant = isNewer ? new Row(copy.token(), copy.sequence(), state) : null;
-      setPhase(Phase.LOST);
-    }
+    Row newer = origin.findNewerRow(stored);
+    state = newer == null ? state : newer.state();
+    unsavedRemnant = origin.evidence() == Evidence.FINAL ? null : newer;
+    setPhase(origin.evidence() == Evidence.FINAL ? Phase.SERVING : Phase.LOST);
   }
 
   private void advanceLoss() {

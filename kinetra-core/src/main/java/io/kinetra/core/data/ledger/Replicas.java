@@ -24,9 +24,12 @@ import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.wire.InheritanceMessages.MovedReleased;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Replica} of each replicated activation of this node. */
@@ -234,6 +237,15 @@ public final class Replicas extends DataComponent {
         sweep.addShards(replicasByName.listShards());
       }
     }
+  }
+
+  /** Returns what the store still lacks; it is only for a loop that runs no more. */
+  public Stream<FinalState> streamFinalStates() {
+    return Arrays.stream(replicasByName.listShards())
+        .boxed()
+        .flatMap(shard -> replicasByName.getShardEntries(shard).values().stream())
+        .map(replica -> replica.findFinalState(cluster.getState().clusterId()))
+        .filter(Objects::nonNull);
   }
 
   RowClient createRowClient(RowClaim claim, long writeCount, RowClient.Listener listener) {

@@ -1,0 +1,97 @@
+package io.kinetra.testkit;
+
+import static io.kinetra.testkit.ReplicatedCluster.READ;
+import static io.kinetra.testkit.ReplicatedCluster.REPLICATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.sim.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The states that a full stop leaves in the data directories, because the store is down. */
+class FinalStateTest {
+  private static final int NODE_COUNT = 3;
+
+  private final ReplicatedCluster counters = new ReplicatedCluster();
+  private final List<List<FinalState>> statesByNode = new ArrayList<>();
+  private SimulatedCluster cluster;
+  private List<String> names;
+
+  private void stopWithoutStore(SimulationRun run) {
+    cluster = counters.start(run.buildCluster(NODE_COUNT));
+    names = counters.startCounters(30);
+    counters.runSeconds(1);
+    counters.store.isDown = true;
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+    stopAtTheTimeout();
+  }
+
+  /** A simulated process has no timeout for its forced drain. */
+  private void stopAtTheTimeout() {
+    cluster.forceLeave(IntStream.range(0, NODE_COUNT).toArray());
+    counters.runSeconds(30);
+    statesByNode.clear();
+    for (int node = 0; node < NODE_COUNT; node++) {
+      statesByNode.add(cluster.getProcess(node).getDataLoop().listFinalStates());
+      cluster.crash(node);
+    }
+  }
+
+  private void restartNodes(int... nodes) {
+    for (int node : nodes) {
+      cluster.restart(node).getProcess(node).getDataLoop().addFinalStates(statesByNode.get(node));
+    }
+  }
+
+  private void assertStates(long expected) {
+    names.forEach(name -> assertThat(counters.ask(name, READ)).as(name).isEqualTo(expected));
+  }
+
+  @SimulationTest(seedCount = 3)
+  void completesTheRowsWithoutStartingTheActors(SimulationRun run) {
+    counters.acceptsLoss = true;
+    stopWithoutStore(run);
+    counters.hostsByName.clear();
+
+    counters.store.isDown = false;
+    restartNodes(0, 1, 2);
+    counters.runSeconds(20);
+
+    assertThat(counters.hostsByName).isEmpty();
+    assertStates(2);
+    assertThat(counters.acceptedStates).isEmpty();
+  }
+
+  @SimulationTest(seedCount = 3)
+  void keepsTheStatesThroughASecondStopWithoutTheStore(SimulationRun run) {
+    stopWithoutStore(run);
+    restartNodes(0, 1, 2);
+    counters.runSeconds(20);
+    stopAtTheTimeout();
+
+    restartNodes(0, 1, 2);
+    counters.runSeconds(40);
+    counters.store.isDown = false;
+    counters.runSeconds(10);
+
+    assertStates(2);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void takesBackNoLaterChangeWhenTheSameStatesAreReadAgain(SimulationRun run) {
+    stopWithoutStore(run);
+    counters.store.isDown = false;
+    restartNodes(0, 1, 2);
+    counters.runSeconds(20);
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(3));
+
+    cluster.crash(2);
+    restartNodes(2);
+    counters.runSeconds(30);
+
+    assertStates(3);
+    assertThat(cluster.getProcess(2).getDataLoop().listFinalStates()).isEmpty();
+  }
+}

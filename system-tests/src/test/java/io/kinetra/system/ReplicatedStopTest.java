@@ -1,0 +1,119 @@
+package io.kinetra.system;
+
+import static io.kinetra.node.EmbeddedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.core.config.Config;
+import io.kinetra.node.EmbeddedCluster;
+import io.kinetra.node.KinetraNode;
+import io.kinetra.node.NodeConfig;
+import io.kinetra.store.DurableKind;
+import io.kinetra.store.JdbcCheckpointStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A graceful stop of all nodes keeps the replicated states that PostgreSQL cannot take. */
+class ReplicatedStopTest {
+  private static final int NODE_COUNT = 3;
+  private static final int NAME_COUNT = 20;
+
+  /** An open row has the version byte 127. */
+  private static final String OPEN_ROWS_SQL =
+      "SELECT count(*) FROM kinetra_checkpoint_v1 WHERE kind = 'maximum'"
+          + " AND position('\\x7f'::bytea IN state) > 0";
+
+  private static final ActorKind<Long, Long> MAXIMUM =
+      DurableKind.<Long, Long, Long>of(
+              "maximum",
+              Codecs.LONG,
+              () -> 0L,
+              Codecs.LONG,
+              Codecs.LONG,
+              () ->
+                  (context, maximum, reply) -> {
+                    context.replicate(Math.max(context.getState(), maximum));
+                    reply.send(context.getState());
+                  })
+          .withReplication()
+          .toKind();
+
+  @AutoClose private final PostgresServer database = new PostgresServer();
+
+  @AutoClose
+  private final EmbeddedCluster cluster =
+      new EmbeddedCluster(NODE_COUNT, builder -> builder.addKind(MAXIMUM));
+
+  private final List<KinetraNode> nodes = new ArrayList<>();
+  @TempDir private Path directory;
+
+  ReplicatedStopTest() throws Exception {}
+
+  private void startNodes() throws IOException {
+    nodes.clear();
+    for (int index = 0; index < NODE_COUNT; index++) {
+      Path dataDirectory = directory.resolve("node-" + index);
+      nodes.add(
+          cluster.startNode(
+              index,
+              builder ->
+                  builder
+                      .config(Config.DEFAULT.with(NodeConfig.ALL_KEYS, "node.drain_timeout", "3s"))
+                      .addApplication(JdbcCheckpointStore.open(database.getUrl()))
+                      .dataDirectory(dataDirectory)));
+    }
+  }
+
+  private void stopNodes() {
+    List<CompletableFuture<?>> stops = new ArrayList<>();
+    nodes.forEach(node -> stops.add(node.forceDrain().exceptionally(timeout -> null)));
+    stops.forEach(CompletableFuture::join);
+  }
+
+  private void waitForStates(long maximum, long expected) throws Exception {
+    for (int index = 0; index < NAME_COUNT; index++) {
+      String name = "n" + index;
+      waitUntil(
+          () -> {
+            Outcome<Long> outcome = nodes.get(0).ask(MAXIMUM.getRef(name), maximum).get();
+            if (outcome instanceof Outcome.Ok<Long> ok) {
+              assertThat(ok.value()).as(name).isEqualTo(expected);
+            }
+            return outcome instanceof Outcome.Ok;
+          });
+    }
+  }
+
+  @Test
+  void completesTheRowsFromTheDataDirectories() throws Exception {
+    startNodes();
+    nodes.get(0).initialize();
+    waitUntil(
+        () ->
+            nodes.stream()
+                .allMatch(
+                    node -> node.isReady() && node.getStatus().members().size() == NODE_COUNT));
+    waitForStates(1, 1);
+    waitUntil(() -> database.queryNumber(OPEN_ROWS_SQL) == NAME_COUNT);
+    database.crash();
+    waitForStates(2, 2);
+
+    stopNodes();
+    database.start();
+    startNodes();
+
+    waitForStates(0, 2);
+    stopNodes();
+    for (int index = 0; index < NODE_COUNT; index++) {
+      assertThat(directory.resolve("node-" + index).resolve("final_states")).doesNotExist();
+    }
+  }
+}
