@@ -1,7 +1,6 @@
 package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
-import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
@@ -15,43 +14,36 @@ import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.WakeUp;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a {@link DurableActor} from its restore to its stop, with its reminders and idle timeout.
+ * Runs the callbacks of a {@link DurableActor} from its restore on, and decides after each what is
+ * written, which outputs leave and whether messages wait. {@link ReminderTimer} and {@link
+ * IdleTimer} start callbacks too, and {@link StopSequence} ends the actor.
  */
 final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
-  /** A longer wait is taken in steps, because the wall clock can be set meanwhile. */
-  private static final long MAX_REMINDER_DELAY_MILLIS = 60_000;
-
-  private static final long IDLE_RECHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** How long a move or a shutdown waits for the write that the stop callback's outputs need. */
-  private static final long STOP_WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** Long enough for the receivers' and senders' last steps. */
-  private static final Duration DORMANT_IDLE_TIMEOUT = Duration.ofSeconds(1);
+  /** RUNNING to STOPPING, and back if a reminder then throws; either to FAILING. */
+  private enum Phase {
+    RUNNING,
+    /** The actor has decided to stop, or is idle. Only its outbox still takes steps. */
+    STOPPING,
+    /** A callback has thrown, and only the changes of earlier ones are still written. */
+    FAILING
+  }
 
   private record HeldMessage<M, R>(M message, Reply<R> reply) {}
 
-  private final DurableKind.Definition<S, M, R> definition;
-
-  private final StoreClaim claim;
-
+  final DurableKind.Definition<S, M, R> definition;
+  final DurableActor<S, M, R> actor;
+  final StoreClaim claim;
   private final InputGate inputGate;
   private final ClaimChecks claimChecks;
   private final DurableInputs<M, R> inputs;
-  private final DurableActor<S, M, R> actor;
-  private @Nullable Cancellable reminderTimer;
+  private Phase phase = Phase.RUNNING;
+  private @Nullable ReminderTimer<S, M, R> reminderTimer;
+  private @Nullable StopSequence<S, M, R> stopSequence;
   private long armedWakeUpVersion = -1;
-
   private long lastActivityNanos;
-
-  /** The reminders that were due at the start; null once one has fired or none is near. */
-  private @Nullable List<Reminders.Reminder> startReminders;
 
   /** Whether the actor had stopped, and runs only for its streams, without {@code onStart}. */
   private boolean isDormant;
@@ -59,14 +51,8 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
   /** The message that ended the dormancy, while {@code onStart} holds messages. */
   private @Nullable HeldMessage<M, R> heldMessage;
 
-  private boolean isStopping;
-  private boolean hasRunStopCallback;
-  private boolean isStopPostponed;
-
   /** Throws the exception that fails this actor, once what was persisted before it is durable. */
   private @Nullable Runnable deferredFailure;
-
-  private boolean isFailing;
 
   RestoredActor(
       ActorContext<M, R> context,
@@ -108,12 +94,14 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     if (definition.isRestarted() || (reason == StartReason.CREATED && !isReminderNear())) {
       persistWakeUp();
     }
-    startReminders = isReminderNear() ? state.reminders.listDue(getWallTime()) : null;
+    if (isReminderNear()) {
+      getReminderTimer().handleStart();
+    }
     startIdleTimer();
     runAsStart(() -> runCallback(isDormant ? () -> {} : () -> actor.onStart(this, reason)));
   }
 
-  private void endDormancy() {
+  void endDormancy() {
     if (isDormant && !isEnding()) {
       isDormant = false;
       state.isStopped = false;
@@ -147,7 +135,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
   byte @Nullable [] saveSnapshot() {
     if (!writer.isIdle()
         || isEnding()
-        || startReminders != null
+        || isAwaitingFirstReminder()
         || claimChecks.isPending()
         || isDormant
         || (state.hasOutbox() && !getOutboxSender().isQuiet())) {
@@ -167,8 +155,20 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
   }
 
   private void startIdleTimer() {
+    recordActivity();
+    new IdleTimer(this).run();
+  }
+
+  void recordActivity() {
     lastActivityNanos = getNanoTime();
-    checkIdle();
+  }
+
+  long getLastActivityNanos() {
+    return lastActivityNanos;
+  }
+
+  boolean isDormant() {
+    return isDormant;
   }
 
   void handleMessage(M message, Reply<R> reply) {
@@ -183,7 +183,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
       return;
     }
 
-    lastActivityNanos = getNanoTime();
+    recordActivity();
     runCallback(
         () -> {
           try {
@@ -211,7 +211,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     }
     String overdueCause = findOverdueCause();
     if (overdueCause == null) {
-      lastActivityNanos = getNanoTime();
+      recordActivity();
       runCallback(() -> inputs.handleInput(input));
     } else {
       input.refuseTransmission(Refusal.UNAVAILABLE, overdueCause);
@@ -228,87 +228,10 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
       heldMessage = null;
     }
     if (reason == StopReason.FAILED) {
-      isFailing = true;
+      phase = Phase.FAILING;
       writer.freeze(); // The state may be half changed.
     }
-    boolean isWaiting = false;
-    boolean isPlanned = reason == StopReason.MIGRATED || reason == StopReason.SHUTDOWN;
-    List<Runnable> backgroundCallbacks =
-        isPlanned && !isEnding() ? writer.takeBackgroundCallbacks() : List.of();
-    try {
-      if (reason != StopReason.MIGRATED || isStopPostponed || definition.isReplicated()) {
-        saveFinalState(reason); // Before the callback too, which may throw.
-      }
-      long savedVersion = state.getVersion();
-      isEndingBackgroundSaves = true;
-      backgroundCallbacks.forEach(Runnable::run);
-      isEndingBackgroundSaves = false;
-      runStopCallback(reason);
-      if (state.getVersion() != savedVersion && !isFailing) {
-        saveFinalState(reason);
-        isWaiting = tryPostponeStop(reason);
-      }
-      if (!isFailing && !isPersistRequested) {
-        gate.sealOutputs(writer.getRequiredVersion());
-      }
-      gate.releaseOutputs(writer.getDurableVersion());
-      throwDeferredFailure();
-    } finally {
-      if (!isWaiting) {
-        if (isPlanned && claim.loss == null && gate.hasCall()) {
-          claim.loss = "its last effects or requests never started, because their write was late";
-        }
-        gate.discardOutputs(cause);
-      }
-    }
-  }
-
-  /** Lets the outputs of a stop callback that has persisted wait for its write. */
-  private boolean tryPostponeStop(StopReason reason) {
-    if ((reason != StopReason.MIGRATED && reason != StopReason.SHUTDOWN)
-        || !isPersistRequested
-        || gate.isEmpty()
-        || claim.loss != null
-        || findOverdueCause() != null) {
-      return false;
-    }
-    isStopPostponed = true;
-    claim.finalState = null;
-    claim.postponeStop(
-        stop -> {
-          context.schedule(STOP_WRITE_TIMEOUT_NANOS, (StoreClaim.Task) stop::run);
-          flushBefore(stop);
-          updateGates();
-        });
-    return true;
-  }
-
-  private void runStopCallback(StopReason reason) {
-    if (!hasRunStopCallback && !isDormant) {
-      hasRunStopCallback = true;
-      actor.onStop(this, reason);
-    }
-  }
-
-  /** Passes unsaved changes to the successor, or to the node, which repeats a failed write. */
-  private void saveFinalState(StopReason reason) {
-    claim.loss = null;
-    try {
-      if (reason == StopReason.MIGRATED) {
-        claim.finalState = encodeUnsavedState();
-      }
-      boolean isWritten =
-          reason == StopReason.MIGRATED
-              ? definition.isReplicated()
-              : reason == StopReason.SHUTDOWN || reason == StopReason.FAILED;
-      if (isWritten && !isSaved()) {
-        writer.startWrite();
-      } else if (reason == StopReason.LOST && isStopPostponed && !isSaved()) {
-        claim.loss = CheckpointSession.CLAIM_LOST;
-      }
-    } catch (RuntimeException e) {
-      claim.loss = "its last state cannot be written: " + e;
-    }
+    getStopSequence().handleStop(reason, cause);
   }
 
   @Override
@@ -328,9 +251,9 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
 
   @Override
   public void runDeliveryStep(Runnable step) {
-    if (!isStopping) {
+    if (phase != Phase.STOPPING) {
       runCallback(step);
-    } else if (!isFailing && !isStopPostponed) {
+    } else if (!isStopPostponed()) {
       runGuarded(
           () -> {
             step.run();
@@ -345,18 +268,32 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     actor.onDeliveryFailure(this, failure);
   }
 
-  private boolean isEnding() {
-    return isStopping || isFailing || isStopPostponed;
+  /** Returns whether no further callback of the application runs, except {@code onStop}. */
+  boolean isEnding() {
+    return phase != Phase.RUNNING || isStopPostponed();
+  }
+
+  boolean isFailing() {
+    return phase == Phase.FAILING;
+  }
+
+  private boolean isStopPostponed() {
+    return stopSequence != null && stopSequence.isPostponed();
   }
 
   private void completeCallback() {
-    if (isStopping) {
-      runStartReminders();
-      addStopOutput();
+    if (phase == Phase.STOPPING) {
+      if (reminderTimer != null) {
+        reminderTimer.runStartReminders();
+      }
+      getStopSequence().addStopOutput();
     }
     writeChanges();
     if (armedWakeUpVersion != state.getWakeUpVersion()) {
-      armReminderTimer();
+      armedWakeUpVersion = state.getWakeUpVersion();
+      if (reminderTimer != null || state.reminders.findEarliest() != null) {
+        getReminderTimer().armTimer();
+      }
     }
   }
 
@@ -385,8 +322,8 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
       claim.reportDeferredFailure(context, failure);
       inputs.discardAcks();
       gate.discardUnsealedOutputs("the callback threw " + failure.getClass().getName());
-      if (!isFailing) {
-        isFailing = true;
+      if (!isFailing()) {
+        phase = Phase.FAILING;
         deferredFailure =
             () -> {
               throw failure;
@@ -397,7 +334,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     }
   }
 
-  private void throwDeferredFailure() {
+  void throwDeferredFailure() {
     Runnable failure = deferredFailure;
     deferredFailure = null;
     if (failure != null) {
@@ -409,70 +346,34 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
   public void stop() {
     beginChange();
     if (isInOwnCallback()) {
-      isStopping = true;
+      requestStop();
       state.isStopped = true;
     } else {
       context.schedule(0, (StoreClaim.Task) () -> runCallback(this::stop));
     }
   }
 
-  /** An actor that stops before its first timer, as in {@code onStart}, would never fire these. */
-  private void runStartReminders() {
-    if (startReminders == null) {
-      return;
-    }
-    for (Reminders.Reminder reminder : startReminders) {
-      if (state.reminders.contains(reminder)) {
-        requirePersistedVersion();
-        gate.sealOutputs(writer.getRequiredVersion());
-        runReminder(reminder);
-      }
-    }
+  /** Makes the end of the running callback begin the stop. */
+  void requestStop() {
+    phase = phase == Phase.RUNNING ? Phase.STOPPING : phase;
+  }
+
+  void withdrawStop() {
+    phase = phase == Phase.STOPPING ? Phase.RUNNING : phase;
   }
 
   @Override
   WakeUp createWakeUp() {
+    boolean isStopping = phase == Phase.STOPPING;
     WakeUp wakeUp =
-        isStopping && startReminders != null && isReminderNear()
+        isStopping && isAwaitingFirstReminder() && isReminderNear()
             ? WakeUps.createWithoutLead(context, state.reminders)
             : WakeUps.create(
                 context, state.reminders, definition.isRestarted() && !isStopping && !isDormant);
     return state.hasOutbox() ? WakeUps.limitTime(wakeUp, state.getOutbox().wakeMillis) : wakeUp;
   }
 
-  private void addStopOutput() {
-    // A near reminder's wake-up may have been taken, and found this activation running.
-    if (definition.isRestarted() || isReminderNear()) {
-      persistWakeUp();
-    }
-    if (state.isStopped && !isDormant && state.hasOpenStream()) {
-      state.markStreamsChanged();
-    }
-    isPersistRequested |= !isSaved();
-    gate.addOutput(this::finishStop, null, 0);
-  }
-
-  /**
-   * The stop waits for what {@code onStop} changes, because a successor would fence a later write.
-   */
-  private void finishStop() {
-    runStopCallback(StopReason.FINISHED);
-    flushBefore(
-        state.hasOutbox()
-            ? () -> getOutboxSender().finishBefore(() -> flushBefore(context::stop))
-            : context::stop);
-  }
-
-  /** Runs {@code stop} once the state is durable and all outputs have left. */
-  private void flushBefore(Runnable stop) {
-    isPersistRequested = true;
-    requirePersistedVersion();
-    gate.addOutput(stop, null, 0);
-    gate.sealOutputs(writer.getRequiredVersion());
-    writer.flush();
-  }
-
-  private @Nullable String findOverdueCause() {
+  @Nullable String findOverdueCause() {
     String cause = claimChecks.findOverdueCause();
     return cause == null ? writer.findOverdueCause() : cause;
   }
@@ -484,7 +385,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     }
     runGuarded(() -> gate.releaseOutputs(writer.getDurableVersion()));
     inputs.releaseAcks();
-    if (state.hasOutbox() && !isFailing) {
+    if (state.hasOutbox() && !isFailing()) {
       getOutboxSender().sendSavedMessages();
     }
     if (!writer.hasPendingVersion()) {
@@ -494,7 +395,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     if (overdueCause != null) {
       gate.failReplies(Outcome.Unknown.STORE_FAILURE_PREFIX + overdueCause);
       inputGate.setStoreOverdue(overdueCause);
-    } else if (isFailing) {
+    } else if (isFailing()) {
       inputGate.closeUntilFailure(writer::getFailure);
     } else {
       inputGate.setClosed(isEnding() || gate.isBacklogged() || claimChecks.isPending());
@@ -506,72 +407,21 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     }
   }
 
-  private void armReminderTimer() {
-    armedWakeUpVersion = state.getWakeUpVersion();
-    startReminders = isReminderNear() ? startReminders : null;
-    if (reminderTimer != null) {
-      reminderTimer.cancel();
-      reminderTimer = null;
-    }
-    long dueMillis = state.reminders.getEarliestMillis();
-    if (dueMillis != Long.MAX_VALUE && !isEnding()) {
-      long delayMillis = Math.max(0, dueMillis - getWallTime().toEpochMilli());
-      long delayNanos =
-          TimeUnit.MILLISECONDS.toNanos(Math.min(delayMillis, MAX_REMINDER_DELAY_MILLIS));
-      runAsStart(() -> reminderTimer = context.schedule(delayNanos, this::fireReminder));
-    }
+  private boolean isAwaitingFirstReminder() {
+    return reminderTimer != null && reminderTimer.isAwaitingFirstReminder();
   }
 
-  private void fireReminder() {
-    Reminders.Reminder reminder = state.reminders.findEarliest();
-    if (reminder == null || isStopping || reminder.attemptTime().isAfter(getWallTime())) {
-      armReminderTimer();
-      return;
+  private ReminderTimer<S, M, R> getReminderTimer() {
+    if (reminderTimer == null) {
+      reminderTimer = new ReminderTimer<>(this);
     }
-    lastActivityNanos = getNanoTime();
-    startReminders = null;
-    endDormancy();
-    runCallback(() -> runReminder(reminder));
-    // If the handler persisted nothing, its outputs leave before the removal is written.
-    runCallback(() -> isPersistRequested = true);
+    return reminderTimer;
   }
 
-  /** If the handler throws, the time of the next attempt is persisted in place of its changes. */
-  private void runReminder(Reminders.Reminder reminder) {
-    StoredState previousState = state.encodeValue();
-    state.reminders.remove(reminder.name());
-    state.markWakeUpChanged();
-    try {
-      actor.onReminder(this, reminder.name(), reminder.dueTime());
-      requirePersistedVersion();
-    } catch (OutOfMemoryError | ThreadAbandonedError nodeFailure) {
-      throw nodeFailure;
-    } catch (Throwable failure) {
-      state.revertTo(previousState);
-      state.reminders.postpone(reminder, getWallTime());
-      persistWakeUp();
-      isStopping = false;
-      isDeleteRequested = false;
-      requirePersistedVersion();
-      throw failure;
+  private StopSequence<S, M, R> getStopSequence() {
+    if (stopSequence == null) {
+      stopSequence = new StopSequence<>(this);
     }
-  }
-
-  private void checkIdle() {
-    Duration timeout = isDormant ? DORMANT_IDLE_TIMEOUT : definition.idleTimeout();
-    if (timeout == null) {
-      return;
-    }
-    long remainingNanos = lastActivityNanos + timeout.toNanos() - getNanoTime();
-    if (remainingNanos <= 0
-        && !isAwaitingOutcome()
-        && !hasWaitingCaller()
-        && !isReminderNear()
-        && !state.hasOutbox()) {
-      runCallback(() -> isStopping = true);
-    } else {
-      long delayNanos = remainingNanos > 0 ? remainingNanos : IDLE_RECHECK_NANOS;
-      runAsStart(() -> context.schedule(delayNanos, this::checkIdle));
-    }
+    return stopSequence;
   }
 }
