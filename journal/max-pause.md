@@ -2,6 +2,9 @@
 
 **Problem.** A failover in 0.9 s needed seven keys, and a full restart, because a node with another `lease.duration` is refused.
 
+The last two sections give the present rules: [P is at most 2 s](#the-limit-of-2-s), and [a path's delay does not count against it](#slow-paths-below-2-s).
+The others describe the first design.
+
 ## What derives from `cluster.max_pause` (P)
 
 | Timeout | Rule | At 2 s | At 300 ms |
@@ -70,7 +73,7 @@ Of the first 126 seeds that all varied P, three failed, each with a value above 
 - **38400002044 (S7), 38400002057 (P2).** With 5 s, a lease alone lasts 10 s, and a member without a quorum begins its sweep only then. For a while the checkers' times
   grew with the highest P above 2 s. Nothing proves that 15 s cannot be kept at 5 s, so that was withdrawn. Both seeds pass on later builds, but nothing was fixed for them.
 
-With the grown times, 500 new seeds that all varied P passed. Without them, 1 of 120 seeds with a P of 5 s failed: [38000010105](open-failures/README.md). P is limited to 5 s, because the data loop's buffers hold a message for 8 to 10 s.
+With the grown times, 500 new seeds that all varied P passed. Without them, 1 of 120 seeds with a P of 5 s failed: 38000010105. P is limited to 5 s, because the data loop's buffers hold a message for 8 to 10 s.
 
 ## The delay of a good link
 
@@ -115,3 +118,52 @@ It sees exactly the same if a partition ends at 6 s and the member pauses from 1
 at least 5 s as before, and at most the promised 10 s. The verdicts of 38000010105 came 5.1 and 7.4 s after a heal.
 
 **A wrong guess.** Restarting a probe when the member's datagram is read after the observer's pause fixed neither verdict of that seed: one refutation came by gossip, and the other member had sent nothing.
+
+## The limit of 2 s
+
+The wider window above was a weaker check, and its argument covered only 5 s. In the next 2,500 seeds of `small.yaml`, five of the six failures of S7 had a P above 2 s.
+The window is 5 s again, and higher values are refused, for these reasons. R is the round trip of a good link, 1 s.
+
+- **S2 and P2 exclude each other above 2.25 s.** A verdict needs a ping that was unanswered for P + R, and that was sent within the last 5 s, since the link may have been cut until then.
+  Let the observer pause for P, run for g, and so on, with g just below R / 2. Two neighbouring runs span P + 2 g < P + R, so the ping is at least two pauses old: 2 P + g > 5 s.
+  The observer then gives no verdict, against P2, or a false one. This holds for every detector whose members answer probes. It does not hold if all members send to all others unasked.
+- **P2 alone fails above 4.67 s**, for any detector: 3 P + R > 15 s, as shown above.
+- **S7 had no room in this protocol.** A host's names wait for its lease of 2 P. If the host must first be found impaired, that test outlasts a pause too, and one more pause of a
+  member delays the settling: 4 P + R is 15 s at 3.5 s. This is a bound of the design, not of every system.
+
+No lease is now longer than the default one. So the longest lease in views, reports and disks is gone, with the sync of a change and its rule in `pause.pml`, and so are the shortened sweeps.
+Whoever needs longer pauses can still set the released keys, outside the promises.
+
+## Slow paths below 2 s
+
+**Cause.** A lease is two round trips old when it arrives, and the trials' timeout shrank with P. At 300 ms, 142 ms of delay on all links evicted healthy members
+(seeds 40000000895 and 39419430467). Not evicting them is not enough, because they would never hold a lease.
+
+| Option | Result |
+|---|---|
+| A lease that covers the slowest good path | P + 2 R = 2.3 s, which gives up the failover in 1 s |
+| A lease duration for each member | Every fence, statement and transferred lease would need it, and a new model. Not built |
+| **A view that applies the default timeouts while a path is slow** | Chosen. It is an ordinary change of the lease, which `pause.pml` covers |
+
+A member reports a slow path once three more acks have exceeded P / 2 than have not. The leader returns to the short timeouts 10 s after the last report.
+Until that view is decided, the short timeouts must evict nobody and keep a leader:
+
+| Rule | Without it |
+|---|---|
+| Gossip, the trials and a good round trip no longer derive from P | The delayed members report themselves as impaired. A shorter verdict sped up no failover |
+| A leader keeps its role for P + R after its last quorum | With all links slow, no contact is ever recent enough |
+| The eviction timeout is P + 500 ms | The onset of a delay is a gap in the renewals |
+| A repeated echo counts for R / 2 | With both directions delayed, that gap is a whole round trip |
+| A new leader that still hears its predecessor waits up to R for first answers | Up to 19 of 80 runs evicted a delayed leader. Excusing only the predecessor left 4 of 80, of its followers |
+
+With seven members, 3% loss, and 14 combinations of P and delayed members, 0 of 1,120 runs evict anybody.
+
+**What remains.** At 300 ms, a pause and then 350 ms of delay are a silence of 725 ms. `silent-machines.yaml` in the simulator, 24 failures each:
+
+| Eviction timeout | Median failover | Worst | A zone |
+|---|---|---|---|
+| 375 ms, as before | 0.81 s | 0.94 s | |
+| 620 ms, which covers both | 0.97 s | 1.17 s | 1.11 s; worst 1.26 s |
+| **460 ms**, which covers either | 0.81 s | 0.94 s | 0.94 s; worst 1.11 s |
+
+So a delay that begins during a full pause of the same member still evicts it. That is an expected failure in `MaxPauseTest`.

@@ -3,26 +3,23 @@
  *
  * The proposer issues leases to a holder and to a rival issuer, which may pass its own on to the
  * holder, from the same start and with the present duration. The proposer forgets a lease that has
- * long expired. It may be replaced by a joiner, and all voters may crash and recover from their
- * disks, on which a view arrives only later. Quorums and statements are checked by views.pml,
+ * long expired. It may be replaced by a joiner, and all voters may crash and recover without
+ * knowing of any change. Quorums and statements are checked by views.pml,
  * fence.pml and recovery.pml. Times are ticks: ages, or for how long something still lasts.
  *
  * Checked: the fence of the holder's eviction, or of a recovery, outlasts each of its leases.
  */
-#define BASE_TICKS 2
-#define MAX_TICKS 5
+#define BASE_TICKS 5 /* the default, which is the longest */
 #define CHANGE_COUNT 3
 #define NEVER 255
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
-#define AGE(variable) variable = (variable >= 2 * MAX_TICKS -> NEVER : variable + 1)
+#define AGE(variable) variable = (variable >= 2 * BASE_TICKS -> NEVER : variable + 1)
 #define TICK(variable) variable = (variable > 0 -> variable - 1 : 0)
 #define REMAINING(age) ((age) < duration -> duration - (age) : 0)
 
 byte duration = BASE_TICKS;       /* of the present view */
 byte holderDuration = BASE_TICKS; /* of the view that the holder has installed */
-byte longest = BASE_TICKS;        /* of all views so far */
-byte diskLongest = BASE_TICKS;
 byte changeCount;
 
 byte leaseTicks;
@@ -37,9 +34,6 @@ byte fenceTicks;
 #endif
 
 inline change(newDuration) {
-#ifndef MUTATE_NO_SYNC
-  diskLongest = MAX(diskLongest, newDuration);
-#endif
 #ifndef MUTATE_NO_FENCE_AT_DECREASE
   fenceTicks = (newDuration < duration -> MAX(fenceTicks, duration) : fenceTicks);
 #endif
@@ -47,7 +41,6 @@ inline change(newDuration) {
   knownAge = 0;
 #endif
   duration = newDuration;
-  longest = MAX(longest, duration);
   changeCount++
 }
 
@@ -60,10 +53,9 @@ end:
   :: d_step { ACCEPTS_LEASE -> leaseTicks = MAX(leaseTicks, REMAINING(rivalAge)) }
   :: d_step { knownAge >= 2 * duration -> knownAge = NEVER }
   :: holderDuration = duration
-  :: diskLongest = longest
   :: d_step { changeCount < CHANGE_COUNT && duration != 1 -> change(1) }
   :: d_step { changeCount < CHANGE_COUNT && duration != BASE_TICKS -> change(BASE_TICKS) }
-  :: d_step { changeCount < CHANGE_COUNT && duration != MAX_TICKS -> change(MAX_TICKS) }
+  :: d_step { changeCount < CHANGE_COUNT && duration != 2 -> change(2) }
   :: d_step { /* A joiner takes the role; its snapshot has the fence. */
 #ifdef MUTATE_JOINER_WITHOUT_FENCE
        fenceTicks = 0;
@@ -73,6 +65,6 @@ end:
   :: /* An eviction. The rival may still pass its lease on. */
      assert(MAX(leaseTicks, REMAINING(rivalAge)) <= MAX(fenceTicks, REMAINING(knownAge)))
   :: /* A recovery. */
-     assert(leaseTicks <= diskLongest)
+     assert(leaseTicks <= BASE_TICKS)
   od
 }

@@ -5,7 +5,6 @@ seed: 38000002447
 duration: 98500ms
 cluster: {nodes: 42, machines: 21}
 network: {latency: 309us, jitter: 7065us, mtu: 1280}
-config: {cluster.max_pause: 3000ms}
 workload: {actors: 177, lifetime: 36s, rate: 1, lookup_rate: 1, zipf: 1.2, durable_share: 1, match: {size: 6, tick_rate: 2, placement: place_near}, relay: {pairs: 2, rate: 3, idle_timeout: 5ms}}
 expect: [outage, overload]
 faults:

@@ -9,7 +9,7 @@ config: {cluster.max_pause: 2000ms, routing.cache_size: 47}
 workload: {actors: 48, lifetime: 40s, rate: 3, lookup_rate: 0.5, match: {size: 2, tick_rate: 5, placement: explicit, replicated: true, state_size: 400B}}
 expect: [outage, overload]
 faults:
-  - {at: 5787ms, type: max_pause, nodes: {random: 1}, value: 5s}
+  - {at: 5787ms, type: max_pause, nodes: {random: 1}, value: 2s}
   - {at: 5949ms, for: 29999ms, type: partition, groups: [["0-1"], ["2-3"]]}
   - {at: 5950ms, type: crash, nodes: [1], restart_after: 21694ms, disk: empty}
   - {at: 6144ms, for: 20s, every: 7500ms, type: pause, nodes: {random: 1}, length: 5s}

@@ -8,10 +8,10 @@ config: {cluster.max_pause: 300ms, link.router_threshold: 0}
 workload: {actors: 48, lifetime: 40s, rate: 3, lookup_rate: 0.5, match: {size: 2, tick_rate: 5, placement: explicit, replicated: true, state_size: 400B}}
 expect: [outage, overload]
 faults:
-  - {at: 1895ms, type: max_pause, nodes: {random: 1}, value: 5s}
+  - {at: 1895ms, type: max_pause, nodes: {random: 1}, value: 2s}
   - {at: 2514ms, type: crash, nodes: [3], restart_after: 25489ms}
   - {at: 2835ms, for: 20s, every: 7500ms, type: pause, nodes: {random: 1}, length: 5s}
-  - {at: 3850ms, type: max_pause, nodes: {random: 1}, value: 5s}
+  - {at: 3850ms, type: max_pause, nodes: {random: 1}, value: 2s}
   - {at: 7544ms, type: max_pause, nodes: {random: 1}, value: 1s}
   - {at: 7803ms, type: crash, nodes: ["0-5"], disk: empty}
   - {at: 7826ms, type: pause, nodes: [8], length: 5155ms}

@@ -4,7 +4,6 @@ name: small
 seed: 38000010105
 duration: 135500ms
 cluster: {nodes: 7, machines: 7}
-config: {cluster.max_pause: 5s}
 workload: {actors: 348, lifetime: 57s, rate: 3.25, lookup_rate: 1.5, zipf: 0.8, payload: 3374B, relay: {pairs: 3, rate: 5.75, stop_share: 0.05}, alarm: {names: 1, rate: 16.75, failure_share: 0.02, idle_timeout: 2195ms}}
 expect: [outage, overload]
 faults:

@@ -32,7 +32,7 @@ final class MaxPauseCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "DURATION",
-      description = "The longest pause that evicts nobody, from 250ms to 5s.")
+      description = "The longest pause that evicts nobody, from 250ms to 2s.")
   String value = "";
 
   @Override
@@ -60,7 +60,7 @@ final class MaxPauseCommand implements Callable<Integer> {
     if (getMillis(status) != millis) {
       throw new IOException(
           ("cluster.max_pause is still " + getMillis(status) + "ms after " + TIMEOUT.toSeconds())
-              + " s; the change needs a quorum of writable data directories");
+              + " s; the change needs a leader that the contacted node reaches");
     }
     spec.commandLine().getOut().println("cluster.max_pause is " + millis + "ms");
     return ExitStatus.SUCCESS;

@@ -219,12 +219,14 @@ class ClusterCommandTest {
       String target =
           "--seeds=" + cluster.startAll(builder -> builder).get(0).getStatus().address();
 
-      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "set-max-pause", "3s", target))
-          .contains("is 3000ms");
+      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "set-max-pause", "1s", target))
+          .contains("is 1000ms");
       assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "status", target))
-          .contains("cluster.max_pause: 3000ms");
+          .contains("cluster.max_pause: 1000ms");
       assertThat(runCommand(ExitStatus.BAD_INPUT, "cluster", "set-max-pause", "100ms", target))
-          .contains("between 250ms and 5s");
+          .contains("between 250ms and 2s");
+      assertThat(runCommand(ExitStatus.BAD_INPUT, "cluster", "set-max-pause", "3s", target))
+          .contains("between 250ms and 2s");
     }
   }
 

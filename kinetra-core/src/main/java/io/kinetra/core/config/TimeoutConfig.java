@@ -7,7 +7,7 @@ public final class TimeoutConfig {
           "cluster.max_pause",
           "2s",
           "250ms",
-          "5s",
+          "2s",
           "The longest pause that evicts nobody. A silent member's names answer again after a little more than twice this time.");
 
   public static final ConfigKey<Long> LEASE_DURATION =
@@ -24,31 +24,7 @@ public final class TimeoutConfig {
           "2500ms",
           "200ms",
           "60s",
-          "Overrides how long the leader's polls must go unanswered before an eviction: 1.25 times cluster.max_pause.");
-
-  public static final ConfigKey<Long> PROBE_TIMEOUT =
-      ConfigKey.ofDuration(
-          "membership.probe_timeout",
-          "2250ms",
-          "20ms",
-          "5m",
-          "Overrides the silence after which a member is suspected: cluster.max_pause + 250ms.");
-
-  public static final ConfigKey<Long> MIN_VERDICT_TIMEOUT =
-      ConfigKey.ofDuration(
-          "membership.min_verdict_timeout",
-          "3125ms",
-          "20ms",
-          "10m",
-          "Overrides the silence after which a suspect with two accusers is marked dead: cluster.max_pause + 1125ms.");
-
-  public static final ConfigKey<Long> MAX_VERDICT_TIMEOUT =
-      ConfigKey.ofDuration(
-          "membership.max_verdict_timeout",
-          "3500ms",
-          "20ms",
-          "10m",
-          "Overrides the same for one accuser: cluster.max_pause + 1500ms.");
+          "Overrides how long the leader's polls must go unanswered before an eviction: cluster.max_pause + 500ms, or 460ms if that key is at most 300ms.");
 
   private TimeoutConfig() {}
 }

@@ -5,22 +5,14 @@ package io.kinetra.core.config;
  * node.drain_timeout}. A key of {@link TimeoutConfig} that is set replaces its derived value.
  *
  * @param leaseNanos a pause, and as much again for renewals and a change of leader
- * @param evictionNanos a pause, and a quarter of it for the polls that follow
- * @param maxRoundTripNanos that of a good path: half of a pause. It does not grow beyond its
- *     default, because requests would then miss their deadline on paths that count as good
- * @param trialNanos the same with a margin, for the tests of a node's paths
- * @param probeNanos gossip's silence before a suspicion. Its margins are retry intervals, which do
- *     not shrink with the pause, so a low value adds no probes
+ * @param evictionNanos a pause, and the gap in a member's renewals when a good path becomes slow
+ * @param maxRoundTripNanos that of a good path, whatever the pause is
  */
 public record Timeouts(
     long maxPauseNanos,
     long leaseNanos,
     long evictionNanos,
     long maxRoundTripNanos,
-    long trialNanos,
-    long probeNanos,
-    long minVerdictNanos,
-    long maxVerdictNanos,
     StoreTimeouts store,
     DrainTimeouts drain) {
   public static final ConfigKey<Long> REQUEST_TIMEOUT =
@@ -40,21 +32,27 @@ public record Timeouts(
           "Time after which a commanded drain fails, and a forced one stops the node.");
 
   private static final long MILLISECOND = 1_000_000;
+
+  /** Also the highest value: P2, S2 and S7 have no room for more (journal/max-pause.md). */
   public static final long DEFAULT_MAX_PAUSE_NANOS = 2_000 * MILLISECOND;
+
   public static final long MAX_LEASE_NANOS = 60_000 * MILLISECOND;
   private static final long MIN_LEASE_NANOS = 400 * MILLISECOND;
   private static final long MIN_PAUSE_NANOS = 250 * MILLISECOND;
-  private static final long MAX_PAUSE_NANOS = 5_000 * MILLISECOND;
+
+  /** The one-way delay of a good path. */
+  private static final long MAX_DELAY_NANOS = 500 * MILLISECOND;
+
+  /** Up to this pause, names fail over within a second, which leaves less for the delay. */
+  private static final long FAST_FAILOVER_PAUSE_NANOS = 300 * MILLISECOND;
+
+  /** Covers that pause or 375 ms of delay; covering both would miss that second. */
+  private static final long FAST_EVICTION_NANOS = 460 * MILLISECOND;
 
   public Timeouts {
-    requireRange("maxPauseNanos", maxPauseNanos, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS);
+    requireRange("maxPauseNanos", maxPauseNanos, MIN_PAUSE_NANOS, DEFAULT_MAX_PAUSE_NANOS);
     requireRange("leaseNanos", leaseNanos, MIN_LEASE_NANOS, MAX_LEASE_NANOS);
     requireRange("evictionNanos", evictionNanos, 200 * MILLISECOND, MAX_LEASE_NANOS);
-    requireRange("maxRoundTripNanos", maxRoundTripNanos, 1, evictionNanos);
-    requireRange("trialNanos", trialNanos, 1, probeNanos);
-    requireRange("probeNanos", probeNanos, 1, Long.MAX_VALUE);
-    requireRange("minVerdictNanos", minVerdictNanos, probeNanos, Long.MAX_VALUE);
-    requireRange("maxVerdictNanos", maxVerdictNanos, minVerdictNanos, Long.MAX_VALUE);
   }
 
   /** Returns the timeouts for {@code maxPauseNanos}, with the overrides in {@code config}. */
@@ -65,28 +63,15 @@ public record Timeouts(
 
   /** The same with the lease duration that a view holds. */
   public static Timeouts derive(Config config, long maxPauseNanos, long leaseNanos) {
-    long probeNanos =
-        config.getOrElse(TimeoutConfig.PROBE_TIMEOUT, maxPauseNanos + 250 * MILLISECOND);
-    long minVerdictNanos =
-        Math.max(
-            probeNanos,
-            config.getOrElse(
-                TimeoutConfig.MIN_VERDICT_TIMEOUT, maxPauseNanos + 1_125 * MILLISECOND));
-    long maxVerdictNanos =
-        Math.max(
-            minVerdictNanos,
-            config.getOrElse(
-                TimeoutConfig.MAX_VERDICT_TIMEOUT, maxPauseNanos + 1_500 * MILLISECOND));
-    long pathPauseNanos = Math.min(maxPauseNanos, DEFAULT_MAX_PAUSE_NANOS);
+    long evictionNanos =
+        maxPauseNanos > FAST_FAILOVER_PAUSE_NANOS
+            ? maxPauseNanos + MAX_DELAY_NANOS
+            : FAST_EVICTION_NANOS;
     return new Timeouts(
         maxPauseNanos,
         leaseNanos,
-        config.getOrElse(TimeoutConfig.EVICTION_TIMEOUT, maxPauseNanos * 5 / 4),
-        config.getOrElse(TimeoutConfig.EVICTION_TIMEOUT, pathPauseNanos * 5 / 4) * 2 / 5,
-        config.getOrElse(TimeoutConfig.PROBE_TIMEOUT, pathPauseNanos + 250 * MILLISECOND) / 2,
-        probeNanos,
-        minVerdictNanos,
-        maxVerdictNanos,
+        config.getOrElse(TimeoutConfig.EVICTION_TIMEOUT, evictionNanos),
+        config.get(TimeoutConfig.EVICTION_TIMEOUT) * 2 / 5,
         new StoreTimeouts(config.get(REQUEST_TIMEOUT)),
         new DrainTimeouts(config.get(DRAIN_TIMEOUT)));
   }
@@ -94,7 +79,7 @@ public record Timeouts(
   /** Returns whether a view may hold these values. */
   public static boolean isValid(long maxPauseNanos, long leaseNanos) {
     return maxPauseNanos >= MIN_PAUSE_NANOS
-        && maxPauseNanos <= MAX_PAUSE_NANOS
+        && maxPauseNanos <= DEFAULT_MAX_PAUSE_NANOS
         && leaseNanos >= MIN_LEASE_NANOS
         && leaseNanos <= MAX_LEASE_NANOS;
   }
@@ -104,9 +89,17 @@ public record Timeouts(
     return leaseNanos / 8;
   }
 
-  /** Returns for how long an issuer leads after its last contact with a quorum: above a pause. */
+  /** Returns whether the pause is below its default, so that a good path can outlast a lease. */
+  public boolean isShortened() {
+    return maxPauseNanos < DEFAULT_MAX_PAUSE_NANOS;
+  }
+
+  /**
+   * Returns for how long an issuer leads after its last contact with a quorum: a pause and a round
+   * trip.
+   */
   public long getLeaderNanos() {
-    return 6 * getRenewNanos();
+    return Math.max(6 * getRenewNanos(), isShortened() ? maxPauseNanos + maxRoundTripNanos : 0);
   }
 
   /**
@@ -122,8 +115,7 @@ public record Timeouts(
    * send to all members does not shrink.
    */
   public long shortenRetry(long defaultNanos) {
-    long pauseNanos =
-        Math.max(DEFAULT_MAX_PAUSE_NANOS / 4, Math.min(DEFAULT_MAX_PAUSE_NANOS, maxPauseNanos));
+    long pauseNanos = Math.max(DEFAULT_MAX_PAUSE_NANOS / 4, maxPauseNanos);
     return defaultNanos / 1_000 * pauseNanos / (DEFAULT_MAX_PAUSE_NANOS / 1_000);
   }
 

@@ -8,35 +8,39 @@ import io.kinetra.core.config.Timeouts;
 
 /**
  * The value of {@code cluster.max_pause} that a view holds, with the lease duration on which its
- * members must agree. Both are 0 while the defaults apply.
+ * members must agree. Both are 0 while the defaults apply. No lease is longer than the default one,
+ * so a recovery need not know of a change.
  *
- * @param longestLeaseNanos the longest such duration that the cluster has had, which a recovery
- *     waits for
+ * @param hasSlowPaths whether the default's timeouts apply instead, because some member's round
+ *     trip is too long for the leases of {@code maxPauseNanos}
  */
-public record PauseSetting(long maxPauseNanos, long leaseNanos, long longestLeaseNanos) {
-  public static final PauseSetting NONE = new PauseSetting(0, 0, 0);
+public record PauseSetting(long maxPauseNanos, long leaseNanos, boolean hasSlowPaths) {
+  public static final PauseSetting NONE = new PauseSetting(0, 0, false);
 
   public PauseSetting {
-    if (maxPauseNanos == 0 ? leaseNanos != 0 : !Timeouts.isValid(maxPauseNanos, leaseNanos)) {
+    if (maxPauseNanos == 0
+        ? leaseNanos != 0 || hasSlowPaths
+        : !Timeouts.isValid(maxPauseNanos, leaseNanos)) {
       throw new MalformedMessageException(
           "maxPauseNanos=" + maxPauseNanos + " or leaseNanos=" + leaseNanos + " is out of range");
     }
-    if (longestLeaseNanos < leaseNanos || longestLeaseNanos > Timeouts.MAX_LEASE_NANOS) {
-      throw new MalformedMessageException(
-          ("expected leaseNanos=" + leaseNanos + " <= longestLeaseNanos=" + longestLeaseNanos)
-              + (" <= " + Timeouts.MAX_LEASE_NANOS));
-    }
+  }
+
+  /** Returns the setting with the lease that {@code config} gives it. */
+  public static PauseSetting create(Config config, long maxPauseNanos, boolean hasSlowPaths) {
+    long pauseNanos = hasSlowPaths ? Timeouts.DEFAULT_MAX_PAUSE_NANOS : maxPauseNanos;
+    return new PauseSetting(
+        maxPauseNanos,
+        Timeouts.derive(config, pauseNanos).leaseNanos(),
+        pauseNanos != maxPauseNanos);
   }
 
   public static PauseSetting read(WireReader reader) {
-    return new PauseSetting(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+    return new PauseSetting(reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
   }
 
   public WireWriter write(WireWriter writer) {
-    return writer
-        .writeVarLong(maxPauseNanos)
-        .writeVarLong(leaseNanos)
-        .writeVarLong(longestLeaseNanos);
+    return writer.writeVarLong(maxPauseNanos).writeVarLong(leaseNanos).writeBoolean(hasSlowPaths);
   }
 
   public boolean isSet() {
@@ -47,21 +51,11 @@ public record PauseSetting(long maxPauseNanos, long leaseNanos, long longestLeas
     return isSet() ? maxPauseNanos : Timeouts.DEFAULT_MAX_PAUSE_NANOS;
   }
 
-  /** Returns the setting that follows this one, with the lease that {@code config} gives it. */
-  public PauseSetting createSuccessor(Config config, long newMaxPauseNanos) {
-    long newLeaseNanos = Timeouts.derive(config, newMaxPauseNanos).leaseNanos();
-    return new PauseSetting(
-        newMaxPauseNanos, newLeaseNanos, Math.max(newLeaseNanos, longestLeaseNanos));
-  }
-
-  public PauseSetting withLongestLease(long nanos) {
-    return new PauseSetting(maxPauseNanos, leaseNanos, Math.max(nanos, longestLeaseNanos));
-  }
-
   /** Returns the timeouts of a member with {@code config}, in a view with this setting. */
   public Timeouts deriveTimeouts(Config config) {
+    long pauseNanos = hasSlowPaths ? Timeouts.DEFAULT_MAX_PAUSE_NANOS : getEffectivePauseNanos();
     return isSet()
-        ? Timeouts.derive(config, maxPauseNanos, leaseNanos)
-        : Timeouts.derive(config, getEffectivePauseNanos());
+        ? Timeouts.derive(config, pauseNanos, leaseNanos)
+        : Timeouts.derive(config, pauseNanos);
   }
 }

@@ -273,7 +273,7 @@ public record ViewDelta(
 
   /** Returns whether a recovery must know of this delta, so that a quorum syncs it first. */
   public boolean needsSync(View parent) {
-    return pauseSetting.isSet() || !listNewVoters(parent).isEmpty() || weakensSeparation(parent);
+    return !listNewVoters(parent).isEmpty() || weakensSeparation(parent);
   }
 
   /** See {@link CopySeparation}. */

@@ -15,7 +15,7 @@ import java.util.List;
  */
 final class MaxPauseGenerator {
   private static final List<Integer> VALUE_MILLIS =
-      List.of(250, 300, 300, 500, 1_000, 2_000, 3_000, 5_000);
+      List.of(250, 300, 300, 400, 500, 1_000, 1_500, 2_000);
 
   private MaxPauseGenerator() {}
 

@@ -2,8 +2,6 @@ package io.kinetra.sim.search;
 
 import static io.kinetra.sim.search.Draws.SECOND;
 
-import io.kinetra.core.config.TimeoutConfig;
-import io.kinetra.core.config.Timeouts;
 import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.Scenario;
@@ -56,7 +54,7 @@ public final class ScheduleGenerator {
   /** Returns {@code scenario} with {@code added}, lasting until the cluster must have settled. */
   static Scenario addFaults(Scenario scenario, List<Fault> added) {
     long endNanos = added.stream().mapToLong(ScheduleGenerator::getLastChangeNanos).max().orElse(0);
-    long durationNanos = (endNanos / SECOND + 1) * SECOND + computeSettleNanos(scenario, added);
+    long durationNanos = (endNanos / SECOND + 1) * SECOND + SETTLE_NANOS;
     List<Fault> sorted = added.stream().sorted(Comparator.comparingLong(Fault::atNanos)).toList();
     return scenario
         .withFaults(Stream.concat(scenario.faults().stream(), sorted.stream()).toList())
@@ -83,27 +81,12 @@ public final class ScheduleGenerator {
             new FaultEffect.Recover(Selection.ALL, tokenFloor));
     Scenario repaired =
         addFaults(
-            scenario
-                .withFaults(ended)
-                .withDuration(lastNanos + computeSettleNanos(scenario, List.of())),
+            scenario.withFaults(ended).withDuration(lastNanos + SETTLE_NANOS),
             hasLostDisk ? List.of(recovery) : List.of());
     // A drain that has waited for a quorum ends after the last step, and its exit is a change too.
     boolean hasLeave =
         ended.stream().anyMatch(fault -> fault.effect() instanceof FaultEffect.Leave);
     return repaired.withDuration(repaired.durationNanos() + (hasLeave ? DRAIN_TIMEOUT_NANOS : 0));
-  }
-
-  /** Convergence may take longer once {@code cluster.max_pause} has been above its default. */
-  private static long computeSettleNanos(Scenario scenario, List<Fault> added) {
-    long pauseNanos =
-        Stream.concat(scenario.faults().stream(), added.stream())
-            .mapToLong(
-                fault ->
-                    fault.effect() instanceof FaultEffect.MaxPause change ? change.valueNanos() : 0)
-            .reduce(scenario.config().get(TimeoutConfig.MAX_PAUSE), Math::max);
-    return Math.max(
-        SETTLE_NANOS,
-        SETTLE_NANOS / SECOND * pauseNanos / (Timeouts.DEFAULT_MAX_PAUSE_NANOS / SECOND));
   }
 
   private static Fault endFault(Fault fault, long endNanos) {

@@ -144,14 +144,13 @@ final class FalseDeathChecker {
 
   private void checkVerdict(long nowNanos, int observer, Records.MemberChange change) {
     int member = change.member();
-    long windowNanos = getVerdictWindowNanos();
     Predicate<Situation> isFalse =
         situation ->
             situation.halfHealthy().get(member)
                 && situation.halfHealthy().get(observer)
                 && situation.network().canReach(observer, member);
     if (isOwnGeneration(change)
-        && truth.holdsThroughout(nowNanos - windowNanos, nowNanos, isFalse)
+        && truth.holdsThroughout(nowNanos - VERDICT_WINDOW_NANOS, nowNanos, isFalse)
         && addIncarnation(change)) {
       violations.add(
           "S2",
@@ -164,18 +163,8 @@ final class FalseDeathChecker {
           change.generation(),
           change.refutation(),
           Records.formatConstant(change.cause()),
-          windowNanos / Limits.SECOND);
+          VERDICT_WINDOW_NANOS / Limits.SECOND);
     }
-  }
-
-  /**
-   * A fault can be followed by a pause of the observer and then one of the member, and P2 needs the
-   * verdict meanwhile; journal/max-pause.md has the proof. The window never exceeds S2's own.
-   */
-  private long getVerdictWindowNanos() {
-    return Math.min(
-        EVICTION_WINDOW_NANOS,
-        Math.max(VERDICT_WINDOW_NANOS, 2 * truth.getMaxPauseNanos() + Limits.SECOND));
   }
 
   /** Returns whether the generation is the one under which the node's present process runs. */

@@ -78,11 +78,6 @@ public final class GroundTruth {
     isStale = true;
   }
 
-  /** Returns the longest pause of a healthy node at present. */
-  public long getMaxPauseNanos() {
-    return pauseBound.getNanos();
-  }
-
   /** Notes the {@code cluster.max_pause} of the node's present view, or 0 if its process ends. */
   public void noteMaxPause(int node, long maxPauseNanos) {
     long previousNanos = pauseBound.getNanos();

@@ -27,16 +27,8 @@ class FalseDeathCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "0.3, 5.1, 1",
-    "2, 5.1, 1",
-    "2, 4.9, 0",
-    "3, 7.1, 1",
-    "3, 6.9, 0",
-    "5, 10.1, 1",
-    "5, 9.9, 0"
-  })
-  void rejectsAVerdictOnceTwoPausesOr10SecondsHavePassedSinceAFault(
+  @CsvSource({"0.3, 5.1, 1", "2, 5.1, 1", "2, 4.9, 0"})
+  void rejectsAVerdictOnce5SecondsHavePassedSinceAFault(
       double maxPauseSeconds, double healthySeconds, int falseDeathCount) {
     history.setMaxPause(1, maxPauseSeconds).lose(2, 10, 1).markDead(10 + healthySeconds, 0, 4);
 

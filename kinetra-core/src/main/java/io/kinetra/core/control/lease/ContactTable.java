@@ -100,13 +100,22 @@ final class ContactTable {
     long contactNanos =
         Math.min(
             nowNanos,
-            getContactNanos(nowNanos, renewal) + (isNew ? config.getMaxRoundTripNanos() : 0));
+            getContactNanos(nowNanos, renewal)
+                + (isNew ? config.getMaxRoundTripNanos() : getRepeatedEchoCreditNanos()));
     servingNanos[slot] = Math.max(servingNanos[slot], isServing ? contactNanos : 0);
     if (isNew) {
       echoNanos[slot] = renewal.echoNanos();
       arrivalNanos[slot] = Math.max(arrivalNanos[slot], contactNanos);
     }
     return isNew;
+  }
+
+  /**
+   * When both directions of a path become slow, a member repeats its last echo for the second half
+   * of that round trip.
+   */
+  private long getRepeatedEchoCreditNanos() {
+    return config.getTimeouts().isShortened() ? config.getMaxRoundTripNanos() / 2 : 0;
   }
 
   /** Records a direct round trip. An echo covers one renewal interval, when the next is due. */

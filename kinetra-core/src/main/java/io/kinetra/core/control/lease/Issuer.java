@@ -120,8 +120,8 @@ final class Issuer {
     return startNanos;
   }
 
-  boolean hasReported(int slot) {
-    return settlement.hasReported(slot);
+  boolean hasCompletedView(int slot) {
+    return settlement.hasCompletedView(slot);
   }
 
   /** Returns whether every lease of this issuer has expired, and nobody asks for one. */

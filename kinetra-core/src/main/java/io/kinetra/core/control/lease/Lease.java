@@ -1,6 +1,5 @@
 package io.kinetra.core.control.lease;
 
-import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.Durations;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -15,8 +14,6 @@ import java.util.Locale;
  * its holder.
  */
 public final class Lease {
-  private static final long DEFAULT_LEASE_NANOS = 2 * Timeouts.DEFAULT_MAX_PAUSE_NANOS;
-
   private final ControlConfig config;
   private long startNanos = Durations.DISTANT_PAST;
   private long expiryNanos;
@@ -52,15 +49,8 @@ public final class Lease {
     return nowNanos - quorumNanos > config.getLeaderTimeoutNanos();
   }
 
-  /**
-   * Returns whether the quorum is lost and the lease has ended, or the first one is overdue. A
-   * lease above the default is not awaited, because the time to find a crash does not grow with it.
-   */
+  /** Returns whether the quorum is lost and the lease has ended, or the first one is overdue. */
   public boolean expectsNoView(long nowNanos, long admissionNanos) {
-    if (config.leaseNanos() > DEFAULT_LEASE_NANOS) {
-      return nowNanos - Math.max(quorumNanos, admissionNanos)
-          > Math.max(DEFAULT_LEASE_NANOS * 3 / 4, config.getRenewNanos() * 12 / 5);
-    }
     return hasLostQuorum(nowNanos)
         && nowNanos >= Math.max(expiryNanos, admissionNanos + config.leaseNanos());
   }

@@ -52,6 +52,9 @@ public final class LeaseManager {
   /** When a view last removed a member whose process had ended. */
   private long exitNanos = Durations.DISTANT_PAST;
 
+  /** When the leader last changed. */
+  private long takeoverNanos;
+
   private Report report = Report.INITIAL;
   private boolean isRenewalDue = true;
   private long nextCycleNanos;
@@ -89,6 +92,11 @@ public final class LeaseManager {
     return endedMembers.contains(getLeaderSlot()) ? election.findSuccessorSlot() : getLeaderSlot();
   }
 
+  /** Returns whether the round trip to the leader is too long for {@code cluster.max_pause}. */
+  public boolean hasSlowPath() {
+    return renewer.hasSlowPath();
+  }
+
   public EndedMembers getEndedMembers() {
     return endedMembers;
   }
@@ -105,11 +113,9 @@ public final class LeaseManager {
         && nowNanos - issuer.getQuorumNanos() < config.getLeaderTimeoutNanos();
   }
 
-  /**
-   * Returns whether {@code slot} has reported to this member, as an issuer, in the current view.
-   */
-  public boolean hasReported(int slot) {
-    return issuer != null && issuer.hasReported(slot);
+  /** Returns whether {@code slot} has reported the current view as completed to this issuer. */
+  public boolean hasCompletedView(int slot) {
+    return issuer != null && issuer.hasCompletedView(slot);
   }
 
   /**
@@ -361,8 +367,10 @@ public final class LeaseManager {
     boolean isCurrent = message.view().equals(sender.getView().getRef());
     if (message instanceof Poll poll) {
       renewer.handlePoll(nowNanos, slot, relaySlot, poll, report);
+      recordIssuerContact(nowNanos, slot);
     } else if (message instanceof RenewalAck ack) {
       renewer.handleAck(nowNanos, slot, relaySlot, ack, report);
+      recordIssuerContact(nowNanos, slot);
       shareEvidence(nowNanos, slot, ack.issuerNanos());
     } else if (message instanceof Renewal renewal
         && sender.isVoter()
@@ -373,6 +381,19 @@ public final class LeaseManager {
       if (listener != null && isCurrent) {
         listener.handleReport(nowNanos, slot, renewal.report());
       }
+    }
+  }
+
+  /**
+   * A former leader that is still heard has not failed, so paths may have become slow. Their
+   * members answer a first poll only after a round trip, which a shortened eviction timeout does
+   * not cover.
+   */
+  private void recordIssuerContact(long nowNanos, int slot) {
+    if (detector != null
+        && config.getTimeouts().isShortened()
+        && !detector.hasContactAfter(slot, takeoverNanos)) {
+      detector.excuseUntil(Math.min(nowNanos, takeoverNanos + config.getMaxRoundTripNanos()));
     }
   }
 
@@ -415,6 +436,7 @@ public final class LeaseManager {
         // One echo over a lossy path would otherwise return the role, and restart every eviction.
         sender.context.membership().markDegraded(nowNanos);
       }
+      takeoverNanos = nowNanos;
       renewer.follow(leaderSlot);
       renewer.renew(nowNanos, report);
     }

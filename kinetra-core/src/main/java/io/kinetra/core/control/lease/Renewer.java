@@ -21,6 +21,7 @@ final class Renewer {
   private final ControlConfig config;
   private final Lease lease;
   private final long startNanos;
+  private final RoundTripTest roundTrips;
   private final List<RemoteIssuer> issuers = new ArrayList<>(1);
 
   /** The issuer at which this member renews by itself; null while it leads. */
@@ -34,6 +35,7 @@ final class Renewer {
     this.lease = lease;
     config = sender.context.config();
     startNanos = nowNanos;
+    roundTrips = new RoundTripTest(config);
   }
 
   List<RemoteIssuer> getIssuers() {
@@ -42,6 +44,10 @@ final class Renewer {
 
   int getLeaderSlot() {
     return leader == null ? sender.selfSlot : leader.slot;
+  }
+
+  boolean hasSlowPath() {
+    return leader != null && roundTrips.isSlow();
   }
 
   boolean isLeaderYielding() {
@@ -147,6 +153,8 @@ final class Renewer {
     lease.recordSettledView(isCurrent ? Math.min(ack.settledViewNumber(), ack.view().number()) : 0);
     if (slot == getLeaderSlot() && isCurrent) {
       retryNanos = Durations.NEVER;
+      roundTrips.recordRoundTrip(
+          nowNanos, nowNanos - ack.echoNanos(), sender.getView().getPauseSetting());
       lease.recordFullSlots(ack.fullSlots());
       if (wasEchoStale && issuer.echoArrivalNanos == nowNanos) {
         // The answered renewal proved only an old contact, and so earned a short lease.
@@ -155,9 +163,9 @@ final class Renewer {
     }
   }
 
-  /** Returns the age of a quorum's contact, at most a lease duration. */
+  /** Returns the age of a quorum's contact, at most one at which it counts as lost. */
   static long getQuorumAgeNanos(ControlConfig config, long nowNanos, long quorumNanos) {
-    long limitNanos = config.leaseNanos();
+    long limitNanos = Math.max(config.leaseNanos(), config.getLeaderTimeoutNanos());
     return quorumNanos <= 0
         ? limitNanos
         : Math.max(0, Math.min(nowNanos - quorumNanos, limitNanos));

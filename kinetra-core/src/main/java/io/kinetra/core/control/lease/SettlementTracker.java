@@ -7,7 +7,6 @@ import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.wire.LeaseMessages.ViewSettled;
 import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
-import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +31,6 @@ final class SettlementTracker {
 
   /** The number of members whose last report has each view number. */
   private final Int2IntSortedMap memberCounts = new Int2IntAVLTreeMap();
-
-  /** The members that have reported in this view. */
-  private final BitSet reporterSlots = new BitSet();
 
   private boolean isAnnouncementDue = true;
 
@@ -63,7 +59,6 @@ final class SettlementTracker {
   }
 
   void recordCompletion(int slot, ViewCompletion completion) {
-    reporterSlots.set(slot);
     ViewCompletion previous = completions[slot];
     if (!completion.isAfter(previous) || completion.viewNumber() > view.getNumber()) {
       return;
@@ -80,8 +75,8 @@ final class SettlementTracker {
     announceIfDue();
   }
 
-  boolean hasReported(int slot) {
-    return reporterSlots.get(slot);
+  boolean hasCompletedView(int slot) {
+    return completions[slot].viewNumber() == view.getNumber();
   }
 
   int getSettledViewNumber(int slot) {

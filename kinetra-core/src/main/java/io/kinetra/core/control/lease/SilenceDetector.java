@@ -52,6 +52,9 @@ public final class SilenceDetector {
   /** The latest round from which a quorum has echoed enough rounds, or 0. */
   private long witnessedRound;
 
+  /** No round before this time counts against any member. */
+  private long excusedNanos;
+
   private boolean hasSilentMembers;
   private IntList longMissingSlots = IntList.of();
 
@@ -130,6 +133,10 @@ public final class SilenceDetector {
   /** Records that {@code relaySlot} has delivered a renewal before any other path. */
   void recordRelay(int relaySlot) {
     polls.recordRelay(relaySlot);
+  }
+
+  void excuseUntil(long nanos) {
+    excusedNanos = Math.max(excusedNanos, nanos);
   }
 
   /** Discards the verdict of the previous view's quorum; the next round forms one anew. */
@@ -230,7 +237,8 @@ public final class SilenceDetector {
   }
 
   private boolean isMissing(int slot, long firstRound) {
-    return contacts.servingNanos[slot] <= firstRound * roundNanos - overdueNanos;
+    return Math.max(excusedNanos, contacts.servingNanos[slot])
+        <= firstRound * roundNanos - overdueNanos;
   }
 
   private IntList listLongMissingSlots() {

@@ -256,12 +256,25 @@ final class ChangeQueue {
 
   /** Queues {@code maxPauseNanos} unless it is invalid, the view has it, or another is queued. */
   void addMaxPause(long nowNanos, long maxPauseNanos) {
+    if (Timeouts.isValid(maxPauseNanos, Timeouts.MAX_LEASE_NANOS)) {
+      addPauseSetting(nowNanos, maxPauseNanos, view.getPauseSetting().hasSlowPaths());
+    }
+  }
+
+  /** Queues a change of {@link PauseSetting#hasSlowPaths}, unless another setting is queued. */
+  void addSlowPaths(long nowNanos, boolean hasSlowPaths) {
+    if (view.getPauseSetting().isSet()) {
+      addPauseSetting(nowNanos, view.getPauseSetting().maxPauseNanos(), hasSlowPaths);
+    }
+  }
+
+  private void addPauseSetting(long nowNanos, long maxPauseNanos, boolean hasSlowPaths) {
+    PauseSetting present = view.getPauseSetting();
     if (view.getWireVersion() >= WireVersions.V6
         && !pauseSetting.isSet()
-        && maxPauseNanos != view.getPauseSetting().maxPauseNanos()
-        && Timeouts.isValid(maxPauseNanos, Timeouts.MAX_LEASE_NANOS)) {
+        && (maxPauseNanos != present.maxPauseNanos() || hasSlowPaths != present.hasSlowPaths())) {
       noteChange(nowNanos, true);
-      pauseSetting = view.getPauseSetting().createSuccessor(config, maxPauseNanos);
+      pauseSetting = PauseSetting.create(config, maxPauseNanos, hasSlowPaths);
     }
   }
 
@@ -347,7 +360,7 @@ final class ChangeQueue {
         new IntArrayList(commandedSlots),
         pairChanges.selectChanges(
             evictedSlots, leftSlots, defersNewDisks ? new CopySeparation(view) : null),
-        defersNewDisks ? PauseSetting.NONE : pauseSetting,
+        pauseSetting,
         IntArrayList.toList(endedSlots.intStream().filter(evictedSlots::contains)));
   }
 

@@ -255,7 +255,7 @@ final class ConsensusRoles {
                 : intent,
             acceptor.getAcceptedValue() != null,
             readiness.getReportedImpairment(getView()),
-            readiness.getEvidence(nowNanos, getView())));
+            readiness.getEvidence(nowNanos, getView(), leases.hasSlowPath())));
   }
 
   private @Nullable ViewDelta lead(long nowNanos, Leader role) {

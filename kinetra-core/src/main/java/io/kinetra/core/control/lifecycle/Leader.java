@@ -1,5 +1,6 @@
 package io.kinetra.core.control.lifecycle;
 
+import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.OwnershipPolicy;
@@ -48,6 +49,9 @@ final class Leader implements LeaseManager.ReportListener {
   /** What a starting member's data port test and its eviction take beyond two eviction timeouts. */
   private static final long DEFERRAL_MARGIN_NANOS = 4 * Durations.SECOND;
 
+  /** How long no member may have reported a slow path before the short timeouts return. */
+  private static final long SLOW_PATH_TIMEOUT_NANOS = 10 * Durations.SECOND;
+
   private final ControlContext context;
   private final ViewHistory history;
   private final int selfSlot;
@@ -73,6 +77,9 @@ final class Leader implements LeaseManager.ReportListener {
   /** Under {@code available}, until when an eviction that is due waits for a quorum. */
   private long quorumDeadlineNanos = Durations.NEVER;
 
+  /** Until when a view keeps the timeouts for slow paths. */
+  private long slowPathEndNanos;
+
   private long syncDeadlineNanos;
   private long backoffUntilNanos;
   private int preemptionCount;
@@ -94,6 +101,7 @@ final class Leader implements LeaseManager.ReportListener {
     this.acceptor = acceptor;
     this.leases = leases;
     this.detector = detector;
+    slowPathEndNanos = nowNanos + context.config().getLeaderTimeoutNanos();
     policy = context.config().policy();
     changes = new ChangeQueue(context.config().getKeys(), view, selfSlot);
     duplicateDisks = new DuplicateDiskCheck(detector);
@@ -122,9 +130,25 @@ final class Leader implements LeaseManager.ReportListener {
   public void handleReport(long nowNanos, int slot, Report report) {
     changes.addIntent(nowNanos, slot, report.intent());
     changes.addShardRequest(nowNanos, slot, report.shardStep());
+    if (report.evidence().hasSlowPath()
+        && view.getPauseSetting().getEffectivePauseNanos() < Timeouts.DEFAULT_MAX_PAUSE_NANOS) {
+      slowPathEndNanos = nowNanos + SLOW_PATH_TIMEOUT_NANOS;
+      changes.addSlowPaths(nowNanos, /* hasSlowPaths= */ true);
+    } else if (slot == selfSlot && mayShortenTimeouts(nowNanos)) {
+      changes.addSlowPaths(nowNanos, /* hasSlowPaths= */ false);
+    }
     if (report.hasAccepted()) {
       stalledAcceptorNanos = Math.min(stalledAcceptorNanos, nowNanos);
     }
+  }
+
+  /** Other timeouts would restart the count of an eviction that is under way. */
+  private boolean mayShortenTimeouts(long nowNanos) {
+    if (!view.getPauseSetting().hasSlowPaths() || nowNanos < slowPathEndNanos) {
+      return false;
+    }
+    slowPathEndNanos = nowNanos + context.config().getRenewNanos();
+    return detector.listOverdueSlots(nowNanos).isEmpty();
   }
 
   void handleJoinRequest(long nowNanos, JoinRequest request, boolean hasClusterFormed) {
@@ -144,7 +168,7 @@ final class Leader implements LeaseManager.ReportListener {
 
     // A view cannot settle without the report of a member that has restarted since.
     int slot = view.findSlot(request.address());
-    canSettle &= slot < 0 || leases.hasReported(slot);
+    canSettle &= slot < 0 || leases.hasCompletedView(slot);
   }
 
   /**

@@ -143,10 +143,6 @@ final class Lifecycle implements RecoveryHost {
               report.joinId(),
               profiles.size()));
     }
-    long longestLeaseNanos =
-        needsFence && wireVersion >= WireVersions.V6
-            ? reports.values().stream().mapToLong(StateReport::longestLeaseNanos).max().orElse(0)
-            : 0;
     IntList none = IntList.of();
     long nonce = context.random().nextLong();
     View view =
@@ -170,14 +166,11 @@ final class Lifecycle implements RecoveryHost {
                 none,
                 none,
                 List.of(),
-                PauseSetting.NONE.withLongestLease(longestLeaseNanos),
+                PauseSetting.NONE,
                 none)
             .applyTo(new View(0, nonce, 0, List.of()));
     long fenceNanos =
-        nowNanos
-            + context
-                .config()
-                .getUpperBound(Math.max(context.config().getBaseLeaseNanos(), longestLeaseNanos));
+        nowNanos + context.config().getUpperBound(context.config().getBaseLeaseNanos());
     becomeMember(
         nowNanos,
         new ViewHistory(

@@ -82,7 +82,7 @@ final class MemberSession {
     this.history = history;
     startNanos = nowNanos;
     selfSlot = getView().findSlot(context.selfAddress());
-    boolean unused = applyPauseSetting(getView());
+    boolean unused = context.config().applySetting(getView().getPauseSetting());
     policy = context.config().policy();
     leases = new LeaseManager(nowNanos, context, history, selfSlot);
     lease = leases.getLease();
@@ -338,7 +338,8 @@ final class MemberSession {
             : history.getFenceNanos();
     long previousLeaseNanos = context.config().leaseNanos();
     boolean hasOtherTimeouts =
-        !view.getPauseSetting().equals(previous.getPauseSetting()) && applyPauseSetting(view);
+        !view.getPauseSetting().equals(previous.getPauseSetting())
+            && context.config().applySetting(view.getPauseSetting());
     if (context.config().leaseNanos() < previousLeaseNanos) {
       // Later evictions assume the shorter duration, so the fence covers the longer leases now.
       fenceNanos =
@@ -359,15 +360,6 @@ final class MemberSession {
     leases.enterView(nowNanos, isOwnDecision, hasOtherTimeouts);
     roles.enterView(nowNanos, previous);
     admissions.welcomeJoiners(previous, delta);
-  }
-
-  /** Adopts the timeouts of {@code view}, and returns whether they have changed. */
-  private boolean applyPauseSetting(View view) {
-    boolean hasChanged = context.config().applySetting(view.getPauseSetting());
-    if (hasChanged) {
-      context.membership().setTimeouts(context.config().getTimeouts());
-    }
-    return hasChanged;
   }
 
   private void announceView(long nowNanos, ObjectSet<NodeAddress> leftAddresses) {

@@ -1,8 +1,6 @@
 package io.kinetra.core.control.membership;
 
 import io.kinetra.core.config.Config;
-import io.kinetra.core.config.Timeouts;
-import io.kinetra.core.model.PauseSetting;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,11 +33,8 @@ public final class LocalHealth {
   /** Paused members receive as much from each other, and further pings must fit their buffers. */
   private static final int MAX_MEMBER_BACKLOG_COUNT = 64;
 
-  /** The probe timeout for which that count holds. A longer pause may hold as many a second. */
-  private static final long DEFAULT_PAUSE_NANOS = 2_250_000_000L;
-
   private final boolean isEnabled;
-  private long isolationTimeoutNanos;
+  private final long isolationTimeoutNanos;
   private int score;
   private long lastReceiveNanos;
   private long backlogBytes;
@@ -48,13 +43,9 @@ public final class LocalHealth {
 
   LocalHealth(Config config) {
     isEnabled = config.get(MembershipConfig.LOCAL_HEALTH);
-    setTimeouts(PauseSetting.NONE.deriveTimeouts(config));
-  }
-
-  void setTimeouts(Timeouts timeouts) {
     // Below the probe timeout, so that isolation is known before the first suspicion that it
     // causes.
-    isolationTimeoutNanos = timeouts.probeNanos() * 3 / 4;
+    isolationTimeoutNanos = config.get(MembershipConfig.PROBE_TIMEOUT) * 3 / 4;
   }
 
   /** Returns whether {@code symptom} has occurred since the last call for it. */
@@ -99,11 +90,9 @@ public final class LocalHealth {
   }
 
   /** Returns whether the datagrams since the last call were too few to fill any socket's buffer. */
-  boolean takeBacklogCompleteness(long pauseNanos) {
-    long maxCount =
-        MAX_MEMBER_BACKLOG_COUNT * Math.max(DEFAULT_PAUSE_NANOS, pauseNanos) / DEFAULT_PAUSE_NANOS;
+  boolean takeBacklogCompleteness() {
     boolean isComplete =
-        backlogBytes < MAX_LOSSLESS_BACKLOG_BYTES && memberDatagramCount < maxCount;
+        backlogBytes < MAX_LOSSLESS_BACKLOG_BYTES && memberDatagramCount < MAX_MEMBER_BACKLOG_COUNT;
     memberDatagramCount = 0;
     backlogBytes = 0;
     return isComplete;

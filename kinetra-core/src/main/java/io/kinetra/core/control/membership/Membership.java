@@ -1,7 +1,6 @@
 package io.kinetra.core.control.membership;
 
 import io.kinetra.core.config.Config;
-import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.membership.LocalHealth.Symptom;
 import io.kinetra.core.control.membership.Probe.Trigger;
 import io.kinetra.core.event.EventSink;
@@ -147,11 +146,6 @@ public final class Membership {
     if (table.isPeer(slot) && !table.isDead(slot)) {
       prober.startProbe(slot, Trigger.REPORT);
     }
-  }
-
-  public void setTimeouts(Timeouts timeouts) {
-    prober.setTimeouts(timeouts);
-    health.setTimeouts(timeouts);
   }
 
   /** Sets whether this member can expect no view, and so must find each crash itself. */

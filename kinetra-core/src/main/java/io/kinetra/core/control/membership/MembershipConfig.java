@@ -1,5 +1,6 @@
 package io.kinetra.core.control.membership;
 
+import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
 
 /**
@@ -20,6 +21,27 @@ public final class MembershipConfig {
           "10ms",
           "5s",
           "Shortest time between the attempts of an unanswered probe.");
+  public static final ConfigKey<Long> PROBE_TIMEOUT =
+      ConfigKey.ofDuration(
+          "membership.probe_timeout",
+          "2250ms",
+          "20ms",
+          "5m",
+          "Silence after which a member is suspected; keep it above the longest tolerated pause.");
+  public static final ConfigKey<Long> MIN_VERDICT_TIMEOUT =
+      ConfigKey.ofDuration(
+          "membership.min_verdict_timeout",
+          "3125ms",
+          "20ms",
+          "10m",
+          "Silence after which a suspect that another member accuses too is marked dead; keep it above a pause plus a round trip.");
+  public static final ConfigKey<Long> MAX_VERDICT_TIMEOUT =
+      ConfigKey.ofDuration(
+          "membership.max_verdict_timeout",
+          "3500ms",
+          "20ms",
+          "10m",
+          "Silence after which a suspect with no confirmation is marked dead.");
   public static final ConfigKey<Integer> INDIRECT_PROBE_COUNT =
       ConfigKey.ofInt(
           "membership.indirect_probe_count",
@@ -96,8 +118,9 @@ public final class MembershipConfig {
 
   private MembershipConfig() {}
 
-  /** Returns {@code nanos} in retry intervals, rounded up and at least 1. */
-  static int getTickCount(long nanos, long tickNanos) {
-    return (int) Math.max(1, (nanos + tickNanos - 1) / tickNanos);
+  /** Returns the duration of {@code key} in retry intervals, rounded up and at least 1. */
+  static int getTickCount(Config config, ConfigKey<Long> key) {
+    long tickNanos = config.get(RETRY_INTERVAL);
+    return (int) Math.max(1, (config.get(key) + tickNanos - 1) / tickNanos);
   }
 }

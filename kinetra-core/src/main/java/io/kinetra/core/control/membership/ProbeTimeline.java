@@ -1,6 +1,6 @@
 package io.kinetra.core.control.membership;
 
-import io.kinetra.core.config.Timeouts;
+import io.kinetra.core.config.Config;
 
 /**
  * The ages, in ticks, at which a probe acts. With the defaults (125 ms per tick):
@@ -14,9 +14,6 @@ import io.kinetra.core.config.Timeouts;
  *
  * <p>The attempts around the timeout follow the longest tolerated pause, so they suffice even if
  * the member's receive buffer overflowed during that pause.
- *
- * <p>A pause above the default delays only those attempts and the verdict. The suspicion spreads at
- * the default's age, so that all members wait for that pause at the same time.
  */
 final class ProbeTimeline {
   private static final int INITIAL_ATTEMPT_COUNT = 3;
@@ -28,25 +25,17 @@ final class ProbeTimeline {
   private final int timeoutAge;
   private final int minVerdictAge;
   private final int maxVerdictAge;
-  private final int holdTickCount;
 
-  /** The ticks by which {@code cluster.max_pause} exceeds its default. */
-  private final int excessTickCount;
-
-  ProbeTimeline(Timeouts timeouts, long tickNanos) {
-    timeoutAge = MembershipConfig.getTickCount(timeouts.probeNanos(), tickNanos);
-    holdTickCount =
-        Math.min(timeoutAge / 2, MembershipConfig.getTickCount(timeouts.trialNanos(), tickNanos));
-    excessTickCount =
-        (int)
-            (Math.max(0, timeouts.maxPauseNanos() - Timeouts.DEFAULT_MAX_PAUSE_NANOS) / tickNanos);
+  ProbeTimeline(Config config) {
+    timeoutAge = MembershipConfig.getTickCount(config, MembershipConfig.PROBE_TIMEOUT);
     minVerdictAge =
         Math.max(
             timeoutAge + MIN_SUSPICION_TICKS,
-            MembershipConfig.getTickCount(timeouts.minVerdictNanos(), tickNanos));
+            MembershipConfig.getTickCount(config, MembershipConfig.MIN_VERDICT_TIMEOUT));
     maxVerdictAge =
         Math.max(
-            minVerdictAge, MembershipConfig.getTickCount(timeouts.maxVerdictNanos(), tickNanos));
+            minVerdictAge,
+            MembershipConfig.getTickCount(config, MembershipConfig.MAX_VERDICT_TIMEOUT));
   }
 
   /** A busy or unhealthy node makes only the first and the final attempts. */
@@ -61,7 +50,7 @@ final class ProbeTimeline {
    * longest round trip. Quick retries would multiply the traffic on a slow network.
    */
   int getHoldTickCount() {
-    return holdTickCount;
+    return timeoutAge / 2;
   }
 
   boolean isIndirectAttemptDue(int age) {
@@ -87,20 +76,7 @@ final class ProbeTimeline {
     return timeoutAge;
   }
 
-  int getSuspicionAge() {
-    return Math.max(1, timeoutAge - excessTickCount);
-  }
-
-  /**
-   * Returns whether the pause leaves no time to spare. A suspicion then spreads although a view is
-   * expected, and the early pings of a {@link PingRecord} are consecutive.
-   */
-  boolean hasLongPause() {
-    return excessTickCount > 0;
-  }
-
   int getVerdictAge(boolean isConfirmed, int healthScore) {
-    return (isConfirmed ? minVerdictAge : maxVerdictAge)
-        + Math.max(0, healthScore - excessTickCount);
+    return (isConfirmed ? minVerdictAge : maxVerdictAge) + healthScore;
   }
 }

@@ -1,14 +1,12 @@
 package io.kinetra.core.control.membership;
 
 import io.kinetra.core.config.Config;
-import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.membership.LocalHealth.Symptom;
 import io.kinetra.core.control.membership.Probe.Trigger;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
-import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.MemberEntry;
 import io.kinetra.core.wire.MembershipMessages.Ping;
@@ -68,7 +66,7 @@ final class Prober {
   private final LocalHealth health;
   private final EventSink events;
   private final SeededRandom random;
-  private ProbeTimeline timeline;
+  private final ProbeTimeline timeline;
   private final SlotCycle sweepOrder;
   private final SweepPacer sweepPacer;
   private final long tickNanos;
@@ -103,11 +101,10 @@ final class Prober {
     this.random = random;
     sweepOrder = new SlotCycle(random);
     tickNanos = config.get(MembershipConfig.RETRY_INTERVAL);
-    timeline = new ProbeTimeline(PauseSetting.NONE.deriveTimeouts(config), tickNanos);
+    timeline = new ProbeTimeline(config);
     helperCount = config.get(MembershipConfig.INDIRECT_PROBE_COUNT);
     sweepFactor = config.get(MembershipConfig.SWEEP_FACTOR);
-    passTickCount =
-        MembershipConfig.getTickCount(config.get(MembershipConfig.RECONTACT_DURATION), tickNanos);
+    passTickCount = MembershipConfig.getTickCount(config, MembershipConfig.RECONTACT_DURATION);
     sweepPacer = new SweepPacer(passTickCount);
     isVerifying = config.get(MembershipConfig.VERIFY_SUSPICIONS);
   }
@@ -122,13 +119,6 @@ final class Prober {
       probes.putAndMoveToFirst(slot, probe);
     }
     return probe;
-  }
-
-  /** Adopts {@code timeouts}; no outstanding probe skips its final attempts. */
-  void setTimeouts(Timeouts timeouts) {
-    timeline = new ProbeTimeline(timeouts, tickNanos);
-    sweepPacer.setTimeouts(timeouts);
-    probes.values().forEach(probe -> probe.rewind(timeline.getFinalAttemptsAge()));
   }
 
   void cancelProbe(int slot) {
@@ -268,9 +258,11 @@ final class Prober {
       return;
     }
     tick++;
-    long pauseNanos = measurePauseNanos(nowNanos);
-    boolean isBacklogComplete = health.takeBacklogCompleteness(pauseNanos);
-    int missedTickCount = isBacklogComplete ? (int) (pauseNanos / tickNanos) : 0;
+    boolean isBacklogComplete = health.takeBacklogCompleteness();
+    int missedTickCount =
+        wasLate && isBacklogComplete
+            ? (int) Math.min((nowNanos - nextTickNanos) / tickNanos, timeline.getTimeoutAge())
+            : 0;
     nextTickNanos = nowNanos + tickNanos;
     expectsView = isLeased && health.isEnabled();
     int budget = Math.max(MIN_BUDGET, table.getMemberCount() / passTickCount);
@@ -302,11 +294,6 @@ final class Prober {
     }
     wasLate = false;
     flushIndirectProbes();
-  }
-
-  /** Returns by how much a late timer has delayed this tick, up to the probe timeout. */
-  private long measurePauseNanos(long nowNanos) {
-    return wasLate ? Math.min(nowNanos - nextTickNanos, timeline.getTimeoutAge() * tickNanos) : 0;
   }
 
   /** Makes the visits that are due regardless of the budget; returns the number of their probes. */
@@ -345,11 +332,10 @@ final class Prober {
   /** Advances {@code probe} by one tick; returns false if it has ended. */
   private boolean advanceProbe(long nowNanos, Probe probe) {
     PingRecord pings = probe.pings;
-    if (pings == null || !(probe.isInterrupted || (timeline.hasLongPause() && probe.age > 1))) {
+    if (pings == null || !probe.isInterrupted) {
       return advanceAge(nowNanos, probe);
     }
     if (!wasLate
-        && probe.isInterrupted
         && (probe.isRequired() || nowNanos - pings.getStartNanos() >= OVERDUE_NANOS)
         && pings.hasExpired(nowNanos, getVerdictAge(probe) * tickNanos)) {
       probe.age = getVerdictAge(probe);
@@ -368,8 +354,7 @@ final class Prober {
     if (probe.age == 1
         && probe.trigger == Trigger.SWEEP
         && probe.isRequired()
-        && probe.holdCount < timeline.getHoldTickCount()
-        && !(timeline.hasLongPause() && table.getMemberCount() <= MAX_FULL_PROBE_COUNT)) {
+        && probe.holdCount < timeline.getHoldTickCount()) {
       if (++probe.holdCount == timeline.getHoldTickCount()) {
         sendAttempt(nowNanos, probe, /* isIndirect= */ false);
       }
@@ -397,7 +382,7 @@ final class Prober {
     if (probe.age == 1 && probe.trigger == Trigger.SCHEDULE) {
       health.recordSymptom(Symptom.LOSS);
     }
-    if (!probe.isTimedOut && probe.age >= timeline.getSuspicionAge() && !table.isDead(probe.slot)) {
+    if (!probe.isTimedOut && probe.age >= timeline.getTimeoutAge() && !table.isDead(probe.slot)) {
       probe.isTimedOut = true;
       extendSweep(expectsView ? 0 : sweepFactor);
       probe.isGossipPending |= !probe.isConfirmed;
@@ -406,10 +391,7 @@ final class Prober {
       }
     }
     // An accusation is relayed only after the suspect has had one tick to refute it.
-    if (probe.isGossipPending
-        && probe.age > 0
-        && (!expectsView || timeline.hasLongPause())
-        && health.mayAccuse(nowNanos)) {
+    if (probe.isGossipPending && probe.age > 0 && !expectsView && health.mayAccuse(nowNanos)) {
       probe.isGossipPending = false;
       gossipQueue.addAccusation(probe.slot);
     }

@@ -30,6 +30,7 @@ final class Census {
 
   private final PeerCycle peers;
   private final long tickNanos;
+  private final long timeoutTickCount;
   private final ObjectLinkedOpenHashSet<NodeAddress> pingedPeers = new ObjectLinkedOpenHashSet<>(0);
   private final ObjectLinkedOpenHashSet<NodeAddress> answeredPeers =
       new ObjectLinkedOpenHashSet<>(0);
@@ -48,6 +49,7 @@ final class Census {
   Census(Config config, PeerCycle peers) {
     this.peers = peers;
     tickNanos = config.get(MembershipConfig.RETRY_INTERVAL);
+    timeoutTickCount = config.get(MembershipConfig.PROBE_TIMEOUT) / tickNanos;
   }
 
   boolean isFailing() {
@@ -112,7 +114,6 @@ final class Census {
       return;
     }
     int peerCount = peers.countCensusPeers();
-    long timeoutTickCount = peers.getTimeouts().probeNanos() / tickNanos;
     // A joiner's sample may have shrunk since the last answer.
     boolean hasPassed = peers.formsQuorumWith(answeredPeers);
     if (hasPassed

@@ -66,12 +66,13 @@ public final class DataLoopObservations {
     return dataPaths.reach() == DataReach.NONE && failureNanos > minNanos;
   }
 
-  ServiceEvidence getEvidence(long nowNanos) {
+  ServiceEvidence getEvidence(long nowNanos, boolean hasSlowPath) {
     if (isDataPortFailing()) {
-      return new ServiceEvidence(dataPaths.reach(), dataPaths.reachedSlot(), isFull);
+      return new ServiceEvidence(dataPaths.reach(), dataPaths.reachedSlot(), isFull, hasSlowPath);
     }
     boolean hasPassed =
         dataPaths.reach() == DataReach.QUORUM && nowNanos - progressNanos < MAX_PROGRESS_AGE_NANOS;
-    return new ServiceEvidence(hasPassed ? DataReach.QUORUM : DataReach.UNKNOWN, -1, isFull);
+    return new ServiceEvidence(
+        hasPassed ? DataReach.QUORUM : DataReach.UNKNOWN, -1, isFull, hasSlowPath);
   }
 }

@@ -1,7 +1,6 @@
 package io.kinetra.core.control.readiness;
 
 import io.kinetra.core.config.Config;
-import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.membership.MembershipConfig;
 import io.kinetra.core.model.NodeAddress;
@@ -45,6 +44,7 @@ final class PathTest {
   private final long checkPeriodNanos;
   private final long roundNanos;
   private final long tickNanos;
+  private final long timeoutNanos;
   private final Int2ObjectLinkedOpenHashMap<Trial> trials = new Int2ObjectLinkedOpenHashMap<>(2);
 
   /** There is no evidence against a new process, so its first pass suffices. */
@@ -65,16 +65,13 @@ final class PathTest {
     this.peers = peers;
     checkPeriodNanos = config.get(MembershipConfig.PATH_CHECK_PERIOD);
     roundNanos = config.get(MembershipConfig.PROBE_PERIOD);
+    timeoutNanos = config.get(MembershipConfig.PROBE_TIMEOUT) / 2;
     tickNanos = config.get(MembershipConfig.RETRY_INTERVAL);
   }
 
   /** Starts over. A member passes until it is shown to fail, and a joiner the other way round. */
   void start(long nowNanos, SeededRandom random) {
-    // The limit must outlast a pause of the peers.
-    long pauseNanos =
-        Math.max(peers.getTimeouts().maxPauseNanos(), Timeouts.DEFAULT_MAX_PAUSE_NANOS);
-    long memberLimit = MEMBER_LIMIT * pauseNanos / Timeouts.DEFAULT_MAX_PAUSE_NANOS;
-    sum = isMember ? new FailureSum(memberLimit, 0) : new FailureSum(JOINER_LIMIT, JOINER_LIMIT);
+    sum = isMember ? new FailureSum(MEMBER_LIMIT, 0) : new FailureSum(JOINER_LIMIT, JOINER_LIMIT);
     trials.clear();
     deadlineNanos = nowNanos + (isMember ? random.nextLong(checkPeriodNanos) : 0);
   }
@@ -99,7 +96,7 @@ final class PathTest {
   }
 
   boolean isTimely(long nowNanos, PathProbeAck ack) {
-    return nowNanos - ack.echoNanos() <= getTimeoutNanos();
+    return nowNanos - ack.echoNanos() <= timeoutNanos;
   }
 
   void handleAck(long nowNanos, PathProbeAck ack) {
@@ -127,7 +124,7 @@ final class PathTest {
     if (nowNanos < getNextDeadlineNanos()) {
       return;
     }
-    trials.values().removeIf(trial -> nowNanos - trial.startNanos() > getTimeoutNanos());
+    trials.values().removeIf(trial -> nowNanos - trial.startNanos() > timeoutNanos);
     for (int count = sum.getValue() == 0 || isSaturated() ? 1 : TRIALS_PER_TICK;
         count > 0;
         count--) {
@@ -146,13 +143,9 @@ final class PathTest {
     return peers.countPeers() == 0 ? Durations.NEVER : deadlineNanos;
   }
 
-  private long getTimeoutNanos() {
-    return peers.getTimeouts().trialNanos();
-  }
-
   /** Without a recent pass, one trial per round is enough to notice a recovery. */
   private boolean isSaturated() {
-    return sum.isAtLimit() && lastTrialNanos - lastPassNanos > getTimeoutNanos();
+    return sum.isAtLimit() && lastTrialNanos - lastPassNanos > timeoutNanos;
   }
 
   private void scheduleTrials(long nowNanos) {

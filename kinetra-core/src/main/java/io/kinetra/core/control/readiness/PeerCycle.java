@@ -1,6 +1,5 @@
 package io.kinetra.core.control.readiness;
 
-import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.membership.SlotCycle;
 import io.kinetra.core.model.NodeAddress;
@@ -66,22 +65,13 @@ final class PeerCycle {
     }
   }
 
-  Timeouts getTimeouts() {
-    return context.config().getTimeouts();
-  }
-
   boolean isMember() {
     return view.getMemberCount() > 0;
   }
 
-  /**
-   * Returns whether this node is a member, and {@code next} has the same timeouts and selection of
-   * voters.
-   */
+  /** Returns whether this node is a member, and {@code next} has the same selection of voters. */
   boolean hasSameRule(View next) {
-    return isMember()
-        && view.getVoters().isRestricted() == next.getVoters().isRestricted()
-        && view.getPauseSetting().equals(next.getPauseSetting());
+    return isMember() && view.getVoters().isRestricted() == next.getVoters().isRestricted();
   }
 
   int countPeers() {

@@ -97,10 +97,10 @@ public final class Readiness {
     return view.getWireVersion() < WireVersions.V6 ? Impairment.PATHS : Impairment.NONE;
   }
 
-  public ServiceEvidence getEvidence(long nowNanos, View view) {
+  public ServiceEvidence getEvidence(long nowNanos, View view, boolean hasSlowPath) {
     return view.getWireVersion() < WireVersions.V6
         ? ServiceEvidence.NONE
-        : observations.getEvidence(nowNanos);
+        : observations.getEvidence(nowNanos, hasSlowPath);
   }
 
   /** Returns the start of the last trial that has made up for all failed ones. */

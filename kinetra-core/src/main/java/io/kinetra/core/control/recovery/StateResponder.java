@@ -188,7 +188,7 @@ final class StateResponder {
         store.getStoreEpoch(),
         !profile.canVote(),
         state.isMember() && !state.view().isVoter(state.selfSlot()),
-        store.getLongestSetLeaseNanos(),
+        /* longestLeaseNanos= */ 0,
         store.hasViewWithHolders() && !profile.kinds().isEmpty(),
         store.getWeakenedViewNumber(),
         mayBeFounder ? profile : MemberProfile.EMPTY);

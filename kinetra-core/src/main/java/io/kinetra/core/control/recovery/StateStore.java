@@ -65,9 +65,6 @@ public final class StateStore implements ProposalLog {
 
   private PauseSetting pauseSetting;
 
-  /** The setting of the last proposal in the present view that has been written for its sake. */
-  private PauseSetting proposedSetting = PauseSetting.NONE;
-
   private long memberId;
   private long clusterId;
   private int highestViewNumber;
@@ -189,16 +186,9 @@ public final class StateStore implements ProposalLog {
     return pauseSetting.getEffectivePauseNanos();
   }
 
-  /** Returns the longest lease of any setting that this disk has seen, or 0. */
-  long getLongestSetLeaseNanos() {
-    return pauseSetting.longestLeaseNanos();
-  }
-
-  /** Returns how long any lease that this disk knows of can last on this clock. */
+  /** Returns how long any lease can last on this clock. */
   long getLeaseBoundNanos() {
-    return context
-        .config()
-        .getUpperBound(Math.max(context.config().getBaseLeaseNanos(), getLongestSetLeaseNanos()));
+    return context.config().getUpperBound(context.config().getBaseLeaseNanos());
   }
 
   /** Returns the join id of an earlier process that has provably ended, or 0. */
@@ -322,12 +312,7 @@ public final class StateStore implements ProposalLog {
     if (view.getVoters().getCount() > 1 && nowNanos - viewStartNanos >= STABLE_VIEW_NANOS) {
       stableViewNumber = view.getNumber();
     }
-    PauseSetting installedSetting = installed.getPauseSetting();
-    pauseSetting =
-        (installedSetting.isSet() ? installedSetting : pauseSetting)
-            .withLongestLease(
-                Math.max(installedSetting.longestLeaseNanos(), getLongestSetLeaseNanos()));
-    proposedSetting = PauseSetting.NONE;
+    pauseSetting = installed.getPauseSetting().isSet() ? installed.getPauseSetting() : pauseSetting;
     view = installed;
     viewStartNanos = nowNanos;
     isViewSuperseded = false;
@@ -366,13 +351,6 @@ public final class StateStore implements ProposalLog {
   @Override
   public boolean trySync(View parent, ViewDelta proposal) {
     List<MemberRecord> admitted = proposal.listNewVoters(parent);
-    PauseSetting setting = proposal.pauseSetting();
-    if (setting.isSet() && !setting.equals(proposedSetting)) {
-      proposedSetting = setting;
-      pauseSetting = pauseSetting.withLongestLease(setting.longestLeaseNanos());
-      isDirty = true;
-      awaitedWriteCount = writeCount + 1;
-    }
     boolean weakensSeparation = proposal.weakensSeparation(parent);
     if (weakensSeparation && parent.getNumber() > weakenedViewNumber) {
       weakenedViewNumber = parent.getNumber();
@@ -380,7 +358,6 @@ public final class StateStore implements ProposalLog {
       awaitedWriteCount = writeCount + 1;
     }
     return (admitted.isEmpty()
-            && !setting.isSet()
             && !weakensSeparation
             && ViewNumbers.isInSameBlock(parent.getNumber(), proposal.number()))
         || trySync(clusterId, proposal.number(), admitted);

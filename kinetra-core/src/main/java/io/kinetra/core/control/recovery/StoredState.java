@@ -27,7 +27,7 @@ import java.util.List;
  * @param storeEpoch that of the last installed view
  * @param formerMembers if {@code members} has one, those from which the view has lately shrunk to
  *     it
- * @param pauseSetting the last one that a view has set, with the longest lease of any proposal
+ * @param pauseSetting the last one that a view has set
  * @param weakenedViewNumber the last view whose {@link CopySeparation} a proposal weakens, or 0
  */
 public record StoredState(

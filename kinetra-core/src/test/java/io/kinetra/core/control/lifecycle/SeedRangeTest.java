@@ -11,22 +11,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class SeedRangeTest {
   private static final int BATCH_SIZE = 8;
-  private static final long STALLING_SEED = 894;
 
   @Test
   void keepsSettlingUnderLossPausesAndRestarts() {
     LongStream.range(20, 1_000)
-        .filter(seed -> seed != STALLING_SEED)
         .parallel()
         .forEach(LeaseTest::assertSettlesUnderLossPausesAndRestarts);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "S7: each new leader starts without reports, so no view settles for 11 s",
-      withExceptions = AssertionError.class)
-  void keepsSettlingWhileLeadersChangeAndReadmissionsWait() {
-    LeaseTest.assertSettlesUnderLossPausesAndRestarts(STALLING_SEED);
   }
 
   @Test

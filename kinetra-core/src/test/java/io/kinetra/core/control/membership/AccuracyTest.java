@@ -7,7 +7,6 @@ import static io.kinetra.core.event.MemberStatus.SUSPECT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.config.Config;
-import io.kinetra.core.config.TimeoutConfig;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,9 +57,9 @@ class AccuracyTest {
   void shortUnverifiedTimeoutsMarkPausedNodesDead() {
     Config config =
         Config.DEFAULT
-            .with(TimeoutConfig.PROBE_TIMEOUT, "500ms")
-            .with(TimeoutConfig.MIN_VERDICT_TIMEOUT, "1500ms")
-            .with(TimeoutConfig.MAX_VERDICT_TIMEOUT, "1500ms")
+            .with(MembershipConfig.PROBE_TIMEOUT, "500ms")
+            .with(MembershipConfig.MIN_VERDICT_TIMEOUT, "1500ms")
+            .with(MembershipConfig.MAX_VERDICT_TIMEOUT, "1500ms")
             .with(MembershipConfig.VERIFY_SUSPICIONS, "false");
     TestNetwork network = new TestNetwork(50, 1, config);
 
