@@ -1,5 +1,4 @@
 # P5: name=session-33 did not answer node=1 (unavailable); the last fault had been over 30 s before, at time_ns=62116184134
-# The token floor fits only this seed. With others, the old cluster may have passed view 4, which violates S1.
 version: 1
 name: small
 seed: 51320305589
@@ -15,4 +14,4 @@ faults:
   - {at: 15458ms, for: 2057ms, type: partition, groups: [[3, "5-6"], ["0-2", 4]]}
   - {at: 21362ms, for: 22732ms, every: 1029ms, type: crash, nodes: {random: 1}, restart_after: 184ms, disk: empty}
   - {at: 3102889us, for: 24633ms, type: partition, groups: [[0], ["1-3", 6], ["4-5"]]}
-  - {at: 56804ms, type: recover, nodes: all, token_floor: 274877906944}
+  - {at: 56804ms, type: recover, nodes: all, token_floor: 1125899906842624}
