@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.TimeoutConfig;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.AdminCommands;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,6 +27,9 @@ import picocli.CommandLine.Spec;
 final class MaxPauseCommand implements Callable<Integer> {
   /** Longer than a node repeats the request. */
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final long POLL_INTERVAL_MILLIS = 200;
 
   @Spec CommandSpec spec;
   @Mixin ClusterTarget target;
@@ -54,16 +58,58 @@ final class MaxPauseCommand implements Callable<Integer> {
       throw new IOException(
           "cluster.max_pause needs wire version 6; run `kinetra cluster upgrade`");
     }
-    client.admin().call(contact.address(), AdminCommands.SET_MAX_PAUSE, millis + "ms");
+    for (int attempt = 1; !trySetMaxPause(client, contact.address(), millis); attempt++) {
+      if (attempt == MAX_ATTEMPT_COUNT) {
+        throw new IOException(
+            "cluster.max_pause may not have changed: the node that had the command lost its lease or stopped answering in each of "
+                + MAX_ATTEMPT_COUNT
+                + " attempts; see `kinetra cluster status`");
+      }
+      contact = waitForLeasedContact(client);
+    }
+    spec.commandLine().getOut().println("cluster.max_pause is " + millis + "ms");
+    return ExitStatus.SUCCESS;
+  }
+
+  /** Returns false if the node at {@code address} loses its lease or stops answering first. */
+  private static boolean trySetMaxPause(ClusterClient client, NodeAddress address, long millis)
+      throws IOException, InterruptedException {
+    try {
+      client.admin().call(address, AdminCommands.SET_MAX_PAUSE, millis + "ms");
+    } catch (IOException e) {
+      if (ClusterClient.isLeased(client.queryNode(address, ""))) {
+        throw e;
+      }
+      return false;
+    }
     JsonNode status =
-        client.waitUntil(contact.address(), current -> getMillis(current) == millis, TIMEOUT);
-    if (getMillis(status) != millis) {
+        client.waitUntil(
+            address,
+            current -> getMillis(current) == millis || !ClusterClient.isLeased(current),
+            TIMEOUT);
+    if (getMillis(status) != millis && ClusterClient.isLeased(status)) {
       throw new IOException(
           ("cluster.max_pause is still " + getMillis(status) + "ms after " + TIMEOUT.toSeconds())
               + " s; the change needs a leader that the contacted node reaches");
     }
-    spec.commandLine().getOut().println("cluster.max_pause is " + millis + "ms");
-    return ExitStatus.SUCCESS;
+    return getMillis(status) == millis;
+  }
+
+  private static ClusterClient.Contact waitForLeasedContact(ClusterClient client)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    ClusterClient.Contact contact = client.findContact();
+    while (!ClusterClient.isLeased(contact.status())) {
+      if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+        throw new IOException(
+            ("cluster.max_pause may not have changed: no seed has had a lease for "
+                    + TIMEOUT.toSeconds())
+                + " s; see `kinetra cluster status`");
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+      contact = client.findContact();
+    }
+    return contact;
   }
 
   private static long getMillis(JsonNode status) {
