@@ -108,4 +108,20 @@ class SimulationRunTest {
 
     assertThat(cluster.getEvents().getApplicationFailures()).hasSize(1);
   }
+
+  @SimulationTest
+  void foundsANewClusterAlthoughDatagramsOfTheLostOneAreStillArriving(SimulationRun run) {
+    SimulatedCluster cluster = run.startCluster(3);
+    run.allowOutage(cluster);
+
+    run.runWithFaults(
+        cluster,
+        Duration.ofSeconds(3),
+        """
+        - {at: 1s, for: 2s, type: delay, to: [0], latency: 9s}
+        - {at: 2500ms, type: crash, nodes: ["0-2"], restart_after: 100ms, disk: empty}
+        """);
+
+    cluster.runUntilConverged(Duration.ofSeconds(15));
+  }
 }

@@ -236,7 +236,9 @@ public final class SimulatedNode {
         running.sendCommand(new ControlCommand.DeclareDead(missing));
         running.sendCommand(new ControlCommand.Recover(step.tokenFloor()));
       }
-    } else if (reason == Blocker.Reason.NO_CLUSTER && step.isFirst()) {
+    } else if (step.isFirst()
+        && (reason == Blocker.Reason.NO_CLUSTER || reason == Blocker.Reason.RUNNING_MEMBERS)) {
+      // As with `cluster init`, the node waits until it has stopped hearing from former members.
       running.sendCommand(new ControlCommand.Initialize(step.tokenFloor()));
     }
   }
