@@ -40,6 +40,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [wire-versions](wire-versions.md) | The view holds the active wire version | Yes |
 | [zones](zones.md) | A profile holds the zone, over which ranks and backups are spread | Yes |
 | [confirmed-recovery](confirmed-recovery.md) | An operator confirms the dead, and a recovery begins an epoch | Yes |
+| [lost-quorum-without-disks](lost-quorum-without-disks.md) | Its survivors' states are refused, and have every confirmed change | Yes |
 | [full-stop-keeps-members](full-stop-keeps-members.md) | Nodes that stop together stay members on disk | Yes |
 | [only-hosts-vote](only-hosts-vote.md) | Members without actors count in no quorum | Yes |
 | [max-pause](max-pause.md) | The view holds one value, from which the failure timeouts derive | Yes |

@@ -30,7 +30,7 @@ mutations fail. Its first two violations were the model's own: it left out the h
 - The proof errs towards a reported loss. It fails if the failure falls between the sync of a view that adds a host and that view's
   arrival, if a survivor has missed the last view, or if one takes over 10 s to rejoin.
 - If a failed member that was a quorum by itself returns with an empty disk, nothing tells the two schedules above apart. The recovery
-  then needs an operator, and reports the states as lost.
+  then needs an operator, and [reports the states as lost](lost-quorum-without-disks.md).
 - While half of the disks cannot be written, a pair cannot change to a worse level. At first its host's outputs then waited (search seed
   39000008807). Then a request that could not be granted kept its holder from leaving (39000013280). The view now refuses it, and a host
   with a broken pair confirms in the store.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
+import io.kinetra.scenario.DiskState;
 import io.kinetra.sim.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -70,6 +71,47 @@ class ReplicatedRecoveryTest {
     cluster.runFor(Duration.ofSeconds(25));
 
     names.forEach(this::assertLost);
+  }
+
+  /** The survivor cannot tell this from the schedule of the next test. */
+  @SimulationTest(seedCount = 3)
+  void refusesAndKeepsEveryConfirmedChangeIfTheOlderOfTwoHostsLosesItsDisk(SimulationRun run) {
+    startCounters(run, 2, 1);
+    run.allowOutage(cluster);
+    counters.store.isDown = true;
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+
+    replaceFirstDiskAndRecover();
+
+    names.forEach(this::assertLost);
+    counters.acceptsLoss = true;
+    counters.runSeconds(5);
+    names.forEach(name -> assertThat(counters.ask(name, READ)).as(name).isEqualTo(2));
+  }
+
+  @SimulationTest(seedCount = 3)
+  void refusesIfTheOlderOfTwoHostsHadConfirmedChangesWithAThird(SimulationRun run) {
+    startCounters(run, 3, 1);
+    run.allowOutage(cluster);
+    cluster.leave(2);
+    counters.runSeconds(10);
+    counters.store.isDown = true;
+    List<String> hostedNames = counters.listHostedNames(0);
+    cluster.isolate(1);
+    cluster.restart(DiskState.EMPTY, 2);
+    counters.runSeconds(15);
+    hostedNames.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+
+    cluster.crash(2);
+    replaceFirstDiskAndRecover();
+
+    assertThat(hostedNames).isNotEmpty().allSatisfy(this::assertLost);
+  }
+
+  private void replaceFirstDiskAndRecover() {
+    cluster.crash(0).heal().restart(DiskState.EMPTY, 0);
+    counters.store.isDown = false;
+    cluster.recover().runFor(Duration.ofSeconds(10));
   }
 
   private void assertLost(String name) {

@@ -25,6 +25,7 @@ final class FailureBursts {
 
   private final ClusterSpec spec;
   private final GroundTruth truth;
+  private final List<Long> recoveryNanos;
   private final long loadStartNanos;
   private final long clockErrorNanos;
   private final List<GreaterFailure> greaterFailures = new ArrayList<>();
@@ -50,11 +51,18 @@ final class FailureBursts {
           Math.max(quietNanos, Math.max(failure.startNanos + REPAIR_NANOS, failure.endNanos));
     }
     addBurst(failures.subList(firstIndex, failures.size()));
-    // Nothing shows what a quorum did before it lost its disks; see
-    // journal/bug-recovery-drops-copies.md.
-    for (long nanos : cluster.getFailures().listRecoveriesWithoutDisks()) {
-      greaterFailures.add(new GreaterFailure(nanos, nanos));
-    }
+    recoveryNanos = cluster.getFailures().listRecoveriesWithoutDisks();
+  }
+
+  /**
+   * Returns whether an operator has replaced a quorum that had lost its disks between the two
+   * times. Nothing shows what that quorum had confirmed last, so the survivors' states are refused:
+   * see journal/lost-quorum-without-disks.md.
+   */
+  boolean hasRecoveryWithoutDisks(long startNanos, long endNanos) {
+    return recoveryNanos.stream()
+        .anyMatch(
+            nanos -> nanos <= endNanos + clockErrorNanos && nanos >= startNanos - clockErrorNanos);
   }
 
   /** Returns whether a failure beyond S11 was under way at some time between the two. */

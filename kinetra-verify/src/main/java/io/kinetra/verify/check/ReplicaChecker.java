@@ -18,14 +18,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An output that anyone has received was confirmed. So each activation with a higher token must
  * start with that state or a later writer's, unless one between them was told of a loss. And each
- * loss needs failures that {@link FailureBursts} does not count as a single one.
+ * loss needs failures that {@link FailureBursts} does not count as a single one. If a single one
+ * has destroyed a quorum with its disks, the refusal must offer every confirmed change.
  */
 final class ReplicaChecker {
   /** A fenced activation's late output is compared with this many successors. */
   private static final int MAX_START_COUNT = 8;
 
-  /** A loss, and the latest earlier time at which the name was known to have its state. */
-  private record Loss(long nameId, long intactNanos, long timeNanos, int node) {}
+  /**
+   * A loss, and the latest earlier time at which the name was known to have its state.
+   *
+   * @param lacksChanges whether the newest state that was left is behind a received output
+   */
+  private record Loss(
+      long nameId, long intactNanos, long timeNanos, int node, boolean lacksChanges) {}
 
   private static final class History {
     final NavigableMap<Long, ReplicaStep> startsByToken = new TreeMap<>();
@@ -36,6 +42,7 @@ final class ReplicaChecker {
     long intactNanos = Limits.LONG_AGO;
     long startNanos = Limits.LONG_AGO;
     boolean isLost;
+    boolean lacksChanges;
     long lastLossEndNanos = Limits.LONG_AGO;
     boolean isReported;
   }
@@ -58,10 +65,10 @@ final class ReplicaChecker {
     History history = getHistory(step.nameId());
     switch (step.kind()) {
       case RECEIVED -> addReceipt(history, event);
-      case REFUSED -> onLoss(step.nameId(), event);
+      case REFUSED -> addOffer(history, event);
       case STARTED -> addStart(history, event);
       case ACCEPTED -> {
-        onLoss(step.nameId(), event);
+        addOffer(history, event);
         addStart(history, event);
       }
     }
@@ -76,7 +83,8 @@ final class ReplicaChecker {
 
   /** Notes refusals as {@code STATE_LOST} whose names are not traced. */
   void onUntracedRefusals(NameEvent.UntracedLosses event) {
-    losses.add(new Loss(WorkloadNames.NO_ID, Limits.LONG_AGO, event.timeNanos(), event.node()));
+    losses.add(
+        new Loss(WorkloadNames.NO_ID, Limits.LONG_AGO, event.timeNanos(), event.node(), false));
   }
 
   /** Returns whether the name's state has been reported as lost at any time since the given one. */
@@ -85,11 +93,23 @@ final class ReplicaChecker {
     return history != null && (history.isLost || history.lastLossEndNanos >= timeNanos);
   }
 
+  /** Notes a loss whose step has the state that {@code onStateLoss} was given. */
+  private void addOffer(History history, NameEvent.Replica event) {
+    ReplicaStep step = event.step();
+    onLoss(step.nameId(), event);
+    Map.Entry<Long, Version> receipt = history.receiptsByToken.lastEntry();
+    if (receipt != null && step.version().isBehind(receipt.getValue()) && !history.lacksChanges) {
+      history.lacksChanges = true;
+      losses.add(
+          new Loss(step.nameId(), history.intactNanos, event.timeNanos(), event.node(), true));
+    }
+  }
+
   private void onLoss(long nameId, NameEvent event) {
     History history = getHistory(nameId);
     if (!history.isLost) {
       history.isLost = true;
-      losses.add(new Loss(nameId, history.intactNanos, event.timeNanos(), event.node()));
+      losses.add(new Loss(nameId, history.intactNanos, event.timeNanos(), event.node(), false));
     }
   }
 
@@ -110,7 +130,11 @@ final class ReplicaChecker {
     }
     FailureBursts bursts = new FailureBursts(context, cluster);
     for (Loss loss : losses) {
-      if (!bursts.hasGreaterFailure(loss.intactNanos(), loss.timeNanos())) {
+      // Without such a recovery, the name's first loss is the violation.
+      boolean isAfterRecovery =
+          bursts.hasRecoveryWithoutDisks(loss.intactNanos(), loss.timeNanos());
+      if (isAfterRecovery == loss.lacksChanges()
+          && !bursts.hasGreaterFailure(loss.intactNanos(), loss.timeNanos())) {
         String name =
             loss.nameId() == WorkloadNames.NO_ID
                 ? "(untraced)"
@@ -120,8 +144,9 @@ final class ReplicaChecker {
             loss.timeNanos(),
             loss.node(),
             name,
-            "name=%s has lost its state, although at most one process, machine or zone at a time has failed since its start at time_ns=%d",
+            "name=%s has lost %s, although at most one process, machine or zone at a time has failed since its start at time_ns=%d",
             name,
+            loss.lacksChanges() ? "confirmed changes" : "its state",
             loss.intactNanos());
       }
     }
@@ -135,6 +160,7 @@ final class ReplicaChecker {
     ReplicaStep start = event.step();
     history.lastLossEndNanos = history.isLost ? event.timeNanos() : history.lastLossEndNanos;
     history.isLost = false;
+    history.lacksChanges = false;
     history.startNanos = event.timeNanos();
     // An accepted state counts only once it is confirmed.
     history.intactNanos =

@@ -121,9 +121,15 @@ class ReplicaCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, EMPTY, true, 0", "2, EMPTY, false, 1", "2, INTACT, true, 1", "5, EMPTY, true, 1"})
-  void excusesARecoverOnlyAfterAQuorumHasLostItsDisks(
-      int voterCount, DiskState disk, boolean isRecovered, int violationCount) {
+  @CsvSource({
+    "2, EMPTY, true, 5, 0",
+    "2, EMPTY, true, 4, 1",
+    "2, EMPTY, false, 5, 1",
+    "2, INTACT, true, 5, 1",
+    "5, EMPTY, true, 5, 1"
+  })
+  void acceptsARefusalOfTheLatestStateOnlyAfterAQuorumHasLostItsDisks(
+      int voterCount, DiskState disk, boolean isRecovered, long tickCount, int violationCount) {
     List<Integer> voters = IntStream.range(0, voterCount).boxed().toList();
     IntStream.range(voterCount, ScriptedHistory.NODE_COUNT).forEach(node -> crash(4, node));
     history.changeView(8, voters, voters);
@@ -136,7 +142,7 @@ class ReplicaCheckerTest {
           writer ->
               writer.recordFault(ScriptedHistory.toNanos(99), 0, true, FaultEffect.Recover.TYPE));
     }
-    addStep(100, Kind.REFUSED, 0, Version.INITIAL);
+    addStep(100, Kind.REFUSED, 0, new Version(10, tickCount, 2));
     assertThat(listMessages(102)).hasSize(violationCount);
   }
 
