@@ -41,3 +41,15 @@ no view was founded for as long as another node's disk was read-only.
 
 **Tests.** `ReadOnlyDiskTest.recoversBesideTheReadOnlyDiskOfAFormerMember`, `waitsForTheReadOnlyDiskOfTheLastMember` for the other side, and both schedules in
 `scenarios/regressions`. Of 60 seeds of 74000004625, all failed before and none does now. **Cost.** None.
+
+## The only host could not return
+
+**Found by** the seed search (39000018899, P5). The only host left, and its vote passed to a gateway with a read-only disk. The host's return then needed a sync on that disk.
+
+**Fix.** The last host removes itself only once a quorum of its successors has synced that view. If they answer and do not sync, it exits as a member, and its next process recovers the cluster.
+
+**Tests.** `VoterTest.passesTheLastHostsVoteOnlyToAQuorumOfWritableDisks` and `only-host-with-read-only-disk.yaml`, whose 60 other seeds pass too. **Cost.** The last host's leave waits for the others' disks.
+
+**If the disks fail after the host has left,** no host is admitted until they are repaired (`admitsNoHostWhileTheDisksThatHaveItsVoteAreReadOnly`). In one run the host never returns, the gateway restarts, and it must admit a new host.
+In the other it has admitted the former host without a sync, is cut off from it, and restarts. Its disk and inputs are equal, so names would have two owners. Keeping the former host on the gateway's disk would separate the runs,
+but the first would then need an operator. Rejected on paper: hosts that scale to zero are commoner than read-only disks.

@@ -59,9 +59,8 @@ without storing a meeting, and without comparing epochs. `FULL_STOP` with a four
   A node without the newest view refuses, and `cluster recover` goes to the coordinator itself.
 - A recovery from a disk that has missed two earlier commands has a lower epoch than their disks. If one of those returns, it ends the
   running cluster, which then needs the command again.
-- Under `available`, two sides can still admit one address under the same number, if its process restarts with an empty or stale disk
-  in between. Sides cannot agree on disjoint numbers, so the identity must grow: each datagram would carry the join id that the view already
-  holds, and the checkers would compare it too. That is not built. The expected failure is in `DivergedViewTest`.
+- Under `available`, two sides can admit one address under [the same number](bug-falling-generations.md#two-sides-under-available).
+- [Two recoveries from one view](bug-two-recoveries.md) have the same epoch.
 - The command waits until the list has been stable for 4 s, which adds that much to an outage.
 
 ## Two false reports

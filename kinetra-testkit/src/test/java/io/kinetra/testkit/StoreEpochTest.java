@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.DurableKind;
 import io.kinetra.store.InMemoryCheckpointStore;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -139,5 +142,87 @@ class StoreEpochTest {
     cluster.runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(10));
 
     assertThat(countConfirmedSaves(cluster, 0)).isEqualTo(NAME_COUNT);
+  }
+
+  /** The first recovery has the later view, and the second has the store. */
+  @ParameterizedTest(name = "hasRestart={0}")
+  @ValueSource(booleans = {false, true})
+  void mergesTwoRecoveriesIntoTheOneThatHasTheStore(boolean hasRestart) {
+    try (SimulatedCluster cluster = startSecondRecovery(1)) {
+      cluster.runFor(Duration.ofSeconds(10));
+      assertThat(countConfirmedSaves(cluster, 0)).as("the first recovery").isZero();
+      assertThat(countConfirmedSaves(cluster, 3)).as("the second recovery").isEqualTo(NAME_COUNT);
+      int generation = cluster.getProcess(3).getClusterState().generation();
+      cluster.crash(1).runFor(Duration.ofSeconds(10));
+      if (hasRestart) {
+        cluster.crash(0).restart(0).runFor(Duration.ofSeconds(15));
+      }
+
+      cluster.heal().runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(5));
+
+      assertThat(countConfirmedSaves(cluster, 0)).isEqualTo(NAME_COUNT);
+      assertThat(cluster.getProcess(3).getClusterState().generation()).isEqualTo(generation);
+      assertThat(cluster.ask(0, SUM.getRef("n0"), 0L))
+          .isInstanceOfSatisfying(Outcome.Ok.class, ok -> assertThat(ok.value()).isEqualTo(3L));
+      assertThat(cluster.finish().violations())
+          .noneMatch(violation -> violation.invariant().equals("S5"));
+    }
+  }
+
+  @Test
+  void endsAFencedRecoveryThatHasLostItsQuorum() {
+    try (SimulatedCluster cluster = startSecondRecovery(1)) {
+      cluster.runFor(Duration.ofSeconds(10)).crash(0).runFor(Duration.ofSeconds(10));
+      int generation = cluster.getProcess(3).getClusterState().generation();
+
+      cluster.heal().runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(5));
+
+      assertThat(countConfirmedSaves(cluster, 1)).isEqualTo(NAME_COUNT);
+      assertThat(cluster.getProcess(3).getClusterState().generation()).isEqualTo(generation);
+      assertThat(cluster.finish().violations())
+          .noneMatch(violation -> violation.invariant().equals("S5"));
+    }
+  }
+
+  @ParameterizedTest(name = "delayMillis={0}")
+  @ValueSource(ints = {0, 20, 50, 100, 150, 200, 300, 500})
+  void keepsTheStoreIfTwoRecoveriesMeetDuringTheSecondTakeover(int delayMillis) {
+    try (SimulatedCluster cluster = startSecondRecovery(delayMillis)) {
+      cluster.runFor(Duration.ofMillis(delayMillis)).heal();
+
+      cluster.runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(10));
+
+      assertThat(countConfirmedSaves(cluster, 0)).isEqualTo(NAME_COUNT);
+      assertThat(cluster.finish().violations())
+          .noneMatch(violation -> violation.invariant().equals("S5"));
+    }
+  }
+
+  /** Recovers nodes 0 and 1, and returns when nodes 3 and 4 have founded a view beside them. */
+  private static SimulatedCluster startSecondRecovery(long seed) {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(seed, 5)
+            .addApplication(new InMemoryCheckpointStore())
+            .addApplication(builder -> builder.addKind(SUM))
+            .start();
+    assertThat(countConfirmedSaves(cluster.runFor(Duration.ofSeconds(2)), 0)).isEqualTo(NAME_COUNT);
+    cluster.crash(2).isolate(3, 4);
+    cluster.runFor(Duration.ofSeconds(10));
+    recoverSide(cluster, 0, 0);
+    cluster
+        .getProcess(0)
+        .sendCommand(new ControlCommand.RaiseTokenFloor(ViewNumbers.toLowestToken(900_000)));
+    cluster.runFor(Duration.ofSeconds(10));
+    recoverSide(cluster, 3, ViewNumbers.toLowestToken(100_000));
+    return cluster;
+  }
+
+  private static void recoverSide(SimulatedCluster cluster, int node, long tokenFloor) {
+    int generation = cluster.getProcess(node).getClusterState().generation();
+    cluster.perform(new TimelineEvent.Recover(cluster.getNowNanos(), node, tokenFloor, false));
+    cluster.runUntil(
+        "a recovery",
+        TIMEOUT,
+        () -> cluster.getProcess(node).getClusterState().generation() > generation);
   }
 }

@@ -35,6 +35,7 @@ public final class Messenger {
   private long clusterId;
   private int generation;
   private int recoveryEpoch;
+  private long storeEpochNumber;
   private int wireVersion = WireVersions.OLDEST;
 
   /** The time at which the paced bytes sent so far would have left at the configured rate. */
@@ -65,13 +66,17 @@ public final class Messenger {
     recoveryEpoch = epoch;
   }
 
+  public void setStoreEpochNumber(long number) {
+    storeEpochNumber = number;
+  }
+
   /** Sends {@code message} once, in fragments if it exceeds a datagram. */
   public void send(NodeAddress destination, ControlMessage message) {
     boolean hasEpoch = recoveryEpoch != 0 && wireVersion >= WireVersions.V6;
     sendWithoutEpoch(
         destination,
         hasEpoch && message instanceof EpochMessage content
-            ? new InEpoch(recoveryEpoch, content)
+            ? new InEpoch(recoveryEpoch, storeEpochNumber, content)
             : message);
   }
 

@@ -92,7 +92,8 @@ public final class RecoveryMessages {
       implements ControlMessage {}
 
   /**
-   * The state of a process and its disk.
+   * The state of a process and its disk. It also accompanies a {@link DiscoveryReply} whose view is
+   * below {@code highestViewNumber}.
    *
    * @param candidates the nodes of the proposals and seals that it has synced since its last view
    * @param memberViewNumber the number of its view, or 0 if it is not a member
@@ -133,9 +134,14 @@ public final class RecoveryMessages {
       MemberProfile profile)
       implements EpochMessage {}
 
-  /** A message of a process that knows of {@code recoveryEpoch} recoveries by an operator. */
+  /**
+   * A message of a process that knows of {@code recoveryEpoch} recoveries by an operator.
+   *
+   * @param storeEpochNumber the {@link StoreEpoch#number} of the last view that it has installed
+   */
   @Since(WireVersions.V6)
-  public record InEpoch(int recoveryEpoch, EpochMessage message) implements ControlMessage {}
+  public record InEpoch(int recoveryEpoch, long storeEpochNumber, EpochMessage message)
+      implements ControlMessage {}
 
   /** Passes an operator's command to a process that can carry it out. */
   @Since(WireVersions.V6)

@@ -177,8 +177,8 @@ class ControlMessageTest {
             "55 0100000000000000016301000000000000000200000000000000030202"
                 + "02010100000000000000e8b9848080c00202030401000100050000000600000006040600000000"),
         new Golden(
-            new RecoveryMessages.InEpoch(2, new RecoveryMessages.DiscoveryRequest(PEER)),
-            "ec 02 52 0163 0100000000000000 0200000000000000 030202"),
+            new RecoveryMessages.InEpoch(2, 7, new RecoveryMessages.DiscoveryRequest(PEER)),
+            "ec 02 07 52 0163 0100000000000000 0200000000000000 030202"),
         new Golden(
             new RecoveryMessages.RecoveryRequest("c", 1, 2, List.of(RECORDS.get(0).address())),
             "ed 0163 0100000000000000 02 01e8b9848080c002"),

@@ -5,12 +5,15 @@ import io.kinetra.core.control.Messenger;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
+import io.kinetra.core.model.Voters;
 import io.kinetra.core.wire.ConsensusMessages.Accept;
 import io.kinetra.core.wire.ConsensusMessages.Accepted;
 import io.kinetra.core.wire.ConsensusMessages.Prepare;
 import io.kinetra.core.wire.ConsensusMessages.Promise;
 import io.kinetra.core.wire.ConsensusMessages.SyncMode;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,10 @@ public final class Proposer {
   private final Acceptor acceptor;
   private final IntList absentSlots;
   private final BitSet answeredSlots = new BitSet();
+
+  /** The members that have synced a value which passes the last host's vote on to them. */
+  private final IntSet syncedSlots = new IntOpenHashSet(0);
+
   private final Broadcast broadcast;
   private final long ballot;
   private State state = State.PREPARING;
@@ -46,6 +53,7 @@ public final class Proposer {
   private boolean isValueSynced;
   private @Nullable Accept ownAccept;
   private @Nullable ViewDelta value;
+  private @Nullable Voters successors;
 
   /**
    * Starts a ballot above any that the local {@code acceptor} has promised.
@@ -158,7 +166,7 @@ public final class Proposer {
     if (state == State.ACCEPTING && accepted.acceptedBallot() == ballot) {
       countAnswer(slot, State.DECIDED);
     } else if (state == State.SYNCING && value != null) {
-      countAnswer(slot, State.ACCEPTING);
+      countAnswer(slot, countSuccessorSync(slot, value) ? State.ACCEPTING : State.SYNCING);
       if (state == State.ACCEPTING) {
         sendValue(nowNanos, value, SyncMode.NO_WAIT);
       }
@@ -184,6 +192,27 @@ public final class Proposer {
       ownAccept = null;
       handleAccepted(nowNanos, selfSlot, acceptor.handleAccept(nowNanos, accept));
     }
+  }
+
+  /** Returns whether this ballot waits for the disks that would take over its proposer's vote. */
+  public boolean isSyncingOwnRemoval() {
+    return state == State.SYNCING && value != null && value.leftSlots().contains(selfSlot);
+  }
+
+  /**
+   * Returns false while the members that would vote in place of the last host lack a quorum of
+   * synced disks. Without one, they could admit no host.
+   */
+  private boolean countSuccessorSync(int slot, ViewDelta proposal) {
+    if (!isSyncingOwnRemoval()) {
+      return true;
+    }
+    syncedSlots.add(slot);
+    successors = successors == null ? proposal.applyTo(view).getVoters() : successors;
+    return Quorums.isQuorum(
+        successors.countAmong(syncedSlots),
+        syncedSlots.contains(successors.getOldestSlot()),
+        successors.getCount());
   }
 
   private void countAnswer(int slot, State stateAtQuorum) {

@@ -99,6 +99,11 @@ final class ConsensusRoles {
     return acceptor.getAcceptedValue();
   }
 
+  /** See {@link Leader#hasOwnRemovalFailed}. */
+  boolean hasOwnRemovalFailed(long nowNanos) {
+    return leader != null && leader.hasOwnRemovalFailed(nowNanos);
+  }
+
   long getNextDeadlineNanos() {
     return leader == null ? Durations.NEVER : leader.getNextDeadlineNanos();
   }

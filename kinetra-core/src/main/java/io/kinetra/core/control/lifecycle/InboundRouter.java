@@ -96,9 +96,14 @@ final class InboundRouter {
     if (header.getGeneration() == 0) {
       ControlMessage message = readMessage(source, type);
       if (message instanceof InEpoch inEpoch) {
-        return routeAnonymous(nowNanos, source, inEpoch.recoveryEpoch(), inEpoch.message());
+        return routeAnonymous(
+            nowNanos,
+            source,
+            inEpoch.recoveryEpoch(),
+            inEpoch.storeEpochNumber(),
+            inEpoch.message());
       }
-      return message == null ? null : routeAnonymous(nowNanos, source, 0, message);
+      return message == null ? null : routeAnonymous(nowNanos, source, 0, 0, message);
     }
     MemberSession session = lifecycle.getSession();
     if (memory.getClusterId() != 0 && header.getClusterId() != memory.getClusterId()) {
@@ -171,7 +176,7 @@ final class InboundRouter {
   }
 
   private @Nullable RejectReason routeAnonymous(
-      long nowNanos, NodeAddress source, int epoch, ControlMessage message) {
+      long nowNanos, NodeAddress source, int epoch, long storeEpochNumber, ControlMessage message) {
     if (!lifecycle.isActive()) {
       return RejectReason.WRONG_GENERATION;
     }
@@ -194,7 +199,7 @@ final class InboundRouter {
     } else if (message instanceof ContractMessages.ContractPage page) {
       memory.getContracts().handlePage(nowNanos, source, page);
     } else if (lifecycle.getSession() != null) {
-      lifecycle.getSession().handleAnonymousMessage(nowNanos, source, message);
+      lifecycle.getSession().handleAnonymousMessage(nowNanos, source, storeEpochNumber, message);
     } else if (lifecycle.getJoiner() != null) {
       routeToJoiner(nowNanos, source, message, lifecycle.getJoiner());
     }

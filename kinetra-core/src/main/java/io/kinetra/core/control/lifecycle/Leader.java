@@ -80,6 +80,7 @@ final class Leader implements LeaseManager.ReportListener {
   /** Until when a view keeps the timeouts for slow paths. */
   private long slowPathEndNanos;
 
+  private long proposalNanos;
   private long syncDeadlineNanos;
   private long backoffUntilNanos;
   private int preemptionCount;
@@ -236,6 +237,17 @@ final class Leader implements LeaseManager.ReportListener {
       }
     }
     return decided;
+  }
+
+  /**
+   * Returns whether every member answers, and yet their disks cannot take over the vote of this
+   * last host. It then stays in the view when it exits, and its next process recovers the cluster.
+   */
+  boolean hasOwnRemovalFailed(long nowNanos) {
+    return proposer != null
+        && proposer.isSyncingOwnRemoval()
+        && nowNanos - proposalNanos > context.config().evictionTimeoutNanos() + SYNC_TIMEOUT_NANOS
+        && detector.listOverdueSlots(nowNanos).isEmpty();
   }
 
   /** Returns why {@code delta}, which this leader has decided, evicts {@code slot}. */
@@ -399,6 +411,7 @@ final class Leader implements LeaseManager.ReportListener {
         (changes.isRequested(delta) || stalledAcceptorNanos != Durations.NEVER)
             && !isObsolete(nowNanos, ballot);
     if (ballot.getValue() != null || (isNeeded && delta.number() <= View.MAX_NUMBER)) {
+      proposalNanos = nowNanos;
       syncDeadlineNanos = nowNanos + SYNC_TIMEOUT_NANOS;
       ballot.propose(nowNanos, delta);
     } else {

@@ -89,7 +89,7 @@ final class MemberSession {
     learner = new Learner(context, history);
     notices = new NoticeSender(context, history, leases, readiness, memory);
     sides = new SideSelector(nowNanos, context, history, leases, notices, readiness);
-    histories = new HistorySelector(context, memory, history, learner);
+    histories = new HistorySelector(context, memory, history, lease, learner);
     roles =
         new ConsensusRoles(nowNanos, context, memory, history, leases, sides, notices, readiness);
     admissions = new AdmissionService(context, history, notices, selfSlot);
@@ -187,15 +187,20 @@ final class MemberSession {
     leases.handleMessage(nowNanos, slot, message, roles.getLeader());
   }
 
-  /** Handles a message that is valid from any process of the cluster. */
-  void handleAnonymousMessage(long nowNanos, NodeAddress source, ControlMessage message) {
+  /**
+   * Handles a message that is valid from any process of the cluster.
+   *
+   * @param storeEpochNumber that of the sender's view, or 0 before an operator's first recovery
+   */
+  void handleAnonymousMessage(
+      long nowNanos, NodeAddress source, long storeEpochNumber, ControlMessage message) {
     if (state != State.ACTIVE) {
       return;
     }
     if (message instanceof Decision decision) {
       handleDecision(nowNanos, source, decision);
     } else if (message instanceof ViewNotice notice) {
-      handleNotice(nowNanos, source, notice);
+      handleNotice(nowNanos, source, notice, storeEpochNumber);
     } else if (message instanceof NoticeRequest request) {
       notices.answer(nowNanos, source, request);
     } else if (message instanceof JoinRequest request) {
@@ -243,9 +248,10 @@ final class MemberSession {
     }
   }
 
-  private void handleNotice(long nowNanos, NodeAddress source, ViewNotice notice) {
+  private void handleNotice(
+      long nowNanos, NodeAddress source, ViewNotice notice, long storeEpochNumber) {
     if (policy.hasOneHistory()) {
-      if (histories.mustYield(nowNanos, source, notice)) {
+      if (histories.mustYield(nowNanos, source, notice, storeEpochNumber)) {
         informer = source;
         end(
             nowNanos,
@@ -298,7 +304,8 @@ final class MemberSession {
     boolean needsNoView =
         getIntent() == Intent.LEAVE
             && ((getView().getMemberCount() == 1 && !learner.isAnnouncing())
-                || nowNanos >= lease.getExpiryNanos());
+                || nowNanos >= lease.getExpiryNanos()
+                || roles.hasOwnRemovalFailed(nowNanos));
     if (needsNoView || (learner.hasFailed() && policy.hasOneHistory())) {
       end(nowNanos, 0);
     } else if (!mergeContact.isNone()) {

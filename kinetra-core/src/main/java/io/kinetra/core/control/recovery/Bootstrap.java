@@ -32,6 +32,7 @@ public final class Bootstrap {
   private final ClusterEvidence evidence;
   private final ClusterSelector selector;
   private final StateResponder responder;
+  private final ViewNumberExchange numbers;
   private final CoordinatorElection election;
   private final Initializer initializer;
   private final RecoveryCoordinator coordinator;
@@ -51,6 +52,7 @@ public final class Bootstrap {
     evidence = new ClusterEvidence(context, memory);
     selector = new ClusterSelector(nowNanos, context, memory, host, evidence);
     responder = new StateResponder(context, memory, host, evidence);
+    numbers = new ViewNumberExchange(nowNanos, context, memory, host, responder);
     election = new CoordinatorElection(context, memory);
     initializer = new Initializer(nowNanos, context, memory, host, responder, evidence);
     coordinator = new RecoveryCoordinator(context, memory, host, responder, election);
@@ -121,11 +123,17 @@ public final class Bootstrap {
     if (message instanceof DiscoveryRequest request) {
       handleDiscoveryRequest(nowNanos, source, epoch, request.sender());
     } else if (message instanceof DiscoveryReply reply) {
+      numbers.handleReply(nowNanos, source, reply.sender());
       if (epochs.checkPeer(nowNanos, source, epoch, reply.sender())) {
         evidence.handleReply(nowNanos, source, reply);
         selector.handlePeer(nowNanos, source, reply.sender());
         election.handleReply(nowNanos, source, reply);
-        notifyOtherView(nowNanos, source, reply.sender(), reply.isLeased());
+        // A view that the store has fenced must yield although it is later, and has no quorum.
+        notifyOtherView(
+            nowNanos,
+            source,
+            reply.sender(),
+            reply.isLeased() || (epoch > 0 && reply.sender().viewNumber() > 0));
       }
     } else if (message instanceof StateRequest request) {
       if (request.purpose() == Purpose.INITIALIZE) {
@@ -136,6 +144,7 @@ public final class Bootstrap {
         context.send(source, report);
       }
     } else if (message instanceof StateReport report) {
+      numbers.recordNumber(nowNanos, report.sender(), report.highestViewNumber());
       if (epochs.checkPeer(nowNanos, source, epoch, report.sender())) {
         initializer.handleReport(source, report);
         coordinator.handleReport(source, report);
@@ -156,8 +165,9 @@ public final class Bootstrap {
       evidence.handleRequest(nowNanos, source, peer);
       selector.handlePeer(nowNanos, source, peer);
       election.handlePeer(nowNanos, source, peer);
-      notifyOtherView(nowNanos, source, peer, /* isLeased= */ false);
+      notifyOtherView(nowNanos, source, peer, /* mayBeRival= */ false);
     }
+    numbers.handleRequest(nowNanos, source, peer);
     DiscoveryReply reply = election.createReply(host.getState().isLeased(nowNanos));
     if (peer.maxWireVersion() < WireVersions.V6) {
       // The reply tells an earlier release why it cannot join.
@@ -171,12 +181,13 @@ public final class Bootstrap {
    * A process with an earlier view, or on another side, may know no member of this one. A copy of
    * this cluster under another name has its id, and a notice would end members of either.
    */
-  private void notifyOtherView(long nowNanos, NodeAddress source, PeerInfo peer, boolean isLeased) {
+  private void notifyOtherView(
+      long nowNanos, NodeAddress source, PeerInfo peer, boolean mayBeRival) {
     ClusterState state = host.getState();
     if (peer.clusterId() == state.clusterId()
         && peer.clusterName().equals(context.identity().clusterName())
         && (peer.viewNumber() < state.view().getNumber()
-            || (isLeased && state.view().findSlot(source) < 0))) {
+            || (mayBeRival && state.view().findSlot(source) < 0))) {
       host.sendNotice(nowNanos, source);
     }
   }
@@ -212,11 +223,12 @@ public final class Bootstrap {
     }
     coordinator.poll(nowNanos, selector.mayBeSuperseded(nowNanos));
     selector.poll(nowNanos);
+    numbers.poll(nowNanos);
   }
 
   public long getNextDeadlineNanos() {
     return Math.min(
-        selector.getNextDeadlineNanos(),
+        Math.min(selector.getNextDeadlineNanos(), numbers.getNextDeadlineNanos()),
         Math.min(initializer.getNextDeadlineNanos(), coordinator.getNextDeadlineNanos()));
   }
 }

@@ -13,6 +13,8 @@ import java.util.List;
 
 /** What a process knows about its cluster, across its generations. */
 public final class ClusterMemory {
+  private static final int MAX_SAMPLE_SIZE = 8;
+
   private final ControlContext context;
   private final StateStore store;
   private final ContractExchange contracts;
@@ -52,6 +54,16 @@ public final class ClusterMemory {
   /** Returns the seeds other than this node. */
   public ObjectList<NodeAddress> getSeeds() {
     return seeds;
+  }
+
+  /** The first seed is always included: it is usually the founder, and at a cold start a member. */
+  List<NodeAddress> drawSeedSample() {
+    List<NodeAddress> sample = new ObjectArrayList<>();
+    for (int i = 0; i < Math.min(seeds.size(), MAX_SAMPLE_SIZE); i++) {
+      boolean isRandom = i > 0 && seeds.size() > MAX_SAMPLE_SIZE;
+      sample.add(seeds.get(isRandom ? context.random().nextInt(seeds.size()) : i));
+    }
+    return sample;
   }
 
   boolean isSeed() {

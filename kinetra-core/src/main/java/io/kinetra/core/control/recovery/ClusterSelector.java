@@ -8,7 +8,6 @@ import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.objects.ObjectList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * denies it, or if it stays without a quorum while most seeds serve another.
  */
 final class ClusterSelector {
-  private static final int MAX_SAMPLE_SIZE = 8;
   private static final long REQUEST_INTERVAL_NANOS = 200 * Durations.MILLISECOND;
 
   /** How long the other seeds have once most have answered; they are asked four times. */
@@ -44,7 +42,6 @@ final class ClusterSelector {
   private long clusterHeardNanos;
   private boolean hasHeardOwnCluster;
   private boolean hasHeardOtherCluster;
-  private boolean hasPolled;
   private Blocker blocker = Blocker.NONE;
 
   /** Whether the last count showed that another serving cluster lacks a majority of the seeds. */
@@ -116,12 +113,6 @@ final class ClusterSelector {
   }
 
   void poll(long nowNanos) {
-    if (!hasPolled && !isQuerying(nowNanos)) {
-      // The answers arrive before the first election, which could continue a superseded cluster.
-      startRound(nowNanos);
-      sample.forEach(memory::sendDiscoveryRequest);
-    }
-    hasPolled = true;
     if (!isQuerying(nowNanos)) {
       keepsCluster = false;
       sample.clear();
@@ -190,15 +181,10 @@ final class ClusterSelector {
     return peer.clusterName().equals(context.identity().clusterName());
   }
 
-  /** The first seed is always asked: it is usually the founder, and at a cold start a member. */
   private void startRound(long nowNanos) {
-    ObjectList<NodeAddress> seeds = memory.getSeeds();
     sample.clear();
     answers.clear();
-    for (int i = 0; i < Math.min(seeds.size(), MAX_SAMPLE_SIZE); i++) {
-      boolean isRandom = i > 0 && seeds.size() > MAX_SAMPLE_SIZE;
-      sample.add(seeds.get(isRandom ? context.random().nextInt(seeds.size()) : i));
-    }
+    sample.addAll(memory.drawSeedSample());
     roundEndNanos = nowNanos + StateQuery.TIMEOUT_NANOS;
     nextRequestNanos = nowNanos;
   }

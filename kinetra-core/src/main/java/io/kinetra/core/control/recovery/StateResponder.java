@@ -77,6 +77,12 @@ final class StateResponder {
         skipsSync);
   }
 
+  /** Returns a report whose nonce answers no query. */
+  StateReport createUnrequestedReport(long nowNanos) {
+    return createReport(
+        nowNanos, createRequest(Purpose.INSPECT, 0, List.of()), /* isContending= */ false);
+  }
+
   /** Returns null if the request is for another cluster, or must be repeated after a sync. */
   @Nullable StateReport answer(long nowNanos, NodeAddress source, StateRequest request) {
     StateStore store = memory.getStore();
@@ -171,7 +177,7 @@ final class StateResponder {
     return new StateReport(
         request.nonce(),
         store.createPeerInfo(),
-        store.getHighestViewNumber(),
+        store.getKnownViewNumber(),
         store.listReportedCandidates(),
         state.isMember() ? state.view().getNumber() : 0,
         state.view().getVoters().getCount(),

@@ -68,6 +68,13 @@ public final class StateStore implements ProposalLog {
   private long memberId;
   private long clusterId;
   private int highestViewNumber;
+
+  /**
+   * The highest number that another process has reported. It is apart from {@link
+   * #highestViewNumber}, because the view with that number may be about to admit this process.
+   */
+  private int reportedViewNumber;
+
   private int weakenedViewNumber;
   private boolean isYielding;
   private boolean isDirty;
@@ -106,6 +113,19 @@ public final class StateStore implements ProposalLog {
     return highestViewNumber;
   }
 
+  /** Returns the number that the first view of a founding or a recovery must exceed. */
+  int getKnownViewNumber() {
+    return Math.max(highestViewNumber, reportedViewNumber);
+  }
+
+  /** Stores a number that another process knows, and may forget before the next view. */
+  void recordReportedNumber(int viewNumber) {
+    if (viewNumber > getKnownViewNumber()) {
+      reportedViewNumber = viewNumber;
+      isDirty = true;
+    }
+  }
+
   /** Returns whether this process has installed a view, and some host has a holder in the last. */
   boolean hasViewWithHolders() {
     return !view.listSlots(slot -> !view.getPair(slot).isEmpty()).isEmpty();
@@ -130,7 +150,7 @@ public final class StateStore implements ProposalLog {
   }
 
   /** Returns the highest epoch that this process knows, to which any view of its own belongs. */
-  int getRecoveryEpoch() {
+  public int getRecoveryEpoch() {
     return recoveryEpoch;
   }
 
@@ -314,6 +334,7 @@ public final class StateStore implements ProposalLog {
     }
     pauseSetting = installed.getPauseSetting().isSet() ? installed.getPauseSetting() : pauseSetting;
     view = installed;
+    context.messenger().setStoreEpochNumber(installed.getStoreEpoch().number());
     viewStartNanos = nowNanos;
     isViewSuperseded = false;
     history = installedHistory;
@@ -388,7 +409,7 @@ public final class StateStore implements ProposalLog {
     writer.storeHint(
         new StoredState(
                 clusterId,
-                highestViewNumber,
+                getKnownViewNumber(),
                 memberId,
                 hasJoined() ? context.identity().lockId() : initial.lockId(),
                 hasJoined()

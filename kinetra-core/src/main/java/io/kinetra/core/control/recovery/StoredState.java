@@ -12,7 +12,8 @@ import java.util.List;
  * wireVersion}.
  *
  * @param clusterId the cluster that this disk has been part of, or 0
- * @param highestViewNumber the highest number that it has installed, accepted or been sealed at
+ * @param highestViewNumber the highest number that it has installed, accepted, been sealed at or
+ *     heard of
  * @param memberId a random number that identifies this disk on any address, or 0 if it has none yet
  * @param lockId the {@link NodeIdentity#lockId} of the process that installed the last view
  * @param joinId the join id of that process in that view

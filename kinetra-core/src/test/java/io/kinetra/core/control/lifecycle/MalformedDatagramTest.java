@@ -48,7 +48,8 @@ class MalformedDatagramTest {
     }
     cluster.runFor(5 * SECOND);
     cluster.get(0).confirmRecovery();
-    cluster.runFor(10 * SECOND);
+    // The recovery and the 198 joins can take over 10 s.
+    cluster.runFor(20 * SECOND);
     // The recipients of a witness's notice pass it on to their leader.
     byte[] notice = PreparedExitNotice.of(List.of(cluster.get(4).getState())).encode();
     cluster.get(4).crash();

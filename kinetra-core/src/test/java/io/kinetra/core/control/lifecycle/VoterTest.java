@@ -14,7 +14,9 @@ import io.kinetra.core.model.View;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VoterTest {
@@ -187,5 +189,55 @@ class VoterTest {
     assertThat(view.getVoters().getCount()).isEqualTo(3);
     assertThat(view.isVoter(view.findSlot(cluster.get(0).getStatus().proposer()))).isTrue();
     assertSurvivesCrash(cluster, index -> index < 4);
+  }
+
+  @ParameterizedTest(name = "nodeCount={0} readOnlyCount={1}")
+  @CsvSource({"2, 1, false", "4, 2, false", "4, 1, true"})
+  void passesTheLastHostsVoteOnlyToAQuorumOfWritableDisks(
+      int nodeCount, int readOnlyCount, boolean isVotePassed) {
+    ControlCluster cluster = startFormed(1, nodeCount, index -> index == 0);
+    cluster.runFor(SECOND);
+    IntStream.rangeClosed(1, readOnlyCount)
+        .forEach(index -> cluster.get(index).isDiskReadOnly = true);
+
+    cluster.get(0).submit(new ControlCommand.Drain());
+    cluster.waitUntil("left", 8 * SECOND, () -> cluster.get(0).hasLeft);
+    cluster.runFor(SECOND);
+    assertThat(cluster.get(1).getState().view().getVoters().isRestricted())
+        .isNotEqualTo(isVotePassed);
+
+    cluster.start(0, cluster.get(0).hint);
+    cluster.waitUntilConverged(12 * SECOND);
+  }
+
+  /** After a restart, the gateway could admit another host beside one that its disk omits. */
+  @Test
+  void admitsNoHostWhileTheDisksThatHaveItsVoteAreReadOnly() {
+    ControlCluster cluster = startFormed(1, 2, index -> index == 0);
+    cluster.get(0).submit(new ControlCommand.Drain());
+    cluster.waitUntil("left", 5 * SECOND, () -> cluster.get(0).hasLeft);
+    cluster.runFor(SECOND);
+    cluster.get(1).isDiskReadOnly = true;
+
+    cluster.start(0, cluster.get(0).hint);
+    cluster.runFor(30 * SECOND);
+
+    assertThat(cluster.get(0).getState().isMember()).isFalse();
+    assertThat(cluster.get(1).isLeased()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void passesTheLastHostsVoteToAMemberThatPauses(long seed) {
+    ControlCluster cluster = startFormed(seed, 2, index -> index == 0);
+    cluster.get(0).hasActors = true;
+    cluster.get(0).submit(new ControlCommand.Drain());
+    cluster.runFor(SECOND);
+
+    cluster.get(1).pause(2 * SECOND);
+    cluster.get(0).submit(new ControlCommand.Leave());
+    cluster.waitUntil("left", 5 * SECOND, () -> cluster.get(0).hasLeft);
+
+    cluster.waitUntilConverged(5 * SECOND);
   }
 }

@@ -1,0 +1,19 @@
+# Two recoveries merged into the fenced one
+
+**Found by** reading the code.
+
+**Cause.** Two recoveries by operators from one view begin the same recovery epoch. The last to reach the store takes it over, and fences the other. But when they met, the higher view number won.
+If that was the fenced one, it ended the serving cluster and refused every save until `kinetra store accept`. One of the two recoveries may have been down in between.
+
+**Fix.** `InEpoch` carries the number of the sender's store epoch, and the higher one wins while it has a quorum (`HistorySelector`). The store's compare-and-set orders those numbers.
+A recovery that has yet to record its takeover does not yield for 3 s, because it may have written the row already.
+
+| Option | Rejected on paper, because |
+|---|---|
+| The store obeys the view numbers | A second recovery must get the store if the first is dead, whatever its number |
+| The takeover raises the recovery epoch | A member that has yet to install that view would hear of a higher epoch, and end |
+| The winner takes the store back | It ends the actors of the only side that could serve |
+
+**What remains.** If the recovery with the store has no quorum when they meet, its nodes join the other one. That cannot know whether more of them run elsewhere, and refuses the store until an operator accepts it.
+
+**Tests.** The last three of `StoreEpochTest`. Their first version had its saves confirmed without the fix: the fenced side also had the later founding, so the node that had begun the row took the store over again.
