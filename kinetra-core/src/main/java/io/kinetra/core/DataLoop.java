@@ -22,6 +22,7 @@ import io.kinetra.core.data.hosting.ActorScan;
 import io.kinetra.core.data.hosting.ExecutorDriver;
 import io.kinetra.core.data.hosting.ExecutorStatus;
 import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.core.data.hosting.InboundBatch;
 import io.kinetra.core.data.link.LinkCounters;
 import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.data.link.LinkListener;
@@ -99,7 +100,7 @@ public final class DataLoop implements Loop {
     copies = new Copies(context);
     actors =
         new ActorRuntime(context, identity, catalog, driver, router, directory, transfers, copies);
-    inbound = new InboundBatch(router, actors, dispatcher::rejectMalformed);
+    inbound = actors.linkBatch;
     progress = new ProgressReporter(nowNanos);
   }
 
@@ -185,9 +186,7 @@ public final class DataLoop implements Loop {
   @Override
   public void poll(long nowNanos) {
     advanceTime(nowNanos);
-    if (cluster.isLeased()) {
-      inbound.flush();
-    }
+    actors.scheduler.beginPoll();
     boolean hasNothingToServe =
         actors.getActorCount() == 0
             && cluster.getState().isMember()
@@ -236,7 +235,7 @@ public final class DataLoop implements Loop {
 
   /** Lets the calling thread, which now drives the loop, use the node's scope outside a turn. */
   public void bindThread() {
-    actors.scheduler.serialExecutor.bindThread();
+    actors.scheduler.bindThread();
   }
 
   /** Returns whether the present thread has a callback or a turn to run. */
@@ -345,14 +344,16 @@ public final class DataLoop implements Loop {
 
     @Override
     public void onMessage(int slot, int senderRefutation, WireReader message) {
+      inbound.flushIfFull();
 
       try {
         DataMessageType type = DataMessageType.read(message);
         switch (type) {
-          case ASK -> addRequest(slot, senderRefutation, message);
+          case ASK -> addRequest(slot, message);
           case TELL, CREATE, LOOKUP, WATCH ->
-              inbound.add(slot, senderRefutation, Envelope.read(type, message));
-          case REPLY -> inbound.add(slot, senderRefutation, RoutingMessages.Reply.read(message));
+              inbound.addEnvelope(slot, Envelope.read(type, message));
+          case REPLY ->
+              inbound.addReply(slot, senderRefutation, RoutingMessages.Reply.read(message));
           case REFUSED, FAILED, BOUNCE, FLUSH, FLUSHED, SYNC, SYNCED -> {
             inbound.flush();
             router.handleMessage(slot, type.readBody(message));
@@ -406,12 +407,12 @@ public final class DataLoop implements Loop {
       prober.recordAnswer(slot);
     }
 
-    private void addRequest(int slot, int senderRefutation, WireReader message) {
+    private void addRequest(int slot, WireReader message) {
       int queueTime = QueueTime.read(message);
       Envelope request = Envelope.read(DataMessageType.ASK, message);
       request = router.getResponder().ageRequest(slot, request, queueTime);
       if (request != null) {
-        inbound.add(slot, senderRefutation, request);
+        inbound.addEnvelope(slot, request);
       }
     }
 

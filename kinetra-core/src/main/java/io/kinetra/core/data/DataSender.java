@@ -64,14 +64,15 @@ public final class DataSender {
   }
 
   /** The same for the reply to request {@code id}. */
-  public boolean tryReplyInPlace(int slot, long id, long token, byte[] payload, int length) {
+  public boolean tryReplyInPlace(
+      int slot, long id, long token, byte[] payload, int offset, int length) {
     WireWriter target =
         links.tryBeginMessage(slot, RoutingMessages.Reply.MAX_HEADER_LENGTH + length);
     if (target == null) {
       return false;
     }
     RoutingMessages.Reply.writeHeader(writeType(DataMessageType.REPLY, target), id, token)
-        .writeRawBytes(payload, 0, length);
+        .writeRawBytes(payload, offset, length);
     links.endMessage(slot, /* isReply= */ true);
     return true;
   }

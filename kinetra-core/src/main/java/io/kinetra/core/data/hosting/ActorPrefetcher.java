@@ -7,7 +7,6 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.RegistrationMap;
-import io.kinetra.core.data.routing.NodeRequestSender;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Envelope;
@@ -21,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * and waits for each miss in turn, whereas the iterations of these short loops overlap.
  * journal/request-path.md has the measurements.
  */
-public final class ActorPrefetcher {
-  public static final int BATCH_SIZE = NodeRequestSender.BATCH_SIZE;
+final class ActorPrefetcher {
+  static final int BATCH_SIZE = 64;
 
   /** Fewer misses than this do not repay a second pass. */
-  public static final int MIN_BATCH_SIZE = 3;
+  static final int MIN_BATCH_SIZE = 3;
 
   private static final int TICKING_ACTOR_COUNT = 2_048;
   private static final int MAX_TICK_TARGET_COUNT = 12;
@@ -59,40 +58,45 @@ public final class ActorPrefetcher {
     registrations = registrar.getRegistrations();
   }
 
-  /** Loads the records of the envelopes' names, and the requests of the replies. */
-  public void prefetchMessages(@Nullable DataMessage[] messages, int messageCount) {
-    if (messageCount < MIN_BATCH_SIZE) {
+  /**
+   * Loads the actors of the envelopes from {@code startIndex} to {@code endIndex}, and the requests
+   * of the replies. The likely record of each envelope goes to the same index of {@code records}.
+   */
+  void prefetchMessages(
+      @Nullable DataMessage[] messages, @Nullable Object[] records, int startIndex, int endIndex) {
+    if (endIndex - startIndex < MIN_BATCH_SIZE) {
       return;
     }
-    for (int index = 0; index < messageCount; index++) {
+    int sum = 0;
+    for (int index = startIndex; index < endIndex; index++) {
       if (messages[index] instanceof Envelope envelope) {
         messageIndexes[count] = index;
         keyHashes[count++] = envelope.key().getHash();
       } else if (messages[index] instanceof RoutingMessages.Reply reply) {
-        checksum += router.prefetchRequest(reply.id());
+        sum += router.prefetchRequest(reply.id());
       }
     }
-    prefetchNames();
+    prefetchNames(records);
+    for (int index = 0; index < count; index++) {
+      if (records[messageIndexes[index]] instanceof HostedActor actor) {
+        sum += actor.activation.prefetchActor();
+      }
+    }
+    checksum += sum;
+    count = 0;
   }
 
-  /** Removes and returns the likely record for the envelope at {@code index} of those, or null. */
-  public @Nullable Object takeCandidate(int index) {
-    Object candidate = candidates[index];
-    candidates[index] = null;
-    return candidate;
-  }
-
-  /** Loads the records and keys of {@link #keyHashes} as candidates, and empties that. */
-  private void prefetchNames() {
+  /** Loads the records and keys of {@link #keyHashes}, and stores the former in {@code records}. */
+  private void prefetchNames(@Nullable Object[] records) {
     int sum = 0;
     for (int index = 0; index < count; index++) {
       sum += registrations.prefetchEntry(keyHashes[index]);
     }
     for (int index = 0; index < count; index++) {
-      candidates[messageIndexes[index]] = registrations.findCandidate(keyHashes[index]);
+      records[messageIndexes[index]] = registrations.findCandidate(keyHashes[index]);
     }
     for (int index = 0; index < count; index++) {
-      if (candidates[messageIndexes[index]] instanceof HostedActor actor) {
+      if (records[messageIndexes[index]] instanceof HostedActor actor) {
         sum +=
             actor.getKey().prefetchFields()
                 + actor.phase
@@ -100,7 +104,6 @@ public final class ActorPrefetcher {
       }
     }
     checksum += sum;
-    count = 0;
   }
 
   /** Runs before each turn from {@code queue}; returns whether it has loaded the leading actors. */
@@ -148,6 +151,10 @@ public final class ActorPrefetcher {
     }
   }
 
+  void endTurn() {
+    tickIndex = -1;
+  }
+
   @SuppressWarnings("ReferenceEquality") // An unchanged reference needs no store.
   void observeTell(ActorRef<?, ?> target) {
     if (tickIndex >= 0 && tickTargetCount < MAX_TICK_TARGET_COUNT) {
@@ -173,9 +180,9 @@ public final class ActorPrefetcher {
     }
     checksum += sum;
     keyCount = 0;
-    int localCount = count;
-    prefetchNames();
-    Arrays.fill(candidates, 0, localCount, null);
+    prefetchNames(candidates);
+    Arrays.fill(candidates, 0, count, null);
+    count = 0;
   }
 
   private void addTarget(ActorKey key) {

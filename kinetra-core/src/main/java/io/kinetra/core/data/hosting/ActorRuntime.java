@@ -60,7 +60,17 @@ public final class ActorRuntime extends DataComponent {
   private final Quarantine quarantine;
   final Admission admission;
   public final Scheduler scheduler;
-  public final ActorPrefetcher prefetcher;
+  final ActorPrefetcher prefetcher;
+  final HandlerBacklog handlerBacklog = new HandlerBacklog();
+  final TurnFiller turnFiller;
+  final TurnCompleter turnCompleter;
+  final InlineTurns inlineTurns;
+  final WorkerTurns workerTurns;
+  public final InboundBatch linkBatch;
+
+  /** The node's requests to itself. They must be delivered before it sends anything else. */
+  final InboundBatch nodeBatch;
+
   public final Effects effects;
   final Watches watches;
   final Subscriptions subscriptions;
@@ -72,7 +82,7 @@ public final class ActorRuntime extends DataComponent {
   public final Inheritances inheritances;
   final Router router;
   final Directory directory;
-  public final Deliveries deliveries;
+  final Deliveries deliveries;
   final OutputDispatcher outputs;
   final HostSelector hosts;
   final StartDelegator starts;
@@ -159,10 +169,23 @@ public final class ActorRuntime extends DataComponent {
     activations = new Activations(context, this);
     deliveries = new Deliveries(context, this);
     outputs = new OutputDispatcher(context, this);
-    scheduler = new Scheduler(context, driver, environment, this);
+    linkBatch = new InboundBatch(context, this, /* isFromNode= */ false);
+    nodeBatch = new InboundBatch(context, this, /* isFromNode= */ true);
+    turnFiller = new TurnFiller(context, driver, this);
+    turnCompleter = new TurnCompleter(context, this);
+    inlineTurns = new InlineTurns(context, driver, environment, this);
+    workerTurns = new WorkerTurns(context, driver, environment, this);
+    scheduler = new Scheduler(context, driver, this);
     leaseTerms = new LeaseTerms(context, this);
     evacuator = new DelayEvacuator(context, this, copies.sender);
+    connectRouter();
+  }
+
+  private void connectRouter() {
     router.setLocalReceiver(deliveries::receiveLocally);
+    router
+        .getNodeRequests()
+        .setLocalReceiver(request -> nodeBatch.addEnvelope(cluster.getSelfSlot(), request));
     router.getDeadLetters().setListener(this::scheduleDeadLetterHandlers);
   }
 
@@ -245,7 +268,7 @@ public final class ActorRuntime extends DataComponent {
   /** Fails the actor whose {@code turn} does not end, and quarantines its name. */
   public void handleStuckTurn(Turn turn, Throwable evidence) {
     String cause = String.valueOf(evidence.getMessage());
-    HostedActor actor = scheduler.abandonTurn(turn, cause);
+    HostedActor actor = workerTurns.abandonTurn(turn, cause);
     if (actor != null) {
       quarantine.add(actor.getKey());
       events.onApplicationFailure(time.getNowNanos(), actor.toString(), evidence);

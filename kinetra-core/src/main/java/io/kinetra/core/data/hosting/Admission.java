@@ -72,7 +72,8 @@ final class Admission extends DataComponent {
     boolean isAdmitted =
         hasRoom(actor.mailbox)
             && (message.isRequest()
-                ? canAnswerInTime(actor, message) && canSendReplyInTime(message)
+                ? canAnswerInTime(actor, message)
+                    && canSendReplyInTime(message.callerSlot, message.getTimeoutNanos())
                 : !isOverloaded(actor));
     if (!isAdmitted) {
       actor.hostedKind.overloadedCount++;
@@ -143,10 +144,15 @@ final class Admission extends DataComponent {
   }
 
   /** Small requests can ask for more large replies than the network carries. */
-  private boolean canSendReplyInTime(Delivery request) {
-    return !links.isBacklogged(request.callerSlot)
-        && links.estimateWaitNanos(request.callerSlot)
-            <= Math.max(requestTimeoutNanos, request.getTimeoutNanos()) / REPLY_WAIT_DIVISOR;
+  private boolean canSendReplyInTime(int slot, long timeoutNanos) {
+    return !links.isBacklogged(slot)
+        && links.estimateWaitNanos(slot)
+            <= Math.max(requestTimeoutNanos, timeoutNanos) / REPLY_WAIT_DIVISOR;
+  }
+
+  /** Returns whether {@link #canSendReplyInTime} holds for every request from {@code slot}. */
+  boolean canSendAnyReplyInTime(int slot) {
+    return canSendReplyInTime(slot, 0);
   }
 
   private boolean canAnswerInTime(HostedActor actor, Delivery request) {

@@ -56,7 +56,6 @@ public final class Deliveries extends DataComponent {
   private final Directory directory;
   private final Responder responder;
   private final NodeRequestSender nodeRequests;
-  private final ActorPrefetcher prefetcher;
   private final HostedKinds kinds;
   private final HostSelector hosts;
   private final StartDelegator starts;
@@ -75,7 +74,6 @@ public final class Deliveries extends DataComponent {
     directory = runtime.directory;
     responder = runtime.router.getResponder();
     nodeRequests = runtime.router.getNodeRequests();
-    prefetcher = runtime.prefetcher;
     kinds = runtime.kinds;
     hosts = runtime.hosts;
     starts = runtime.starts;
@@ -91,28 +89,46 @@ public final class Deliveries extends DataComponent {
   }
 
   /**
-   * Handles a message from a link; {@code candidate} is from {@link ActorPrefetcher#takeCandidate}.
+   * Handles a message of an {@link InboundBatch}.
+   *
+   * @param candidate the likely record of its name, or null
+   * @param isFromNode whether it is a request of the node's own code that has passed no link
    */
-  public void handleEnvelope(int slot, Envelope envelope, @Nullable Object candidate) {
-    refuseIfSet(slot, envelope, route(slot, envelope, candidate));
+  void handleEnvelope(int slot, Envelope envelope, @Nullable Object candidate, boolean isFromNode) {
+    Refusal refusal = route(slot, envelope, candidate);
+    if (refusal != null && isFromNode) {
+      nodeRequests.refuse(envelope, refusal);
+    } else {
+      refuseIfSet(slot, envelope, refusal);
+    }
   }
 
-  /** Takes the requests that the node's own code has made to this node since the last call. */
-  void deliverNodeRequests() {
-    int count = nodeRequests.localCount;
-    if (count == 0) {
-      return;
-    }
-    nodeRequests.localCount = 0;
-    prefetcher.prefetchMessages(nodeRequests.localBatch, count);
-    for (int index = 0; index < count; index++) {
-      Envelope request = Objects.requireNonNull(nodeRequests.localBatch[index]);
-      nodeRequests.localBatch[index] = null;
-      Refusal refusal = route(cluster.getSelfSlot(), request, prefetcher.takeCandidate(index));
-      if (refusal != null) {
-        nodeRequests.refuse(request, refusal);
-      }
-    }
+  /**
+   * Returns the actor of {@code envelope} if that has no mailbox, and only the order and the
+   * admission of the message remain to be checked; or else null.
+   */
+  @Nullable HostedActor findIdleActor(int slot, Envelope envelope, @Nullable Object candidate) {
+    HostedActor actor = envelope.stamp() == null ? findActor(envelope.key(), candidate) : null;
+    return actor != null
+            && actor.mailbox == null
+            && isAccepting(actor)
+            && isForHandler(actor, envelope)
+            && !responder.isBlocked(slot, envelope.key())
+        ? actor
+        : null;
+  }
+
+  private @Nullable HostedActor findActor(ActorKey key, @Nullable Object candidate) {
+    return candidate instanceof HostedActor likely
+            && likely.isRunning()
+            && likely.isRegistered()
+            && likely.getKey().equals(key)
+        ? likely
+        : registrar.find(key);
+  }
+
+  private static boolean isAccepting(HostedActor actor) {
+    return actor.isRunning() && !actor.isHoldingMessages();
   }
 
   /** Takes a message of this node without a link, and returns a refusal instead of sending it. */
@@ -149,19 +165,13 @@ public final class Deliveries extends DataComponent {
       responder.reject(slot, envelope, StreamWatermarks.SUPERSEDED);
       return null;
     }
-    HostedActor actor =
-        candidate instanceof HostedActor likely
-                && likely.isRunning()
-                && likely.isRegistered()
-                && likely.getKey().equals(envelope.key())
-            ? likely
-            : registrar.find(envelope.key());
+    HostedActor actor = findActor(envelope.key(), candidate);
     if (actor != null && !actor.isRunning()) {
       activations.catchUp(actor);
     }
     boolean isBlocked = responder.isBlocked(slot, envelope.key());
     Delivery message = new Delivery(cluster.getState(), slot, envelope, true);
-    return actor != null && actor.isRunning() && !isBlocked && !actor.isHoldingMessages()
+    return actor != null && !isBlocked && isAccepting(actor)
         ? dispatch(actor, message)
         : routeWithoutActor(actor, message, isBlocked);
   }

@@ -84,7 +84,7 @@ final class HostedKinds implements ActorHost {
   /** Creates a record that is not yet registered; {@code start} learns whether its actor starts. */
   HostedActor createActor(ActorKey key, @Nullable PendingStart start) {
     HostedKind kind = getKind(key);
-    HostedActor actor = new HostedActor(kind, key, kind.runtime.scheduler.serialExecutor);
+    HostedActor actor = new HostedActor(kind, key, kind.runtime.inlineTurns.serialExecutor);
     mailboxes.getMailbox(actor).pendingStart = start;
     return actor;
   }

@@ -95,7 +95,18 @@ final class Mailboxes extends DataComponent {
     schedule(mailbox);
   }
 
-  private void accept(HostedActor actor, Input input, long queuedNanos) {
+  /** Returns whether a message would join the batch, and find no input of {@code queue} ahead. */
+  boolean canRunAtOnce(HostedActor actor, RunQueue queue) {
+    return messageListener == null
+        && queue.count == 0
+        && runQueues.getBatch(actor).count == 0
+        && actor.mailbox == null
+        && actor.isRunning()
+        && getByteCount() < maxBatchBytes;
+  }
+
+  /** Counts {@code input} until its {@link #release}. */
+  void accept(HostedActor actor, Input input, long queuedNanos) {
     input.queuedNanos = queuedNanos;
     byteCount += input.size;
     storeResultBytes += countStoreResultBytes(input);

@@ -149,6 +149,7 @@ final class OutputDispatcher extends DataComponent {
           Objects.requireNonNull(source),
           (Delivery) answer.request(),
           answer.payload(),
+          0,
           answer.payload().length);
     } else if (output instanceof Call<?> call) {
       startCall(source, call, canSend);
@@ -162,10 +163,10 @@ final class OutputDispatcher extends DataComponent {
     return true;
   }
 
-  void releaseReply(HostedActor source, Delivery request, byte[] buffer, int length) {
+  void releaseReply(HostedActor source, Delivery request, byte[] buffer, int offset, int length) {
     request.markAnswered();
     if (source.isRunning() && request.hasCaller(cluster.getState())) {
-      responder.reply(source, request.callerSlot, request.envelope.id(), buffer, length);
+      responder.reply(source, request.callerSlot, request.envelope.id(), buffer, offset, length);
       buffers.observeReply(source, request.envelope, request.queuedNanos);
     }
   }
@@ -173,9 +174,7 @@ final class OutputDispatcher extends DataComponent {
   /** See {@link NodeRequestSender#trySend}. */
   boolean trySendNodeRequest(Call<?> request, WireWriter payload) {
     request.listener = outcomeListener;
-    if (nodeRequests.localCount == NodeRequestSender.BATCH_SIZE) {
-      runtime.deliveries.deliverNodeRequests();
-    }
+    runtime.nodeBatch.flushIfFull();
     return nodeRequests.trySend(request, payload);
   }
 

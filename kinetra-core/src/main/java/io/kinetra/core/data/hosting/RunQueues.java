@@ -47,6 +47,15 @@ final class RunQueues {
     return mailboxCount + Integer.signum(serialBatch.count) + Integer.signum(parallelBatch.count);
   }
 
+  boolean hasSlowQueue() {
+    for (int index = 0; index < activeQueues.size(); index++) {
+      if (activeQueues.get(index).speed == RunQueue.Speed.SLOW) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   int getMailboxCount() {
     return mailboxCount;
   }

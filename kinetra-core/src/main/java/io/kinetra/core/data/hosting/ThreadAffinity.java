@@ -20,10 +20,14 @@ final class ThreadAffinity {
     inlineParallelClasses = RunQueues.PARALLEL | (hasWorkers ? 0 : RunQueues.SLOW_PARALLEL);
   }
 
+  boolean canRunInline(boolean isParallel) {
+    return (isParallel || hasSerialThread) && driver.canRunInline(isParallel);
+  }
+
   /** Returns the classes whose turns can start now. */
   int getRunnableClasses(boolean hasFreeWorker) {
-    return (hasSerialThread && driver.canRunInline(false) ? RunQueues.SERIAL : 0)
-        | (driver.canRunInline(true) ? inlineParallelClasses : 0)
+    return (canRunInline(false) ? RunQueues.SERIAL : 0)
+        | (canRunInline(true) ? inlineParallelClasses : 0)
         | (hasFreeWorker ? RunQueues.SLOW_PARALLEL : 0);
   }
 

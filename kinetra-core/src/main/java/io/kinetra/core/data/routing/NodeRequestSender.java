@@ -9,6 +9,7 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +18,13 @@ import org.jspecify.annotations.Nullable;
  * are collected, so that their actors are loaded into the cache together.
  */
 public final class NodeRequestSender extends DataComponent {
-  public static final int BATCH_SIZE = 64;
 
   private static final byte[] NO_PAYLOAD = {};
-
-  /** The requests for this node. They must be delivered before it sends anything else. */
-  public final @Nullable Envelope[] localBatch = new Envelope[BATCH_SIZE];
-
-  public int localCount;
 
   private final Router router;
   private final RouteTable routes;
   private final PendingRequests requests;
+  private @Nullable Consumer<Envelope> localReceiver;
 
   NodeRequestSender(
       DataContext context, Router router, RouteTable routes, PendingRequests requests) {
@@ -36,6 +32,11 @@ public final class NodeRequestSender extends DataComponent {
     this.router = router;
     this.routes = routes;
     this.requests = requests;
+  }
+
+  /** Sets what collects the requests for this node; it must not handle one during the call. */
+  public void setLocalReceiver(Consumer<Envelope> receiver) {
+    localReceiver = receiver;
   }
 
   /** Returns false, and changes nothing, if {@code request} needs {@link Router#sendRequest}. */
@@ -50,8 +51,10 @@ public final class NodeRequestSender extends DataComponent {
           slot, createEnvelope(request, NO_PAYLOAD), payload.getBuffer(), payload.getLength())) {
         return false;
       }
-    } else if (sender.canDeliverDirectly(slot) && links.admitsAllLocalRequests()) {
-      localBatch[localCount++] = createEnvelope(request, payload.toByteArray());
+    } else if (localReceiver != null
+        && sender.canDeliverDirectly(slot)
+        && links.admitsAllLocalRequests()) {
+      localReceiver.accept(createEnvelope(request, payload.toByteArray()));
     } else {
       return false;
     }
@@ -63,7 +66,7 @@ public final class NodeRequestSender extends DataComponent {
     return true;
   }
 
-  /** Ends a request of {@link #localBatch} that this node has refused. */
+  /** Ends a request that this node has taken without a link, and then refused. */
   public void refuse(Envelope request, Refusal refusal) {
     Call<?> call = requests.find(request.id());
     if (call != null) {

@@ -52,22 +52,29 @@ public final class Responder extends DataComponent {
   }
 
   /**
-   * Sends the first {@code length} bytes of {@code buffer} as the reply of the activation {@code
-   * source}, unless the link has no room.
+   * Sends a range of {@code buffer} as the reply of {@code source}, unless the link has no room.
    */
-  public void reply(Registration source, int slot, long id, byte[] buffer, int length) {
+  public void reply(Registration source, int slot, long id, byte[] buffer, int offset, int length) {
     long token = source.getFencingToken();
     if (sender.canDeliverDirectly(slot)) {
       requests.handleReply(
-          id, slot, cluster.getState().refutation(), token, Arrays.copyOf(buffer, length));
-    } else if (sender.tryReplyInPlace(slot, id, token, buffer, length)) {
+          id,
+          slot,
+          cluster.getState().refutation(),
+          token,
+          Arrays.copyOfRange(buffer, offset, offset + length));
+    } else if (sender.tryReplyInPlace(slot, id, token, buffer, offset, length)) {
       outputs.addAnswer(source.getKey(), slot);
     } else if (links.hasReplyCapacity(slot)) {
       sendAnswer(
           source,
           slot,
           new RoutingMessages.Reply(
-              id, token, length == buffer.length ? buffer : Arrays.copyOf(buffer, length)));
+              id,
+              token,
+              length == buffer.length
+                  ? buffer
+                  : Arrays.copyOfRange(buffer, offset, offset + length)));
     }
   }
 
