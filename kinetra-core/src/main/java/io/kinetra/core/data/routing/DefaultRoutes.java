@@ -73,13 +73,12 @@ final class DefaultRoutes extends DataComponent {
   }
 
   /**
-   * Returns whether {@code key} may wait for the shedding member in {@code slot} to restart it. At
-   * that member's admit share, the last such name would wait for seconds.
+   * Returns whether {@code key} may wait for the shedding member in {@code slot} to restart it, or to redirect
+   * a route that was cached while that member stood in for the failed primary. At its admit share, the last such name would wait for seconds.
    */
   boolean isFailingOver(ActorKey key, int slot) {
     return time.getNowNanos() < failoverEndNanos
         && orphanedShards.get(ShardTable.getShard(key))
-        && slot == cluster.getPrimary(key)
         && cluster.isShedding(slot)
         && !cluster.isUnresponsive(slot);
   }
