@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Overload stays on the host that has it, and ends with the excess. */
 class SlowMachineTest {
@@ -196,21 +195,11 @@ class SlowMachineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "S9: a node that is overloaded by requests of 1 MiB answers as little as 57% of its capacity",
-      withExceptions = AssertionError.class)
   void answersMostOfItsCapacityInLargeRequests() {
     for (; seed <= 8; seed++) {
       assertThat(measureSharesOfLargeRequests()).as("seed=%d", seed).allMatch(share -> share > 0.7);
       cluster.close();
     }
-  }
-
-  /** Detects a further fall for as long as the test above is an expected failure. */
-  @Test
-  void answersHalfOfItsCapacityInLargeRequests() {
-    assertThat(measureSharesOfLargeRequests()).allMatch(share -> share > 0.5);
   }
 
   /** Returns the answered share of the capacity at 3, 10 and 30 times that load. */

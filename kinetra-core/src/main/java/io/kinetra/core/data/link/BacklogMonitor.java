@@ -28,6 +28,8 @@ final class BacklogMonitor {
   final ShareController node = new ShareController();
   final ShareController network = new ShareController();
 
+  final ReassemblyBacklog reassembly = new ReassemblyBacklog();
+
   /** The further wait of the node's input in the mailboxes. */
   long handlerDelayNanos;
 
@@ -98,7 +100,9 @@ final class BacklogMonitor {
       emptyReceivedCount = counters.receivedMessageCount;
     }
     delayNanos = Math.min(nowNanos - emptyNanos, Math.max(localRttNanos, remoteRttNanos));
-    node.addDelay(nowNanos, Math.max(delayNanos, handlerDelayNanos));
+    long backlogNanos =
+        reassembly.finishTurn(nowNanos, isBehind, counters.receivedDatagramCount, delayNanos);
+    node.addDelay(nowNanos, Math.max(backlogNanos, handlerDelayNanos));
     if (isBehind) {
       // A hot node must not close its machine, so it limits others only if they are its load.
       network.addDelay(

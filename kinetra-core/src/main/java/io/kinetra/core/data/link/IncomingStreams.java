@@ -184,6 +184,7 @@ final class IncomingStreams {
     int length = Records.getAnnouncedLength(buffer, recordOffset);
     link.partialMessage = new Link.PartialMessage(table.pool.acquire(length), length);
     partialMessageBytes += length;
+    table.backlog.reassembly.addMissingBytes(length);
     addFragment(
         link,
         buffer,
@@ -199,6 +200,7 @@ final class IncomingStreams {
     }
     System.arraycopy(buffer, offset, message.buffer, message.receivedLength, length);
     message.receivedLength += length;
+    table.backlog.reassembly.addFragment(length, message.length);
     if (message.receivedLength == message.length) {
       deliverMessage(link, message.buffer, 0, message.length);
       discardPartialMessage(link);
@@ -208,6 +210,8 @@ final class IncomingStreams {
   private void discardPartialMessage(Link link) {
     if (link.partialMessage != null) {
       partialMessageBytes -= link.partialMessage.length;
+      table.backlog.reassembly.addMissingBytes(
+          link.partialMessage.receivedLength - link.partialMessage.length);
       table.pool.release(link.partialMessage.buffer);
       link.partialMessage = null;
     }

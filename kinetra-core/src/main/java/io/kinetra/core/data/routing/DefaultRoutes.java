@@ -73,8 +73,9 @@ final class DefaultRoutes extends DataComponent {
   }
 
   /**
-   * Returns whether {@code key} may wait for the shedding member in {@code slot} to restart it, or to redirect
-   * a route that was cached while that member stood in for the failed primary. At its admit share, the last such name would wait for seconds.
+   * Returns whether {@code key} may wait for the shedding member in {@code slot} to restart it, or
+   * to redirect a route that was cached while that member stood in for the failed primary. At its
+   * admit share, the last such name would wait for seconds.
    */
   boolean isFailingOver(ActorKey key, int slot) {
     return time.getNowNanos() < failoverEndNanos
