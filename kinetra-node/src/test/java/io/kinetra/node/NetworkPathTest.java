@@ -33,14 +33,19 @@ class NetworkPathTest {
               () -> (context, message, reply) -> reply.send(message))
           .withActivationOnDemand();
 
-  @ParameterizedTest(name = "host={0}, mtu={1}, isNative={2}")
+  /**
+   * {@code routeMtu} is what the sender's kernel reports, and {@code mtu} what the path carries.
+   */
+  @ParameterizedTest(name = "host={0}, routeMtu={1}, mtu={2}, isNative={3}")
   @CsvSource({
-    "[::1], 1500, true",
-    "[::1], 1280, true",
-    "[::1], 1280, false",
-    "127.0.0.1, 1280, true"
+    "[::1], 1500, 1500, true",
+    "[::1], 1500, 1280, true",
+    "[::1], 1500, 1280, false",
+    "127.0.0.1, 1500, 1280, true",
+    "[::1], 8500, 8500, true",
+    "127.0.0.1, 8500, 1500, true"
   })
-  void servesLongMessages(String host, int mtu, boolean isNative) throws Exception {
+  void servesLongMessages(String host, int routeMtu, int mtu, boolean isNative) throws Exception {
     assumeTrue(
         NetworkInterface.getByInetAddress(InetAddress.getByName(host)) != null, "no " + host);
     List<String> addresses =
@@ -57,6 +62,7 @@ class NetworkPathTest {
                       .seeds(addresses)
                       .config(
                           Config.DEFAULT.with(NodeConfig.NATIVE_SOCKET, Boolean.toString(isNative)))
+                      .outboundDecorator((channel, next) -> new NarrowRoute(routeMtu, next))
                       .inboundDecorator((channel, next) -> new NarrowPath(mtu, dropCount, next)));
 
       String message = "0123456789".repeat(5_000);
@@ -69,7 +75,20 @@ class NetworkPathTest {
         assertThat(reply.host()).isIn(addresses);
       }
     }
-    assertThat(dropCount.get() > 0).isEqualTo(mtu < 1_500);
+    assertThat(dropCount.get() > 0).isEqualTo(mtu < routeMtu);
+  }
+
+  /** Replaces the MTU of the loopback interface. */
+  private record NarrowRoute(int mtu, Transport next) implements Transport {
+    @Override
+    public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
+      next.send(destination, buffer, offset, length);
+    }
+
+    @Override
+    public boolean canSendJumbo(NodeAddress peer) {
+      return mtu > Transport.JUMBO_DATAGRAM_LENGTH && next.canSendJumbo(peer);
+    }
   }
 
   private record NarrowPath(int mtu, AtomicInteger dropCount, Loop next) implements Loop {
@@ -77,8 +96,7 @@ class NetworkPathTest {
     public void handleDatagram(
         long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
       if (length + IPV6_AND_UDP_HEADER_LENGTH > mtu) {
-        // Only a probe is that long. The loopback interface invites it, and its loss is its answer.
-        dropCount.addAndGet(length > Transport.JUMBO_DATAGRAM_LENGTH ? 0 : 1);
+        dropCount.incrementAndGet();
       } else {
         next.handleDatagram(nowNanos, source, buffer, offset, length);
       }

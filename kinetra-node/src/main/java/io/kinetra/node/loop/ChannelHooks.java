@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  * The extensions of one loop.
  *
  * @param inboundDecorator wraps the path of received, still encrypted datagrams
- * @param outboundDecorator wraps the path of datagrams that are not yet encrypted
+ * @param outboundDecorator wraps the path of datagrams that are not yet encrypted; jumbo datagrams
+ *     need its {@link Transport#canSendJumbo}
  */
 public record ChannelHooks(
     List<EventSink> eventSinks,

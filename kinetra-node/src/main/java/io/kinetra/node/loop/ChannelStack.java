@@ -126,13 +126,7 @@ public final class ChannelStack {
 
   /** Returns the transport for the loop. */
   Transport createTransport() {
-    Transport transport =
-        hooks
-            .outboundDecorator()
-            .apply(
-                socket instanceof SharedMemorySocket shared
-                    ? shared.wrapTransport(encrypting)
-                    : encrypting);
+    Transport transport = hooks.outboundDecorator().apply(createSocketTransport());
     LoopObserver observer = hooks.observer();
     return new Transport() {
       @Override
@@ -143,7 +137,7 @@ public final class ChannelStack {
 
       @Override
       public boolean canSendJumbo(NodeAddress peer) {
-        return socket.canSendJumbo(peer);
+        return transport.canSendJumbo(peer);
       }
 
       @Override
@@ -154,6 +148,22 @@ public final class ChannelStack {
       @Override
       public boolean hasUnreadInput() {
         return eventLoop.hasUnreadInput();
+      }
+    };
+  }
+
+  private Transport createSocketTransport() {
+    Transport transport =
+        socket instanceof SharedMemorySocket shared ? shared.wrapTransport(encrypting) : encrypting;
+    return new Transport() {
+      @Override
+      public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
+        transport.send(destination, buffer, offset, length);
+      }
+
+      @Override
+      public boolean canSendJumbo(NodeAddress peer) {
+        return socket.canSendJumbo(peer);
       }
     };
   }
