@@ -137,10 +137,7 @@ public final class ActorRuntime extends DataComponent {
     replicas = new Replicas(context, copies.sender, effects::start, environment.nodeAddress());
     TakeoverPacer pacer = new TakeoverPacer(driver.getMaxHeapBytes(), driver::tryStartHeapCheck);
     inheritances = new Inheritances(context, kinds, registrar, replicas, transfers, pacer);
-    copies.sender.enable(
-        catalog.listReplicatedKindNames(),
-        () -> replicas.areRowsComplete() && inheritances.moved.isEmpty());
-    copies.table.setListener(inheritances::addFrozenCopies);
+    connectCopies(copies);
     hosts = new HostSelector(cluster);
     stateReceiver = new StateReceiver(context, kinds, driver::estimateFreeHeapBytes);
     inbound =
@@ -179,6 +176,13 @@ public final class ActorRuntime extends DataComponent {
     leaseTerms = new LeaseTerms(context, this);
     evacuator = new DelayEvacuator(context, this, copies.sender);
     connectRouter();
+  }
+
+  private void connectCopies(Copies copies) {
+    copies.sender.enable(
+        catalog.listReplicatedKindNames(),
+        () -> replicas.areRowsComplete() && inheritances.moved.isEmpty());
+    copies.table.setListener(inheritances::addFrozenCopies);
   }
 
   private void connectRouter() {
