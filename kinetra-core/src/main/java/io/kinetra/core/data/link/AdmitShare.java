@@ -1,5 +1,7 @@
 package io.kinetra.core.data.link;
 
+import java.util.stream.IntStream;
+
 /**
  * The last known share of new requests that one queue admits. It recovers without updates.
  *
@@ -23,12 +25,18 @@ final class AdmitShare {
 
   private static final long EXPIRY_NANOS = 2_000_000_000;
 
+  /** By level. An overloaded node needs one for each message, and has no time for a power. */
+  private static final double[] SHARES =
+      IntStream.rangeClosed(0, MAX_LEVEL)
+          .mapToDouble(index -> StrictMath.pow(0.5, (double) index / LEVELS_PER_HALVING))
+          .toArray();
+
   private double level;
   private long expiryNanos;
   private long sheddingEndNanos;
 
   static double toShare(int level) {
-    return StrictMath.pow(0.5, (double) level / LEVELS_PER_HALVING);
+    return SHARES[level];
   }
 
   void setLevel(long nowNanos, double newLevel) {
