@@ -8,10 +8,7 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Cancellable;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
-import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
-import io.kinetra.api.StartReason;
-import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.ValueFormats;
@@ -26,17 +23,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One life of an actor, as its executor sees it. Every input passes through {@link #handleInput}
- * and every output through {@link #emit}.
- *
- * <p>Transitions: NEW to RUNNING on a start; RUNNING to SUSPENDED and back; any of these to ENDED.
+ * One life of an actor, as its code sees it: the context of its callbacks. Every output passes
+ * through {@link #emit}, and every input through {@link ActivationLifecycle}.
  */
 public final class Activation<M, R> extends Scope implements ActorContext<M, R> {
-  private static final byte NEW = 0;
-  private static final byte RUNNING = 1;
-  private static final byte SUSPENDED = 2;
-  private static final byte ENDED = 3;
-
   /** What most activations never need. An idle actor may take 256 bytes in all. */
   static final class Extras {
     final List<ActorLocal> locals = new ArrayList<>(0);
@@ -62,14 +52,16 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   private final ActorKind<M, R> kind;
   private final ActivationRecord record;
-  private @Nullable Actor<M, R> actor;
-  private @Nullable Extras extras;
+  @Nullable Actor<M, R> actor;
+  @Nullable Extras extras;
 
   private int pendingCallCount;
 
-  private byte phase = NEW;
-  private boolean canSend;
-  private boolean isStopRequested;
+  // Only ActivationLifecycle changes these two.
+  byte phase = ActivationLifecycle.NEW;
+  boolean canSend;
+
+  boolean isStopRequested;
 
   /** Whether a turn of this activation is running. */
   boolean isInTurn;
@@ -125,7 +117,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   }
 
   public boolean isSuspended() {
-    return phase == SUSPENDED;
+    return phase == ActivationLifecycle.SUSPENDED;
   }
 
   /**
@@ -294,7 +286,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   }
 
   public boolean isEnded() {
-    return phase == ENDED;
+    return phase == ActivationLifecycle.ENDED;
   }
 
   @Override
@@ -368,7 +360,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   @Override
   boolean emit(Output output) {
-    if (phase == ENDED && !isInTurn) {
+    if (phase == ActivationLifecycle.ENDED && !isInTurn) {
       return false;
     }
     boolean isAccepted = true;
@@ -392,155 +384,15 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     }
   }
 
-  /** Runs or defers {@code input}. An observer sees each input only when it runs. */
-  void handleInput(Input input) {
-    Extras state = extras;
-    if (state != null && state.handOver != null && state.handOver.tryDeferInput(this, input)) {
-      state.deferredInputs = Objects.requireNonNullElseGet(state.deferredInputs, ArrayDeque::new);
-      state.deferredInputs.add(input);
-    } else {
-      runInput(input);
-    }
-    while (state != null
-        && state.deferredInputs != null
-        && phase == RUNNING
-        && (state.handOver == null || !state.handOver.isDeferringInputs(this))) {
-      Input deferred = state.deferredInputs.remove();
-      state.deferredInputs = state.deferredInputs.isEmpty() ? null : state.deferredInputs;
-      runInput(deferred);
-    }
-  }
-
-  /** Runs the application code that {@code input} calls for. */
-  private void runInput(Input input) {
-    if (phase == NEW && input instanceof Input.Start) {
-      attachObserver();
-    }
-    ActivationObserver observer = extras == null ? null : extras.observer;
-    if (observer != null) {
-      observer.onInput(input, executor.nowNanos, executor.getWallNanos(), executor.isReady());
-    }
-    try {
-      if (input instanceof Input.Message message) {
-        ReplyChannel.deliver(this, message);
-      } else if (!tryRunCallback(input)) {
-        handleLifecycle(input);
-      }
-      if (isStopRequested) {
-        end(StoreClaim.getStopReason(extras == null ? null : extras.claim), null, null, null);
-      } else if (extras != null && extras.claim != null && extras.claim.dueStop != null) {
-        extras.claim.dueStop.run();
-      } else if (extras != null
-          && extras.handOver != null
-          && phase == RUNNING
-          && extras.handOver.poll(this, input)) {
-        extras.handOver = null;
-      }
-    } catch (Throwable failure) {
-      UndecodedActor.endUnlessHeld(this, failure, reportFailure(toString(), failure));
-    }
-    if (observer != null) {
-      observer.onInputHandled();
-    }
-  }
-
   @Override
   @SuppressWarnings("ReferenceEquality") // The application's equals may throw.
   boolean isReported(Throwable failure) {
     return extras != null && extras.claim != null && extras.claim.deferredFailure == failure;
   }
 
-  private void attachObserver() {
-    ActivationObserver observer = executor.environment.observers().createObserver(this);
-    if (observer != null) {
-      getExtras().observer = observer;
-    }
-  }
-
-  private void handleLifecycle(Input input) {
-    if (input instanceof Input.Start start) {
-      start(start);
-    } else if (input instanceof Input.Stop stop) {
-      end(stop.reason, stop.winner, null, null);
-    } else if (input instanceof HandOver handOver && !handOver.isFinished()) {
-      getExtras().handOver = handOver.replace(getExtras().handOver);
-    } else if (input instanceof Input.HandOverTimeout timeout && !timeout.handOver.isFinished()) {
-      timeout.handOver.isOverdue = true;
-      getExtras().handOver = timeout.handOver.replace(getExtras().handOver);
-    } else if (input instanceof Input.ClaimCheck check && phase != ENDED) {
-      check.checkClaim(this);
-    } else if (input instanceof Input.Suspend && phase == RUNNING) {
-      setPhase(SUSPENDED);
-      Objects.requireNonNull(actor).onSuspend(this);
-    } else if (input instanceof Input.Resume && phase == SUSPENDED) {
-      setPhase(RUNNING);
-      Objects.requireNonNull(actor).onResume(this);
-    }
-  }
-
-  private void start(Input.Start start) {
-    setPhase(RUNNING);
-    actor = StateImport.createActor(this, start);
-    if (start.state != null) {
-      actor = StateImport.restoreState(this, actor, start.state, start.arrival);
-    }
-    if (start.claim != null) {
-      getLocal(StoreClaim.class, StoreClaim::new).encoded = start.claim;
-    }
-    runAsStart(() -> Objects.requireNonNull(actor).onStart(this, start.reason));
-    // An actor that stops here has run. On demand, each successor would leave the same message.
-    if ((!isStopRequested || start.reason != StartReason.ON_DEMAND)
-        && (extras == null || extras.claim == null || !extras.claim.isStartDeferred)) {
-      emit(new Output.Started());
-    }
-  }
-
   /** Replaces an actor whose state is refused, so that it gets no stop callback. */
   void replaceActor(@Nullable Actor<M, R> holder) {
     actor = holder;
-  }
-
-  void end(
-      StopReason reason, @Nullable Owner winner, byte @Nullable [] state, @Nullable String cause) {
-    if (phase == ENDED) {
-      return;
-    }
-    phase = ENDED;
-    canSend &= reason != StopReason.LOST;
-    if (extras != null && extras.handOver != null) {
-      extras.handOver.withdrawRefusals();
-    }
-    Actor<M, R> stopping = actor;
-    if (stopping != null) {
-      runStopCallback(() -> stopping.onStop(this, reason, winner));
-    }
-    if (extras != null && extras.claim != null && extras.claim.stopWaiter != null) {
-      phase = RUNNING;
-      extras.claim.startStopWaiter(this, reason, state, cause);
-      return;
-    }
-    for (int index = 0; extras != null && index < extras.locals.size(); index++) {
-      runStopCallback(extras.locals.get(index)::onStop);
-    }
-    canSend = false;
-    actor = null;
-    emit(new Output.Stopped(reason, state, cause, extras == null ? null : extras.claim));
-    if (extras != null) {
-      // A pending call or a departure still references this activation.
-      extras.locals.clear();
-      extras.claim = null;
-      extras.importRemainder = null;
-      extras.observer = null;
-      extras.deferredInputs = null;
-    }
-  }
-
-  private void runStopCallback(Runnable callback) {
-    try {
-      callback.run();
-    } catch (Throwable failure) {
-      reportFailure(toString(), failure);
-    }
   }
 
   private Cancellable startHold(int messageHoldCount, int moveHoldCount, Runnable endListener) {
@@ -553,7 +405,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
       @Override
       public void cancel() {
-        if (!isCancelled && phase != ENDED) {
+        if (!isCancelled && phase != ActivationLifecycle.ENDED) {
           checkOwnTurn();
           isCancelled = true;
           state.messageHoldCount -= messageHoldCount;
@@ -562,11 +414,6 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
         }
       }
     };
-  }
-
-  private void setPhase(byte next) {
-    phase = next;
-    canSend = next == RUNNING;
   }
 
   Extras getExtras() {

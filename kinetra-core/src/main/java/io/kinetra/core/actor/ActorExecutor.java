@@ -91,7 +91,7 @@ public final class ActorExecutor {
         break;
       }
       operationsUntilProbe = FIRST_PROBE_OPERATION_COUNT;
-      activation.handleInput(input);
+      ActivationLifecycle.handleInput(activation, input);
       next.handledCount++;
       nowNanos = environment.clock().readNanos();
       next.inputNanos[next.handledCount] = nowNanos;

@@ -208,7 +208,7 @@ public final class HandOver extends Input {
               : "state length=" + state.length + " exceeds " + getMaxStateLength(activation));
     } else {
       activation.getExtras().stateExport = saved;
-      activation.end(StopReason.MIGRATED, null, saved.getOwnState(), loss);
+      ActivationLifecycle.end(activation, StopReason.MIGRATED, null, saved.getOwnState(), loss);
     }
   }
 
@@ -235,7 +235,7 @@ public final class HandOver extends Input {
               false,
               loss == null ? "it has unhandled messages, and no state to move them with" : loss));
     } else {
-      activation.end(StopReason.SHUTDOWN, null, null, loss);
+      ActivationLifecycle.end(activation, StopReason.SHUTDOWN, null, null, loss);
     }
   }
 }

@@ -87,7 +87,8 @@ public final class StoreClaim implements ActorLocal {
       @Nullable String cause) {
     Consumer<Runnable> waiter = Objects.requireNonNull(stopWaiter);
     stopWaiter = null;
-    waiter.accept(() -> dueStop = () -> activation.end(reason, null, null, cause));
+    waiter.accept(
+        () -> dueStop = () -> ActivationLifecycle.end(activation, reason, null, null, cause));
     activation.emit(new Output.Stopping(reason, state));
   }
 

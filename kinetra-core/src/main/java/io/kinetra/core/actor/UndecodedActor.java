@@ -49,7 +49,7 @@ final class UndecodedActor<M, R> implements Actor<M, R> {
   /** Fails {@code activation} for the exception of a callback, unless it holds its state. */
   static void endUnlessHeld(Activation<?, ?> activation, Throwable failure, String cause) {
     if (!(failure instanceof StateHeldException)) {
-      activation.end(StopReason.FAILED, null, null, cause);
+      ActivationLifecycle.end(activation, StopReason.FAILED, null, null, cause);
     }
   }
 
