@@ -6,6 +6,8 @@ import io.kinetra.core.transport.Transport;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +20,23 @@ import org.jspecify.annotations.Nullable;
 public final class OpenSslGcm implements GcmCipher.Factory {
   private static final Cleaner CLEANER = Cleaner.create();
   private static final int KEY_LENGTH = 32;
-  private static final int DECRYPTION = 0;
-  private static final int ENCRYPTION = 1;
 
   // The layout of arguments; the nonce comes first, and the tag follows the text.
-  private static final int OUTPUT_LENGTH = GcmCipher.NONCE_LENGTH;
-  private static final int KEY = OUTPUT_LENGTH + Integer.BYTES;
+  private static final int KEY = 16;
   private static final int TEXT = KEY + KEY_LENGTH;
 
+  // The layout of parameters: the tag's OSSL_PARAM, an empty one, a size_t, and the tag's name.
+  private static final int PARAMETER_TYPE = 8;
+  private static final int PARAMETER_DATA = 16;
+  private static final int PARAMETER_SIZE = 24;
+  private static final int OUTPUT_LENGTH = 80;
+  private static final int PARAMETER_NAME = OUTPUT_LENGTH + Long.BYTES;
+  private static final int OSSL_PARAM_OCTET_STRING = 5;
+
+  private final ByteBuffer parameters =
+      ByteBuffer.allocateDirect(PARAMETER_NAME + Long.BYTES).order(ByteOrder.nativeOrder());
+  private final long parametersAddress =
+      Pointer.nativeValue(Native.getDirectBufferPointer(parameters));
   private final ByteBuffer arguments =
       ByteBuffer.allocateDirect(TEXT + Transport.JUMBO_DATAGRAM_LENGTH + GcmCipher.TAG_LENGTH);
   private final long address = Pointer.nativeValue(Native.getDirectBufferPointer(arguments));
@@ -34,18 +45,22 @@ public final class OpenSslGcm implements GcmCipher.Factory {
 
   /** Creates a context, which is freed with this object; needs {@link #isAvailable}. */
   public OpenSslGcm() {
-    long newContext = Libcrypto.EVP_CIPHER_CTX_new();
+    long newContext = Libcrypto.createContext();
     if (newContext == 0) {
       throw new IllegalStateException("OpenSSL cannot allocate a cipher context");
     }
     context = newContext;
-    CLEANER.register(this, () -> Libcrypto.EVP_CIPHER_CTX_free(newContext));
-    checkResult(Libcrypto.beginMessage(context, Libcrypto.AES_256_GCM, 0, 0, ENCRYPTION));
+    CLEANER.register(this, () -> Libcrypto.freeContext(newContext));
+    parameters
+        .putLong(0, parametersAddress + PARAMETER_NAME)
+        .putInt(PARAMETER_TYPE, OSSL_PARAM_OCTET_STRING)
+        .putLong(PARAMETER_SIZE, GcmCipher.TAG_LENGTH)
+        .put(PARAMETER_NAME, "tag".getBytes(StandardCharsets.US_ASCII));
   }
 
   /** Returns whether this is Linux with OpenSSL 3, and native code may be loaded. */
   public static boolean isAvailable() {
-    return Libcrypto.AES_256_GCM != 0;
+    return Libcrypto.isAvailable();
   }
 
   @Override
@@ -59,7 +74,8 @@ public final class OpenSslGcm implements GcmCipher.Factory {
   }
 
   /** Encrypts or decrypts the text in place. */
-  private void transformText(byte[] key, long streamId, long counter, int length, int direction) {
+  private void transformText(
+      byte[] key, long streamId, long counter, int length, boolean isEncryption) {
     GcmCipher.writeNonce(arguments, streamId, counter);
     long keyAddress = 0;
     if (key != expandedKey) {
@@ -67,16 +83,16 @@ public final class OpenSslGcm implements GcmCipher.Factory {
       keyAddress = address + KEY;
       expandedKey = key;
     }
-    checkResult(Libcrypto.beginMessage(context, 0, keyAddress, address, direction));
+    checkResult(Libcrypto.beginMessage(context, keyAddress, KEY_LENGTH, address, isEncryption));
     checkResult(
-        Libcrypto.transformInPlace(context, address + TEXT, length, address + OUTPUT_LENGTH));
+        Libcrypto.transformInPlace(
+            context, address + TEXT, length, parametersAddress + OUTPUT_LENGTH));
   }
 
-  private void transferTag(int command, int textLength) {
+  private void transferTag(int textLength, boolean isEncryption) {
+    parameters.putLong(PARAMETER_DATA, address + TEXT + textLength);
     try {
-      checkResult(
-          Libcrypto.controlContext(
-              context, command, GcmCipher.TAG_LENGTH, address + TEXT + textLength));
+      checkResult(Libcrypto.transferParameters(context, parametersAddress, isEncryption));
     } finally {
       Reference.reachabilityFence(this); // The last native call of an encryption.
     }
@@ -85,7 +101,7 @@ public final class OpenSslGcm implements GcmCipher.Factory {
   /** Computes or verifies the tag; GCM has no final block to write. */
   private int finishMessage() {
     try {
-      return Libcrypto.finishMessage(context, address + TEXT, address + OUTPUT_LENGTH);
+      return Libcrypto.finishMessage(context, address + TEXT, parametersAddress + OUTPUT_LENGTH);
     } finally {
       Reference.reachabilityFence(this); // The last native call of a decryption.
     }
@@ -115,9 +131,9 @@ public final class OpenSslGcm implements GcmCipher.Factory {
         int outputOffset) {
       checkTextLength(length);
       arguments.put(TEXT, input, offset, length);
-      transformText(key, streamId, counter, length, ENCRYPTION);
+      transformText(key, streamId, counter, length, /* isEncryption= */ true);
       checkResult(finishMessage());
-      transferTag(Libcrypto.EVP_CTRL_AEAD_GET_TAG, length);
+      transferTag(length, /* isEncryption= */ true);
       arguments.get(TEXT, output, outputOffset, length + TAG_LENGTH);
       return length + TAG_LENGTH;
     }
@@ -128,8 +144,8 @@ public final class OpenSslGcm implements GcmCipher.Factory {
       int textLength = length - TAG_LENGTH;
       checkTextLength(textLength);
       arguments.put(TEXT, input, offset, length);
-      transformText(key, streamId, counter, textLength, DECRYPTION);
-      transferTag(Libcrypto.EVP_CTRL_AEAD_SET_TAG, textLength);
+      transformText(key, streamId, counter, textLength, /* isEncryption= */ false);
+      transferTag(textLength, /* isEncryption= */ false);
       boolean isAuthentic = finishMessage() == 1;
       if (isAuthentic) {
         arguments.get(TEXT, output, 0, textLength);
