@@ -289,6 +289,24 @@ class ReplicationTest {
     cluster.runUntil("the drain", Duration.ofSeconds(20), () -> !cluster.isRunning(4));
   }
 
+  @SimulationTest(seedCount = 3)
+  void copiesAStoppedActorAgainUntilTheStoreAnswers(SimulationRun run) {
+    List<String> names = startCounters(run, 3, 1);
+    counters.runSeconds(1);
+    counters.store.isDown = true;
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+    names.forEach(name -> counters.ask(name, context -> context.stop()));
+
+    for (int node : new int[] {0, 1, 2, 0}) {
+      cluster.crash(node).restart(node);
+      counters.runSeconds(15);
+    }
+    counters.store.isDown = false;
+    counters.runSeconds(10);
+
+    assertStates(names, 2);
+  }
+
   @Test
   void restartsAFailedActorWhileTheStoreIsDown() {
     try (SimulatedCluster unused = counters.start(SimulatedCluster.builder(1, 3))) {

@@ -24,6 +24,17 @@ public record Origin(
     DOUBTFUL
   }
 
+  /**
+   * Returns what the new host copies while it waits for the row. It keeps its token, because the
+   * row may tell of an activation between the two.
+   */
+  ReplicaRecord createInterimRecord() {
+    CopyHeader header = CopyHeader.decode(record.metadata());
+    CopyHeader asking = new CopyHeader(CopyHeader.Use.ASK_STORE, header.groupHash());
+    byte[] metadata = header.isSufficient() ? asking.encode() : record.metadata();
+    return new ReplicaRecord(record.token(), record.sequence(), metadata, record.state());
+  }
+
   /** An open row proves nothing, unless the copy is of the activation that it names or later. */
   boolean canContinue(Row open) {
     return record.token() >= open.token()

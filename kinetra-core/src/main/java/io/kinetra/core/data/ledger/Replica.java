@@ -563,7 +563,7 @@ final class Replica implements RowClient.Listener, CopyListener {
 
   private void close() {
     setPhase(Phase.CLOSED);
-    if (sentSequence > 0) {
+    if (sentSequence > 0 || originToken != 0) {
       copies.retire(key, token);
     }
     owner.remove(this);

@@ -106,7 +106,11 @@ public final class Replicas extends DataComponent {
 
   /** Begins the replica of {@code actor}, which has just been granted its name. */
   public void startFromCopy(MovableActor actor, Origin origin) {
-    add(actor, getOwnClaimId(), 0, origin).advance();
+    Replica replica = add(actor, getOwnClaimId(), 0, origin);
+    if (origin.evidence() == Origin.Evidence.FINAL) {
+      copies.write(replica.key, origin.createInterimRecord(), replica);
+    }
+    replica.advance();
   }
 
   /** Begins the replica of {@code actor}, which stops once its row is complete. */
