@@ -40,5 +40,16 @@ write may already have replaced the state. It checks safety only. It omits reser
 
 ## 3,840 members
 
-`./kinetra run scenarios/launch-night.yaml` loses one zone of three, and another 67 s later, with 200,000 states of 4 KiB. One seed passed: both failovers
-took 4.7 s, and no state was lost, so the copies had been restored in between. Its rates are thinned, and it takes 14 minutes of CPU time.
+`scenarios/launch-night.yaml` has 120 machines of 32 cores in three zones, 200,000 states of 4 KiB and links of 1 Gbit/s. It has no other actors, and its rates are thinned.
+`replica-copies/CopyTimeline.java` ran one seed of it on 629f195b, in 23 minutes of CPU time with a heap of 28 GB. It passed, and no state was lost.
+
+| Event | Time | Names that lack a copy |
+|---|---|---|
+| A zone crashes | 3 s | |
+| Its removal is installed, and its 66,000 actors have continued | 7.3 s; 8.3 s | All |
+| | 11.3 s; 14.3 s | 108,000; 16,000 |
+| **Every name has both copies again, 12 s after the crash** | 15.3 s | 0 |
+| The zone returns empty, and holders move to it from about 50 s on | 18 s | 0 |
+| A second zone crashes, with half of all actors | 70 s | |
+| Its actors have continued | 75.3 s | All |
+| **Every name has its copies again, after 15 s** | 84.8 s | 0 |

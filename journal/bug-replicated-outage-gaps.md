@@ -1,0 +1,44 @@
+# Replicated actors in an outage of the database
+
+Three faults needed the database where S11 promises that none is needed. The first was a known issue, and an independent model-run test found the others.
+
+## An exception held the name
+
+**Cause.** A failed activation began the write that completes its row. That write may arrive at any later time, so no successor could confirm on copies until it had an answer.
+
+| Option | Result |
+|---|---|
+| Restart at once, as a move to the same node | Not built. An actor would start without a message, and a throwing `onStart` would loop |
+| Let the successor find the record in `MovedCopies` | Rejected on paper. That table drops a record once a later activation has the name, which may be before it starts |
+| **Write the open row first, and until that succeeds pass the record to the successor of any message** | Chosen. The record travels with the start, and `MovedCopies` finishes the row if that never happens |
+
+The first version failed its test: an ended activation refuses requests after 1 s, before the new path saw them.
+
+**Cost.** A failure takes one more write. If the database fails between the two writes, the actor waits as before.
+
+**Tests.** `ReplicationTest.restartsAFailedActorWhileTheStoreIsDown`, which was an expected failure, and `ReplicatedFailureTest`.
+
+## A graceful stop of all nodes lost every state
+
+**Symptom.** All nodes got SIGTERM, and exited at `node.drain_timeout`. Of 40 actors, 21 then lacked confirmed changes, and were refused as `STATE_LOST`.
+
+**Fix.** After its loops have stopped, a draining node writes `final_states`. It has each state that the store lacks, unless heirs could continue from it without the store, which
+is also the condition for completing a row. The next process reserves those names, and starts an activation that only completes the row. That row decides, so a file
+that is read twice or restored from a backup takes nothing back. Waiting beyond the timeout was no option, because a supervisor kills the process.
+
+**Limits.** The status is still 3. A node that returns after a kind's `onStateLoss` has accepted the older state is too late. The simulator does not end a forced drain at its
+timeout, so the search does not reach the file.
+
+**Tests.** `FinalStateTest`, which passes the states between simulated processes, and `ReplicatedStopTest` with PostgreSQL.
+
+## A stopped actor was not copied again
+
+**Symptom.** Actors passivated during the outage. Three kills, 66 s apart, then lost 4 of 16.
+
+**Cause.** An heir whose copy says *finish* or *ask the store* must read the row, and copied nothing until then. Only it and the other heir had the state.
+
+**Fix.** It copies the record at once, with its old token. Under the new token the copy would pass for newer than an activation in between, of which only the row tells.
+
+**Test.** `ReplicationTest.copiesAStoppedActorAgainUntilTheStoreAnswers` failed on all three seeds before.
+
+None of the three changes is in `models/ledger.pml`.
