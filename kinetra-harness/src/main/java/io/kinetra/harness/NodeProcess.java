@@ -38,6 +38,10 @@ final class NodeProcess {
     writeLine(plan.encode());
   }
 
+  long getId() {
+    return process.pid();
+  }
+
   NodeReport getReport() {
     return report;
   }

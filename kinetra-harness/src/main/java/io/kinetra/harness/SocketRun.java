@@ -153,9 +153,9 @@ public final class SocketRun {
     long cpuNanos;
     List<String> failures;
     try (RunJournal journal = new RunJournal(directory, hostIndex, coordination, listener);
-        JvmLauncher launcher = new JvmLauncher()) {
-
-      List<NodeSlot> slots = createSlots(coordination, launcher, journal, isInProgress);
+        JvmLauncher launcher = new JvmLauncher();
+        MachineProfile profile = new MachineProfile(files.outputDirectory())) {
+      List<NodeSlot> slots = createSlots(coordination, launcher, journal, profile, isInProgress);
       Startup startup = new Startup(scenario, settings, files, coordination, slots, listener);
       startup.loadProcesses();
       if (!isInProgress) {
@@ -183,7 +183,11 @@ public final class SocketRun {
   }
 
   private List<NodeSlot> createSlots(
-      Coordination coordination, JvmLauncher launcher, RunJournal journal, boolean isInProgress) {
+      Coordination coordination,
+      JvmLauncher launcher,
+      RunJournal journal,
+      MachineProfile profile,
+      boolean isInProgress) {
     Class<? extends NodeExtension> extension = settings.extension();
     NodeSlot.Spawner spawner =
         (node, processIndex) ->
@@ -217,7 +221,7 @@ public final class SocketRun {
                     scenario.cluster().getCore(node).count(),
                     isInProgress ? countEarlierProcesses(node, scenarioNanos) : 0,
                     files,
-                    spawner,
+                    (index, processIndex) -> profile.addProcess(spawner.spawn(index, processIndex)),
                     journal))
         .toList();
   }
