@@ -134,6 +134,10 @@ public final class JvmLauncher implements AutoCloseable {
     if (coreCount > 1 && !COLLECTOR_OPTION.matcher(given).find()) {
       options.add("-XX:+UseG1GC");
     }
+    if (coreCount > 1 && !given.contains("CICompilerCount")) {
+      // Until a method is optimized, all loops write to its profile; see journal/fleet-time.md.
+      options.add("-XX:CICompilerCount=" + Math.max(2, coreCount / 2));
+    }
     if (coreCount > 1 && !given.contains("-Xm")) {
       options.addAll(List.of("-Xms" + 96 * coreCount + "m", "-Xmn" + 64 * coreCount + "m"));
     }

@@ -150,7 +150,15 @@ public final class ActorRuntime extends DataComponent {
     SeededRandom random = identity.createRandom(PLACEMENT_STREAM_LABEL);
     placement =
         new PlacementPolicy(
-            context, router, registrar, directory, hosts, outbound, kinds::sumWork, random);
+            context,
+            router,
+            registrar,
+            directory,
+            hosts,
+            outbound,
+            kinds::sumWork,
+            this::hasWaitingTurn,
+            random);
     drain =
         new Drain(
             context,
@@ -413,6 +421,10 @@ public final class ActorRuntime extends DataComponent {
       ActorRef<?, ?> ref = new ActorRef<>(actor.hostedKind.kind, actor.getKey(), 0);
       time.defer(() -> execute(system -> handler.accept(system, ref)));
     }
+  }
+
+  private boolean hasWaitingTurn() {
+    return scheduler.hasWork();
   }
 
   private void runStartTasksIfDue() {

@@ -74,7 +74,7 @@ public record LinkConfig(
           10,
           1,
           1_024,
-          "One of this many nodes on a machine also works as its router.");
+          "One of this many nodes on a machine also works as its router; with node.cores, each core counts as three.");
   public static final ConfigKey<Long> ROUTER_FLUSH_DELAY =
       ConfigKey.ofDuration(
           "link.router_flush_delay",

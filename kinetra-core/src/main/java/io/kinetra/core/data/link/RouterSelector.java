@@ -21,6 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class RouterSelector {
   private static final int UNRESOLVED = -2;
   private static final int NO_ROUTER = -1;
+
+  /**
+   * A member of a process with several cores has the traffic of this many nodes of a crowded
+   * machine; journal/fleet-time.md has the measurements.
+   */
+  private static final int NODES_PER_CORE = 3;
+
   private static final int REQUIRED_TEST_COUNT = 3;
   private static final long SLACK_NANOS = 1_000_000;
   private static final long TRIAL_INTERVAL_NANOS = 1_000_000_000;
@@ -265,7 +272,9 @@ final class RouterSelector {
   /** Returns the router that is dealt to {@code otherMachine}, and then the other members. */
   private int getCandidate(int machine, int otherMachine, int attempt) {
     IntArrayList slots = getMachines().getSlots(machine);
-    int routerCount = (slots.size() - 1) / table.config.nodesPerRouter() + 1;
+    int weight = view.getProfile(slots.getInt(0)).core().count() > 1 ? NODES_PER_CORE : 1;
+    int routerCount =
+        Math.min(slots.size(), (weight * slots.size() - 1) / table.config.nodesPerRouter() + 1);
     int firstIndex = (machine + otherMachine) % routerCount;
     return slots.getInt(
         attempt == 0 ? firstIndex : (routerCount + firstIndex + attempt - 1) % slots.size());

@@ -138,7 +138,7 @@ final class LoadBalancer {
    * Notes that this node cannot keep up. It then handles fewer messages than it gets, and so must
    * not take that as a reason to ask for more.
    */
-  void noteShedding(long nowNanos) {
+  void noteCongestion(long nowNanos) {
     congestionEndNanos = nowNanos + CONGESTION_NANOS;
   }
 

@@ -24,6 +24,7 @@ import io.kinetra.core.wire.PlacementMessages.LoadTransfer;
 import io.kinetra.core.wire.PlacementMessages.Proposal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
@@ -58,6 +59,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
   private final MoveBudget proposalBudget;
   private final Mover mover;
   private final LoadMeter meter;
+  private final SaturationMeter saturation;
   private final LoadExchange exchange;
   private final LoadBalancer balancer;
   private final Colocation colocation;
@@ -75,6 +77,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
       HostSelector hosts,
       OutboundMigrations outbound,
       Supplier<WorkCounters> workCounters,
+      BooleanSupplier hasWaitingTurn,
       SeededRandom random) {
     super(context);
     this.registrar = registrar;
@@ -93,6 +96,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     proposalBudget = new MoveBudget(PROPOSALS_PER_MOVE * moveRate, lastRoundNanos);
     mover = new Mover(context, outbound, hosts, tracker, moveBudget);
     meter = new LoadMeter(lastRoundNanos);
+    saturation = new SaturationMeter(hasWaitingTurn, lastRoundNanos);
     exchange = new LoadExchange(context, random);
     balancer = new LoadBalancer(meter, exchange);
     colocation =
@@ -190,13 +194,14 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
 
   public void poll() {
     long nowNanos = time.getNowNanos();
+    saturation.addPoll(nowNanos);
     if (nowNanos - lastRoundNanos < ROUND_NANOS
         || (nowNanos - lastRoundNanos < IDLE_ROUND_NANOS && !isBusy())) {
       return;
     }
     boolean isShedding = cluster.isShedding(cluster.getSelfSlot());
-    if (isShedding) {
-      balancer.noteShedding(nowNanos);
+    if (saturation.takeIsSaturated() || isShedding) {
+      balancer.noteCongestion(nowNanos);
     }
     // Moving an actor spares its machine's routers nothing, because callers ask its primary first.
     if (!links.isOverloaded()) {

@@ -176,7 +176,7 @@ class LoadBalancerTest {
     start(6, slot -> slot == 0 ? 500 : 2_500);
 
     for (int second = 0; second < 30; second++) {
-      nodes.get(0).balancer.noteShedding(nowNanos);
+      nodes.get(0).balancer.noteCongestion(nowNanos);
       runFor(1);
     }
 
