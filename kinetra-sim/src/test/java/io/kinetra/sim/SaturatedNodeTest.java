@@ -47,10 +47,12 @@ class SaturatedNodeTest {
             index % NODE_COUNT,
             system -> system.create(KIND.getRef(name), Placement.LOCAL, outcome -> {}));
       }
-      cluster.runFor(Duration.ofSeconds(5));
+      cluster.runFor(Duration.ofSeconds(20));
       int initialCount = countActors(cluster);
 
-      cluster.setCpuFactor(SLOW_NODE, 30).runFor(Duration.ofSeconds(15));
+      for (int factor = 20; factor <= 30; factor += 2) {
+        cluster.setCpuFactor(SLOW_NODE, factor).runFor(Duration.ofSeconds(3));
+      }
 
       assertThat(countActors(cluster)).isBetween(1, initialCount);
     }
