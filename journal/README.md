@@ -103,6 +103,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [shard-transitions](shard-transitions.md) | A joiner's actors and their callers' routes move together | Yes |
 | [fleet-faults](fleet-faults.md) | What the busy fleet showed, and every run | Yes |
 | [fleet-anchors](fleet-anchors.md) | The busy fleet with anchors, 40 processes, and a lost zone | Yes |
+| [fleet-time](fleet-time.md) | Where the time goes on 40 machines, beside its limits | Yes |
 | [external-faults](external-faults.md) | Faults from outside on the busy fleet, and an upper bound on clock errors | Yes |
 | [open-failures](open-failures/README.md) | The schedules that still fail | No decision |
 | [cold-start](cold-start.md) | An automatic class archive, and compilers at a lower priority | Yes |

@@ -76,6 +76,13 @@ class SocketRunTest {
     assertThat(report.requests().ok()).isGreaterThan(1_000);
     assertThat(report.oneWayMessages().handled()).isGreaterThan(1_000);
     assertThat(report.cpuSeconds()).isPositive();
+    List<String> profile = Files.readAllLines(directory.resolve(MachineProfile.FILE_NAME));
+    for (String column : List.of("handled", "user_ms", "data_run_ms", "control_run_ms")) {
+      int index = List.of(profile.get(0).split(",")).indexOf(column);
+      assertThat(profile.stream().skip(1).map(row -> Long.valueOf(row.split(",", -1)[index])))
+          .as(column)
+          .anyMatch(value -> value > 0);
+    }
     assertThat(events)
         .containsExactlyInAnyOrder(
             "STOP 3", "START 3", "PAUSE 1", "RESUME 1", "CRASH 2", "START 2");

@@ -7,6 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.link.LinkNetwork.Node;
+import io.kinetra.core.model.Core;
+import io.kinetra.core.model.Member;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.DataMessageType;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
@@ -176,6 +181,31 @@ class RoutedDeliveryTest {
     }
 
     assertThat(sender.links.getCounters().routedMessageCount > 0).isEqualTo(sendsRequests);
+  }
+
+  @ParameterizedTest(name = "coreCount={0}")
+  @ValueSource(ints = {1, 8})
+  void spreadsTheTrunksOfAProcessOverMoreRouters(int coreCount) {
+    Traffic traffic = new Traffic(1, ALWAYS_ROUTED.with(LinkConfig.NODES_PER_ROUTER, "30"));
+    List<Member> members = new ArrayList<>();
+    for (int slot = 0; slot < NODE_COUNT; slot++) {
+      MemberProfile profile = MemberProfile.EMPTY.withCore(new Core(slot % coreCount, coreCount));
+      members.add(
+          new Member(
+              slot, NodeAddress.ofIpv4(0, slot + 1), 1, slot / NODES_PER_MACHINE, false, profile));
+    }
+    View view = new View(2, 2, NODE_COUNT, members);
+    for (Node node : traffic.network.nodes) {
+      node.view = view;
+      node.publishState();
+    }
+
+    traffic.sendUniformly(50, 300);
+
+    // Each of the three machines has two trunks.
+    assertThat(traffic.network.nodes)
+        .filteredOn(node -> node.links.getCounters().forwardedFrameCount > 0)
+        .hasSize(coreCount == 1 ? 3 : 6);
   }
 
   @ParameterizedTest(name = "routerSlot={0}")
