@@ -147,18 +147,7 @@ public final class ActorRuntime extends DataComponent {
     outbound =
         new OutboundMigrations(
             context, kinds, router, directory, registrar, hosts, inbound, buffers);
-    SeededRandom random = identity.createRandom(PLACEMENT_STREAM_LABEL);
-    placement =
-        new PlacementPolicy(
-            context,
-            router,
-            registrar,
-            directory,
-            hosts,
-            outbound,
-            kinds::sumWork,
-            this::hasWaitingTurn,
-            random);
+    placement = createPlacement(context, identity.createRandom(PLACEMENT_STREAM_LABEL));
     drain =
         new Drain(
             context,
@@ -421,6 +410,19 @@ public final class ActorRuntime extends DataComponent {
       ActorRef<?, ?> ref = new ActorRef<>(actor.hostedKind.kind, actor.getKey(), 0);
       time.defer(() -> execute(system -> handler.accept(system, ref)));
     }
+  }
+
+  private PlacementPolicy createPlacement(DataContext context, SeededRandom random) {
+    return new PlacementPolicy(
+        context,
+        router,
+        registrar,
+        directory,
+        hosts,
+        outbound,
+        kinds::sumWork,
+        this::hasWaitingTurn,
+        random);
   }
 
   private boolean hasWaitingTurn() {
