@@ -69,7 +69,8 @@ final class KeySessions implements SessionTable {
       return;
     }
     if (outcome.reason().equals(Refusal.OVERLOADED.name())
-        || outcome.reason().equals(Refusal.UNAVAILABLE.name())) {
+        || outcome.reason().equals(Refusal.UNAVAILABLE.name())
+        || outcome.reason().equals(Refusal.START_FAILED.name())) {
       removeSession(streamId); // Such a refusal invites a repeat.
       return;
     }

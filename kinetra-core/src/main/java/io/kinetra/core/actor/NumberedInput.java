@@ -303,7 +303,7 @@ public final class NumberedInput<M, R> implements Reply<R> {
     } else if (message == null) {
       refuse(Refusal.MALFORMED, describeCodecFailure());
     } else {
-      runHandler(message);
+      runHandler(session, message);
     }
     if (outcome != null || !(isRequest() || (work.isPending() && !isAnswered))) {
       decideOutcome(session, outcome == null ? getDefaultOutcome() : outcome);
@@ -352,7 +352,7 @@ public final class NumberedInput<M, R> implements Reply<R> {
     return "the host cannot decode the message: " + activation.executor.codecFailure;
   }
 
-  private void runHandler(M message) {
+  private void runHandler(InputSession session, M message) {
     // A key's repeat is unknown without a reply in any case.
     InputWork outer = host.swapWork(header.origin() == InputHeader.Origin.KEY ? null : work);
     try {
@@ -368,6 +368,10 @@ public final class NumberedInput<M, R> implements Reply<R> {
       throw nodeFailure;
     } catch (Throwable failure) {
       outcome = InputOutcome.createUnknown(Scope.truncateCause(FailureText.describe(failure)));
+      if (host instanceof MemoryHost) {
+        // An activation that now holds its state keeps its sessions too.
+        getTable().addOutcome(streamId, session, header.sequence(), outcome);
+      }
       sendAck(InputAck.Type.FAILED, 0, outcome);
       throw failure;
     } finally {

@@ -67,6 +67,9 @@ public final class SchemaComparison {
     if (written.kind() != read.kind() && !(written.kind().isInteger() && read.kind().isInteger())) {
       return path + " is written as " + describe(written) + " and read as " + describe(read);
     }
+    if (written.kind() == Kind.BYTES) {
+      return ProtobufSchema.findConflict(written, read, path);
+    }
     int commonCount = Math.min(written.members().size(), read.members().size());
     for (int index = 0; written.kind() == Kind.RECORD && index < commonCount; index++) {
       Member writtenMember = written.members().get(index);
@@ -125,9 +128,11 @@ public final class SchemaComparison {
     for (Member member : read.members()) {
       int position = members.size();
       Member counterpart =
-          read.kind() == Kind.CHOICE
-              ? alternativesByTag.get(member.getTag())
-              : position < written.members().size() ? written.members().get(position) : null;
+          switch (read.kind()) {
+            case CHOICE -> alternativesByTag.get(member.getTag());
+            case BYTES -> ProtobufSchema.findCounterpart(written, member);
+            default -> position < written.members().size() ? written.members().get(position) : null;
+          };
       unknownMembers.remove(counterpart);
       members.add(
           member.withNodeIndex(
@@ -141,7 +146,7 @@ public final class SchemaComparison {
       restrictions.add(path + " may not fit in " + describe(read));
     }
     for (Member member : unknownMembers) {
-      if (read.kind() == Kind.CHOICE) {
+      if (read.kind() == Kind.CHOICE || ProtobufSchema.isConstant(member)) {
         restrictions.add(path + " may be " + member.name() + ", which the reader does not have");
         continue;
       }

@@ -156,8 +156,12 @@ public final class ValueFormats {
       throw createUnsupportedTypeFailure(rawType, location);
     }
     Member content =
-        Member.of(
-            rawType.getSimpleName(), addType(ResolvedType.of(wrapped.contentType()), location));
+        wrapped.isProtobuf()
+            ? Member.of(
+                "message",
+                ProtobufSchema.addMessage(
+                    rawType, node -> define(reserveIndex(), wrapped, node.kind(), node.members())))
+            : Member.of(rawType.getSimpleName(), addType(ResolvedType.of(String.class), location));
     return define(index, wrapped, Kind.RECORD, List.of(content));
   }
 

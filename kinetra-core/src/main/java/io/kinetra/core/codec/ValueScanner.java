@@ -70,6 +70,7 @@ final class ValueScanner {
           }
         }
       }
+      case BYTES -> scanBytes(written, own);
       case BYTE, SHORT, INT -> checkRange(own, reader.readSignedVarLong());
       default -> ValueSkipper.skipValue(writtenSchema, written, reader);
     }
@@ -111,6 +112,17 @@ final class ValueScanner {
     } else if (setName != null && nestedPath == null) {
       nestedPath = formatPath() + "." + setName;
     }
+  }
+
+  private void scanBytes(Node written, Node own) {
+    int outerLimit = reader.enter(reader.readVarInt());
+    if (!written.members().isEmpty()) {
+      String unknownPath =
+          ProtobufSchema.findUnknownField(
+              writtenSchema, written, ownSchema, own, reader, formatPath());
+      nestedPath = nestedPath == null ? unknownPath : nestedPath;
+    }
+    reader.leave(outerLimit);
   }
 
   private void checkRange(Node own, long value) {

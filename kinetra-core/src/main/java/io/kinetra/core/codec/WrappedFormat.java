@@ -24,14 +24,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A library's type, in the library's own encoding. To a {@link Schema} it is a record whose one
- * component is named after the type, so every release can skip it, and none misreads it as another
- * type.
- *
- * @param contentType {@code String} or {@code byte[]}
+ * A library's type, in the library's own encoding. To a {@link Schema} it is a record with one
+ * component, so every release can skip it. That is a {@link ProtobufSchema}, or a string that is
+ * named after the type, so that no release misreads it as another.
  */
 record WrappedFormat<T>(
-    Class<T> type, Class<?> contentType, Function<T, byte[]> encoder, Function<byte[], T> decoder)
+    Class<T> type, boolean isProtobuf, Function<T, byte[]> encoder, Function<byte[], T> decoder)
     implements ValueFormat {
   private static final String PROTOBUF_MESSAGE_NAME = "com.google.protobuf.MessageLite";
 
@@ -79,7 +77,7 @@ record WrappedFormat<T>(
       Class<T> type, Function<T, String> formatter, Function<String, T> parser) {
     return new WrappedFormat<>(
         type,
-        String.class,
+        /* isProtobuf= */ false,
         value -> formatter.apply(value).getBytes(StandardCharsets.UTF_8),
         bytes -> parser.apply(new String(bytes, StandardCharsets.UTF_8)));
   }
@@ -93,7 +91,7 @@ record WrappedFormat<T>(
     Method parser = type.getMethod("parseFrom", byte[].class);
     return new WrappedFormat<>(
         type,
-        byte[].class,
+        /* isProtobuf= */ true,
         value -> (byte[]) invoke(serializer, value),
         bytes -> type.cast(invoke(parser, null, (Object) bytes)));
   }
