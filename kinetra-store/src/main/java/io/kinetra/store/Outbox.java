@@ -3,9 +3,11 @@ package io.kinetra.store;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,8 @@ final class Outbox {
   /** A running actor has usually emptied its outbox by then, so that the store does not wake it. */
   static final long WAKE_UP_DELAY_MILLIS = 3_500;
 
-  private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
+  /** A wake-up that finds its actor running costs only a refused creation. */
+  private static final long RENEWAL_INTERVAL_MILLIS = 2_500;
 
   /** When the store starts the actor, unless the outbox has changed again. */
   long wakeMillis;
@@ -33,8 +36,9 @@ final class Outbox {
     Outbox outbox = new Outbox();
     WireReader reader = new WireReader().wrap(bytes);
     outbox.wakeMillis = reader.readSignedVarLong();
+    List<byte[]> schemas = new ArrayList<>(1);
     while (reader.getRemaining() > 0) {
-      outbox.addStream(OutboxStream.read(reader));
+      outbox.addStream(OutboxStream.read(reader, schemas));
     }
     return outbox;
   }
@@ -51,7 +55,8 @@ final class Outbox {
       return new byte[0];
     }
     WireWriter writer = new WireWriter().writeSignedVarLong(wakeMillis);
-    streams.forEach(stream -> stream.write(writer));
+    List<byte[]> schemas = new ArrayList<>(1);
+    streams.forEach(stream -> stream.write(writer, schemas));
     return writer.toByteArray();
   }
 

@@ -12,6 +12,7 @@ import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.Tracing;
 import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.InputOutcome;
+import io.kinetra.core.codec.StoredValues;
 import io.kinetra.core.codec.StreamStamp;
 import java.util.List;
 import java.util.Objects;
@@ -128,7 +129,11 @@ final class OutboxSender {
       state.getOutbox().addStream(stream);
     }
     stream.checkRoom();
-    stream.addMessage(payload, markChanged(), Tracing.getTrace(activation));
+    stream.addMessage(
+        payload,
+        StoredValues.getSchema(target.kind().messageCodec()),
+        markChanged(),
+        Tracing.getTrace(activation));
     armSweep();
   }
 
@@ -220,7 +225,11 @@ final class OutboxSender {
         && !stream.unsentMessages.isEmpty()
         && stream.unsentMessages.element().version() <= savedVersion) {
       if (hasSession) {
-        transmit(stream, InputHeader.Type.INPUT, stream.unsentMessages.remove());
+        OutboxStream.Message message = stream.unsentMessages.remove();
+        transmit(
+            stream,
+            message.isRestored() ? InputHeader.Type.STORED_INPUT : InputHeader.Type.INPUT,
+            message);
       } else {
         transmit(stream, InputHeader.Type.OPEN, null);
       }
@@ -244,7 +253,9 @@ final class OutboxSender {
     activation.sendInput(
         stream.target,
         new StreamStamp(stream.id, 0, 0, header, message == null ? null : message.trace()),
-        message == null ? NO_PAYLOAD : message.payload(),
+        message == null
+            ? NO_PAYLOAD
+            : message.isRestored() ? message.encodeWithSchema() : message.payload(),
         outcome -> {
           claim.backgroundCallCount--;
           runStep(() -> handleOutcome(stream, header, outcome));
@@ -327,18 +338,22 @@ final class OutboxSender {
    * write.
    */
   private void failFirstMessage(OutboxStream stream, InputOutcome outcome) {
-    byte[] payload = stream.removeFirstMessage().payload();
+    OutboxStream.Message message = stream.removeFirstMessage();
     stream.isWaiting = true;
     stream.barrierVersion = markChanged();
     Outcome<?> failure = InputAck.toFailure(outcome);
     activation.dropMessage(
         stream.target,
-        payload,
+        message.payload(),
         failure instanceof Outcome.Refused<?> refused ? refused.reason() : Refusal.UNAVAILABLE,
         outcome.getMessage());
     host.handleDeliveryFailure(
         new DeliveryFailure(
-            stream.target.kind().name(), stream.target.getName(), payload, failure));
+            stream.target.kind().name(),
+            stream.target.getName(),
+            message.payload(),
+            message.schema(),
+            failure));
   }
 
   private void scheduleRound(OutboxStream stream) {

@@ -7,6 +7,8 @@ import io.kinetra.core.codec.TraceParent;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +16,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutboxStream {
   /**
-   * {@code version} is that of the sender's state which first contains the message. The trace is
-   * not stored.
+   * {@code version} is that of the sender's state which first contains the message, or 0 if it was
+   * restored. The trace is not stored.
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  record Message(long sequence, byte[] payload, long version, @Nullable TraceParent trace) {}
+  record Message(
+      long sequence, byte[] payload, byte[] schema, long version, @Nullable TraceParent trace) {
+    /** Returns whether another release may have encoded it. */
+    boolean isRestored() {
+      return version == 0;
+    }
+
+    byte[] encodeWithSchema() {
+      WireWriter writer = new WireWriter().writeBytes(schema);
+      writer.writeRawBytes(payload, 0, payload.length);
+      return writer.toByteArray();
+    }
+  }
 
   private static final int MAX_MESSAGE_COUNT = 1_024;
   private static final int MAX_BYTE_COUNT = 256 << 10;
@@ -102,8 +116,8 @@ final class OutboxStream {
     }
   }
 
-  void addMessage(byte[] payload, long version, @Nullable TraceParent trace) {
-    Message message = new Message(nextSequence++, payload, version, trace);
+  void addMessage(byte[] payload, byte[] schema, long version, @Nullable TraceParent trace) {
+    Message message = new Message(nextSequence++, payload, schema, version, trace);
     messages.add(message);
     unsentMessages.add(message);
     byteCount += payload.length;
@@ -116,7 +130,8 @@ final class OutboxStream {
     return message;
   }
 
-  void write(WireWriter writer) {
+  /** Each schema is written at its first use, and then as its index in {@code schemas}. */
+  void write(WireWriter writer, List<byte[]> schemas) {
     writer
         .writeString(target.kind().name())
         .writeString(target.getName())
@@ -126,10 +141,20 @@ final class OutboxStream {
         .writeBoolean(isIdle)
         .writeVarLong(getFirstSequence())
         .writeVarLong(messages.size());
-    messages.forEach(message -> writer.writeBytes(message.payload()));
+    for (Message message : messages) {
+      int index = 0;
+      while (index < schemas.size() && !Arrays.equals(schemas.get(index), message.schema())) {
+        index++;
+      }
+      writer.writeBytes(message.payload()).writeVarLong(index);
+      if (index == schemas.size()) {
+        schemas.add(message.schema());
+        writer.writeBytes(message.schema());
+      }
+    }
   }
 
-  static OutboxStream read(WireReader reader) {
+  static OutboxStream read(WireReader reader, List<byte[]> schemas) {
     OutboxStream stream =
         new OutboxStream(reader.readString(), reader.readString(), reader.readLong());
     stream.sessionId = reader.readLong();
@@ -137,7 +162,12 @@ final class OutboxStream {
     stream.isIdle = reader.readBoolean();
     stream.nextSequence = reader.readVarLong();
     for (int count = reader.readVarInt(); count > 0; count--) {
-      stream.addMessage(reader.readBytes(), 0, null);
+      byte[] payload = reader.readBytes();
+      int index = reader.readVarInt("schema index", schemas.size());
+      if (index == schemas.size()) {
+        schemas.add(reader.readBytes());
+      }
+      stream.addMessage(payload, schemas.get(index), 0, null);
     }
     return stream;
   }

@@ -3,8 +3,10 @@ package io.kinetra.core.actor;
 import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,6 +138,18 @@ final class InputSession {
       replyDeadlines.pollFirstEntry();
     }
     lastForgotten = lastForgotten < firstUnconfirmed ? 0 : lastForgotten;
+  }
+
+  /** Forgets the replies that {@code filter} selects, and returns the bytes that this frees. */
+  int removeReplies(Predicate<byte[]> filter) {
+    int previousBytes = retainedBytes;
+    for (Run run : List.copyOf(runs.values())) {
+      if (run.outcome().type() == InputOutcome.Type.REPLIED && filter.test(run.outcome().body())) {
+        runs.remove(run.first());
+        retainedBytes -= run.getSize();
+      }
+    }
+    return previousBytes - retainedBytes;
   }
 
   private void removeOutcome(long sequence) {

@@ -2,13 +2,17 @@ package io.kinetra.core.actor;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
+import io.kinetra.api.Codec;
 import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.InputOutcome;
+import io.kinetra.core.codec.StoredValues;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +40,9 @@ public final class InputSessions implements ActorLocal, SessionTable {
   private int retainedBytes;
   private @Nullable SenderSessions senders;
   private @Nullable KeySessions keys;
+
+  /** That of the retained replies, or empty. */
+  private byte[] replySchema = StateTypes.NO_BYTES;
 
   /** Returns those of an actor that is not durable, or null if it has none. */
   public static @Nullable InputSessions find(ActorContext<?, ?> context) {
@@ -77,6 +84,20 @@ public final class InputSessions implements ActorLocal, SessionTable {
   private KeySessions getKeys() {
     keys = Objects.requireNonNullElseGet(keys, KeySessions::new);
     return keys;
+  }
+
+  /**
+   * Precedes each input. It forgets the replies of an earlier release that callers would misread.
+   */
+  void setReplyCodec(Codec<?> codec) {
+    byte[] previousSchema = replySchema;
+    replySchema = StoredValues.getSchema(codec);
+    if (previousSchema.length > 0 && !Arrays.equals(previousSchema, replySchema)) {
+      Predicate<byte[]> isMisread =
+          reply -> StoredValues.findConflict(reply, previousSchema, codec) != null;
+      sessions.values().forEach(session -> retainedBytes -= session.removeReplies(isMisread));
+      getKeys().removeReplies(isMisread);
+    }
   }
 
   /** Ends the sessions of numbered inputs. All else outlives the actor's state. */
@@ -217,9 +238,13 @@ public final class InputSessions implements ActorLocal, SessionTable {
           .writeVarLong(entry.getValue().epoch())
           .writeSignedVarLong(entry.getValue().expirySeconds());
     }
-    if (hasSenders() || hasKeys) {
+    boolean hasOutcome = retainedBytes > 0 || (keys != null && keys.hasOutcome());
+    if (hasSenders() || hasKeys || hasOutcome) {
       getSenders().write(writer);
       getKeys().write(writer);
+    }
+    if (hasOutcome) {
+      writer.writeBytes(replySchema);
     }
     return writer.toByteArray();
   }
@@ -248,6 +273,7 @@ public final class InputSessions implements ActorLocal, SessionTable {
       senders = SenderSessions.read(reader);
       keys = KeySessions.read(reader);
     }
+    replySchema = reader.getRemaining() > 0 ? reader.readBytes() : StateTypes.NO_BYTES;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,14 @@ final class KeySessions implements SessionTable {
   @Override
   public void removeSession(long streamId) {
     retainedBytes -= sessions.remove(streamId).getRetainedBytes();
+  }
+
+  boolean hasOutcome() {
+    return retainedBytes > 0;
+  }
+
+  void removeReplies(Predicate<byte[]> filter) {
+    sessions.values().forEach(session -> retainedBytes -= session.removeReplies(filter));
   }
 
   void write(WireWriter writer) {

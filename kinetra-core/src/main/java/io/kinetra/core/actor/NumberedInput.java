@@ -1,9 +1,11 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.api.Codec;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.InputOutcome;
+import io.kinetra.core.codec.StoredValues;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.random.SeededRandom;
@@ -187,6 +189,7 @@ public final class NumberedInput<M, R> implements Reply<R> {
    */
   public void run(Host<M, R> actorHost) {
     host = actorHost;
+    host.getSessions().setReplyCodec(activation.getKind().replyCodec());
     long nowSeconds = activation.getWallTime().getEpochSecond();
     if (header.type() == InputHeader.Type.OPEN) {
       openSession(nowSeconds);
@@ -283,10 +286,7 @@ public final class NumberedInput<M, R> implements Reply<R> {
   }
 
   private void applyInput(InputSession session) {
-    M message =
-        header.type() == InputHeader.Type.INPUT
-            ? activation.tryDecode(activation.getKind().messageCodec(), payload)
-            : null;
+    M message = header.type() == InputHeader.Type.SUBSTITUTE ? null : tryDecodeMessage();
     if (message == null && header.origin() != InputHeader.Origin.CLIENT) {
       if (header.origin() == InputHeader.Origin.KEY) {
         getTable().removeSession(streamId);
@@ -346,6 +346,22 @@ public final class NumberedInput<M, R> implements Reply<R> {
     if (waitingSession != null && !isRequest()) {
       endWait(getDefaultOutcome());
     }
+  }
+
+  private @Nullable M tryDecodeMessage() {
+    Codec<M> codec = activation.getKind().messageCodec();
+    if (header.type() != InputHeader.Type.STORED_INPUT) {
+      return activation.tryDecode(codec, payload);
+    }
+    WireReader reader = new WireReader().wrap(payload);
+    byte[] schema = reader.readBytes();
+    byte[] message = reader.readRawBytes(reader.getRemaining());
+    String conflict = StoredValues.findConflict(message, schema, codec);
+    if (conflict != null) {
+      activation.executor.codecFailure = conflict;
+      return null;
+    }
+    return activation.tryDecode(codec, message);
   }
 
   private String describeCodecFailure() {

@@ -45,7 +45,8 @@ final class SenderSessions implements SessionTable {
   /** Returns whether the handler would get the input with {@code header}. */
   boolean isNextInput(long streamId, InputHeader header) {
     InputSession session = sessions.get(streamId);
-    return header.type() == InputHeader.Type.INPUT
+    return (header.type() == InputHeader.Type.INPUT
+            || header.type() == InputHeader.Type.STORED_INPUT)
         && session != null
         && header.sequence() > session.lastSequence;
   }

@@ -43,7 +43,9 @@ public record InputHeader(
     INPUT,
     /** The payload is the outcome to record, unless the input has been applied. */
     SUBSTITUTE,
-    CLOSE
+    CLOSE,
+    /** Like {@code INPUT}, for a stored message. Its schema precedes it, with a length prefix. */
+    STORED_INPUT
   }
 
   /**

@@ -13,6 +13,7 @@ import io.kinetra.core.actor.Output;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.InputOutcome;
+import io.kinetra.core.codec.WireReader;
 import io.kinetra.recording.actor.Handles;
 import io.kinetra.recording.actor.RecordedInput;
 import io.kinetra.recording.actor.RecordedOutput;
@@ -91,6 +92,14 @@ final class StepText {
     return switch (header.type()) {
       case OPEN, CLOSE -> Records.formatConstant(header.type()) + " an input session";
       case SUBSTITUTE -> "input " + header.sequence() + ", which its sender has given up";
+      case STORED_INPUT -> {
+        WireReader reader = new WireReader().wrap(message.getPayload());
+        byte[] unusedSchema = reader.readBytes();
+        yield "input "
+            + header.sequence()
+            + " "
+            + decode(kind.messageCodec(), reader.readRawBytes(reader.getRemaining()));
+      }
       case INPUT ->
           "input " + header.sequence() + " " + decode(kind.messageCodec(), message.getPayload());
     };
