@@ -172,6 +172,29 @@ class CommandedDrainTest {
     assertThat(moves.lostNames).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"restoreState", "onStart"})
+  void leavesAStateThatStartsOnNoMemberWithAnotherOneInAForcedDrain(String callback) {
+    cluster = createBuilder(3).start();
+    createArchive(1);
+    stateSupplier = () -> new byte[] {42};
+    failingCallback = callback;
+
+    cluster.forceLeave(1).runUntil("node=1 to stop", TIMEOUT, () -> !cluster.isRunning(1));
+
+    assertThat(moves.lostNames).isEmpty();
+    Outcome<Long> refusal =
+        cluster.call(0, (system, done) -> system.askOnce(archive, "key", 0L, done));
+    assertThat(refusal).asString().contains("START_FAILED");
+    failingCallback = "";
+    restoredState = new byte[0];
+    cluster.runFor(Duration.ofSeconds(9));
+    assertThat(restoredState).containsExactly(42);
+    Outcome<Long> repeat =
+        cluster.call(0, (system, done) -> system.askOnce(archive, "key", 0L, done));
+    assertThat(repeat).isInstanceOf(Outcome.Ok.class);
+  }
+
   @ParameterizedTest(name = "delayMillis={0}, hasBusyActor={1}")
   @CsvSource({"0, true", "0, false", "500, true", "5000, true"})
   void movesTheActorsOfTheLastStayingMemberToOneWhoseDrainFails(

@@ -294,8 +294,8 @@ final class Activations extends DataComponent {
     }
     if (hasFailed
         && start != null
-        && (outbound.tryStartReturn(actor, start, String.valueOf(cause))
-            || tryKeepState(actor, start, String.valueOf(cause)))) {
+        && (tryKeepState(actor, start, String.valueOf(cause))
+            || outbound.tryStartReturn(actor, start, String.valueOf(cause)))) {
       mailbox.pendingStart = null;
       nextState = start.getState();
     } else if (mailbox.isStarting && !actor.hasLostName()) {

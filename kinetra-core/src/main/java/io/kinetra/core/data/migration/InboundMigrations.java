@@ -270,7 +270,7 @@ public final class InboundMigrations extends DataComponent {
     InboundMigration successor =
         new InboundMigration(migration.state, actor.listWatermarks(), migration.messages, listener);
     successor.hasPredecessorRestored = actor.hasRestored;
-    successor.mustKeepState = !migration.isOfForcedDrain();
+    successor.mustKeepState = true;
     successor.failedReplica = migration.failedReplica;
     successor.startFailure = migration.startFailure;
     claim(

@@ -219,10 +219,6 @@ final class OutboundMigration {
     return isFinal() && request.isForced();
   }
 
-  boolean isOfForcedDrain() {
-    return cause == MoveCause.DRAIN && request.isForced();
-  }
-
   /** Returns whether the successor must start on this node. */
   boolean isLocal() {
     return isLocalRetry || failedReplica != null || !startFailure.isEmpty();

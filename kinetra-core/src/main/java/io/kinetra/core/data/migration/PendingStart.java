@@ -42,7 +42,8 @@ public interface PendingStart {
   }
 
   /**
-   * Returns whether the state stays here if the start throws, as it does unless a drain is forced.
+   * Returns whether the state stays here if the start throws, because no other member would keep
+   * it.
    */
   default boolean mustKeepState() {
     return false;

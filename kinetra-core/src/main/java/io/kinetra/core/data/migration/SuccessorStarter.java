@@ -106,7 +106,7 @@ final class SuccessorStarter extends DataComponent {
   private void handleMigrate(int slot, HostingMessages.Migrate message) {
     OutboundMigration migration = pending.findOffer(slot, message.key());
     if (migration == null || !migration.actor.isRegistered()) {
-      inbound.handleMigrate(slot, message, null, /* mustKeepState= */ false);
+      inbound.handleMigrate(slot, message, null, /* mustKeepState= */ message.isLastOffer());
     } else {
       migration.rejectionReason = message.returnReason();
       pending.addFailedTarget(message.key(), slot);
@@ -115,7 +115,7 @@ final class SuccessorStarter extends DataComponent {
           slot,
           message,
           () -> pending.reportLoss(migration, "it failed to start on its target and here"),
-          !migration.isOfForcedDrain());
+          /* mustKeepState= */ true);
     }
   }
 
