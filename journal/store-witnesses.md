@@ -74,6 +74,9 @@ hands the store back. The window is one renewal and one step of those checks, ab
 Replicated actors kept running, because their rows belong to their node. Their check is now a write that needs the store, which also holds their
 ticks, and no replicated actor starts from a copy while the store is taken over. `StoreEpochTest` has these cases.
 
-No system can close the window. An actor must answer while its database is down, and to its node an outage looks the same as a takeover that it has not read yet.
-Making the new cluster wait would not help a node that is paused, or cut off from the database. So the default refuses the takeover, and the guarantees assume
-that the operator who confirms it is right.
+That still gave a wrong answer: right after the new cluster had confirmed a change, the former one answered a read with the older state, on PostgreSQL and on SQLite.
+So an acceptance now first writes an epoch of no cluster, which both refuse, and begins its own 3 s later. It costs that time once for each takeover.
+`StoreOwnershipTest` reads from the former cluster at once, and fails on both databases without the wait. A recovery needs no such step if the store answers it at once, because its names wait for a lease.
+
+No wait covers a node that is paused, or cut off from the database. An actor must answer while its database is down, and to its node an outage looks the same as a takeover that it has not read yet.
+So the default refuses the takeover, and the guarantees assume that the operator who confirms it is right.

@@ -28,6 +28,9 @@ final class EpochGuard implements StoreEpochLink.Guard {
   /** A view takes a few round trips, or an eviction if the leader has just failed. */
   private static final long AGREEMENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A node checks the epoch once a second, and tells its actors of a takeover within another. */
+  private static final long FENCE_MILLIS = 3_000;
+
   /** Enough to adopt an epoch, raise it, adopt that, and lose some races. */
   private static final int MAX_STEP_COUNT = 8;
 
@@ -110,7 +113,45 @@ final class EpochGuard implements StoreEpochLink.Guard {
 
   @Override
   public void acceptStore() throws Exception {
+    if (tryFenceOtherUser()) {
+      Thread.sleep(FENCE_MILLIS);
+    }
     var unused = advanceEpoch(Purpose.ACCEPTANCE);
+  }
+
+  /**
+   * Begins an epoch that no cluster may use, if another cluster or recovery has the store. Its
+   * actors answer reads from memory, and so must notice that before this one changes their states.
+   */
+  private synchronized boolean tryFenceOtherUser() throws Exception {
+    if (!detectTakeover()) {
+      return false;
+    }
+    StoreMembership membership = link.getMembership();
+    Reading reading = callInScope(() -> table.readEpoch(membership));
+    EpochRules rules =
+        new EpochRules(membership, getKnownEpoch(membership), reading, /* mayTakeOver= */ false);
+    if (reading.row() == null
+        || reading.lacksStandby()
+        || !(rules.decide(/* isVacant= */ false) instanceof EpochRules.Refuse refuse
+            && refuse.refusal().isTakeover())) {
+      return false;
+    }
+    table.replaceRow(reading, rules.createFenceRow(), membership);
+    return true;
+  }
+
+  private boolean detectTakeover() throws Exception {
+    try {
+      var unused = advanceEpoch(Purpose.CHECK);
+      return false;
+    } catch (StoreFailure refused) {
+      return isTakenOver;
+    }
+  }
+
+  private StoreEpoch getKnownEpoch(StoreMembership membership) {
+    return membership.epoch().equals(StoreEpoch.NONE) ? localEpoch : membership.epoch();
   }
 
   @Override
@@ -218,7 +259,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
       localEpoch = localEpoch.equals(StoreEpoch.NONE) ? recorded : localEpoch;
     }
     boolean isLocal = membership.epoch().equals(StoreEpoch.NONE);
-    StoreEpoch known = isLocal ? localEpoch : membership.epoch();
+    StoreEpoch known = getKnownEpoch(membership);
     boolean mayTakeOver = purpose == Purpose.TAKEOVER || purpose == Purpose.ACCEPTANCE;
     EpochRules rules = new EpochRules(membership, known, reading, mayTakeOver);
     Verdict verdict =

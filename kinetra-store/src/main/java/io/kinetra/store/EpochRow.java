@@ -10,6 +10,7 @@ import io.kinetra.core.model.StoreEpoch;
  * @param number see {@link StoreEpoch}, also for {@code id}, {@code parentNumber} and {@code
  *     foundingId}
  * @param acceptedNumber the latest epoch that began without the saves of those before it
+ * @param clusterId 0 while an operator's takeover waits for the former user to notice it
  * @param memberId the data directory of the node that began this epoch
  */
 record EpochRow(

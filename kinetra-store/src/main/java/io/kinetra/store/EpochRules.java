@@ -39,7 +39,7 @@ record EpochRules(
     EpochRow row = reading.row();
     return known.number() == 0
         && membership.hasViewEpochs()
-        && (row == null || row.clusterId() != membership.clusterId());
+        && (row == null || (row.clusterId() != membership.clusterId() && row.clusterId() != 0));
   }
 
   /** {@code isVacant} says whether a founding needs no confirmation to use this store. */
@@ -111,6 +111,20 @@ record EpochRules(
   /** Returns an epoch that needs none of the saves of earlier ones. */
   EpochRow createAcceptedRow() {
     return createRow(getNextNumber());
+  }
+
+  /** Returns an epoch of no cluster, which only an operator's acceptance ends. */
+  EpochRow createFenceRow() {
+    EpochRow next = createAcceptedRow();
+    return new EpochRow(
+        next.number(),
+        ~next.id(),
+        next.parentNumber(),
+        next.acceptedNumber(),
+        0,
+        0,
+        next.memberId(),
+        next.server());
   }
 
   private Verdict decideFirstEpoch(boolean isVacant) {

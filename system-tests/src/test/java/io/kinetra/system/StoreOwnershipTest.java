@@ -4,6 +4,7 @@ import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Application;
+import io.kinetra.api.Outcome;
 import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.JdbcCheckpointStore;
 import java.nio.file.Files;
@@ -37,6 +38,9 @@ class StoreOwnershipTest {
 
       green.acceptStore();
       assertThat(green.spendCoins("a", 1)).isEqualTo(3);
+      assertThat(blue.requestPurchase("a", Long.MAX_VALUE).get())
+          .as("a read of the replaced state")
+          .isNotInstanceOf(Outcome.Ok.class);
       blue.waitForRefusal(OTHER_CLUSTER);
       green.stop();
       blue.stop();
