@@ -148,7 +148,7 @@ class StoreEpochTest {
   @ParameterizedTest(name = "hasRestart={0}")
   @ValueSource(booleans = {false, true})
   void mergesTwoRecoveriesIntoTheOneThatHasTheStore(boolean hasRestart) {
-    try (SimulatedCluster cluster = startSecondRecovery(1)) {
+    try (SimulatedCluster cluster = startSecondRecovery(0)) {
       cluster.runFor(Duration.ofSeconds(10));
       assertThat(countConfirmedSaves(cluster, 0)).as("the first recovery").isZero();
       assertThat(countConfirmedSaves(cluster, 3)).as("the second recovery").isEqualTo(NAME_COUNT);
@@ -171,7 +171,7 @@ class StoreEpochTest {
 
   @Test
   void endsAFencedRecoveryThatHasLostItsQuorum() {
-    try (SimulatedCluster cluster = startSecondRecovery(1)) {
+    try (SimulatedCluster cluster = startSecondRecovery(0)) {
       cluster.runFor(Duration.ofSeconds(10)).crash(0).runFor(Duration.ofSeconds(10));
       int generation = cluster.getProcess(3).getClusterState().generation();
 
@@ -184,11 +184,13 @@ class StoreEpochTest {
     }
   }
 
-  @ParameterizedTest(name = "delayMillis={0}")
-  @ValueSource(ints = {0, 20, 50, 100, 150, 200, 300, 500})
-  void keepsTheStoreIfTwoRecoveriesMeetDuringTheSecondTakeover(int delayMillis) {
-    try (SimulatedCluster cluster = startSecondRecovery(delayMillis)) {
-      cluster.runFor(Duration.ofMillis(delayMillis)).heal();
+  /** The offsets cover the first recovery's cycle of invitations, which begin the meeting. */
+  @ParameterizedTest(name = "offsetMillis={0}")
+  @ValueSource(
+      ints = {0, 100, 200, 300, 400, 500, 600, 700, 800, 900, 1_000, 1_100, 1_200, 1_300, 1_400})
+  void keepsTheStoreIfTwoRecoveriesMeetDuringTheSecondTakeover(int offsetMillis) {
+    try (SimulatedCluster cluster = startSecondRecovery(offsetMillis)) {
+      cluster.heal();
 
       cluster.runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(10));
 
@@ -199,9 +201,9 @@ class StoreEpochTest {
   }
 
   /** Recovers nodes 0 and 1, and returns when nodes 3 and 4 have founded a view beside them. */
-  private static SimulatedCluster startSecondRecovery(long seed) {
+  private static SimulatedCluster startSecondRecovery(int offsetMillis) {
     SimulatedCluster cluster =
-        SimulatedCluster.builder(seed, 5)
+        SimulatedCluster.builder(1, 5)
             .addApplication(new InMemoryCheckpointStore())
             .addApplication(builder -> builder.addKind(SUM))
             .start();
@@ -212,7 +214,7 @@ class StoreEpochTest {
     cluster
         .getProcess(0)
         .sendCommand(new ControlCommand.RaiseTokenFloor(ViewNumbers.toLowestToken(900_000)));
-    cluster.runFor(Duration.ofSeconds(10));
+    cluster.runFor(Duration.ofSeconds(10).plusMillis(offsetMillis));
     recoverSide(cluster, 3, ViewNumbers.toLowestToken(100_000));
     return cluster;
   }
