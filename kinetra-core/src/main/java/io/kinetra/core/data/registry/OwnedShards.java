@@ -23,6 +23,9 @@ final class OwnedShards extends DataComponent {
     /** The view that must settle: this one, or a later one; see {@link #needsSettledRemoval}. */
     int requiredViewNumber;
 
+    /** Whether {@link #viewNumber} has settled, so that all present hosts' entries are known. */
+    boolean isPublished;
+
     /** When every host's entries are known and no evicted host's lease remains. */
     long readyNanos = Long.MAX_VALUE;
 
@@ -100,7 +103,11 @@ final class OwnedShards extends DataComponent {
         previous.getView().listSlots(slot -> !table.hasSameMember(slot, previous));
 
     if (removedSlots.intStream().anyMatch(slot -> needsSettledRemoval(slot, previous.getView()))) {
-      unsettled.forEach(earlier -> earlier.requiredViewNumber = acquisition.viewNumber);
+      // A host that has published has entries, which wait by themselves. A crash loop would
+      // otherwise raise the required view faster than views settle.
+      unsettled.stream()
+          .filter(earlier -> !earlier.isPublished)
+          .forEach(earlier -> earlier.requiredViewNumber = acquisition.viewNumber);
     }
     unsettled.add(acquisition);
     boolean hasPrevious = previous.getView().getMemberCount() > 0;
@@ -129,8 +136,9 @@ final class OwnedShards extends DataComponent {
   /** Sets the ready time of acquisitions whose view has settled; returns whether there were any. */
   boolean handleSettledView() {
     boolean hasChanged = false;
-    while (!unsettled.isEmpty()
-        && unsettled.element().requiredViewNumber <= cluster.getState().settledViewNumber()) {
+    int settledViewNumber = cluster.getState().settledViewNumber();
+    unsettled.forEach(next -> next.isPublished |= next.viewNumber <= settledViewNumber);
+    while (!unsettled.isEmpty() && unsettled.element().requiredViewNumber <= settledViewNumber) {
       // A member evicted before the view settled has not published, so its lease must expire first.
       unsettled.remove().readyNanos = Math.max(time.getNowNanos(), cluster.getState().fenceNanos());
       hasChanged = true;
