@@ -57,7 +57,7 @@ class ReleasedOutputTest {
               + "|,\"zone\":\"\"|,\"zone_change\":null|,\"(zone_changes|(resumed|commanded)_slots)\":\\[]"
               + "|,\"pair_change\":null|,\"pair_changes\":\\[]"
               + "|,\"(cannot_vote|is_non_voter)\":false"
-              + "|,\"pause_setting\":\\{[^}]*}|,\"(max_pause|longest_lease)_nanos\":0"
+              + "|,\"pause_setting\":\\{[^}]*}|,\"max_pause_nanos\":0"
               + "|,\"evidence\":\\{\"data_reach\":\"unknown\",\"reached_slot\":-1,\"is_full\":false"
               + ",\"has_slow_path\":false}"
               + "|,\"(full_slots|ended_slots|survivors)\":\\[]"

@@ -105,7 +105,6 @@ public final class RecoveryMessages {
    * @param storeEpoch that of its last view
    * @param cannotVote the negation of its {@link MemberProfile#canVote}
    * @param isNonVoter whether it is a member, and no voter of its view
-   * @param longestLeaseNanos the longest that a view or a proposal on its disk has set, or 0
    * @param mayHaveCopies whether this process was a host in its last view, and that view has
    *     holders
    * @param weakenedViewNumber the last view whose {@link io.kinetra.core.model.CopySeparation} a
@@ -128,7 +127,6 @@ public final class RecoveryMessages {
       @Since(V6) StoreEpoch storeEpoch,
       @Since(V6) boolean cannotVote,
       @Since(V6) boolean isNonVoter,
-      @Since(V6) long longestLeaseNanos,
       @Since(V6) boolean mayHaveCopies,
       @Since(V6) int weakenedViewNumber,
       MemberProfile profile)

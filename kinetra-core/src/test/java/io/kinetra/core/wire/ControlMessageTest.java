@@ -172,7 +172,7 @@ class ControlMessageTest {
                 + "0000000000e8b9848080c00202"),
         new Golden(
             new RecoveryMessages.StateReport(
-                1, PEER, 2, RECORDS, 3, 4, true, false, true, false, 5, 6, NONE, false, false, 0,
+                1, PEER, 2, RECORDS, 3, 4, true, false, true, false, 5, 6, NONE, false, false,
                 false, 0, profile),
             "55 0100000000000000016301000000000000000200000000000000030202"
                 + "02010100000000000000e8b9848080c00202030401000100050000000600000006040600000000"),

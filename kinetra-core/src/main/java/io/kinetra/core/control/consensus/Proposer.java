@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * promises; to ACCEPTING on {@link #propose}; to DECIDED on a quorum of accepts; and any state but
  * DECIDED to PREEMPTED on a higher ballot.
  *
- * <p>A value that makes another disk a voter, or changes the lease duration, is SYNCING before it
- * is ACCEPTING, until a quorum has stored it. An accepted value must be completed, so a failed disk
- * would block every later view if it were found only then.
+ * <p>A value that makes another disk a voter is SYNCING before it is ACCEPTING, until a quorum has
+ * stored it. An accepted value must be completed, so a failed disk would block every later view if
+ * it were found only then.
  */
 public final class Proposer {
   /** The progress of a ballot. */

@@ -106,6 +106,9 @@ public final class Membership {
       if (table.getStatus(slot) == MemberStatus.DEAD) {
         prober.scheduleRecontact(slot);
       }
+      if (!view.isOccupied(slot) && !leftAddresses.contains(view.getLastAddress(slot))) {
+        prober.shortenSweep();
+      }
     }
     if (selfSlot != previousSelfSlot || changedSlots.contains(selfSlot)) {
       prober.restart();

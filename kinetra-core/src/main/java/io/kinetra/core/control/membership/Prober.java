@@ -166,6 +166,11 @@ final class Prober {
     sweepVisitCount = Math.min(sweepVisitCount + visitCount, table.getView().getSlotCount());
   }
 
+  /** Withdraws the visits that a silent member has added, because a view has reported it. */
+  void shortenSweep() {
+    sweepVisitCount = Math.max(0, sweepVisitCount - sweepFactor);
+  }
+
   void setQuorumLost(boolean isQuorumLost) {
     sweepPacer.setActive(isQuorumLost && sweepFactor > 0);
   }

@@ -194,7 +194,6 @@ final class StateResponder {
         store.getStoreEpoch(),
         !profile.canVote(),
         state.isMember() && !state.view().isVoter(state.selfSlot()),
-        /* longestLeaseNanos= */ 0,
         store.hasViewWithHolders() && !profile.kinds().isEmpty(),
         store.getWeakenedViewNumber(),
         mayBeFounder ? profile : MemberProfile.EMPTY);
