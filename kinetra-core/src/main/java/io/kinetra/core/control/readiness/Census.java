@@ -56,6 +56,11 @@ final class Census {
     return isFailing;
   }
 
+  /** Returns whether a large view's quorum answers only small pings. */
+  boolean hasSizeFilter() {
+    return isFailing && hasSizeFilter;
+  }
+
   /**
    * Makes the pings full-size, until a census passes. That costs a large census too much for each
    * lost datagram, so its sample first tests whether the size is the cause.

@@ -167,7 +167,8 @@ public final class Readiness {
    * Records that the others have evicted this node, whose names are free from {@code
    * leaseEndNanos}. Paths can be tested from outside, but a node that fails under load passes every
    * test while it is idle. So it waits if one of its loops was behind, if its data port failed, or
-   * if the tests have already missed its fault.
+   * if the tests have already missed its fault. A joiner's sample is too small to show a size
+   * filter in a large view, so that counts too.
    */
   public void recordEviction(long leaseEndNanos) {
     boolean wasStarved = lastStarvedNanos > leaseEndNanos - context.config().leaseNanos();
@@ -256,6 +257,7 @@ public final class Readiness {
     if (isStuck()
         || verdict == Impairment.LATE_DATA_LOOP
         || verdict == Impairment.CONTROL_LOOP
+        || census.hasSizeFilter()
         || observations.isDataPortFailing()) {
       lastStarvedNanos = nowNanos;
     }
