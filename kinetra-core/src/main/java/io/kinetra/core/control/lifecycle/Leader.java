@@ -158,7 +158,7 @@ final class Leader implements LeaseManager.ReportListener {
     // A process with a higher number has not crashed, but has been on another side since.
     if (lastSlot >= 0
         && request.floorViewNumber() <= view.getNumber()
-        && view.getLastGeneration(lastSlot) > leases.getLease().getSettledViewNumber()) {
+        && view.getLastGeneration(lastSlot) > getSettledAdmissionNumber()) {
       return;
     }
     if (duplicateDisks.mustDefer(nowNanos, view, request)
@@ -170,6 +170,15 @@ final class Leader implements LeaseManager.ReportListener {
     // A view cannot settle without the report of a member that has restarted since.
     int slot = view.findSlot(request.address());
     canSettle &= slot < 0 || leases.hasCompletedView(slot);
+  }
+
+  /**
+   * Returns the view up to which admissions count as settled. A leader that has joined during a
+   * series of crashes knows of no settled view, and would readmit nobody.
+   */
+  private int getSettledAdmissionNumber() {
+    int settledViewNumber = leases.getLease().getSettledViewNumber();
+    return settledViewNumber == 0 ? view.getGeneration(selfSlot) - 1 : settledViewNumber;
   }
 
   /**
