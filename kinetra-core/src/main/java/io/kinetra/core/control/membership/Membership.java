@@ -106,7 +106,7 @@ public final class Membership {
       if (table.getStatus(slot) == MemberStatus.DEAD) {
         prober.scheduleRecontact(slot);
       }
-      if (!view.isOccupied(slot) && !leftAddresses.contains(view.getLastAddress(slot))) {
+      if (slot < view.getSlotCount() && !view.getEvictedAddress(slot).isNone()) {
         prober.shortenSweep();
       }
     }
