@@ -161,6 +161,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [one-way-checking](one-way-checking.md) | Sampled messages are followed by id, and others by sums | Yes |
 | [parallel-check](parallel-check.md), [actor-export](actor-export.md) | Stored traces are read on all cores | Yes |
 | [durability-check](durability-check.md), [independent-streams](independent-streams.md) | Clients' records judge saves, routers and moves | Yes |
+| [release-checks](release-checks.md) | The upgrade runs from the released package, and the soak spares a zone to judge its heap | Yes |
 | [recorder](recorder.md) | The control loop is always recorded, and data is not | Yes; the next entry replaced its replay of the data loop |
 | [actor-replay](actor-replay.md) | Actors are recorded and replayed one by one | Yes |
 | [replay-speed](replay-speed.md), [clock-time](clock-time.md) | A replay runs in parallel, and states its clocks' error | Yes |

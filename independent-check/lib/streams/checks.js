@@ -119,14 +119,16 @@ export const STREAM_CHECKS = {
 export const BYSTANDER_CHECKS = {
   *"bystanders-serve"(history) {
     const faults = history.faults.filter(({ kind }) => PROCESS_FAULTS.includes(kind));
-    /** @type {Map<string, Request>} for each gateway and name, the last call that was answered */
+    /** @type {Map<string, Request>} for each caller and name, the last call that was answered */
     const answeredCalls = new Map();
     for (const request of history.requests) {
       const { operation, actor, node, sentMs, endedMs = Infinity } = request;
-      if (operation !== "call" || !actor.startsWith("counter/")) {
+      // Each core has its own routes, and only a WebSocket is known to stay on one core.
+      const caller = history.coreCount > 1 ? request.connection : node;
+      if (operation !== "call" || !actor.startsWith("counter/") || caller === "http") {
         continue;
       }
-      const answered = answeredCalls.get(`${node} ${actor}`);
+      const answered = answeredCalls.get(`${caller} ${actor}`);
       const isDuringFault = faults.some(
         ({ startMs, endMs }) => startMs <= endedMs && sentMs <= endMs + DEADLINE_MS,
       );
@@ -134,7 +136,7 @@ export const BYSTANDER_CHECKS = {
         yield [request.outcome === "ok", request, answered];
       }
       if (request.outcome === "ok") {
-        answeredCalls.set(`${node} ${actor}`, request);
+        answeredCalls.set(`${caller} ${actor}`, request);
       }
     }
   },

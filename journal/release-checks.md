@@ -1,0 +1,29 @@
+# Checks of an upgrade, of several cores and of a level heap
+
+**Problem.** Three claims had no check on real processes. The upgrade was rehearsed with one build at two wire versions, which cannot show
+that the released build reads what this one writes. No schedule of the independent check set `node.cores` or left a kill's witness alive.
+The soak never looked at the heap.
+
+## The upgrade
+
+`upgrade` and `upgrade-sqlite` compile the check's application against the previous release's package, and run that jar on both releases:
+full stops in both directions, a deploy, a rollback, a second deploy, `cluster upgrade`, a restart, and a rollback that must be refused.
+They use the deployment of `durability`, because `cluster restart` connects to advertised addresses, which the UDP forwarder of the other schedules does not serve.
+
+| From 0.3.0, one run each on four shared cores | Confirmed saves | Lost | `unknown` | Reminders | Checks of counters in memory |
+|---|---|---|---|---|---|
+| PostgreSQL | 87,097 | 0 | 0 | 1,717 | 20,564 |
+| SQLite | 74,133 | 0 | 0 | 1,566 | 20,208 |
+
+## The heap
+
+Sampling every node in the default steps would prove nothing: three deploys and a full stop in each round restart every process within three minutes.
+So `--level-heap` leaves those out and spares one zone. `GC.class_histogram` gives the live bytes exactly, whereas the used heap after a
+collection includes what was allocated since. Clients and actors gather on the survivors at first, so the rule compares the medians of the last two thirds.
+
+## Several cores
+
+`processes-cores` passed at once. The first run of `moves-cores` broke `bystanders-serve` in 31 of 7,330 calls. That check requires an answer
+if the same gateway has lately reached the same activation, so that it has the route. But each core has its own routes: 30 of the calls
+came on another connection than the earlier one, or over HTTP. With several cores the check therefore compares the calls of one WebSocket.
+By that rule, 2 of 4,007 calls of the same record still fail. They were refused as `overloaded` while three tests shared four cores.
