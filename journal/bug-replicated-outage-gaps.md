@@ -22,9 +22,16 @@ The first version failed its test: an ended activation refuses requests after 1 
 
 **Symptom.** All nodes got SIGTERM, and exited at `node.drain_timeout`. Of 40 actors, 21 then lacked confirmed changes, and were refused as `STATE_LOST`.
 
-**Fix.** After its loops have stopped, a draining node writes `final_states`. It has each state that the store lacks, unless heirs could continue from it without the store, which
-is also the condition for completing a row. The next process reserves those names, and starts an activation that only completes the row. That row decides, so a file
+**Fix.** After its loops have stopped, a draining node writes `final_states`. It has each state that the store lacks. One is *proven* unless heirs could continue from it without the store, which
+is also the condition for completing a row. The next process reserves those names, and starts an activation that only writes the row. That row decides, so a file
 that is read twice or restored from a backup takes nothing back. Waiting beyond the timeout was no option, because a supervisor kills the process.
+
+**The first version had two gaps,** which the same test found. A process with fewer cores ignored the other cores' files; its cores now divide them.
+And a node without a quorum wrote nothing, which is how the last node of a sequential stop ends, and the survivor of two hosts. It now writes its states and its copies as unproven,
+so they become the newest state of a lost name, and accepting that loss takes nothing back.
+
+**Open.** Those names are still refused as `STATE_LOST`. The node cannot know that no heir has continued elsewhere. A proof needs the recovery's seal to count a process
+that has such a file as a survivor, and the file to hold the last view. `FinalStateTest.reportsNoLossAfterAStopWithoutAQuorum` is the expected failure.
 
 **Limits.** The status is still 3. A node that returns after a kind's `onStateLoss` has accepted the older state is too late. The simulator does not end a forced drain at its
 timeout, so the search does not reach the file.

@@ -260,7 +260,7 @@ public final class DataLoop implements Loop {
 
   /** Returns the replicated states that the store lacks. No further input may follow. */
   public List<FinalState> listFinalStates() {
-    return actors.inheritances.listFinalStates();
+    return actors.inheritances.listFinalStates(copies.table);
   }
 
   public Copies getCopies() {

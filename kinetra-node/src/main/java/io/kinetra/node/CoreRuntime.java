@@ -22,10 +22,12 @@ import io.kinetra.node.socket.UdpSocket;
 import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.recording.Recorder;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One member of a node: its two loops with their sockets, its directory and its recorder. */
@@ -94,7 +96,10 @@ final class CoreRuntime {
             new DataOwner(),
             builder.wallClock,
             clock.getAsLong());
-    data.addFinalStates(dataDirectory == null ? List.of() : dataDirectory.readFinalStates());
+    if (dataDirectory != null && builder.dataDirectory != null) {
+      data.addFinalStates(
+          dataDirectory.readFinalStates(listUnusedDirectories(builder.dataDirectory, core)));
+    }
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     control =
         new ControlDriver(
@@ -112,6 +117,17 @@ final class CoreRuntime {
   /** Returns the part of the node's {@code directory} that belongs to {@code core}. */
   static Path resolveDirectory(Path directory, Core core) {
     return core.index() == 0 ? directory : directory.resolve("core-" + core.index());
+  }
+
+  /** Divides the directories of an earlier process's further cores among the present ones. */
+  private static List<Path> listUnusedDirectories(Path directory, Core core) {
+    return IntStream.iterate(
+            core.index() + core.count(),
+            index -> index < Core.MAX_COUNT,
+            index -> index + core.count())
+        .mapToObj(index -> resolveDirectory(directory, new Core(index, Core.MAX_COUNT)))
+        .filter(Files::isDirectory)
+        .toList();
   }
 
   private ChannelStack createStack(NodeBuilder builder, Channel channel) throws IOException {

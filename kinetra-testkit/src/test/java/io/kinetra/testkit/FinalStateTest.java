@@ -9,6 +9,8 @@ import io.kinetra.sim.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The states that a full stop leaves in the data directories, because the store is down. */
 class FinalStateTest {
@@ -79,6 +81,47 @@ class FinalStateTest {
     assertStates(2);
   }
 
+  /** The older of two hosts crashes, and the other is stopped without a quorum. */
+  private void stopSurvivorWithoutQuorum() {
+    names = counters.startCounters(12);
+    counters.runSeconds(1);
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+    cluster.crash(0);
+    counters.runSeconds(6);
+    cluster.forceLeave(1);
+    counters.runSeconds(30);
+    statesByNode.add(List.of());
+    statesByNode.add(cluster.getProcess(1).getDataLoop().listFinalStates());
+    cluster.crash(1);
+    restartNodes(0, 1);
+    counters.runSeconds(20);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void offersTheNewestStatesAfterAStopWithoutAQuorum(SimulationRun run) {
+    counters.acceptsLoss = true;
+    cluster = counters.start(run.buildCluster(2));
+    run.allowOutage(cluster);
+
+    stopSurvivorWithoutQuorum();
+
+    assertStates(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a running process counts as the survivor of a recovery",
+      withExceptions = AssertionError.class)
+  void reportsNoLossAfterAStopWithoutAQuorum() {
+    try (SimulatedCluster started = counters.start(SimulatedCluster.builder(1, 2))) {
+      cluster = started;
+
+      stopSurvivorWithoutQuorum();
+
+      assertStates(2);
+    }
+  }
+
   @SimulationTest(seedCount = 3)
   void takesBackNoLaterChangeWhenTheSameStatesAreReadAgain(SimulationRun run) {
     stopWithoutStore(run);
@@ -92,6 +135,7 @@ class FinalStateTest {
     counters.runSeconds(30);
 
     assertStates(3);
-    assertThat(cluster.getProcess(2).getDataLoop().listFinalStates()).isEmpty();
+    assertThat(cluster.getProcess(2).getDataLoop().listFinalStates())
+        .noneMatch(FinalState::isProven);
   }
 }

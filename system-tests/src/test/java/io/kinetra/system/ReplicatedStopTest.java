@@ -44,20 +44,21 @@ class ReplicatedStopTest {
                     reply.send(context.getState());
                   })
           .withReplication()
-          .toKind();
+          .toKind()
+          .withParallelExecution();
 
   @AutoClose private final PostgresServer database = new PostgresServer();
 
   @AutoClose
   private final EmbeddedCluster cluster =
-      new EmbeddedCluster(NODE_COUNT, builder -> builder.addKind(MAXIMUM));
+      new EmbeddedCluster(NODE_COUNT, 2, builder -> builder.addKind(MAXIMUM));
 
   private final List<KinetraNode> nodes = new ArrayList<>();
   @TempDir private Path directory;
 
   ReplicatedStopTest() throws Exception {}
 
-  private void startNodes() throws IOException {
+  private void startNodes(int coreCount) throws IOException {
     nodes.clear();
     for (int index = 0; index < NODE_COUNT; index++) {
       Path dataDirectory = directory.resolve("node-" + index);
@@ -66,7 +67,10 @@ class ReplicatedStopTest {
               index,
               builder ->
                   builder
-                      .config(Config.DEFAULT.with(NodeConfig.ALL_KEYS, "node.drain_timeout", "3s"))
+                      .config(
+                          Config.DEFAULT
+                              .with(NodeConfig.ALL_KEYS, "node.drain_timeout", "3s")
+                              .with(NodeConfig.ALL_KEYS, "node.cores", Integer.toString(coreCount)))
                       .addApplication(JdbcCheckpointStore.open(database.getUrl()))
                       .dataDirectory(dataDirectory)));
     }
@@ -93,8 +97,8 @@ class ReplicatedStopTest {
   }
 
   @Test
-  void completesTheRowsFromTheDataDirectories() throws Exception {
-    startNodes();
+  void completesTheRowsFromTheDataDirectoriesOfAllFormerCores() throws Exception {
+    startNodes(2);
     nodes.get(0).initialize();
     waitUntil(
         () ->
@@ -108,12 +112,13 @@ class ReplicatedStopTest {
 
     stopNodes();
     database.start();
-    startNodes();
+    startNodes(1);
 
     waitForStates(0, 2);
     stopNodes();
     for (int index = 0; index < NODE_COUNT; index++) {
       assertThat(directory.resolve("node-" + index).resolve("final_states")).doesNotExist();
+      assertThat(directory.resolve("node-" + index).resolve("core-1/final_states")).doesNotExist();
     }
   }
 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -40,6 +41,7 @@ public final class DataDirectory implements Closeable {
 
   private final HintFile hintFile;
   private final FinalStateFile finalStateFile;
+  private final List<FinalStateFile> adoptedFiles = new ArrayList<>();
   private final Path storeIdFile;
   private final Path versionFile;
   private final DirectoryLock lock;
@@ -145,9 +147,19 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /** Returns the replicated states that the last drain could not write to the store. */
-  public List<FinalState> readFinalStates() {
-    return finalStateFile.read();
+  /**
+   * Returns the replicated states that the last drain could not write to the store.
+   *
+   * @param unusedDirectories those of cores that no longer run, whose states this one adopts
+   */
+  public List<FinalState> readFinalStates(List<Path> unusedDirectories) {
+    List<FinalState> states = finalStateFile.read();
+    for (Path directory : unusedDirectories) {
+      FinalStateFile file = new FinalStateFile(directory);
+      states.addAll(file.read());
+      adoptedFiles.add(file);
+    }
+    return states;
   }
 
   /** Replaces those states, and blocks until the disk has them. It logs a failure. */
@@ -160,6 +172,9 @@ public final class DataDirectory implements Closeable {
             "The checkpoint store lacks {} replicated states. Restart this node with its data"
                 + " directory, which has them",
             states.size());
+      }
+      for (FinalStateFile file : adoptedFiles) {
+        file.write(List.of());
       }
     } catch (IOException e) {
       LOGGER.error("Cannot keep {} replicated states: {}", states.size(), e.toString());

@@ -74,7 +74,8 @@ final class FinalStateFile {
       WireWriter entry = new WireWriter();
       for (FinalState state : states) {
         state.key().write(entry.clear().writeByte(FORMAT).writeLong(state.clusterId()));
-        entry.writeVarLong(state.token()).writeVarLong(state.sequence()).writeBytes(state.state());
+        entry.writeVarLong(state.token()).writeVarLong(state.sequence());
+        entry.writeBoolean(state.isProven()).writeBytes(state.state());
         output.writeInt(entry.getLength());
         output.writeInt(computeChecksum(entry.getBuffer(), entry.getLength()));
         output.write(entry.getBuffer(), 0, entry.getLength());
@@ -96,6 +97,7 @@ final class FinalStateFile {
         ActorKey.read(entry),
         entry.readVarLong(),
         entry.readVarLong(),
+        entry.readBoolean(),
         entry.readBytes());
   }
 

@@ -17,10 +17,13 @@ import java.util.stream.Stream;
 
 /**
  * The {@link FinalState}s of this node's previous process. Each reserves and claims its name, and
- * starts an activation that only completes the row.
+ * starts an activation that only writes the row.
  */
 final class FinalCopies extends DataComponent {
-  private static final long RETRY_NANOS = 250_000_000;
+  private static final long MIN_RETRY_NANOS = 250_000_000;
+
+  /** An activation refuses a lost name for half as long. */
+  private static final long MAX_RETRY_NANOS = 4_000_000_000L;
 
   private static final class Copy {
     final FinalState state;
@@ -30,6 +33,8 @@ final class FinalCopies extends DataComponent {
 
     /** Since when the name has had another owner, while the store has answered. */
     long ownedNanos = Long.MAX_VALUE;
+
+    long retryNanos = MIN_RETRY_NANOS;
 
     Copy(FinalState state) {
       this.state = state;
@@ -107,7 +112,7 @@ final class FinalCopies extends DataComponent {
         actor,
         new Origin(
             copy.state.toRecord(),
-            Evidence.FINAL,
+            copy.state.isProven() ? Evidence.FINAL : Evidence.DOUBTFUL,
             /* isReturned= */ true,
             listener -> {
               copies.remove(copy);
@@ -128,7 +133,8 @@ final class FinalCopies extends DataComponent {
   }
 
   private void retryClaim(Copy copy, int generation) {
-    time.scheduleAfter(RETRY_NANOS, () -> tryClaim(copy, generation));
+    time.scheduleAfter(copy.retryNanos, () -> tryClaim(copy, generation));
+    copy.retryNanos = Math.min(2 * copy.retryNanos, MAX_RETRY_NANOS);
   }
 
   private void remove(Copy copy) {

@@ -16,6 +16,7 @@ import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.Reserver;
 import io.kinetra.core.data.registry.TransferQueue;
+import io.kinetra.core.data.replica.CopyTable;
 import io.kinetra.core.data.replica.FrozenCopies;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.model.MemberRef;
@@ -27,9 +28,11 @@ import io.kinetra.core.wire.Predecessor;
 import io.kinetra.core.wire.RegistryMessages.Reserve;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.Spliterators;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -130,9 +133,21 @@ public final class Inheritances extends DataComponent {
     finalCopies.addAll(states);
   }
 
-  /** Returns the states for this node's next process; the loop must run no more. */
-  public List<FinalState> listFinalStates() {
-    return Stream.concat(finalCopies.streamStates(), replicas.streamFinalStates()).toList();
+  /**
+   * Returns the states for this node's next process; the loop must run no more. Without a lease,
+   * nothing shows that the hosts of the copies in {@code table} still have them.
+   */
+  public List<FinalState> listFinalStates(CopyTable table) {
+    Set<FinalState> states = new LinkedHashSet<>();
+    Stream.concat(finalCopies.streamStates(), replicas.streamFinalStates()).forEach(states::add);
+    if (!cluster.isLeased()) {
+      long clusterId = cluster.getState().clusterId();
+      table.forEachCopy(
+          (key, record) ->
+              Stream.ofNullable(FinalState.of(clusterId, key, record, /* isProven= */ false))
+                  .forEach(states::add));
+    }
+    return List.copyOf(states);
   }
 
   /** Reads {@code frozen} only as the stream is consumed. */

@@ -193,10 +193,13 @@ final class Replica implements RowClient.Listener, CopyListener {
     return hasChanges ? createRecord() : null;
   }
 
-  /** Returns null if the row has the state, or heirs may continue from it without the store. */
+  /** Returns null if the row has the state. Heirs that continue unasked leave it unproven. */
   @Nullable FinalState findFinalState(long clusterId) {
-    return hasUnstoredState() && !canHeirsBypassStore()
-        ? new FinalState(clusterId, key, token, lastSequence, state)
+    if (phase == Phase.LOADING && origin != null) {
+      return FinalState.of(clusterId, key, origin.record(), origin.evidence() == Evidence.FINAL);
+    }
+    return hasUnstoredState()
+        ? FinalState.of(clusterId, key, createRecord(), !canHeirsBypassStore())
         : null;
   }
 

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.replica;
 
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
@@ -11,6 +12,8 @@ import io.kinetra.core.wire.CopyMessages.OpenResult;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +58,16 @@ public final class CopyTable extends DataComponent {
   /** Sets whether so little of the heap is free that the copies must not grow. */
   public void setHeapLow(boolean isLow) {
     isHeapLow = isLow;
+  }
+
+  /** Passes every copy to {@code visitor}; it is only for a loop that runs no more. */
+  public void forEachCopy(BiConsumer<ActorKey, ReplicaRecord> visitor) {
+    for (CopyReceiver receiver : receivers.values()) {
+      HeldCopies records = receiver.records;
+      records
+          .iterateKeys()
+          .forEachRemaining(key -> visitor.accept(key, Objects.requireNonNull(records.get(key))));
+    }
   }
 
   CopyBudget getBudget() {
