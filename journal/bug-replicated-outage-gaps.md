@@ -26,7 +26,8 @@ The first version failed its test: an ended activation refuses requests after 1 
 is also the condition for completing a row. The next process reserves those names, and starts an activation that only writes the row. That row decides, so a file
 that is read twice or restored from a backup takes nothing back. Waiting beyond the timeout was no option, because a supervisor kills the process.
 
-**The first version had two gaps,** which the same test found. A process with fewer cores ignored the other cores' files; its cores now divide them.
+**The first version had three gaps,** which the same test found. Stops that waited for the store filled the drain's window, so only 768 actors of each node
+stopped, and 17,697 of 20,000 were lost; such stops now leave the window. A process with fewer cores ignored the other cores' files; its cores now divide them.
 And a node without a quorum wrote nothing, which is how the last node of a sequential stop ends, and the survivor of two hosts. It now writes its states and its copies as unproven,
 so they become the newest state of a lost name, and accepting that loss takes nothing back.
 

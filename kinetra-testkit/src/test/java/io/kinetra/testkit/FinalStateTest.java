@@ -22,8 +22,12 @@ class FinalStateTest {
   private List<String> names;
 
   private void stopWithoutStore(SimulationRun run) {
+    stopWithoutStore(run, 30);
+  }
+
+  private void stopWithoutStore(SimulationRun run, int nameCount) {
     cluster = counters.start(run.buildCluster(NODE_COUNT));
-    names = counters.startCounters(30);
+    names = counters.startCounters(nameCount);
     counters.runSeconds(1);
     counters.store.isDown = true;
     names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
@@ -64,6 +68,17 @@ class FinalStateTest {
     assertThat(counters.hostsByName).isEmpty();
     assertStates(2);
     assertThat(counters.acceptedStates).isEmpty();
+  }
+
+  @SimulationTest(seedCount = 1)
+  void stopsMoreActorsThanADrainHasInTransit(SimulationRun run) {
+    stopWithoutStore(run, 6_000);
+
+    counters.store.isDown = false;
+    restartNodes(0, 1, 2);
+    counters.runSeconds(20);
+
+    assertStates(2);
   }
 
   @SimulationTest(seedCount = 3)

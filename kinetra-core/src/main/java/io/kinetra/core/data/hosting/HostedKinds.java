@@ -136,6 +136,11 @@ final class HostedKinds implements ActorHost {
   }
 
   @Override
+  public boolean hasReplica(MovableActor actor) {
+    return runtime.replicas.hasReplica(actor);
+  }
+
+  @Override
   public @Nullable ReplicaRecord tryTakeFailedReplica(MovableActor actor) {
     return runtime.replicas.tryStartRestart(actor);
   }

@@ -44,6 +44,9 @@ public interface ActorHost {
   /** Runs {@code listener} after the writes that {@code actor} started as it ended. */
   void awaitFinalWrites(MovableActor actor, Runnable listener);
 
+  /** Returns whether {@code actor} is replicated, and has yet to complete or pass on its state. */
+  boolean hasReplica(MovableActor actor);
+
   /**
    * Returns the record from which a successor of the failed {@code actor} must start on this node,
    * or null. It ends the wait for the last write of a replicated actor.

@@ -87,6 +87,9 @@ final class OutboundMigration {
   /** Whether the successor starts here, as a further attempt with one of the {@link HeldStates}. */
   boolean isLocalRetry;
 
+  /** Whether STOPPED only waits for the complete row of a replicated actor. */
+  boolean isAwaitingRow;
+
   /** The record of a failed replicated actor, from which its successor starts here. */
   @Nullable ReplicaRecord failedReplica;
 

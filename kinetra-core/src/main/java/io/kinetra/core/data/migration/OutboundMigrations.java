@@ -270,6 +270,7 @@ public final class OutboundMigrations extends DataComponent {
         () -> {
           if (migration.phase == Phase.STOPPED) {
             migration.phase = Phase.FLUSHED;
+            pending.busy.remove(migration);
             active.add(migration);
           }
         };
@@ -278,6 +279,10 @@ public final class OutboundMigrations extends DataComponent {
         () -> {
           host.awaitFinalWrites(actor, markFlushed);
           if (state == null && migration.phase == Phase.STOPPED) {
+            migration.isAwaitingRow = host.hasReplica(actor);
+            if (migration.isAwaitingRow && !host.isStoreResponsive()) {
+              pending.busy.add(migration);
+            }
             migration.messageListener = message -> prepareRestart(migration, message);
             migration.messages.forEach(migration.messageListener);
           }
@@ -344,6 +349,9 @@ public final class OutboundMigrations extends DataComponent {
       return;
     }
 
+    if (cluster.isDraining() && !host.isStoreResponsive()) {
+      active.removeIf(this::trySetAside);
+    }
     active.removeIf(this::advance);
     boolean mustAwaitEffects =
         cluster.isDraining()
@@ -439,6 +447,15 @@ public final class OutboundMigrations extends DataComponent {
       active.add(migration);
       migration.handOver = actor.requestHandOver(migration.request);
     }
+  }
+
+  /** Only an actor that has stopped leaves a proven state for the next process, so all must. */
+  private boolean trySetAside(OutboundMigration migration) {
+    boolean isAwaitingRow = migration.phase == Phase.STOPPED && migration.isAwaitingRow;
+    if (isAwaitingRow) {
+      pending.busy.add(migration);
+    }
+    return isAwaitingRow;
   }
 
   /** Takes the step that is possible now; returns whether the migration is no longer active. */

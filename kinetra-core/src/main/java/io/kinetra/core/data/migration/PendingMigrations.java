@@ -18,7 +18,10 @@ final class PendingMigrations extends DataComponent {
   final MigrationBuffers buffers;
   final StateSender stateSender;
 
-  /** The moves in STOPPING whose actors are busy. They are not active, so they delay no other. */
+  /**
+   * The moves in STOPPING whose actors are busy, and the replicated actors that have stopped while
+   * the store does not answer. They are not active, so they delay no other.
+   */
   final ObjectLinkedOpenHashSet<OutboundMigration> busy = new ObjectLinkedOpenHashSet<>(0);
 
   /** For each actor that came back, the members on which it failed to start. */
