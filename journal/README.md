@@ -96,6 +96,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [request-path](request-path.md) | One prefetcher, and where a request spends its time | Yes; the speed target was missed |
 | [request-path-redesign](request-path-redesign.md) | A batch in place of mailboxes, and one object per call | Yes; the speed target was missed again |
 | [latency-budget](latency-budget.md) | Batch intervals from a latency budget, and messages encoded in place | Yes; one of two speed targets was missed |
+| [direct-turns](direct-turns.md) | Idle actors run straight from the batch; where a request spends its time now | Yes; the speed target was missed a fourth time |
 | [node-cores](node-cores.md) | One process runs a member for each core | Yes |
 | [node-footprint](node-footprint.md) | Small JVM options, and a warm-up before joining | Yes; [cold-start](cold-start.md) added a class archive |
 | [fleet-cpu-time](fleet-cpu-time.md) | Cheaper compilation and lower priorities on crowded machines | Yes |

@@ -20,7 +20,7 @@ Clusters stayed up and took turns on the same six cores. Saturated, with Zipf na
 | The four rows above together, in 40 paired turns | 11%, 15% | |
 | One cached thread state for the codecs, and no second scan of names | | 9%; 6% |
 | The output log caches its members during a pass | | 8%; 12% |
-| Jumbo datagrams, at an MTU of 9,000 on loopback | | −1%; −9%. **No gain is established** |
+| Jumbo datagrams, at an MTU of 9,000 on loopback | | −1%; −9%. No gain was established here; [later runs](direct-turns.md#not-adopted) show one |
 | Medium handlers stay on their loop while every core has one: 20 µs on 8 cores | | From 74% of the limit to 81%, on an idle EPYC, together with the callers' addresses below |
 
 The last three rows of −10, 9 and 8% are implausible one by one, and more likely show how much JVMs differ. Together they are 5% and 3%.
