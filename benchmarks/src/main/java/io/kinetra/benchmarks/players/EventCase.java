@@ -28,6 +28,13 @@ final class EventCase {
   private static final int EVENT_SIZE = 100;
   private static final int CONNECT_RATE = 1_000;
   private static final int DISCONNECTION_COUNT = 30;
+
+  /**
+   * One subscriber in this many has the sender's threads. The others also wait for their own
+   * thread, which reads thousands of sockets as no real client does.
+   */
+  private static final int SAMPLE_INTERVAL = 25;
+
   private static final int DRAIN_SECONDS = 30;
   private static final String TOPIC = "chat/" + ServerMain.TOPIC_NAME;
 
@@ -38,6 +45,7 @@ final class EventCase {
   private final Servers servers;
   private final Sockets sockets;
   private final Recorder latencies = new Recorder(3);
+  private final Recorder sampleLatencies = new Recorder(3);
   private final AtomicInteger subscribedCount = new AtomicInteger();
   private final AtomicInteger sentCount = new AtomicInteger();
   private final LongAdder receivedCount = new LongAdder();
@@ -63,18 +71,22 @@ final class EventCase {
     sockets.runAtRate(
         settings.subscriberCount,
         CONNECT_RATE,
-        index -> new Subscriber(index).connect(sockets, servers.getPort(index)));
+        index ->
+            new Subscriber(index, index % SAMPLE_INTERVAL == 0 ? senderSockets : sockets)
+                .connect());
     while (subscribedCount.get() < settings.subscriberCount) {
       sockets.runFor(0.1);
     }
     new Sender().connect(senderSockets, servers.getPort(0));
     sockets.runFor(settings.warmUpSeconds);
     latencies.reset();
+    sampleLatencies.reset();
     double coreCount = MatchCase.measureCores(servers, sockets, settings.seconds);
     printLatencies(String.format(Locale.ROOT, "healthy, at %.2f cores", coreCount));
 
     measureDisconnections(senderSockets);
     latencies.reset();
+    sampleLatencies.reset();
 
     int victim = settings.killsTopicHost ? ServerMain.TOPIC_HOST : NODE_COUNT - 1;
     servers.killServer(victim);
@@ -146,7 +158,11 @@ final class EventCase {
   }
 
   private void printLatencies(String phase) {
-    Histogram histogram = latencies.getIntervalHistogram();
+    printHistogram(phase, latencies.getIntervalHistogram());
+    printHistogram("the sample on idle threads", sampleLatencies.getIntervalHistogram());
+  }
+
+  private void printHistogram(String phase, Histogram histogram) {
     settings.print(
         "EVENTS: %s: p50 %.0f, p99 %.0f, p99.9 %.0f, max %.0f ms",
         phase,
@@ -182,13 +198,21 @@ final class EventCase {
 
   /** It fails the run on a gap, and on any event but the next. */
   private final class Subscriber extends BinaryClient {
+    private final Sockets ownSockets;
+    private final boolean isSampled;
     private int node;
     private byte[] cursor = {};
     private int nextNumber;
 
-    Subscriber(int index) {
+    Subscriber(int index, Sockets ownSockets) {
       super(servers.issueToken("subscriber-" + index));
+      this.ownSockets = ownSockets;
+      isSampled = index % SAMPLE_INTERVAL == 0;
       node = index;
+    }
+
+    void connect() {
+      connect(ownSockets, servers.getPort(node));
     }
 
     @Override
@@ -205,7 +229,11 @@ final class EventCase {
           throw new IllegalStateException("got event=" + number + ", expected " + (nextNumber - 1));
         }
         cursor = event.cursor();
-        latencies.recordValue(System.nanoTime() - body.getLong());
+        long latencyNanos = System.nanoTime() - body.getLong();
+        latencies.recordValue(latencyNanos);
+        if (isSampled) {
+          sampleLatencies.recordValue(latencyNanos);
+        }
         receivedCount.increment();
       } else if (frame instanceof GatewayFrame.Position position && !position.isGap()) {
         subscribedCount.addAndGet(cursor.length == 0 ? 1 : 0);
@@ -223,7 +251,7 @@ final class EventCase {
           channel
               .eventLoop()
               .schedule(
-                  () -> connect(sockets, servers.getPort(node)),
+                  () -> connect(),
                   random.nextLong(RECONNECT_DELAY_NANOS / 2, RECONNECT_DELAY_NANOS),
                   TimeUnit.NANOSECONDS);
     }

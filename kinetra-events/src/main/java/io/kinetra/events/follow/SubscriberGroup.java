@@ -4,10 +4,8 @@ import io.kinetra.events.Cursor;
 import io.kinetra.events.EventPage;
 import io.kinetra.events.TopicMessage;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +25,10 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
   private static final int SUBSCRIBER_COST = 8;
 
   /** A pass is followed by a pause of up to this multiple of its duration, which batches writes. */
-  private static final int PAUSE_FACTOR = 3;
+  private static final int PAUSE_FACTOR = 7;
 
   /** No pause makes the time between the starts of two passes longer than this. */
-  private static final long MAX_CYCLE_NANOS = 40_000_000;
+  private static final long MAX_CYCLE_NANOS = 60_000_000;
 
   /** All that a group needs from outside. Callbacks run later, on the group's thread. */
   public interface Environment<T> {
@@ -62,11 +60,11 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
   private final Environment<T> environment;
   private final Backoff backoff = new Backoff();
 
-  // A subscriber is in one of these sets or in one of the pass, unless its sink is full.
-  private Set<Subscriber> resumedSubscribers = new LinkedHashSet<>();
-  private Set<Subscriber> currentSubscribers = new LinkedHashSet<>();
-  private Set<Subscriber> laggingSubscribers = new LinkedHashSet<>();
-  private final Queue<Set<Subscriber>> passSets = new ArrayDeque<>(3);
+  // A subscriber is in one of these queues or in one of the pass, unless its sink is full.
+  private LinkedQueue<Subscriber> resumedSubscribers = new LinkedQueue<>();
+  private LinkedQueue<Subscriber> currentSubscribers = new LinkedQueue<>();
+  private LinkedQueue<Subscriber> laggingSubscribers = new LinkedQueue<>();
+  private final Queue<LinkedQueue<Subscriber>> passQueues = new ArrayDeque<>(3);
 
   /** The latest updates since the last attach, up to the end of the log. */
   private @Nullable EventRun<T> liveRun;
@@ -133,25 +131,25 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
     runSlice(environment.getNanoTime(), liveEnd, result);
   }
 
-  /** Returns an empty set in place of {@code subscribers}. */
-  private Set<Subscriber> moveToPass(Set<Subscriber> subscribers) {
+  /** Returns an empty queue in place of {@code subscribers}. */
+  private LinkedQueue<Subscriber> moveToPass(LinkedQueue<Subscriber> subscribers) {
     if (subscribers.isEmpty()) {
       return subscribers;
     }
-    passSets.add(subscribers);
-    return new LinkedHashSet<>();
+    passQueues.add(subscribers);
+    return new LinkedQueue<>();
   }
 
   private void runSlice(long startNanos, @Nullable Cursor liveEnd, @Nullable ReadResult<T> result) {
-    for (remainingCost = SLICE_COST; remainingCost > 0 && !passSets.isEmpty(); ) {
-      if (passSets.element().isEmpty()) {
-        passSets.remove();
+    for (remainingCost = SLICE_COST; remainingCost > 0 && !passQueues.isEmpty(); ) {
+      if (passQueues.element().isEmpty()) {
+        passQueues.remove();
       } else {
         remainingCost -= SUBSCRIBER_COST;
-        passSets.element().iterator().next().advance(result);
+        passQueues.element().getFirst().advance(result);
       }
     }
-    if (!passSets.isEmpty()) {
+    if (!passQueues.isEmpty()) {
       environment.scheduleTask(0, () -> runSlice(startNanos, liveEnd, result));
       return;
     }
@@ -174,7 +172,7 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
       return;
     }
     isReading = true;
-    Subscriber reader = laggingSubscribers.iterator().next();
+    Subscriber reader = laggingSubscribers.getFirst();
     reader.moveTo(laggingSubscribers); // To the end, so that the subscribers take turns.
     Cursor requested = reader.cursor;
     long number = ++readCount;
@@ -200,11 +198,10 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
   }
 
   /** One subscription. */
-  public final class Subscriber {
+  public final class Subscriber extends LinkedQueue.Node<Subscriber> {
     private final Sink<T> sink;
     private final boolean isFromOldest;
     private @Nullable Cursor cursor;
-    private @Nullable Set<Subscriber> set;
 
     /** The reads that had begun when it got its cursor. */
     private long priorReadCount = readCount;
@@ -223,7 +220,7 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
 
     /** Continues after its sink was full; otherwise it has no effect. */
     public void resume() {
-      if (set == null && !isCancelled) {
+      if (queue == null && !isCancelled) {
         moveTo(resumedSubscribers);
         schedulePass();
       }
@@ -235,13 +232,12 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
       moveTo(null);
     }
 
-    private void moveTo(@Nullable Set<Subscriber> newSet) {
-      if (set != null) {
-        set.remove(this);
+    private void moveTo(@Nullable LinkedQueue<Subscriber> newQueue) {
+      if (queue != null) {
+        queue.remove(this);
       }
-      set = isCancelled ? null : newSet;
-      if (set != null) {
-        set.add(this);
+      if (newQueue != null && !isCancelled) {
+        newQueue.addLast(this);
       }
     }
 
