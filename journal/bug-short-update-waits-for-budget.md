@@ -1,4 +1,4 @@
-# A client's short updates waited behind other clients' long ones (partly fixed)
+# A client's short updates waited behind other clients' long ones
 
 **Found by** an independent model-run test of the gateway. It came with the budget for updates; 0.2.0 does not have it.
 
@@ -6,11 +6,13 @@
 
 **Cause.** All callers shared one estimate, the length of whichever message had been rendered last.
 
-**Fix.** A watch whose message was short while others were long has its own estimate, and so has a new one. Giving one to every watch was tried, and
-rendered all views in vain when they grew at once. To keep the bound, a message that turns out over twice as long
-as expected asks the budget again, and is discarded if it must wait. A caller's first message, which had bypassed the budget, is checked in the same way.
+**First fix.** A watch whose message was short while others were long got its own estimate. Giving one to every watch rendered all views in vain when they grew at once.
+So a client that watched before the others' views grew still waited once: the original script had 45 of 60 updates, with one gap of 8.8 s.
 
-**Test.** `UpdateBudgetTest.estimatesACallersOwnUpdateByItsOwnLastOne`. Only the original script covers the second check.
+**Fix.** Only the route's function can tell whether a caller's view has grown, so it must run. Every watch whose last message was short is now rendered at once. If the budget
+has no room for a message like those of the others, the encoding ends at 16 KiB, and the watch waits with their estimate.
 
-**Cost.** Such a message is rendered twice. A client that watched before the others' views grew still waits once: the original script has 45 of 60 updates, with one gap of 8.8 s, and so still fails.
-`keepsACallersEstimateWhenTheUpdatesOfOthersGrow` is the expected failure.
+**Test.** `UpdateBudgetTest.keepsACallersEstimateWhenTheUpdatesOfOthersGrow` was the expected failure. `WatchDeliveryTest.rendersOnlyAsManyUpdatesAsTheBudgetHolds` has a spectator now.
+It counted the calls of the route's function, which no fix can avoid, and instead counts the messages that are encoded to their end, which are what fills the heap.
+
+**Cost.** When a view grows while the budget is full, the route's function runs twice for it, and 16 KiB are encoded in vain.

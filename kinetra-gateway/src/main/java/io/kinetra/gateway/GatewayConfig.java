@@ -15,6 +15,13 @@ public final class GatewayConfig {
           1,
           256,
           "I/O threads, among which the connections are divided; at most one for each processor, and at least one for each of node.cores.");
+  public static final ConfigKey<Long> BATCH_INTERVAL =
+      ConfigKey.ofDuration(
+          "gateway.batch_interval",
+          "3ms",
+          "0ms",
+          "20ms",
+          "Time for which a busy I/O thread lets work accumulate, to save CPU time.");
   public static final ConfigKey<Long> MAX_REQUEST_SIZE =
       ConfigKey.ofSize(
           "gateway.max_request_size",
@@ -106,6 +113,7 @@ public final class GatewayConfig {
   public static final List<ConfigKey<?>> KEYS =
       List.of(
           THREAD_COUNT,
+          BATCH_INTERVAL,
           MAX_REQUEST_SIZE,
           MAX_CONNECTIONS,
           MAX_CONNECTIONS_PER_PLAYER,
@@ -125,6 +133,7 @@ public final class GatewayConfig {
   static Limits readLimits(Config config) {
     return new Limits(
         config.get(THREAD_COUNT),
+        config.get(BATCH_INTERVAL),
         Math.toIntExact(config.get(MAX_REQUEST_SIZE)),
         config.get(MAX_CONNECTIONS),
         config.get(MAX_CONNECTIONS_PER_PLAYER),

@@ -12,6 +12,7 @@ import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.protocol.ClientFrame;
 import io.kinetra.protocol.ClientFrame.Operation;
+import io.kinetra.protocol.FrameOutput;
 import io.kinetra.protocol.GatewayFrame;
 import io.kinetra.protocol.GatewayFrame.Action;
 import io.kinetra.protocol.Status;
@@ -108,6 +109,36 @@ class BinaryProtocolTest implements GatewayApplication {
     GatewayFrame.Result reply = socket.call("room/a", "post", "{'text':'é','repeatCount':2}");
     assertThat(toText(reply.body())).isEqualTo("'ann:éé'");
     assertThat(reply.fencingToken()).isPositive().isEqualTo(owner.fencingToken());
+  }
+
+  @Test
+  void joinsTheFragmentsOfAMessage() throws Exception {
+    for (int id = 1; id <= 2; id++) {
+      socket.sendFragments(
+          FrameOutput.encodeFrames(
+              new ClientFrame.Request(
+                  id, ClientFrame.Operation.CALL, "echo/a", "hex", new byte[] {10})));
+
+      assertThat(toText(socket.takeFrame(GatewayFrame.Result.class).body())).isEqualTo("ann@a 0a");
+    }
+  }
+
+  /** Each reply has a flush of its own, so the socket fills up within one of them. */
+  @Test
+  void keepsShortRepliesWholeAndInOrderWhileTheSocketFills() throws Exception {
+    int requestCount = 150;
+    for (int id = 0; id < requestCount; id++) {
+      socket.send(
+          new ClientFrame.Request(
+              id, ClientFrame.Operation.CALL, "echo/a", "name", toBytes("" + (15_000 + id))));
+      Thread.sleep(2);
+    }
+
+    for (int id = 0; id < requestCount; id++) {
+      GatewayFrame.Result result = socket.takeFrame(GatewayFrame.Result.class);
+      assertThat(result.id()).isEqualTo(id);
+      assertThat(toText(result.body())).isEqualTo("ann@a " + "a".repeat(15_000 + id));
+    }
   }
 
   @Test

@@ -82,6 +82,13 @@ final class TestBinarySocket implements WebSocket.Listener {
     socket.sendBinary(ByteBuffer.wrap(message), true).join();
   }
 
+  /** Sends each byte of {@code message} in a WebSocket frame of its own. */
+  void sendFragments(byte[] message) {
+    for (int offset = 0; offset < message.length; offset++) {
+      socket.sendBinary(ByteBuffer.wrap(message, offset, 1), offset == message.length - 1).join();
+    }
+  }
+
   void sendText(String message) {
     socket.sendText(message, true).join();
   }

@@ -2,7 +2,11 @@ package io.kinetra.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonSerializable;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codec;
@@ -10,6 +14,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.node.EmbeddedCluster;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,12 +77,32 @@ class WatchDeliveryTest {
               .addMethod("resize", Long.class, (caller, length) -> length)
               .allowWatch(0L)
               .renderForCaller(
-                  (caller, length) -> {
-                    renderCount.addAndGet(length > 0 ? 1 : 0);
-                    return "x".repeat(length.intValue());
-                  });
+                  (caller, length) ->
+                      new View(caller.id().equals("spectator") ? Math.min(length, 2) : length));
         }
       };
+
+  /** A text that counts how often a long one has been encoded to its end. */
+  private final class View extends JsonSerializable.Base {
+    private final int length;
+
+    View(long length) {
+      this.length = (int) length;
+    }
+
+    @Override
+    public void serialize(JsonGenerator generator, SerializerProvider provider) throws IOException {
+      generator.writeString("x".repeat(length));
+      renderCount.addAndGet(length == LARGE_LENGTH ? 1 : 0);
+    }
+
+    @Override
+    public void serializeWithType(
+        JsonGenerator generator, SerializerProvider provider, TypeSerializer typeSerializer)
+        throws IOException {
+      serialize(generator, provider);
+    }
+  }
 
   private final EmbeddedCluster cluster = new EmbeddedCluster(1, application);
   private final TestGateway gateway;
@@ -97,7 +122,7 @@ class WatchDeliveryTest {
 
   @Test
   void repeatsTheRequestForTheStateUntilAnUpdateArrives() throws Exception {
-    Assertions.assertTimeoutPreemptively(Duration.ofSeconds(30), () -> startWatcher(0));
+    Assertions.assertTimeoutPreemptively(Duration.ofSeconds(30), () -> startWatcher("ann"));
     Thread.sleep(500);
     int count = refreshCount.get();
 
@@ -109,7 +134,7 @@ class WatchDeliveryTest {
   @Test
   void detachesWatchersWhileItCannotDecodeTheState() throws Exception {
     refreshCount.set(1);
-    TestWebSocket watcher = startWatcher(0);
+    TestWebSocket watcher = startWatcher("ann");
 
     gateway.send("POST /v1/actors/board/a/resize", String.valueOf(MALFORMED_LENGTH));
     gateway.send("POST /v1/actors/board/a/resize", "2");
@@ -129,10 +154,14 @@ class WatchDeliveryTest {
     refreshCount.set(1);
     List<TestWebSocket> watchers = new ArrayList<>();
     for (int index = 0; index < WATCHER_COUNT; index++) {
-      watchers.add(startWatcher(index));
+      watchers.add(startWatcher("p" + index));
     }
 
+    TestWebSocket spectator = startWatcher("spectator");
+
     gateway.send("POST /v1/actors/board/a/grow", "");
+    assertThat(spectator.takeMessage("update").path("value").asText()).isEqualTo("xx");
+    assertThat(renderCount).as("when the short update has arrived").hasValueLessThan(WATCHER_COUNT);
     EmbeddedCluster.waitUntil(() -> renderCount.get() == WATCHER_COUNT);
 
     // No watcher reads, so the last updates had room only after stalled clients were disconnected.
@@ -141,8 +170,8 @@ class WatchDeliveryTest {
     watchers.forEach(TestWebSocket::abort);
   }
 
-  private TestWebSocket startWatcher(int index) throws Exception {
-    TestWebSocket watcher = gateway.openWebSocket("'player':'p" + index + "'");
+  private TestWebSocket startWatcher(String player) throws Exception {
+    TestWebSocket watcher = gateway.openWebSocket("'player':'" + player + "'");
     watcher.request("'op':'watch','actor':'board/a'");
     assertThat(watcher.takeMessage("update").path("op").asText()).isEqualTo("update");
     return watcher;

@@ -42,6 +42,21 @@ public sealed interface ClientFrame extends Frame {
     }
   }
 
+  /** The W3C {@code traceparent} of the next request. */
+  record Trace(String traceparent) implements ClientFrame {
+    static final int TYPE = 0x0B;
+
+    @Override
+    public int getType() {
+      return TYPE;
+    }
+
+    @Override
+    public void writeFields(FrameOutput output) {
+      output.writeText(traceparent);
+    }
+  }
+
   /** Answers a ping with a reading of the monotonic clock that followed its arrival. */
   record Pong(long pingId, long clientMillis) implements ClientFrame {
     static final int TYPE = 0x03;
@@ -242,6 +257,7 @@ public sealed interface ClientFrame extends Frame {
               input.readText(),
               input.readUint());
       case Token.TYPE -> new Token(input.readText());
+      case Trace.TYPE -> new Trace(input.readText());
       case Pong.TYPE -> new Pong(input.readUint(), input.readUint());
       case Request.TYPE ->
           new Request(

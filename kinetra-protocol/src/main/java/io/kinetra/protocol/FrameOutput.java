@@ -43,6 +43,10 @@ public final class FrameOutput {
     return ByteBuffer.wrap(buffer, 0, length);
   }
 
+  public int getLength() {
+    return length;
+  }
+
   public FrameOutput clear() {
     length = 0;
     return this;

@@ -5,8 +5,10 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import io.kinetra.protocol.Frame;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,17 +53,21 @@ public final class MessageWriter {
         });
   }
 
-  /** Returns the message with one published state. */
-  public static byte[] writeUpdate(String actor, long fencingToken, long sequence, Object value) {
-    return writeObject(
+  /** Returns the message with one published state, or null if it exceeds {@code maxLength}. */
+  public static byte @Nullable [] tryWriteUpdate(
+      String actor, long fencingToken, long sequence, Object value, int maxLength) {
+    return tryWriteValue(
         generator -> {
+          generator.writeStartObject();
           generator.writeStringField("op", "update");
           generator.writeStringField("actor", actor);
           writeFencingToken(generator, fencingToken);
           generator.writeNumberField("sequence", sequence);
           generator.writeFieldName(VALUE);
           generator.writeObject(value);
-        });
+          generator.writeEndObject();
+        },
+        maxLength);
   }
 
   /** Returns the message that says that a watch has no activation at the moment. */
@@ -135,10 +141,18 @@ public final class MessageWriter {
 
   /** Returns a reply or an update as the body of a binary frame. */
   public static byte[] writeBody(@Nullable Object value) {
+    return Objects.requireNonNull(tryWriteBody(value, Integer.MAX_VALUE));
+  }
+
+  /** Like {@link #writeBody}, but returns null as soon as the body exceeds {@code maxLength}. */
+  public static byte @Nullable [] tryWriteBody(@Nullable Object value, int maxLength) {
     byte[] body =
         value instanceof BinaryValue binary
             ? binary.bytes()
-            : writeValue(generator -> generator.writeObject(value));
+            : tryWriteValue(generator -> generator.writeObject(value), maxLength);
+    if (body == null || body.length > maxLength) {
+      return null;
+    }
     if (body.length > Frame.MAX_BODY_LENGTH) {
       throw new IllegalArgumentException(
           "body length=" + body.length + " must be <= " + Frame.MAX_BODY_LENGTH);
@@ -156,25 +170,54 @@ public final class MessageWriter {
   }
 
   private static byte[] writeValue(Content value) {
+    return Objects.requireNonNull(tryWriteValue(value, Integer.MAX_VALUE));
+  }
+
+  private static byte @Nullable [] tryWriteValue(Content value, int maxLength) {
+    // After a failure the generator is in the middle of an object, so it is not put back.
+    Output output = IDLE_OUTPUT.get();
+    IDLE_OUTPUT.set(null);
     try {
-      // After a failure the generator is in the middle of an object, so it is not put back.
-      Output output = IDLE_OUTPUT.get();
-      IDLE_OUTPUT.set(null);
       output = output == null ? new Output() : output;
+      output.bytes.maxLength = maxLength;
       value.writeTo(output.generator);
       output.generator.flush();
-      byte[] message = output.bytes.toByteArray();
-      output.bytes.reset();
+      byte[] message = output.bytes.content.toByteArray();
+      output.bytes.content.reset();
       IDLE_OUTPUT.set(message.length <= MAX_RETAINED_LENGTH ? output : null);
       return message;
     } catch (IOException e) {
+      if (output != null && output.bytes.isOverLimit) {
+        return null;
+      }
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A buffer that refuses to grow beyond its limit. */
+  private static final class LimitedBuffer extends OutputStream {
+    final ByteArrayOutputStream content = new ByteArrayOutputStream();
+    int maxLength;
+    boolean isOverLimit;
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      if (length > maxLength - content.size()) {
+        isOverLimit = true;
+        throw new IOException("the message exceeds maxLength=" + maxLength);
+      }
+      content.write(bytes, offset, length);
     }
   }
 
   /** A generator that one thread uses for message after message. */
   private static final class Output {
-    final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    final LimitedBuffer bytes = new LimitedBuffer();
     final JsonGenerator generator;
 
     Output() throws IOException {

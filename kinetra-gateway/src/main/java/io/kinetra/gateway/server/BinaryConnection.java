@@ -1,5 +1,6 @@
 package io.kinetra.gateway.server;
 
+import io.kinetra.core.codec.TraceParent;
 import io.kinetra.events.OnlinePlayers;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.protocol.BinaryResult;
@@ -48,21 +49,22 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   private static final int RENEWAL_DIVISOR = 5;
   private static final long RATE_LIMIT_DELAY_MILLIS = 1_000;
 
-  /** While updates flow, a confirmation waits this long for the next, which saves a packet. */
-  private static final long CONFIRMATION_DELAY_MILLIS = 50;
-
   final Fences fences = new Fences();
   final ClientClock clientClock = new ClientClock();
   final InputWindow inputWindow;
 
   private final Queue<InputChannel> unconfirmedChannels = new ArrayDeque<>(0);
-  private boolean isConfirmationScheduled;
+  private final Runnable delayedFlush = this::runDelayedFlush;
+  private boolean isFlushDelayed;
+  private boolean isPingDue;
   private boolean hasRecentUpdate;
 
   private final Map<Long, ClientChannel> channels = new HashMap<>(0);
 
-  /** It outlasts the close, for the last updates. */
   private final Map<String, ClientChannel> watchesByActor = new HashMap<>(0);
+
+  /** Most inputs of a client go to one actor. */
+  private @Nullable InputChannel lastInputChannel;
 
   private int controlFrameBudget = CONTROL_FRAME_BURST;
   private int ignoredInputCount;
@@ -72,6 +74,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   /** When to ask for a new token; null once that is done, or without tokens. */
   private @Nullable Instant renewalTime;
 
+  private @Nullable String nextTraceParent;
   private boolean hasLeft;
   private long lastReadNanos;
 
@@ -82,7 +85,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
         new BinaryWriter(
             channel, gateway, gateway.getIoThread(channel.eventLoop()), gateway::createPing));
     inputWindow = new InputWindow(gateway);
-    writer.setFlushListener(this::sendConfirmations);
+    writer.setFlushListener(this::sendDeferredFrames);
   }
 
   @Override
@@ -118,7 +121,8 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     } else if (frame instanceof ClientFrame.Input input) {
       checkBody(input.body());
       // The inputs that were under way when their channel was closed are ignored.
-      if (channels.get(input.channel()) instanceof InputChannel inputChannel) {
+      InputChannel inputChannel = findInputChannel(input.channel());
+      if (inputChannel != null) {
         inputChannel.addInput(input);
       } else if (++ignoredInputCount > MAX_IGNORED_INPUT_RATE) {
         throw new RefusedException(
@@ -130,6 +134,11 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     } else if (frame instanceof ClientFrame.Request request) {
       checkBody(request.body());
       handleRequest(session, request);
+    } else if (frame instanceof ClientFrame.Trace trace) {
+      if (nextTraceParent != null) {
+        throw new MalformedFrameException("a REQUEST has at most one TRACE");
+      }
+      nextTraceParent = trace.traceparent();
     } else if (--controlFrameBudget < 0) {
       throw new RefusedException(
           Reason.RATE_LIMITED,
@@ -137,6 +146,15 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     } else {
       handleControlFrame(session, frame);
     }
+  }
+
+  private @Nullable InputChannel findInputChannel(long number) {
+    if (lastInputChannel == null
+        || lastInputChannel.number != number
+        || lastInputChannel.isEnded()) {
+      lastInputChannel = channels.get(number) instanceof InputChannel found ? found : null;
+    }
+    return lastInputChannel;
   }
 
   private void handleControlFrame(ClientSession openSession, ClientFrame frame) {
@@ -251,6 +269,8 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   }
 
   private void handleRequest(ClientSession openSession, ClientFrame.Request request) {
+    TraceParent trace = TraceParent.parse(nextTraceParent);
+    nextTraceParent = null;
     Fences.Fence fence = fences.acquireFence(request.actor());
     long version = fence.getVersion();
     Consumer<Result> callback =
@@ -278,7 +298,12 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
       openSession.admitRequest();
       openSession.handleRequest(
           new ClientRequest(
-              operation, request.actor(), request.method(), body, /* isResultExpected= */ true),
+              operation,
+              request.actor(),
+              request.method(),
+              body,
+              /* isResultExpected= */ true,
+              trace),
           callback);
     } catch (Throwable e) {
       Result.Refused refusal = gateway.failures.toRefusal(e);
@@ -359,9 +384,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
 
   void removeChannel(ClientChannel removed) {
     channels.remove(removed.number);
-    if (!isClosing()) {
-      watchesByActor.remove(removed.actor, removed);
-    }
+    watchesByActor.remove(removed.actor, removed);
   }
 
   void sendFrame(GatewayFrame frame) {
@@ -379,20 +402,34 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   /** Lets {@code inputChannel} send its confirmation with the next flush. */
   void deferConfirmation(InputChannel inputChannel) {
     unconfirmedChannels.add(inputChannel);
-    if (isConfirmationScheduled) {
+    deferFrames();
+  }
+
+  /** While updates flow, a confirmation or a ping waits for the next one, which saves a packet. */
+  private void deferFrames() {
+    writer.requestListener();
+    if (isFlushDelayed) {
       return;
     }
     if (hasRecentUpdate) {
-      isConfirmationScheduled = true;
+      isFlushDelayed = true;
       hasRecentUpdate = false;
-      ioThread.schedule(
-          CONFIRMATION_DELAY_MILLIS,
-          () -> {
-            isConfirmationScheduled = false;
-            sendConfirmations();
-          });
+      ioThread.delayedTasks.addTask(delayedFlush);
     } else {
       writer.deferFlush();
+    }
+  }
+
+  private void runDelayedFlush() {
+    isFlushDelayed = false;
+    writer.flushIfListenerDue();
+  }
+
+  private void sendDeferredFrames() {
+    sendConfirmations();
+    if (isPingDue) {
+      isPingDue = false;
+      sendFrame(gateway.createPing());
     }
   }
 
@@ -416,8 +453,8 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   }
 
   @Override
-  public void sendUpdate(String actor, Update update, byte[] body) {
-    ((WatchChannel) Objects.requireNonNull(watchesByActor.get(actor))).sendUpdate(update, body);
+  public Watches.Sink getUpdateSink(String actor) {
+    return (WatchChannel) Objects.requireNonNull(watchesByActor.get(actor));
   }
 
   @Override
@@ -447,7 +484,8 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     long timeoutNanos =
         Math.max(MIN_READ_TIMEOUT_NANOS, 3 * gateway.node.getTimeouts().getClientPingNanos());
     if (gateway.node.getNanoTime() - lastReadNanos < timeoutNanos) {
-      sendFrame(gateway.createPing());
+      isPingDue = true;
+      deferFrames();
     }
   }
 

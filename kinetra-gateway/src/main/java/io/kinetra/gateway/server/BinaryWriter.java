@@ -2,7 +2,6 @@ package io.kinetra.gateway.server;
 
 import io.kinetra.protocol.FrameOutput;
 import io.kinetra.protocol.GatewayFrame;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.ByteBuffer;
@@ -15,11 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The output of the binary protocol. The frames between two flushes share a WebSocket message. */
 final class BinaryWriter extends FrameWriter {
-  private static final int FINAL_BINARY_FRAME = 0x82;
-
-  /** The header of a WebSocket message of up to 65,535 bytes (RFC 6455, 5.2). */
-  private static final int HEADER_LENGTH = 4;
-
   /** A long body, and the frame that carries its last part. */
   private static final class LongFrame {
     final long channelNumber;
@@ -47,10 +41,15 @@ final class BinaryWriter extends FrameWriter {
     }
   }
 
-  private final FrameOutput encoder;
+  private final FrameBuffers buffers;
   private final Supplier<GatewayFrame> pingSource;
   private final Queue<LongFrame> unfinishedUpdates = new ArrayDeque<>(0);
-  private @Nullable ByteBuf message;
+  private @Nullable FrameOutput message;
+  private boolean isListenerDue;
+
+  /** Equals {@code !unfinishedUpdates.isEmpty()}, without its cache misses. */
+  private boolean hasUnfinishedUpdate;
+
   private Runnable flushListener = () -> {};
 
   BinaryWriter(
@@ -60,12 +59,23 @@ final class BinaryWriter extends FrameWriter {
       Supplier<GatewayFrame> pingSource) {
     super(channel, ioThread, gateway.outputBudget, gateway.updateBudget);
     this.pingSource = pingSource;
-    encoder = ioThread.frameEncoder;
+    buffers = ioThread.frameBuffers;
   }
 
-  /** Lets {@code listener} add frames to each flush. */
   void setFlushListener(Runnable listener) {
     flushListener = listener;
+  }
+
+  /** Lets the flush listener add frames to the next flush, but causes none. */
+  void requestListener() {
+    isListenerDue = true;
+  }
+
+  /** Causes a flush unless one has followed {@link #requestListener}. */
+  void flushIfListenerDue() {
+    if (isListenerDue) {
+      deferFlush();
+    }
   }
 
   /** Writes a frame without a body. It may pass unfinished updates. */
@@ -86,18 +96,19 @@ final class BinaryWriter extends FrameWriter {
    * Writes a watch's frame after the unfinished ones, and its parts as fast as the client reads.
    */
   void writeUpdate(long channelNumber, byte[] body, Function<byte[], GatewayFrame> toFrame) {
-    if (unfinishedUpdates.isEmpty() && body.length <= PART_LENGTH) {
+    if (!hasUnfinishedUpdate && body.length <= PART_LENGTH) {
       appendFrame(toFrame.apply(body));
     } else {
       updateBudget.addReference(body);
       unfinishedUpdates.add(new LongFrame(channelNumber, body, toFrame));
+      hasUnfinishedUpdate = true;
       writeUpdateParts();
     }
   }
 
   @Override
   boolean hasUnfinishedUpdate() {
-    return !unfinishedUpdates.isEmpty();
+    return hasUnfinishedUpdate;
   }
 
   /** Returns whether the last update of an ended activation is unfinished. */
@@ -110,6 +121,7 @@ final class BinaryWriter extends FrameWriter {
     LongFrame update = unfinishedUpdates.element();
     if (update.isAtLastPart()) {
       updateBudget.removeReference(unfinishedUpdates.remove().body);
+      hasUnfinishedUpdate = !unfinishedUpdates.isEmpty();
     }
     appendFrame(update.takeFrame());
   }
@@ -127,8 +139,13 @@ final class BinaryWriter extends FrameWriter {
 
   @Override
   void prepareFlush() {
-    flushListener.run();
-    finishMessage();
+    if (isListenerDue) {
+      isListenerDue = false;
+      flushListener.run();
+    }
+    if (message != null) {
+      sendOutput(takeMessage(message));
+    }
   }
 
   @Override
@@ -136,38 +153,31 @@ final class BinaryWriter extends FrameWriter {
     super.releaseBudgets();
     unfinishedUpdates.forEach(update -> updateBudget.removeReference(update.body));
     unfinishedUpdates.clear();
+    hasUnfinishedUpdate = false;
   }
 
-  /** Returns the length of {@code frame}. The deferred flush releases the buffer in any case. */
+  /** Returns the length of {@code frame}. */
   private int appendFrame(GatewayFrame frame) {
-    ByteBuffer bytes = encoder.clear().writeFrame(frame).getFrames();
-    int length = bytes.remaining();
     if (message == null) {
-      message =
-          channel
-              .alloc()
-              .ioBuffer(Math.max(256, HEADER_LENGTH + length))
-              .writerIndex(HEADER_LENGTH);
+      message = buffers.acquireOutput();
       deferFlush();
     }
-    if (message.writeBytes(bytes).readableBytes() >= PART_LENGTH) {
+    int startLength = message.getLength();
+    int endLength = message.writeFrame(frame).getLength();
+    if (endLength >= PART_LENGTH) {
       finishMessage();
     }
-    return length;
+    return endLength - startLength;
   }
 
   private void finishMessage() {
-    ByteBuf finished = message;
-    if (finished == null) {
-      return;
+    if (message != null) {
+      writeCopy(takeMessage(message));
     }
+  }
+
+  private ByteBuffer takeMessage(FrameOutput finished) {
     message = null;
-    int length = finished.readableBytes() - HEADER_LENGTH;
-    if (length < 126) {
-      finished.setByte(2, FINAL_BINARY_FRAME).setByte(3, length).readerIndex(2);
-    } else {
-      finished.setByte(0, FINAL_BINARY_FRAME).setByte(1, 126).setShort(2, length);
-    }
-    writeOutput(finished);
+    return buffers.finishMessage(finished);
   }
 }

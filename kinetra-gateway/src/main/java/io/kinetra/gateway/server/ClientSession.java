@@ -17,8 +17,8 @@ final class ClientSession {
   interface Output {
     UpdateFormat getUpdateFormat();
 
-    /** Sends a watch's {@code message}, which later results may pass. */
-    void sendUpdate(String actor, Update update, byte[] message);
+    /** Runs when a watch of {@code actor} begins. */
+    Watches.Sink getUpdateSink(String actor);
 
     /** Runs when the caller has lost the access to {@code actor}, after its watch has ended. */
     void handleWatchEnd(String actor, Result.Refused refusal);
@@ -70,7 +70,7 @@ final class ClientSession {
     caller = identity.withConnectionId(UUID.randomUUID().toString());
     this.credential = credential;
     isPlayer = gateway.authenticator.isIdentifiedPlayer(identity);
-    admission = gateway.getAdmission(identity);
+    admission = gateway.getLimiter(identity).getSeriesAdmission(identity.id());
     grants = new Grants(connection, this::getCaller, this::handleDecision);
     watches = new Watches(connection, this::getCaller, grants, output);
     stream =
@@ -237,7 +237,14 @@ final class ClientSession {
       case CALL ->
           startRequest(
               callback,
-              end -> calls.ask(caller, target, request.method(), request.body(), getStamp(), end));
+              end ->
+                  calls.ask(
+                      caller,
+                      target,
+                      request.method(),
+                      request.body(),
+                      StreamStamp.addTrace(getStamp(), request.trace()),
+                      end));
       case CREATE -> startRequest(callback, end -> calls.create(caller, target, end));
       case LOOKUP -> startRequest(callback, end -> calls.lookup(caller, target, end));
       case TELL -> {

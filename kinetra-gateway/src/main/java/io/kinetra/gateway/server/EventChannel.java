@@ -86,7 +86,7 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
 
   @Override
   public boolean canSend() {
-    return connection.channel.isWritable()
+    return connection.writer.isWritable()
         && !connection.isClosing()
         && session.grants.isGranted(Objects.requireNonNull(membership).target());
   }

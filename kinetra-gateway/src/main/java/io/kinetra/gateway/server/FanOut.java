@@ -1,23 +1,21 @@
 package io.kinetra.gateway.server;
 
-import io.kinetra.gateway.metrics.GatewayMetrics;
-import java.util.LinkedHashSet;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The subscriptions to one {@link Topic} on one I/O thread. */
 final class FanOut {
-  private final Executor ioThread;
-  private final GatewayMetrics metrics;
-  private final Set<Subscription> subscriptions = new LinkedHashSet<>();
+  private final IoThread ioThread;
+  private final GatewayContext gateway;
+  private final Set<Subscription> subscriptions = new ObjectLinkedOpenHashSet<>(1);
   private final UpdateQueue waitingUpdates = new UpdateQueue();
   private @Nullable Update latestUpdate;
 
-  FanOut(Executor ioThread, GatewayMetrics metrics, @Nullable Update latestUpdate) {
+  FanOut(IoThread ioThread, GatewayContext gateway, @Nullable Update latestUpdate) {
     this.ioThread = ioThread;
-    this.metrics = metrics;
+    this.gateway = gateway;
     this.latestUpdate = latestUpdate;
   }
 
@@ -49,8 +47,12 @@ final class FanOut {
   private void sendWaitingUpdates() {
     for (Update update : takeUpdates()) {
       latestUpdate = update;
+      ioThread.wakeUpPolicy.addItems(subscriptions.size());
+      // This process may have been paused since the update arrived.
+      boolean isLeased = gateway.node.isLeased();
       for (Subscription subscription : subscriptions) {
-        metrics.countUpdate(subscription.offerUpdate(update));
+        boolean isSent = isLeased && subscription.isEmpty() && subscription.trySendNow(update);
+        gateway.metrics.countUpdate(!isSent && subscription.offerUpdate(update));
       }
     }
   }

@@ -3,14 +3,20 @@ package io.kinetra.gateway.server;
 import io.kinetra.protocol.Frame;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** The output of one WebSocket: its back pressure, its budgets and the order of its close. */
-abstract class FrameWriter {
+abstract class FrameWriter implements IoThread.Flushable {
   /** The last messages of one watch, which take about {@code expectedLength} bytes to render. */
   record UnrenderedUpdates(int expectedLength, Runnable sender) {}
 
@@ -25,7 +31,6 @@ abstract class FrameWriter {
   private final IoThread ioThread;
   private final OutputBudget budget;
 
-  private final Runnable flush = this::flushOutput;
   private final ChannelFutureListener progressListener;
 
   /** They wait for the {@link UpdateBudget}, and the close frame waits for them. */
@@ -39,12 +44,24 @@ abstract class FrameWriter {
 
   private boolean isFlushDeferred;
 
+  /** Null unless the channel writes bytes as they are, through Netty's native library. */
+  private final @Nullable Socket socket;
+
+  /** False only while the channel's queue is known to be empty. */
+  private boolean hasQueuedOutput = true;
+
   FrameWriter(Channel channel, IoThread ioThread, OutputBudget budget, UpdateBudget updateBudget) {
     this.updateBudget = updateBudget;
     this.budget = budget;
     this.channel = channel;
     this.ioThread = ioThread;
     progressListener = write -> budget.noteProgress(channel);
+    socket =
+        channel instanceof UnixChannel unix
+                && unix.fd() instanceof Socket descriptor
+                && channel.pipeline().get(SslHandler.class) == null
+            ? descriptor
+            : null;
   }
 
   /** Returns false whenever the channel is writable. */
@@ -147,13 +164,48 @@ abstract class FrameWriter {
   }
 
   final void countBacklog(int payloadLength) {
-    if (!channel.isWritable()) {
+    if (!isWritable()) {
       backlogLength += MAX_FRAME_HEADER_LENGTH + payloadLength;
       channel.config().setAutoRead(backlogLength <= MAX_BACKLOG_LENGTH);
     }
   }
 
+  final boolean isWritable() {
+    return !hasQueuedOutput || channel.isWritable();
+  }
+
+  /**
+   * Passes the direct buffer {@code bytes} to the socket now if nothing is queued before it, which
+   * spares the pipeline's cache misses. What the socket does not take is queued.
+   */
+  final void sendOutput(ByteBuffer bytes) {
+    if (socket != null && socket.isOpen() && !checkQueuedOutput()) {
+      try {
+        bytes.position(bytes.position() + socket.send(bytes, bytes.position(), bytes.limit()));
+      } catch (IOException e) {
+        var unused = channel.close();
+        return;
+      }
+    }
+    if (bytes.hasRemaining()) {
+      writeCopy(bytes);
+    }
+  }
+
+  private boolean checkQueuedOutput() {
+    if (hasQueuedOutput) {
+      ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
+      hasQueuedOutput = queue == null || queue.totalPendingWriteBytes() > 0;
+    }
+    return hasQueuedOutput;
+  }
+
+  final void writeCopy(ByteBuffer bytes) {
+    writeOutput(channel.alloc().ioBuffer(bytes.remaining()).writeBytes(bytes));
+  }
+
   final void writeOutput(Object output) {
+    hasQueuedOutput = true;
     var unused =
         channel.isWritable()
             ? channel.write(output, channel.voidPromise())
@@ -165,16 +217,19 @@ abstract class FrameWriter {
   final void deferFlush() {
     if (!isFlushDeferred) {
       isFlushDeferred = true;
-      ioThread.deferFlush(flush);
+      ioThread.deferFlush(this);
     }
   }
 
   /** Runs just before each flush, to write what the writer has collected. */
   void prepareFlush() {}
 
-  private void flushOutput() {
+  @Override
+  public final void flushOutput() {
     prepareFlush();
     isFlushDeferred = false;
-    channel.flush();
+    if (hasQueuedOutput) {
+      channel.flush();
+    }
   }
 }

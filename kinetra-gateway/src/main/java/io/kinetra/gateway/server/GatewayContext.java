@@ -106,8 +106,11 @@ final class GatewayContext {
 
   /** Returns a task that counts a request against its caller's rate, or throws a refusal. */
   Runnable getAdmission(Caller caller) {
-    return (authenticator.isIdentifiedPlayer(caller) ? playerLimiter : serviceLimiter)
-        .getAdmission(caller.id());
+    return getLimiter(caller).getAdmission(caller.id());
+  }
+
+  RateLimiter getLimiter(Caller caller) {
+    return authenticator.isIdentifiedPlayer(caller) ? playerLimiter : serviceLimiter;
   }
 
   IoThread getIoThread(ScheduledExecutorService eventLoop) {

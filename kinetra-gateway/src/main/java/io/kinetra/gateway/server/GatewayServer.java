@@ -79,7 +79,8 @@ public final class GatewayServer {
                 ? 1
                 : Math.max(
                     Math.min(limits.threadCount(), Runtime.getRuntime().availableProcessors()),
-                    node.getCoreCount()));
+                    node.getCoreCount()),
+            limits.batchIntervalNanos());
     gateway =
         new GatewayContext(
             node,

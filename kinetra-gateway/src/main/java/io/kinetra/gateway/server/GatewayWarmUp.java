@@ -46,8 +46,8 @@ public final class GatewayWarmUp {
     ClientMessage message = new ClientMessage();
     message.read(
         "{\"id\":1,\"body\":{\"number\":1,\"texts\":[\"a\"]}}".getBytes(StandardCharsets.UTF_8));
-    MessageWriter.writeUpdate(
-        "a", 1, 1, message.getBody().read(Json.MAPPER.readerFor(Sample.class)));
+    MessageWriter.tryWriteUpdate(
+        "a", 1, 1, message.getBody().read(Json.MAPPER.readerFor(Sample.class)), MAX_MESSAGE_SIZE);
     new RateLimiter(1).getAdmission("a").run();
     if (requiresTokens) {
       KeyRing keys = KeyRing.generate();

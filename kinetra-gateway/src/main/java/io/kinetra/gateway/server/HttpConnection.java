@@ -26,7 +26,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.net.InetSocketAddress;
@@ -253,10 +252,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     } catch (WebSocketHandshakeException e) {
       throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
     }
-    channel
-        .pipeline()
-        .addLast(new WebSocketFrameAggregator(connection.getMaxMessageSize()), connection)
-        .remove(this);
+    channel.pipeline().addLast(connection).remove(this);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
     if (channel instanceof DuplexChannel duplex && duplex.isInputShutdown()) {
       closeChannel();

@@ -107,6 +107,13 @@ final class InputChannel extends ClientChannel {
     return hasSession;
   }
 
+  @Override
+  void runPeriodicTasks() {
+    if (relay != null) {
+      relay.forgetNotedToken();
+    }
+  }
+
   void handleSession(long sessionId) {
     hasSession = true;
     connection.sendFrame(

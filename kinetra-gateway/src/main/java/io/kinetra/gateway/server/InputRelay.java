@@ -38,13 +38,16 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
 
   private boolean isRetryScheduled;
 
+  /** The activation for which the recording has had this caller within the last second. */
+  private long notedToken;
+
   InputRelay(InputChannel channel, Target<M, R> target, InputSender.Position position) {
     this.channel = channel;
     this.target = target;
     this.position = position;
     gateway = channel.connection.gateway;
     ioThread = channel.connection.ioThread;
-    ioThread.submitToNode(this);
+    ioThread.submitInBatch(this);
   }
 
   void addInput(ClientFrame.Input frame, InputSender.Options options) {
@@ -64,13 +67,19 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
     }
   }
 
+  /** Runs about once a second, because each segment of the recording needs its own notes. */
+  void forgetNotedToken() {
+    notedToken = 0;
+  }
+
   void stop(boolean endsSession) {
     submitCommand(endsSession ? InputSender::closeSession : InputSender::stop);
   }
 
   private void submitCommand(Consumer<InputSender<M>> command) {
     commands.add(command);
-    ioThread.submitToNode(this);
+    ioThread.wakeUpPolicy.addItems(1);
+    ioThread.submitInBatch(this);
   }
 
   @Override
@@ -92,7 +101,7 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
           RETRY_MILLIS,
           () -> {
             isRetryScheduled = false;
-            ioThread.submitToNode(this);
+            ioThread.submitInBatch(this);
           });
     }
   }
@@ -116,7 +125,10 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
       long sequence, boolean isReplyExpected, InputOutcome outcome, long fencingToken) {
     runInChannel(
         () -> {
-          gateway.node.noteCaller(target.ref(), fencingToken, channel.session.getCaller().id());
+          if (fencingToken != notedToken) {
+            notedToken = fencingToken;
+            gateway.node.noteCaller(target.ref(), fencingToken, channel.session.getCaller().id());
+          }
           if (outcome.type() != InputOutcome.Type.APPLIED) {
             channel.handleOutcome(
                 sequence, gateway.encodeResult(convertOutcome(outcome), BinaryResult::encode));

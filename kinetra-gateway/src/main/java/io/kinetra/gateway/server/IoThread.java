@@ -2,8 +2,10 @@ package io.kinetra.gateway.server;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.node.KinetraNode;
-import io.kinetra.protocol.FrameOutput;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,8 +26,40 @@ final class IoThread implements Executor {
     default void handleRefusal() {}
   }
 
-  /** The buffer in which this thread encodes each frame. */
-  final FrameOutput frameEncoder = new FrameOutput();
+  /** The output of one connection. */
+  interface Flushable {
+    void flushOutput();
+  }
+
+  /** Each task may wake the data loop, which on a shared core interrupts this thread. */
+  private record Batch(List<NodeTask> tasks) implements NodeTask {
+    @Override
+    public void accept(ActorSystem system) {
+      // The node reports an exception of a task, which must not end the other tasks.
+      RuntimeException firstFailure = null;
+      for (NodeTask task : tasks) {
+        try {
+          task.accept(system);
+        } catch (RuntimeException e) {
+          firstFailure = firstFailure == null ? e : firstFailure;
+        }
+      }
+      if (firstFailure != null) {
+        throw firstFailure;
+      }
+    }
+
+    @Override
+    public void handleRefusal() {
+      tasks.forEach(NodeTask::handleRefusal);
+    }
+  }
+
+  private static final int MAX_BATCH_SIZE = 256;
+
+  final FrameBuffers frameBuffers = new FrameBuffers();
+  final DelayedTasks delayedTasks = new DelayedTasks(this);
+  final WakeUpPolicy wakeUpPolicy;
 
   private final ScheduledExecutorService eventLoop;
   private final KinetraNode node;
@@ -33,8 +67,8 @@ final class IoThread implements Executor {
   /** The node's core that sends for this thread's connections, which keeps their order. */
   final int coreIndex;
 
-  private final Queue<NodeTask> nodeTasks = new ArrayDeque<>();
-  private final Queue<Runnable> flushes = new ArrayDeque<>();
+  private final Deque<NodeTask> nodeTasks = new ArrayDeque<>();
+  private final Queue<Flushable> flushes = new ArrayDeque<>();
   private final Runnable deferredWork = this::runDeferredWork;
   private boolean isScheduled;
 
@@ -42,6 +76,10 @@ final class IoThread implements Executor {
     this.coreIndex = coreIndex;
     this.eventLoop = eventLoop;
     this.node = node;
+    wakeUpPolicy =
+        eventLoop instanceof WakeUpPolicy.Owner owner
+            ? owner.getWakeUpPolicy()
+            : new WakeUpPolicy(/* intervalNanos= */ 0, System.nanoTime());
   }
 
   /** Runs {@code task} on this thread, unless the gateway has closed. Any thread may call it. */
@@ -65,7 +103,16 @@ final class IoThread implements Executor {
     scheduleDeferredWork();
   }
 
-  void deferFlush(Runnable flush) {
+  /** Like {@link #submitToNode}, for tasks whose number the caller bounds. */
+  void submitInBatch(NodeTask task) {
+    if (nodeTasks.peekLast() instanceof Batch batch && batch.tasks().size() < MAX_BATCH_SIZE) {
+      batch.tasks().add(task);
+    } else {
+      submitToNode(new Batch(new ArrayList<>(List.of(task))));
+    }
+  }
+
+  void deferFlush(Flushable flush) {
     flushes.add(flush);
     scheduleDeferredWork();
   }
@@ -94,7 +141,7 @@ final class IoThread implements Executor {
       }
     }
     for (int count = flushes.size(); count > 0; count--) {
-      flushes.remove().run();
+      flushes.remove().flushOutput();
     }
   }
 }

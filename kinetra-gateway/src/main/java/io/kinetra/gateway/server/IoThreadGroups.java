@@ -18,11 +18,11 @@ final class IoThreadGroups {
   private IoThreadGroups() {}
 
   @SuppressWarnings("deprecation") // Netty 4.2 deprecates the only groups that 4.1 has.
-  static EventLoopGroup createGroup(int threadCount) {
+  static EventLoopGroup createGroup(int threadCount, long batchIntervalNanos) {
     // Netty's allocator has fast paths only for threads of its own type.
     ThreadFactory factory = new DefaultThreadFactory("kinetra-gateway", /* daemon= */ true);
     if (EventLoopGroup.class.getResource("IoEventLoop.class") != null) {
-      return TimeSlicedGroup.create(threadCount, factory);
+      return TimeSlicedGroup.create(threadCount, factory, batchIntervalNanos);
     }
     return Epoll.isAvailable()
         ? new EpollEventLoopGroup(threadCount, factory)

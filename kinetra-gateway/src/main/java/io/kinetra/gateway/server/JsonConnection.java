@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A WebSocket of the JSON protocol. */
-final class JsonConnection extends WebSocketConnection<JsonWriter> {
+final class JsonConnection extends WebSocketConnection<JsonWriter> implements Watches.Sink {
   private boolean reportsTellCount;
   private long tellCount;
   private long lastPingNanos = System.nanoTime();
@@ -138,7 +138,8 @@ final class JsonConnection extends WebSocketConnection<JsonWriter> {
                   message.getActor(),
                   message.getMethod(),
                   message.getBody(),
-                  id != ClientMessage.NO_ID),
+                  id != ClientMessage.NO_ID,
+                  /* trace= */ null),
               result -> sendResult(id, result));
     }
   }
@@ -185,7 +186,17 @@ final class JsonConnection extends WebSocketConnection<JsonWriter> {
   }
 
   @Override
-  public void sendUpdate(String actor, Update update, byte[] message) {
+  public Watches.Sink getUpdateSink(String actor) {
+    return this;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return writer.isWritable();
+  }
+
+  @Override
+  public void sendUpdate(Update update, byte[] message) {
     if (!isClosing() || writer.isCloseDeferred()) {
       writer.writeUpdate(message);
     }

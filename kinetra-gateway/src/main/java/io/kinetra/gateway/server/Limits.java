@@ -3,6 +3,7 @@ package io.kinetra.gateway.server;
 /** The values of a gateway's tuning keys. */
 public record Limits(
     int threadCount,
+    long batchIntervalNanos,
     int maxRequestSize,
     int maxConnectionCount,
     int maxConnectionsPerPlayer,

@@ -11,6 +11,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * The I/O threads on Netty 4.2. Netty 4.1 cannot load this class, and balances its tasks by itself.
@@ -22,25 +23,51 @@ final class TimeSlicedGroup extends MultiThreadIoEventLoopGroup {
    */
   private static final long MAX_TASK_PHASE_MILLIS = 2;
 
-  private TimeSlicedGroup(int threadCount, ThreadFactory factory) {
+  private TimeSlicedGroup(int threadCount, ThreadFactory factory, long batchIntervalNanos) {
     super(
         threadCount,
         factory,
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+        batchIntervalNanos);
   }
 
-  static EventLoopGroup create(int threadCount, ThreadFactory factory) {
-    return new TimeSlicedGroup(threadCount, factory);
+  static EventLoopGroup create(int threadCount, ThreadFactory factory, long batchIntervalNanos) {
+    return new TimeSlicedGroup(threadCount, factory, batchIntervalNanos);
   }
 
   @Override
   protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-    return new SingleThreadIoEventLoop(
-        this,
-        executor,
-        factory,
-        Integer.MAX_VALUE,
-        RejectedExecutionHandlers.reject(),
-        MAX_TASK_PHASE_MILLIS);
+    return new BatchingLoop(this, executor, factory, (Long) arguments[0]);
+  }
+
+  private static final class BatchingLoop extends SingleThreadIoEventLoop
+      implements WakeUpPolicy.Owner {
+    private final WakeUpPolicy policy;
+
+    BatchingLoop(
+        TimeSlicedGroup group, Executor executor, IoHandlerFactory factory, long intervalNanos) {
+      super(
+          group,
+          executor,
+          factory,
+          Integer.MAX_VALUE,
+          RejectedExecutionHandlers.reject(),
+          MAX_TASK_PHASE_MILLIS);
+      policy = new WakeUpPolicy(intervalNanos, System.nanoTime());
+    }
+
+    @Override
+    public WakeUpPolicy getWakeUpPolicy() {
+      return policy;
+    }
+
+    /** Netty takes a parked thread as awake, so neither a socket nor a task wakes it. */
+    @Override
+    protected int runIo() {
+      if (!hasTasks()) {
+        LockSupport.parkNanos(policy.finishBatch(System.nanoTime()));
+      }
+      return super.runIo();
+    }
   }
 }

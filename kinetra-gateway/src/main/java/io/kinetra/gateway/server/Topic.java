@@ -8,7 +8,6 @@ import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.protocol.MessageWriter;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -29,7 +28,7 @@ final class Topic<M, R> {
   private final GatewayContext gateway;
   private final int coreIndex;
   private final Target<M, R> target;
-  private final Map<Executor, FanOut> fanOutsByThread = new HashMap<>();
+  private final Map<IoThread, FanOut> fanOutsByThread = new HashMap<>();
   private final AtomicIntegerArray messageLengths = Update.createLengths();
   private @Nullable Update latestUpdate;
   private volatile boolean isStopped;
@@ -57,13 +56,13 @@ final class Topic<M, R> {
   }
 
   /** Returns the part of this topic on {@code ioThread}, which is the calling thread. */
-  synchronized FanOut getFanOut(Executor ioThread) {
+  synchronized FanOut getFanOut(IoThread ioThread) {
     return fanOutsByThread.computeIfAbsent(
-        ioThread, unused -> new FanOut(ioThread, gateway.metrics, latestUpdate));
+        ioThread, unused -> new FanOut(ioThread, gateway, latestUpdate));
   }
 
   /** Runs on {@code ioThread}; returns whether the topic has no subscription left. */
-  synchronized boolean removeSubscription(Executor ioThread, Subscription subscription) {
+  synchronized boolean removeSubscription(IoThread ioThread, Subscription subscription) {
     fanOutsByThread.computeIfPresent(
         ioThread, (unused, fanOut) -> fanOut.removeSubscription(subscription) ? null : fanOut);
     return fanOutsByThread.isEmpty();
@@ -74,13 +73,19 @@ final class Topic<M, R> {
     fanOutsByThread.values().forEach(fanOut -> fanOut.offerUpdate(update));
   }
 
-  private byte[] writeUpdate(
-      Caller caller, UpdateFormat format, long fencingToken, long sequence, R value) {
+  private byte @Nullable [] writeUpdate(
+      Caller caller,
+      UpdateFormat format,
+      int maxLength,
+      long fencingToken,
+      long sequence,
+      R value) {
     try {
       Object rendered = target.render(caller, value);
       return format == UpdateFormat.BODY
-          ? MessageWriter.writeBody(rendered)
-          : MessageWriter.writeUpdate(target.actor(), fencingToken, sequence, rendered);
+          ? MessageWriter.tryWriteBody(rendered, maxLength)
+          : MessageWriter.tryWriteUpdate(
+              target.actor(), fencingToken, sequence, rendered, maxLength);
     } catch (Throwable e) {
       gateway.failures.logFailure("An update cannot be written as JSON", e);
       return writeDetached(format);
@@ -140,7 +145,8 @@ final class Topic<M, R> {
                 sequence,
                 target.route().renderer().isPerCaller(),
                 messageLengths,
-                (caller, format) -> writeUpdate(caller, format, fencingToken, sequence, value)));
+                (caller, format, maxLength) ->
+                    writeUpdate(caller, format, maxLength, fencingToken, sequence, value)));
       }
     }
 
@@ -159,7 +165,7 @@ final class Topic<M, R> {
                 /* sequence= */ 0,
                 /* isPerCaller= */ false,
                 Update.createLengths(),
-                (caller, format) -> writeDetached(format)));
+                (caller, format, maxLength) -> writeDetached(format)));
       }
     }
 

@@ -4,7 +4,6 @@ import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Executor;
 
 /**
  * Keeps one {@link Topic} for each actor that has subscribers. Each call runs on its {@code
@@ -21,7 +20,7 @@ final class Topics {
   }
 
   /** Returns the part of the actor's topic to which the caller then adds its subscription. */
-  synchronized FanOut getFanOut(Target<?, ?> target, Executor ioThread) {
+  synchronized FanOut getFanOut(Target<?, ?> target, IoThread ioThread) {
     Topic<?, ?> topic = topicsByActor.get(target.actor());
     if (topic == null) {
       topic = new Topic<>(gateway, target, coreIndex);
@@ -34,7 +33,7 @@ final class Topics {
     return topic.getFanOut(ioThread);
   }
 
-  synchronized void unsubscribe(String actor, Executor ioThread, Subscription subscription) {
+  synchronized void unsubscribe(String actor, IoThread ioThread, Subscription subscription) {
     Topic<?, ?> topic = topicsByActor.get(actor);
     if (topic != null && topic.removeSubscription(ioThread, subscription)) {
       topicsByActor.remove(actor);

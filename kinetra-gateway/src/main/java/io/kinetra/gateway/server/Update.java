@@ -2,9 +2,9 @@ package io.kinetra.gateway.server;
 
 import io.kinetra.core.codec.DeltaCodec;
 import io.kinetra.gateway.auth.Caller;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +17,18 @@ final class Update {
    */
   static final byte[] NO_BODY = new byte[0];
 
+  /** Renders and encodes an update. */
+  interface Writer {
+    /** Returns null as soon as the message exceeds {@code maxLength}. */
+    byte @Nullable [] writeMessage(Caller caller, UpdateFormat format, int maxLength);
+  }
+
   private record Delta(byte[] base, byte @Nullable [] edits) {}
 
   private final long fencingToken;
   private final long sequence;
   private final boolean isPerCaller;
-  private final BiFunction<Caller, UpdateFormat, byte[]> writer;
+  private final Writer writer;
 
   /** For each format, the length of the last message that its topic has encoded. */
   private final AtomicIntegerArray expectedLengths;
@@ -39,7 +45,7 @@ final class Update {
       long sequence,
       boolean isPerCaller,
       AtomicIntegerArray expectedLengths,
-      BiFunction<Caller, UpdateFormat, byte[]> writer) {
+      Writer writer) {
     this.expectedLengths = expectedLengths;
     this.fencingToken = fencingToken;
     this.sequence = sequence;
@@ -72,11 +78,21 @@ final class Update {
     return sharedMessages.get(format.ordinal()) == null ? expectedLengths.get(format.ordinal()) : 0;
   }
 
+  /** Returns null unless all callers share the message, and one has encoded it. */
+  byte @Nullable [] findSharedMessage(UpdateFormat format) {
+    return sharedMessages.get(format.ordinal());
+  }
+
   byte[] getMessage(Caller caller, UpdateFormat format) {
+    return Objects.requireNonNull(tryGetMessage(caller, format, Integer.MAX_VALUE));
+  }
+
+  /** Returns null if the message is for {@code caller} alone, and exceeds {@code maxLength}. */
+  byte @Nullable [] tryGetMessage(Caller caller, UpdateFormat format, int maxLength) {
     if (isPerCaller) {
-      return writeMessage(caller, format);
+      return writeMessage(caller, format, maxLength);
     }
-    byte[] message = sharedMessages.get(format.ordinal());
+    byte[] message = findSharedMessage(format);
     return message != null ? message : writeSharedMessage(caller, format);
   }
 
@@ -96,16 +112,18 @@ final class Update {
     return delta.edits();
   }
 
-  private byte[] writeMessage(Caller caller, UpdateFormat format) {
-    byte[] message = writer.apply(caller, format);
-    expectedLengths.set(format.ordinal(), message.length);
+  private byte @Nullable [] writeMessage(Caller caller, UpdateFormat format, int maxLength) {
+    byte[] message = writer.writeMessage(caller, format, maxLength);
+    if (message != null) {
+      expectedLengths.set(format.ordinal(), message.length);
+    }
     return message;
   }
 
-  private synchronized byte[] writeSharedMessage(Caller caller, UpdateFormat format) {
+  private synchronized byte @Nullable [] writeSharedMessage(Caller caller, UpdateFormat format) {
     byte[] message = sharedMessages.get(format.ordinal());
     if (message == null) {
-      message = writeMessage(caller, format);
+      message = writeMessage(caller, format, Integer.MAX_VALUE);
       sharedMessages.set(format.ordinal(), message);
     }
     return message;

@@ -21,6 +21,15 @@ final class UpdateQueue {
     return !updates.isEmpty() && updates.get(updates.size() - 1).isDetached();
   }
 
+  boolean hasPerCallerUpdate() {
+    for (Update update : updates) {
+      if (update.isPerCaller()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   int estimateAllocation(UpdateFormat format) {
     int length = 0;
     for (Update update : updates) {

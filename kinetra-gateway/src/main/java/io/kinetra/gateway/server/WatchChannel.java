@@ -7,7 +7,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One watch of the binary protocol: it fences the updates, and sends them as deltas. */
-final class WatchChannel extends ClientChannel {
+final class WatchChannel extends ClientChannel implements Watches.Sink {
   /** Beyond this, the encoder would delay the other connections of its thread for milliseconds. */
   private static final int MAX_BASE_LENGTH = 256 << 10;
 
@@ -66,8 +66,14 @@ final class WatchChannel extends ClientChannel {
     setBase(null);
   }
 
+  @Override
+  public boolean isWritable() {
+    return connection.writer.isWritable();
+  }
+
   /** Also runs after the end, for the last updates of a connection that is closing. */
-  void sendUpdate(Update update, byte[] body) {
+  @Override
+  public void sendUpdate(Update update, byte[] body) {
     fencedUpdate = null;
     long token = update.getFencingToken();
     if (body == Update.NO_BODY) {

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -18,8 +17,63 @@ import org.jspecify.annotations.Nullable;
 
 /** The actors that one WebSocket watches or is connected to, and the updates that wait for it. */
 final class Watches {
-  private record Watch(
-      Target<?, ?> target, Subscription subscription, @Nullable Presence<?> presence) {}
+  /** Where the messages of one watch go. */
+  interface Sink {
+    boolean isWritable();
+
+    /** Sends {@code message}, which later results may pass. */
+    void sendUpdate(Update update, byte[] message);
+  }
+
+  private final class Watch extends Subscription {
+    final Target<?, ?> target;
+    final @Nullable Presence<?> presence;
+    private final Sink sink;
+    private final boolean needsGrant;
+
+    /** The activation that the recording and the presence have had within the last second. */
+    long notedToken = NO_TOKEN;
+
+    Watch(Target<?, ?> target, @Nullable Presence<?> presence) {
+      super(output.getUpdateFormat());
+      this.target = target;
+      this.presence = presence;
+      sink = output.getUpdateSink(target.actor());
+      needsGrant = target.needsAuthorization(caller.get());
+    }
+
+    @Override
+    boolean trySendNow(Update update) {
+      if (update.isPerCaller() || !sink.isWritable() || (needsGrant && !grants.isGranted(target))) {
+        return false;
+      }
+      byte[] message = update.findSharedMessage(format);
+      if (message == null && update.estimateAllocation(format) > FrameWriter.PART_LENGTH) {
+        return false;
+      }
+      sendUpdate(update, message == null ? update.getMessage(caller.get(), format) : message);
+      return true;
+    }
+
+    @Override
+    void handleUpdateWaiting() {
+      queueWatch(this);
+    }
+
+    void sendUpdate(Update update, byte[] message) {
+      sink.sendUpdate(update, message);
+      long token = update.getFencingToken();
+      if (token != notedToken) {
+        notedToken = token;
+        gateway.node.noteCaller(target.ref(), token, caller.get().id());
+        if (presence != null) {
+          presence.handleActivation(token);
+        }
+      }
+    }
+  }
+
+  private static final long NO_TOKEN = -1;
 
   private final Connection<?> connection;
   private final GatewayContext gateway;
@@ -63,7 +117,7 @@ final class Watches {
   }
 
   List<Target<?, ?>> listTargets() {
-    return watchesByActor.values().stream().<Target<?, ?>>map(Watch::target).toList();
+    return watchesByActor.values().stream().<Target<?, ?>>map(watch -> watch.target).toList();
   }
 
   /** Begins a watch unless it exists, or throws a refusal. */
@@ -84,14 +138,13 @@ final class Watches {
     connection.calls.checkReady();
     FanOut fanOut =
         gateway.topics.get(connection.ioThread.coreIndex).getFanOut(target, connection.ioThread);
-    Subscription subscription =
-        new Subscription(output.getUpdateFormat(), () -> queueUpdate(actor));
     Presence<?> presence =
         ownPresencesByActor.containsKey(actor)
             ? null
             : new Presence<>(caller, target, connection.calls);
-    watchesByActor.put(actor, new Watch(target, subscription, presence));
-    fanOut.addSubscription(subscription);
+    Watch watch = new Watch(target, presence);
+    watchesByActor.put(actor, watch);
+    fanOut.addSubscription(watch);
   }
 
   void removeWatch(String actor) {
@@ -103,9 +156,9 @@ final class Watches {
       gateway
           .topics
           .get(connection.ioThread.coreIndex)
-          .unsubscribe(actor, connection.ioThread, watch.subscription());
-      if (watch.presence() != null) {
-        watch.presence().end();
+          .unsubscribe(actor, connection.ioThread, watch);
+      if (watch.presence != null) {
+        watch.presence.end();
       }
     }
   }
@@ -118,8 +171,8 @@ final class Watches {
   /** Sends the disconnect messages; updates continue. */
   void endPresences() {
     for (Watch watch : watchesByActor.values()) {
-      if (watch.presence() != null) {
-        watch.presence().end();
+      if (watch.presence != null) {
+        watch.presence.end();
       }
     }
     ownPresencesByActor.values().forEach(Presence::end);
@@ -131,8 +184,9 @@ final class Watches {
     long intervalNanos = gateway.limits.presenceIntervalNanos();
     ownPresencesByActor.values().forEach(presence -> presence.renew(nowNanos, intervalNanos));
     for (Watch watch : watchesByActor.values()) {
-      if (watch.presence() != null && grants.isGranted(watch.target())) {
-        watch.presence().renew(nowNanos, intervalNanos);
+      watch.notedToken = NO_TOKEN; // Each segment of the recording needs its own notes.
+      if (watch.presence != null && grants.isGranted(watch.target)) {
+        watch.presence.renew(nowNanos, intervalNanos);
       }
     }
   }
@@ -140,24 +194,24 @@ final class Watches {
   /** Runs when {@code actor} has a new grant. */
   void resumeWatch(String actor) {
     Watch watch = watchesByActor.get(actor);
-    if (watch != null && watch.presence() != null) {
-      watch.presence().renew(System.nanoTime(), gateway.limits.presenceIntervalNanos());
+    if (watch != null && watch.presence != null) {
+      watch.presence.renew(System.nanoTime(), gateway.limits.presenceIntervalNanos());
     }
-    if (suspendedActors.remove(actor)) {
-      queueUpdate(actor);
+    if (watch != null && suspendedActors.remove(actor)) {
+      queueWatch(watch);
     }
   }
 
   /** Sends {@code update} of {@code actor} again, unless a later one waits. */
   void repeatUpdate(String actor, Update update) {
     Watch watch = watchesByActor.get(actor);
-    if (watch != null && watch.subscription().isEmpty()) {
-      watch.subscription().offerUpdate(update);
+    if (watch != null && watch.isEmpty()) {
+      watch.offerUpdate(update);
     }
   }
 
-  private void queueUpdate(String actor) {
-    waitingWatches.add(Objects.requireNonNull(watchesByActor.get(actor)));
+  private void queueWatch(Watch watch) {
+    waitingWatches.add(watch);
     sendWaitingUpdates();
   }
 
@@ -169,11 +223,11 @@ final class Watches {
         && connection.channel.isWritable()
         && gateway.node.isLeased()) {
       Watch watch = waitingWatches.remove();
-      boolean isRetry = retriedActors.remove(watch.target().actor());
-      if (!grants.isGranted(watch.target())) {
-        suspendedActors.add(watch.target().actor());
+      boolean isRetry = retriedActors.remove(watch.target.actor());
+      if (!grants.isGranted(watch.target)) {
+        suspendedActors.add(watch.target.actor());
         // After this task, because a refusal would end the watch while its topic iterates.
-        connection.ioThread.execute(() -> grants.renewGrant(watch.target()));
+        connection.ioThread.execute(() -> grants.renewGrant(watch.target));
       } else if (!trySendUpdates(watch, isRetry)) {
         scheduleRetry(watch);
       }
@@ -188,45 +242,49 @@ final class Watches {
   List<FrameWriter.UnrenderedUpdates> sendLastUpdates() {
     List<FrameWriter.UnrenderedUpdates> unsentUpdates = new ArrayList<>();
     for (Watch watch : List.copyOf(watchesByActor.values())) {
-      if (watch.subscription().isEndWaiting()
+      if (watch.isEndWaiting()
           && gateway.node.isLeased()
-          && grants.isGranted(watch.target())
+          && grants.isGranted(watch.target)
           && !trySendUpdates(watch, /* isRetry= */ true)) {
-        int expectedLength = watch.subscription().estimateAllocation();
-        List<Update> updates = watch.subscription().takeUpdates();
+        int expectedLength = watch.estimateAllocation();
+        List<Update> updates = watch.takeUpdates();
         unsentUpdates.add(
             new FrameWriter.UnrenderedUpdates(
-                expectedLength, () -> sendEndedUpdates(watch.target(), updates)));
+                expectedLength, () -> sendEndedUpdates(watch, updates)));
       }
     }
     return unsentUpdates;
   }
 
-  private void sendEndedUpdates(Target<?, ?> target, List<Update> updates) {
+  private void sendEndedUpdates(Watch watch, List<Update> updates) {
     for (Update update : updates) {
-      output.sendUpdate(
-          target.actor(), update, update.getMessage(caller.get(), output.getUpdateFormat()));
-      gateway.node.noteCaller(target.ref(), update.getFencingToken(), caller.get().id());
+      watch.sendUpdate(update, update.getMessage(caller.get(), watch.format));
     }
   }
 
   /**
-   * A caller's own message that turns out much longer than its last is discarded if it must wait.
+   * Only rendering shows whether a caller's own message has grown like those of others. Without
+   * room for such a one, its encoding ends at the length of a part. One that turns out much longer
+   * than expected is discarded if it must wait.
    */
   private boolean trySendUpdates(Watch watch, boolean isRetry) {
-    Subscription subscription = watch.subscription();
-    int expectedLength = subscription.estimateAllocation();
+    int expectedLength = watch.estimateAllocation();
     if (!checkCapacity(expectedLength, isRetry)) {
       return false;
     }
-    List<byte[]> messages = subscription.renderMessages(caller.get());
-    int length = subscription.estimateAllocation();
-    if (length / 2 > expectedLength && !checkCapacity(length, isRetry)) {
+    int othersLength = watch.estimateOthersAllocation();
+    boolean hasRoom = othersLength <= expectedLength || checkCapacity(othersLength, isRetry);
+    List<byte[]> messages =
+        watch.renderMessages(caller.get(), hasRoom ? Integer.MAX_VALUE : FrameWriter.PART_LENGTH);
+    int length = watch.estimateAllocation();
+    if (messages == null
+        || (length / 2 > Math.max(expectedLength, othersLength)
+            && !checkCapacity(length, isRetry))) {
       return false;
     }
-    List<Update> updates = subscription.takeUpdates();
+    List<Update> updates = watch.takeUpdates();
     for (int index = 0; index < updates.size(); index++) {
-      sendUpdate(watch, updates.get(index), messages.get(index));
+      watch.sendUpdate(updates.get(index), messages.get(index));
     }
     return true;
   }
@@ -236,22 +294,14 @@ final class Watches {
   }
 
   private void scheduleRetry(Watch watch) {
-    String actor = watch.target().actor();
+    String actor = watch.target.actor();
     Runnable retry =
         () -> {
           if (watch.equals(watchesByActor.get(actor))) {
             retriedActors.add(actor);
-            queueUpdate(actor);
+            queueWatch(watch);
           }
         };
     connection.ioThread.schedule(UpdateBudget.RETRY_DELAY_MILLIS, retry);
-  }
-
-  private void sendUpdate(Watch watch, Update update, byte[] message) {
-    output.sendUpdate(watch.target().actor(), update, message);
-    gateway.node.noteCaller(watch.target().ref(), update.getFencingToken(), caller.get().id());
-    if (watch.presence() != null) {
-      watch.presence().handleActivation(update.getFencingToken());
-    }
   }
 }

@@ -7,15 +7,19 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -83,7 +87,9 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
-    if (frame instanceof CloseWebSocketFrame) {
+    if (!frame.isFinalFragment() || frame instanceof ContinuationWebSocketFrame) {
+      addAggregator(context, frame);
+    } else if (frame instanceof CloseWebSocketFrame) {
       sendClose(WebSocketCloseStatus.NORMAL_CLOSURE.code(), "", /* cause= */ null);
       closeChannel();
     } else if (!isClosing) {
@@ -92,6 +98,13 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
       isSlow = true;
       setCloseTimeout();
     }
+  }
+
+  /** Few clients fragment a message, and each handler costs every message some cache misses. */
+  private void addAggregator(ChannelHandlerContext context, WebSocketFrame firstFragment) {
+    ChannelPipeline pipeline = context.pipeline();
+    pipeline.addBefore(context.name(), null, new WebSocketFrameAggregator(getMaxMessageSize()));
+    pipeline.context(WebSocketFrameDecoder.class).fireChannelRead(firstFragment.retain());
   }
 
   private void handleFrame(WebSocketFrame frame) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UpdateBudgetTest {
   private static final int LONG_LENGTH = 1 << 20;
@@ -20,34 +19,57 @@ class UpdateBudgetTest {
     assertThat(budget.checkCapacity(20_000, /* isRetry= */ false)).isTrue();
   }
 
+  private static Subscription createSubscription(AtomicIntegerArray topicLength, int length) {
+    Subscription subscription =
+        new Subscription(UpdateFormat.JSON_MESSAGE) {
+          @Override
+          boolean trySendNow(Update update) {
+            return false;
+          }
+
+          @Override
+          void handleUpdateWaiting() {}
+        };
+    subscription.offerUpdate(
+        new Update(
+            1,
+            0,
+            true,
+            topicLength,
+            (caller, format, maxLength) -> length > maxLength ? null : new byte[length]));
+    return subscription;
+  }
+
   @Test
   void estimatesACallersOwnUpdateByItsOwnLastOne() {
     AtomicIntegerArray topicLength = new AtomicIntegerArray(new int[] {LONG_LENGTH, 0});
-    Subscription subscription = new Subscription(UpdateFormat.JSON_MESSAGE, () -> {});
-
-    Update update = new Update(1, 0, true, topicLength, (caller, format) -> new byte[200]);
-    subscription.offerUpdate(update);
+    Subscription subscription = createSubscription(topicLength, 200);
     assertThat(subscription.estimateAllocation()).isLessThanOrEqualTo(200);
 
-    subscription.renderMessages(null);
+    subscription.renderMessages(null, Integer.MAX_VALUE);
     topicLength.set(0, LONG_LENGTH);
 
     assertThat(subscription.estimateAllocation()).isLessThanOrEqualTo(200);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A short update waits once when the updates of other callers begin to be long",
-      withExceptions = AssertionError.class)
   void keepsACallersEstimateWhenTheUpdatesOfOthersGrow() {
     AtomicIntegerArray topicLength = new AtomicIntegerArray(new int[] {0, 0});
-    Subscription subscription = new Subscription(UpdateFormat.JSON_MESSAGE, () -> {});
-    subscription.offerUpdate(
-        new Update(1, 0, true, topicLength, (caller, format) -> new byte[200]));
-    subscription.renderMessages(null);
+    Subscription subscription = createSubscription(topicLength, 200);
+    subscription.renderMessages(null, Integer.MAX_VALUE);
 
     topicLength.set(0, LONG_LENGTH);
 
     assertThat(subscription.estimateAllocation()).isLessThanOrEqualTo(200);
+  }
+
+  @Test
+  void takesTheEstimateOfOthersOnceACallersUpdateHasGrown() {
+    AtomicIntegerArray topicLength = new AtomicIntegerArray(new int[] {LONG_LENGTH, 0});
+    Subscription subscription = createSubscription(topicLength, LONG_LENGTH);
+
+    assertThat(subscription.renderMessages(null, FrameWriter.PART_LENGTH)).isNull();
+
+    assertThat(subscription.estimateAllocation()).isEqualTo(LONG_LENGTH);
   }
 }
