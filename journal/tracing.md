@@ -26,5 +26,5 @@ rate. That spread is too wide to confirm the target of 2%.
 
 ## Not built
 
-The WebSocket protocols carry no `traceparent`, and `tracestate` is dropped. The wait in an effect's queue is part of its span. The test exports with the real SDK over OTLP, but to its own
+Only a call of the JavaScript and Java clients carries a `traceparent` over a WebSocket, in a `TRACE` frame. Inputs and tells have none, and `tracestate` is dropped. The wait in an effect's queue is part of its span. The test exports with the real SDK over OTLP, but to its own
 receiver with the protocol's message classes; no collector was tried.

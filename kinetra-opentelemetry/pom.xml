@@ -16,6 +16,7 @@
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-core</artifactId></dependency>
     <dependency><groupId>io.opentelemetry</groupId><artifactId>opentelemetry-api</artifactId><version>${opentelemetry.version}</version></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-client</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-gateway</artifactId><scope>test</scope></dependency>
     <dependency><groupId>io.opentelemetry</groupId><artifactId>opentelemetry-sdk</artifactId><version>${opentelemetry.version}</version><scope>test</scope></dependency>
     <dependency><groupId>io.opentelemetry</groupId><artifactId>opentelemetry-exporter-otlp</artifactId><version>${opentelemetry.version}</version><scope>test</scope></dependency>

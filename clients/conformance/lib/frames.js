@@ -17,6 +17,7 @@ const LAYOUTS = {
   CLOSE: [0x08, "channel:uint"],
   LEAVE: [0x09, ""],
   SUBSCRIBE: [0x0a, "channel:uint actor:text start:u8 cursor:bytes"],
+  TRACE: [0x0b, "traceparent:text"],
   WELCOME: [
     0x41,
     "caller:text url:text ping_millis:uint max_body_size:uint max_channel_count:uint window_count:uint window_size:uint ticket:uint",

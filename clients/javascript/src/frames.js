@@ -280,6 +280,11 @@ export function encodeToken({ token }) {
   return encodeFrame(0x02, encodeText(token));
 }
 
+/** @param {{ traceparent: string }} frame */
+export function encodeTrace({ traceparent }) {
+  return encodeFrame(0x0b, encodeText(traceparent));
+}
+
 /** @param {{ pingId: number, clientMillis: number }} frame */
 export function encodePong({ pingId, clientMillis }) {
   return encodeFrame(0x03, encodeUint(pingId), encodeUint(clientMillis));

@@ -90,11 +90,12 @@ export class KinetraClient {
    * @param {string} actor
    * @param {string} method
    * @param {unknown} [body]
-   * @param {{ format?: BodyFormat }} [options]
+   * @param {{ format?: BodyFormat, traceparent?: string }} [options] `traceparent` is the W3C
+   *   header of the trace that the call continues.
    * @returns {Promise<Outcome<T>>}
    */
   call(actor, method, body, options) {
-    return this.#request(OPERATIONS.call, actor, method, body, options?.format);
+    return this.#request(OPERATIONS.call, actor, method, body, options);
   }
 
   /**
@@ -238,11 +239,12 @@ export class KinetraClient {
    * @param {string} actor
    * @param {string} method
    * @param {unknown} [body]
-   * @param {BodyFormat} [format]
+   * @param {{ format?: BodyFormat, traceparent?: string }} [options]
    */
-  #request(operation, actor, method, body, format) {
+  #request(operation, actor, method, body, options) {
+    const { format, traceparent } = options ?? {};
     return sendBody(body, format, (bytes, onOutcome) =>
-      this.#core.sendRequest({ operation, actor, method, body: bytes, onOutcome }),
+      this.#core.sendRequest({ operation, actor, method, body: bytes, traceparent, onOutcome }),
     );
   }
 

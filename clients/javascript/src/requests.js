@@ -1,4 +1,4 @@
-import { encodeRequest } from "./frames.js";
+import { encodeRequest, encodeTrace } from "./frames.js";
 import { checkBodySize, checkNames, createRefusal, createUnknown } from "./outcomes.js";
 
 /** @import { Outcome, Refused, Unknown } from "./types.js" */
@@ -9,6 +9,7 @@ import { checkBodySize, checkNames, createRefusal, createUnknown } from "./outco
  * @property {string} actor
  * @property {string} method
  * @property {Uint8Array} body
+ * @property {string} [traceparent]
  * @property {(outcome: Outcome<Uint8Array | undefined>) => void} onOutcome
  */
 
@@ -45,6 +46,9 @@ export class Requests {
     } else if (this.#send !== undefined) {
       const id = this.#nextId++;
       this.#pendingById.set(id, entry);
+      if (request.traceparent) {
+        this.#send(encodeTrace({ traceparent: request.traceparent }));
+      }
       this.#send(encodeRequest({ id, ...request }));
     } else if (this.#waiting.length < MAX_WAITING_COUNT) {
       this.#waiting.push(entry);

@@ -68,6 +68,16 @@ test("sends and receives numbers exactly, also as a whole body", async (context)
   assert.match(String(frames.at(-5)?.body), /^{"id":76561197960287931,/);
 });
 
+test("sends a traceparent just before its call", async (context) => {
+  const { client, frames } = await startFixture(context);
+  void client.call(ACTOR, "traced", undefined, { traceparent: "00-a-b-01" });
+  void client.call(ACTOR, "plain");
+  assert.deepEqual(
+    frames.slice(-3).map((frame) => frame.traceparent ?? frame.method),
+    ["00-a-b-01", "traced", "plain"],
+  );
+});
+
 test("lets JSON.stringify write an outcome", async (context) => {
   const { client, send } = await startFixture(context);
   const call = client.call(ACTOR, "show");

@@ -891,6 +891,10 @@ export declare function encodeHello({ version, stream, epoch, token, player, tic
 export declare function encodeToken({ token }: {
     token: string;
 }): Uint8Array<ArrayBuffer>;
+/** @param {{ traceparent: string }} frame */
+export declare function encodeTrace({ traceparent }: {
+    traceparent: string;
+}): Uint8Array<ArrayBuffer>;
 /** @param {{ pingId: number, clientMillis: number }} frame */
 export declare function encodePong({ pingId, clientMillis }: {
     pingId: number;

@@ -27,11 +27,13 @@ export declare class KinetraClient {
      * @param {string} actor
      * @param {string} method
      * @param {unknown} [body]
-     * @param {{ format?: BodyFormat }} [options]
+     * @param {{ format?: BodyFormat, traceparent?: string }} [options] `traceparent` is the W3C
+     *   header of the trace that the call continues.
      * @returns {Promise<Outcome<T>>}
      */
     call<T = unknown>(actor: string, method: string, body?: unknown, options?: {
         format?: BodyFormat;
+        traceparent?: string;
     }): Promise<Outcome<T>>;
     /**
      * Sends a one-way message, at most once. Returns false, and sends nothing, while the client is

@@ -4,6 +4,7 @@ export type Request = {
     actor: string;
     method: string;
     body: Uint8Array;
+    traceparent?: string;
     onOutcome: (outcome: Outcome<Uint8Array | undefined>) => void;
 };
 /** The messages that are sent at most once: those that wait for a connection, and those in flight. */

@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +36,11 @@ public final class KinetraClient implements AutoCloseable {
   private final CallbackQueue callbacks;
   private final ClientListener deferredListener;
   private final ClientRuntime runtime;
+  private final Supplier<@Nullable String> traceParentSupplier;
   private volatile boolean isClosed;
 
   private KinetraClient(Builder builder) {
+    traceParentSupplier = builder.traceParentSupplier;
     callbacks = new CallbackQueue(builder.executor);
     deferredListener = new DeferredListener(callbacks, builder.listener);
     runtime =
@@ -97,6 +100,7 @@ public final class KinetraClient implements AutoCloseable {
             actor,
             method.name(),
             encodeArgument(method, argument),
+            /* traceParent= */ null,
             outcome -> {
               if (outcome.status().isRefusal()) {
                 deferredListener.onRefused(outcome.toRefused());
@@ -217,7 +221,13 @@ public final class KinetraClient implements AutoCloseable {
       BodyCodec.Converter<RawOutcome, T> decoder) {
     CompletableFuture<Outcome<T>> future = callbacks.createFuture();
     Requests.Request request =
-        new Requests.Request(operation, actor, method, body, deferCompletion(future, decoder));
+        new Requests.Request(
+            operation,
+            actor,
+            method,
+            body,
+            traceParentSupplier.get(),
+            deferCompletion(future, decoder));
     runtime.runOnCore(core -> core.sendRequest(request));
     return future;
   }
@@ -293,6 +303,7 @@ public final class KinetraClient implements AutoCloseable {
   public static final class Builder {
     private final List<String> urls;
     private Callable<String> tokenSupplier = () -> "";
+    private Supplier<@Nullable String> traceParentSupplier = () -> null;
     private String player = "";
     private boolean discoversGateways = true;
     private Duration requestTimeout = Duration.ofSeconds(5);
@@ -312,6 +323,15 @@ public final class KinetraClient implements AutoCloseable {
      */
     public Builder setTokenSupplier(Callable<String> supplier) {
       tokenSupplier = Objects.requireNonNull(supplier, "supplier");
+      return this;
+    }
+
+    /**
+     * Sets the source of the W3C {@code traceparent} that an {@code ask} continues, or of null. It
+     * runs on the calling thread.
+     */
+    public Builder setTraceParentSupplier(Supplier<@Nullable String> supplier) {
+      traceParentSupplier = Objects.requireNonNull(supplier, "supplier");
       return this;
     }
 

@@ -24,6 +24,7 @@ final class Requests {
       String actor,
       String method,
       byte[] body,
+      @Nullable String traceParent,
       Consumer<RawOutcome> onOutcome) {}
 
   private record Entry(Request request, long deadlineMillis) {}
@@ -55,6 +56,9 @@ final class Requests {
     } else {
       long id = nextId++;
       pendingById.put(id, new Entry(request, nowMillis + timeoutMillis));
+      if (request.traceParent() != null) {
+        socket.sendFrame(new ClientFrame.Trace(request.traceParent()));
+      }
       socket.sendFrame(
           new ClientFrame.Request(
               id, request.operation(), request.actor(), request.method(), request.body()));

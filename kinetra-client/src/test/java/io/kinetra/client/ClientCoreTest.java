@@ -94,7 +94,8 @@ class ClientCoreTest implements ClientCore.Environment, ClientListener {
 
   private void sendCall(String actor) {
     core.sendRequest(
-        new Requests.Request(ClientFrame.Operation.CALL, actor, "m", new byte[0], addMessage()));
+        new Requests.Request(
+            ClientFrame.Operation.CALL, actor, "m", new byte[0], null, addMessage()));
   }
 
   @Test

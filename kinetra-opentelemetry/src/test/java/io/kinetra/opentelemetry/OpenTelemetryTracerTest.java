@@ -14,6 +14,9 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.api.RetryPolicy;
+import io.kinetra.client.ActorMethod;
+import io.kinetra.client.KinetraClient;
+import io.kinetra.client.NoBody;
 import io.kinetra.gateway.Gateway;
 import io.kinetra.gateway.GatewayApplication;
 import io.kinetra.gateway.Routes;
@@ -41,6 +44,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -263,6 +267,27 @@ class OpenTelemetryTracerTest {
       node.ask(target, message).join();
     }
     return root.getSpanContext().getTraceId();
+  }
+
+  @Test
+  void followsOneCallOfAWebSocket() throws Exception {
+    String traceId = "c1".repeat(16);
+    AtomicReference<String> traceParent =
+        new AtomicReference<>("00-" + traceId + "-" + ROOT_SPAN_ID + "-01");
+    try (KinetraClient client =
+        KinetraClient.builder("http://" + gatewayAddress)
+            .setTraceParentSupplier(() -> traceParent.getAndSet(null))
+            .start()) {
+      for (int index = 0; index < 2; index++) {
+        assertThat(
+                client.ask("match/m", ActorMethod.ofJson("play", NoBody.class, Long.class)).join())
+            .isInstanceOf(io.kinetra.client.Outcome.Ok.class);
+      }
+    }
+
+    assertThat(waitForSpans(traceId, 15))
+        .map(this::formatPath)
+        .containsOnlyOnce("ask match", "ask match > handle match");
   }
 
   @Test
