@@ -48,3 +48,11 @@ Two tests passed by their seed, and now have expected failures over further ones
 |---|---|---|
 | `EvictionTest`'s mass failure: at most 140 pings | 15 of 16 seeds send 147 to 224 | In the three traced seeds, a node's first verdicts come after 3.5 to 4.5 s, just before the view. A verdict extends the sweep, which the view does not end, so the node pings live members five times as often for 5 to 10 s. The pings of lost members alone were 115 to 119, against 68 in seed 1 |
 | `PartialFaultTest`'s size filter: 15 s | 5 of 80 runs take 16 to 18 s | A failing census of 139 peers takes about 7 s, and the member is evicted a second later. In two runs the last member's decisive census began only after 9 s: its samples had passed, or its first census had no effect. In the other three its census ended with the others', and it stayed 5 s longer for an untraced reason |
+
+## Later fixes of the last two
+
+- **Pings.** A view now withdraws the visits that its evicted members had added to the sweep, and the pings return to their usual rate with it. 5 of 17 seeds still send 142 to 151, all
+  before the view. It comes after 4.8 s there, because members that have just joined have a second of credit for their download. That credit also protects cold JVMs, so it stays.
+- **Size filter.** The untraced members had been evicted and readmitted: a joiner's sample of 32 passed the entry test. They now wait out a probation, and the worst of 40 runs
+  fell from 17.6 to 16.0 s, with one above 15 s instead of three. That one's census began late, probably because it is padded only after a trial has lost its full-size probe, which 40% of
+  the trials do not. Padding it at each stalled link was not tried, since it adds traffic to every failure in a large cluster.

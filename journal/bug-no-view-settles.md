@@ -12,5 +12,14 @@ of the view in which it learns that, so an evicted member that never reported is
 
 **Test.** `SeedRangeTest.keepsSettlingUnderLossPausesAndRestarts` was an expected failure, at 1 of 150 seeds, and passed 400 of 400. Two of the schedules are in `scenarios/regressions`.
 
-**Open.** A new leader starts without reports. In seed 894 of that test, no restarted member is readmitted for 4 s, and four changes of leader follow, so no view
-settles for 11 s. That seed is an expected failure. 96000006911, with three of eight nodes in a crash loop of 409 ms beside starved ones, still fails.
+**Three more causes.** Seed 894 of that test stalled for 10.1 s. The first guess, that a new leader starts without reports, was wrong: every renewal repeats one.
+
+| Cause | Fix | Longest stall |
+|---|---|---|
+| The leader held readmissions back for 4 s, for a view that could not settle. It took a crashed member's renewal in that view for its completion | It asks for the completion | 894: 10.1 to 6.4 s. 994: 8.1 to 3.9 s. 938: 8.5 to 5.2 s |
+| A member that led just after joining knew of no settled view. It took every address for one in a crash loop, and readmitted nobody | Admissions before its own count as settled until it learns a number | 967: 8.6 to 3.6 s |
+| Views settled, but each restart raised the view that all waiting shards needed (search seed 40000004384, S7) | Only until the shard's own view has settled. Every remaining host has then published, so its entries wait by themselves | Over 15 s; `regressions/crash-loop-raises-required-view.yaml` passes |
+
+`restart.pml` already demands the later view only for a process that has not reported the earlier one. Seed 999 still takes 9.8 s, with five leaders that pause or crash in turn.
+
+**Open.** 96000006911, with three of eight nodes in a crash loop of 409 ms beside starved ones, still fails.

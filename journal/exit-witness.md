@@ -25,6 +25,11 @@ the failover** until it resumes or is evicted. It may still accept the ended pro
 of the lost directory shards, which only it can report. Avoiding the first needs a short lease for each member, and the second a synchronous copy of each grant.
 Neither was built.
 
+**Without such a copy, no protocol can skip the wait.** Let the primary P end while the member M is paused under a valid lease. In one run, P's last datagram granted a name
+to M, and lies in M's buffer. In another, P never sent it. Every other member has received the same in both, so if it starts that name in the second run, it does in the first. M then resumes,
+reads the grant before the new view, and starts the name too, against S1. So the names of P's shards must wait until M has reported or its lease has ended. By default an actor runs on its
+primary, so these are nearly all of P's names. The copy would add a round trip to every grant, and its holder would be one more member that can be paused.
+
 ## What the measurements found
 
 - Retries overshot a failover of 50 ms with their usual backoff. It is now at most 32 ms while such a view settles.

@@ -35,6 +35,17 @@ All 15 schedules of the independent check held on 70b7ec6e. These results of sli
 
 ## Results without a schedule here
 
+With `cluster.max_pause` limited to 2 s and varied in 60% of the seeds, 6 of the 2,000 seeds of `small.yaml` from 40000003900 failed, each for another reason. 4384 is [fixed](../bug-no-view-settles.md).
+A later change of the generator or of the timing can change these schedules.
+
+| Seed | Promise | What is known |
+|---|---|---|
+| 40000004002 | S7 | Seven of 17 hosts have a blocked data port just after a delay of 7.5 s, and are evicted only after 13 s |
+| 40000004257 | S7 | Under `available`, with routers and 855 ms of jitter. Not traced |
+| 40000004991 | S2 | Three overlapping partitions among three hosts and 19 other members. Not traced |
+| 40000005095 | P4 | Behind routers in a crash loop, under jitter, three leased callers refuse a live host at once for 15 s |
+| 40000005658 | S7 | Under `available`, a host with a blocked data port is left out of a side, merges into it after 2 s without probation, and is evicted 7 s later |
+
 On builds between e5496153 and 3403487e, `small.yaml` failed 4 of the 3,000 seeds from 38000000000. All four are fixed.
 [The replicated seeds](../bug-replicated-seeds.md) lists the results of `replicated.yaml`. Not traced are 37900001615 (S2), and 38400000284, 38700004124,
 38700004380 and 38100007540 (P5).

@@ -32,7 +32,8 @@ class SeedRangeTest {
 
   @Test
   @ExpectedToFail(
-      value = "a verdict just before the view starts a sweep that outlasts it, in 15 of 16 seeds",
+      value =
+          "the view is a second late for members that have just joined, and the probes until then take up to 151 pings, in 5 of 17 seeds",
       withExceptions = AssertionError.class)
   void leavesAMassFailureToTheView() {
     runSeeds(2, 18, EvictionTest::assertLeavesAMassFailureToTheView);
@@ -40,7 +41,7 @@ class SeedRangeTest {
 
   @Test
   @ExpectedToFail(
-      value = "S7: the last member behind a size filter stays for up to 18 s, in 5 of 80 runs",
+      value = "S7: the last member behind a size filter stays for up to 16 s, in 1 of 40 runs",
       withExceptions = AssertionError.class)
   void evictsOnlyTheMinorityBehindASizeFilterInALargeView() {
     runSeeds(
