@@ -17,6 +17,7 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 74000004448 | S6 | At 162 ms of jitter on each of three routed hops, with a router or host leaving every second, one transit takes up to 1.5 s. A redirected request then times out on its way. 22 of 40 seeds fail |
 | `replicated-move-behind-routers` | S6 | At 210 ms of delay on each routed hop, a replicated actor's move for load pauses it for 1.5 s, and a held request times out |
 | `slow-handler-delays-timeouts`, 38000002447 | S3 | A delayed request reaches the slow actor after its fault's scheduled end. The handler blocks the loop for 948 ms, and that node's timeouts fire late. The checker excuses this only during the fault, since no trace has the handler's real end. 13 of 30 seeds of the first fail |
+| `late-store-takeover` | S10 | Both disks are rolled back to before the first store epoch, so each recovery inherits the operator's right to take the store over. Two of them crash while the store stalls, and their inspections run after the third one's. No node then inspects the store again. 6 of 40 seeds fail. Ordering takeovers by founding would keep a recovery from fencing a hidden majority |
 | `starved-machines` | S6 | Requests that were admitted in the first second of an overload time out while rebalancing moves their actors. Without rebalancing nearly as many do (316 against 319), so the missing mechanism is an earlier refusal at the senders |
 | 83000000217 | S7 | The faults of `available-deaf-leader-of-two`. The healthy member needs 7 s to evict the deaf one, and the names 6.7 s more. 1 of 300 seeds fails |
 | 74000004621 | S7 | A host's round trip of 900 ms passes its trials, as a healthy one's must. With 3% loss and requests of two datagrams, its links then answer too late. 41 of 60 seeds fail |

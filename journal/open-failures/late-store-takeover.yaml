@@ -1,0 +1,11 @@
+# S10: the one-way message_id=0-3-211 to name=relay-10 was dropped by node=1 with reason=unavailable (the checkpoint store has an epoch that the cluster has not recorded yet), which no fault explains
+version: 1
+name: late-store-takeover
+seed: 40000001367
+duration: 45s
+cluster: {nodes: 2, machines: 2}
+workload: {relay: {pairs: 10, rate: 27.5, stop_share: 0.002, idle_timeout: 631ms, parallel: true}}
+expect: [outage, overload]
+faults:
+  - {at: 1s, for: 7s, every: 379ms, type: crash, nodes: {random: 1}, restart_after: 1s, disk: stale}
+  - {at: 3s, for: 7s, type: store_stall}
