@@ -11,7 +11,7 @@ A rollback dropped a newer field from every state that the old release rebuilt w
 |---|---|---|
 | What identifies a field | Its number, type and JSON name together | By number alone, a swap of two `int64` fields is a pair of renames. `json_name` then serves as `@RenamedFrom` |
 | A field that the reader lacks | Like a nested component: refused if it is set | Protobuf keeps it only through `toBuilder()`, and nothing shows which builder a handler uses |
-| Discarding unknown fields when decoding | Rejected | It would also drop extensions, within one release |
-| Lite messages and groups | Refused when the codec is derived | A lite message has no descriptor |
+| Unknown fields when decoding | Discarded | The first fix kept them. After `--discard-new-components` one was saved without a schema, and a release that reused its number read `level: 7` as `debt: 7` |
+| Lite messages, groups and extensions | Refused when the codec is derived | A lite message has no descriptor, and an extension would be discarded |
 
-**Test.** `ProtobufSchemaTest`. **Cost.** The schema, which is stored with each state, grows by about 20 bytes for each field and constant. No field may be widened.
+**Test.** `ProtobufSchemaTest`. **Cost.** The schema, which is stored with each state, grows by about 20 bytes for each field and constant: a type of 1,050 fields adds 25 KB to every write. No field may be widened.

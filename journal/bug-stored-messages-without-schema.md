@@ -9,5 +9,6 @@
 - A restored sender knows only the name of its receiver's kind, so the receiver judges. A restored message travels with its schema, and one that would be misread is refused and kept, like one that cannot be decoded.
   Sending the schema with every message was rejected on paper, since the join has already compared the types of a running sender.
 - A reply that would be misread is forgotten. Its key stays, so a repeat is `Unknown` and has no second effect.
+  The first fix kept a reply with a component that the release lacked, under the new schema, and a third release misread that component. Such a reply is now forgotten too.
 
 **Test.** `StoredMessageTest`. **Cost.** A write has the schema of the messages while one is undelivered, and that of the replies while an outcome is retained.

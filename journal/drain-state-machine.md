@@ -51,6 +51,7 @@ passes on the two nearest commits, f3339452 and ff2ed4b3.
   back to its store, and reports that.
 - **The same in a forced drain.** It dropped such a state after 0.3 s, because its node was about to end. The node now holds it for 15 s, and under wire version 6 the target of its last offer then does.
   The holder's `START_FAILED` was also kept as the outcome of an idempotency key for a day, and now frees the key.
+  With 10,000 such states, even a commanded drain lost 187: it began to move a returned actor whose start had yet to fail, and only an actor outside a move was held. The hold now replaces that move.
 - **The same in a move that placement starts.** Holding the bytes was not enough there: no drain follows, so the name stayed refused for ever, and
   placement went on to break the kind's other actors. `HeldStates` repeats the start after 1, 2, 4 and then every 8 s, and its node moves no
   other actor of that kind meanwhile. Trying `restoreState` on a spare instance before each move was rejected on paper: it doubles the cost of

@@ -94,6 +94,14 @@ class ProtobufSchemaTest {
   }
 
   @Test
+  void discardsAnUnknownFieldSoThatNoRewriteSavesItWithoutItsSchema() {
+    byte[] bytes =
+        Codecs.toBytes(Codecs.forType(Timestamp.class), Timestamp.newBuilder().setNanos(7).build());
+
+    assertThat(Codecs.fromBytes(Codecs.forType(Empty.class), bytes).toByteArray()).isEmpty();
+  }
+
+  @Test
   void refusesOnlyAValueWithAnUnknownConstant() {
     assertThat(findLoss(Type.class, TYPE, compareWithEdit("TYPE_BYTES", member -> null))).isNull();
     assertThatThrownBy(

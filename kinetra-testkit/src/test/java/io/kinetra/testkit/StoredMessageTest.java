@@ -21,6 +21,8 @@ class StoredMessageTest {
 
   record Reordered(long gems, long coins) {}
 
+  record Shortened(long coins) {}
+
   record Extended(long coins, long gems, long keys) {}
 
   private final List<String> credits = new ArrayList<>();
@@ -65,7 +67,7 @@ class StoredMessageTest {
             .addNodeApplication(node -> builder -> builder.addKind(release))
             .start()
             .runFor(Duration.ofSeconds(5));
-    assertThat(askShop(kind, new Amounts(1_000, 0))).isInstanceOf(Outcome.Ok.class);
+    assertThat(askShop(kind, new Amounts(1_000, 3))).isInstanceOf(Outcome.Ok.class);
     cluster.runFor(Duration.ofSeconds(1));
   }
 
@@ -91,12 +93,26 @@ class StoredMessageTest {
 
     assertThat(credits).isEmpty();
     assertThat(cluster.getEvents().getApplicationFailures().toString()).contains("would misread");
-    assertThat(askShop(kind, new Reordered(1_000, 0)))
+    assertThat(askShop(kind, new Reordered(1_000, 3)))
         .asString()
         .startsWith("Unknown")
         .contains("no reply is retained");
     restartWith(Amounts.class);
-    assertThat(credits).containsExactly("Amounts[coins=1000, gems=0]");
+    assertThat(credits).containsExactly("Amounts[coins=1000, gems=3]");
+  }
+
+  @Test
+  void forgetsAReplyWithAComponentThatARollbackLacks() {
+    storeMessageAndReply();
+    ActorKind<Shortened, Shortened> kind = restartWith(Shortened.class);
+    cluster.<Outcome<Shortened>>call(
+        0,
+        (system, callback) ->
+            system.askOnce(kind.getRef("shop"), "other", new Shortened(1), callback));
+
+    Outcome<Amounts> repeat = askShop(restartWith(Amounts.class), new Amounts(1_000, 3));
+
+    assertThat(repeat).asString().contains("no reply is retained");
   }
 
   @Test
@@ -106,8 +122,8 @@ class StoredMessageTest {
     restartWith(Extended.class);
     ActorKind<Amounts, Amounts> kind = restartWith(Amounts.class);
 
-    assertThat(credits).containsExactly("Extended[coins=1000, gems=0, keys=0]");
-    assertThat(askShop(kind, new Amounts(1_000, 0)))
+    assertThat(credits).containsExactly("Extended[coins=1000, gems=3, keys=0]");
+    assertThat(askShop(kind, new Amounts(1_000, 3)))
         .asString()
         .startsWith("Ok")
         .contains("coins=1000");

@@ -87,16 +87,17 @@ public final class InputSessions implements ActorLocal, SessionTable {
   }
 
   /**
-   * Precedes each input. It forgets the replies of an earlier release that callers would misread.
+   * Precedes each input. It forgets the replies of an earlier release that this one's schema does
+   * not describe.
    */
   void setReplyCodec(Codec<?> codec) {
     byte[] previousSchema = replySchema;
     replySchema = StoredValues.getSchema(codec);
     if (previousSchema.length > 0 && !Arrays.equals(previousSchema, replySchema)) {
-      Predicate<byte[]> isMisread =
-          reply -> StoredValues.findConflict(reply, previousSchema, codec) != null;
-      sessions.values().forEach(session -> retainedBytes -= session.removeReplies(isMisread));
-      getKeys().removeReplies(isMisread);
+      Predicate<byte[]> isOutdated =
+          reply -> !StoredValues.isFullyReadable(reply, previousSchema, codec);
+      sessions.values().forEach(session -> retainedBytes -= session.removeReplies(isOutdated));
+      getKeys().removeReplies(isOutdated);
     }
   }
 

@@ -40,15 +40,7 @@ final class ProtobufSchema {
    */
   static int addMessage(Class<?> type, ToIntFunction<Node> nodeAdder)
       throws ReflectiveOperationException {
-    Object descriptor;
-    try {
-      descriptor = type.getMethod("getDescriptor").invoke(null);
-    } catch (NoSuchMethodException e) {
-      throw new IllegalArgumentException(
-          type.getName()
-              + " is a lite message, which has no descriptor to check deploys with; use Codecs.of",
-          e);
-    }
+    Object descriptor = type.getMethod("getDescriptor").invoke(null);
     return new ProtobufSchema(nodeAdder).addType(descriptor, /* isEnum= */ false);
   }
 
@@ -59,6 +51,12 @@ final class ProtobufSchema {
     Integer knownIndex = indexesByName.get(name);
     if (knownIndex != null) {
       return knownIndex;
+    }
+    if (descriptor != null
+        && !isEnum
+        && (Boolean) descriptor.getClass().getMethod("isExtendable").invoke(descriptor)) {
+      throw new IllegalArgumentException(
+          "the Protobuf message " + name + " has extensions, which are unsupported");
     }
     List<Member> members = new ArrayList<>();
     int index = nodeAdder.applyAsInt(new Node(Kind.BYTES, members));

@@ -19,17 +19,30 @@ public final class StoredValues {
 
   /** Returns why {@code codec} would misread {@code value}, which has {@code schema}, or null. */
   public static @Nullable String findConflict(byte[] value, byte[] schema, Object codec) {
-    if (schema.length == 0
-        || !(codec instanceof Schema.Provider own)
-        || Arrays.equals(schema, own.getEncodedSchema())) {
-      return null;
-    }
     try {
-      var unusedScanner =
-          new ValueScanner(Schema.fromBytes(schema), own.getSchema(), new WireReader().wrap(value));
+      var unusedScanner = scanValue(value, schema, codec);
       return null;
     } catch (IncompatibleSchemaException | MalformedMessageException e) {
       return "this release would misread it: " + e.getMessage();
     }
+  }
+
+  /** Returns whether the schema of {@code codec} describes all of {@code value} too. */
+  public static boolean isFullyReadable(byte[] value, byte[] schema, Object codec) {
+    try {
+      ValueScanner scanner = scanValue(value, schema, codec);
+      return scanner == null || (scanner.outermostPath == null && scanner.nestedPath == null);
+    } catch (IncompatibleSchemaException | MalformedMessageException e) {
+      return false;
+    }
+  }
+
+  /** Returns null if there is nothing to compare. */
+  private static @Nullable ValueScanner scanValue(byte[] value, byte[] schema, Object codec) {
+    return schema.length > 0
+            && codec instanceof Schema.Provider own
+            && !Arrays.equals(schema, own.getEncodedSchema())
+        ? new ValueScanner(Schema.fromBytes(schema), own.getSchema(), new WireReader().wrap(value))
+        : null;
   }
 }

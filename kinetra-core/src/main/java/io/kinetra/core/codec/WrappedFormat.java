@@ -32,6 +32,8 @@ record WrappedFormat<T>(
     Class<T> type, boolean isProtobuf, Function<T, byte[]> encoder, Function<byte[], T> decoder)
     implements ValueFormat {
   private static final String PROTOBUF_MESSAGE_NAME = "com.google.protobuf.MessageLite";
+  private static final String DISCARDING_PARSER_NAME =
+      "com.google.protobuf.DiscardUnknownFieldsParser";
 
   /** {@code toString} omits the sign that {@code parse} needs for a year above 9999. */
   private static final DateTimeFormatter YEAR_MONTH =
@@ -87,13 +89,26 @@ record WrappedFormat<T>(
    */
   private static <T> WrappedFormat<T> ofProtobuf(Class<T> type)
       throws ReflectiveOperationException {
+    if (Stream.of(type.getMethods())
+        .noneMatch(method -> method.getName().equals("getDescriptor"))) {
+      throw new IllegalArgumentException(
+          type.getName()
+              + " is a lite message, which has no descriptor to check deploys with; use Codecs.of");
+    }
     Method serializer = type.getMethod("toByteArray");
-    Method parser = type.getMethod("parseFrom", byte[].class);
+    Method parserGetter = type.getMethod("parser");
+    Class<?> parserType = parserGetter.getReturnType();
+    // A kept field would be saved without its schema, and misread once its number is reused.
+    Object parser =
+        Class.forName(DISCARDING_PARSER_NAME, true, parserType.getClassLoader())
+            .getMethod("wrap", parserType)
+            .invoke(null, parserGetter.invoke(null));
+    Method parseMethod = parserType.getMethod("parseFrom", byte[].class);
     return new WrappedFormat<>(
         type,
         /* isProtobuf= */ true,
         value -> (byte[]) invoke(serializer, value),
-        bytes -> type.cast(invoke(parser, null, (Object) bytes)));
+        bytes -> type.cast(invoke(parseMethod, parser, (Object) bytes)));
   }
 
   private static Object invoke(Method method, @Nullable Object target, Object... arguments) {

@@ -64,6 +64,11 @@ class CommandedDrainTest {
 
     private void failIn(String callback) {
       if (callback.equals(failingCallback)) {
+        if (failureNanos > 0) {
+          IntStream.range(0, cluster.getNodeCount())
+              .filter(cluster::isRunning)
+              .forEach(node -> cluster.getProcess(node).spendCpu(failureNanos));
+        }
         throw new IllegalStateException("expected by the test");
       }
     }
@@ -77,6 +82,7 @@ class CommandedDrainTest {
   private Supplier<byte[]> stateSupplier = () -> new byte[1];
   private SimulatedCluster cluster;
   private int callCount;
+  private long failureNanos;
   private String failingCallback = "";
   private byte[] restoredState = new byte[0];
 
@@ -170,6 +176,25 @@ class CommandedDrainTest {
     cluster.leave(1).runUntil("node=1 to stop", TIMEOUT, () -> !cluster.isRunning(1));
     assertThat(restoredState).containsExactly(42);
     assertThat(moves.lostNames).isEmpty();
+  }
+
+  /** The starts queue up, so the drain begins to move returned actors that have yet to fail. */
+  @ParameterizedTest(name = "isForced={0}")
+  @ValueSource(booleans = {false, true})
+  void keepsManyStatesThatStartOnNoMember(boolean isForced) {
+    cluster = createBuilder(3).setConfig("placement.enabled", "false").start();
+    createArchive(1);
+    for (int index = 0; index < 300; index++) {
+      getValue(cluster.create(1, archive.kind().getRef("archive-" + index), Placement.LOCAL));
+    }
+    stateSupplier = () -> new byte[] {42};
+    failingCallback = "restoreState";
+    failureNanos = 1_000_000;
+
+    (isForced ? cluster.forceLeave(1) : cluster.leave(1)).runFor(Duration.ofSeconds(31));
+
+    assertThat(moves.lostNames).isEmpty();
+    assertThat(cluster.isRunning(1)).isEqualTo(!isForced);
   }
 
   @ParameterizedTest

@@ -314,10 +314,12 @@ final class Activations extends DataComponent {
   /** A durable actor starts from its store instead. */
   private boolean tryKeepState(HostedActor actor, PendingStart start, String cause) {
     byte[] state = start.getState();
-    return state != null
-        && start.mustKeepState()
-        && MovedStates.decodeContent(state).claim() == null
-        && outbound.tryKeepState(actor, start, cause);
+    boolean isKept =
+        state != null && start.mustKeepState() && MovedStates.decodeContent(state).claim() == null;
+    if (isKept) {
+      outbound.keepState(actor, start, cause);
+    }
+    return isKept;
   }
 
   /** Refuses what is left in the mailbox of an actor that has ended. */

@@ -197,7 +197,7 @@ public final class OutboundMigrations extends DataComponent {
    */
   public boolean tryStartReturn(MovableActor actor, PendingStart start, String reason) {
     Predecessor origin = start.getOrigin();
-    if (origin == null || actor.migration != null || host.isQuarantined(actor.getKey())) {
+    if (origin == null || host.isQuarantined(actor.getKey())) {
       return false;
     }
     OutboundMigration migration =
@@ -212,14 +212,10 @@ public final class OutboundMigrations extends DataComponent {
    * Arranges that an activation without application code holds a state whose {@code start} has
    * thrown.
    */
-  public boolean tryKeepState(MovableActor actor, PendingStart start, String reason) {
-    if (actor.migration != null) {
-      return false;
-    }
+  public void keepState(MovableActor actor, PendingStart start, String reason) {
     addStop(actor, cluster.getSelfSlot(), result -> {}).startFailure = reason;
     heldStates.add(actor.getKey());
     start.onStarted(actor);
-    return true;
   }
 
   private void startLocalRetry(MovableActor holder) {
@@ -420,11 +416,19 @@ public final class OutboundMigrations extends DataComponent {
     prepared.clear();
   }
 
-  /** Adds a stop, whose successor, if it needs one, should start on {@code targetSlot}. */
+  /**
+   * Adds a stop, whose successor, if it needs one, should start on {@code targetSlot}. It replaces
+   * a move that began before the actor's start had failed.
+   */
   private OutboundMigration addStop(
       MovableActor actor, int targetSlot, Consumer<MoveResult> listener) {
     OutboundMigration migration = new OutboundMigration(actor, MoveCause.DRAIN, STOP_REQUEST);
     migration.listener = listener;
+    OutboundMigration replaced = actor.migration;
+    if (replaced != null) {
+      pending.finish(replaced, MoveResult.POSTPONED);
+      buffers.addUnhandled(migration, List.copyOf(replaced.messages));
+    }
     pending.add(migration, targetSlot);
     return migration;
   }
