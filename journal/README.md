@@ -120,9 +120,9 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [replication](replication.md) | Each host has two backups, recorded in the view | Yes; the next two entries complete it |
 | [replica-copies](replica-copies.md) | How pairs are chosen, and records copied | Yes |
 | [replication-ledger](replication-ledger.md) | A row in the store tells a lost state from an absent one | Yes |
-| [replication-cost](replication-cost.md) | A change reuses its arrays, and holders patch in place | Yes; two targets were missed |
+| [replication-cost](replication-cost.md) | A change allocates no state, holders patch in place, and ticks batch fully | Yes |
 | [store-witnesses](store-witnesses.md) | Members witness how far the database has written | Yes |
-| [restart-pacing](restart-pacing.md) | Restores are paced by the memory that they hold | Yes; the speed target was missed |
+| [restart-pacing](restart-pacing.md) | Restores are paced by the memory that they hold | Yes; the speed target needs more than three cores |
 | [durable-actors](durable-actors.md) | Outputs wait for their write, and reminders are part of the state | Yes |
 | [store-faults](store-faults.md) | The store is safe behind poolers, standbys and locks | Yes |
 | [gateway](gateway.md) | Clients call declared methods, and slow ones skip updates | Yes |

@@ -54,7 +54,7 @@ so the 32 MB of eden filled every 1,700 requests. Two copies of the encoded stat
 |---|---|
 | The actor computes the delta, and the node patches its own state | Records would change while a lagging holder or a row write still reads them, and a replay's snapshot would need the base |
 | Copy to the second holder lazily | It saves no datagram among three nodes, and a slow first holder would delay outputs |
-| A larger young generation for nodes | The launcher's 40 MB keep 30 nodes of a machine small. Hazelcast runs with 1,400 MB |
+| A larger young generation for nodes | With 320 MB, the p99 was 2.5 to 3.1 ms at 54,000 requests a second, but 4.2 to 9.0 at other rates from 36,000 to 90,000. The launcher's 40 MB keep 30 nodes of a machine small. Hazelcast runs with 1,400 MB |
 
 ## The pool of arrays
 

@@ -36,6 +36,21 @@ The first start came 5 to 6 s after the kill, when the host's row expired. In th
 its effect threads 0.8 s, and the compilers 6.0 s. So two warm survivors with cores of their own should need 2 to 3 s, which is not measured.
 With 2,048 names, the saturated hosts refused or timed out some starts, which then waited for their lease of 2 s. That is why the limit is 1,024; the runs are too noisy to show whether it helps.
 
+### On an idle machine
+
+`benchmarks/run restarts` repeats this, with JDK 25 on an EPYC, and no change to the code. Each cell has three runs, in seconds, to within its poll of 0.2 s.
+
+| Cores | From the kill to the first restart | From there to 50% | 90% | All |
+|---|---|---|---|---|
+| 12, and four more that PostgreSQL may use | 5.0, 4.9, 5.3 | 2.7, 2.5, 2.7 | 4.2, 4.0, 4.0 | **4.6, 4.4, 4.4** |
+| 3, shared with PostgreSQL | 5.1, 5.5, 4.6 | 4.7, 4.8, 4.2 | 6.9, 7.2, 6.8 | **7.5, 7.9, 7.4** |
+
+There is no long tail. On three cores of a Xeon, PostgreSQL took 43% of the time, the optimizing compiler 23%, and the data loops 7%. PostgreSQL writes six row versions for each actor. Its statements
+took 6.4 s for the saves with their wake-ups, 5.4 s for the leases, 4.1 s for the claims and reads, and 1.4 s to make the host's rows due, waits for a core included.
+
+Fewer writes need a `Write` without a state, which would change the released interface of stores. The first 5 s are the expiry of the host's row. A member could end that early
+with a poll in the name of each removed host, for which pollers would have to learn of views. Neither was built.
+
 ## A read leaves no row
 
 A load must insert a claim, or a predecessor's late write would follow the read.
