@@ -27,3 +27,5 @@ A state is printed by the schema that is stored with it, so no node needs its cl
 
 The guess that only new strings would cost a pause was wrong. The collector's log showed young collections of up to 169 ms in the first version, which had no strings but large arrays of references.
 The first listings of a JVM still miss the target of 20 ms.
+
+Two later runs of six listings, on three cores of a saturated machine, took 0.5 to 1.4 s. The worst request of a listing took 7 to 26 ms, and over 20 ms in two of the twelve. Without a listing it took 2 to 11 ms.

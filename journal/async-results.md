@@ -24,3 +24,5 @@ The wait of `retry` is an ordinary timer. Holding moves during it was rejected, 
 
 `ApiBenchmarks calls` runs `ask(...).map(...).onComplete(...)` against a callback between actors of one node, where a call costs least. In 15 rounds on three cores of a loaded machine, it reached
 0.89 to 0.99 of the callback's rate, with a median of 0.94. Slices of a second had given 0.90 to 2.09, so they are now 20 ms.
+
+Once each step also tested for a running input, 15 further rounds gave 0.87 to 0.96, with a median of 0.92.

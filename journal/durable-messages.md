@@ -58,8 +58,10 @@ stored, a message that leaves before its write, and a replicated receiver that s
 |---|---|---|
 | The wake-up in each write | 0.30 to 0.35 | 0.13 to 0.15 |
 | The wake-up once a second | 0.34 to 0.39; in a second run 0.43 and 0.45 | 0.10 to 0.14 |
+| The wake-up every 2.5 s | 0.31 to 0.49 in ten rounds, with a median of 0.41 | 0.11 to 0.18 |
 
-The target was 0.4. The profile has no hot spot left in the outbox. A payout also pays for its actor's start, its deletion, and the open and close of each session.
+Counting the rows in the store showed 2.00 checkpoints for a message, which is the minimum, and 0.04 to 0.05 wake-ups; the longer interval leaves 0.01. That is 2% of the rows, far below the noise, so the higher median is no evidence of a gain.
+A payout's message takes 2.8 to 3.2 checkpoints. The target was 0.4. The profile has no hot spot left in the outbox. A payout also pays for its actor's start, its deletion, and the open and close of each session.
 
 `TradeSimulationTest` ran the example's wallets for 1,002 seeds. At first 13 never converged; in 12, the test kit had ended a generated upgrade between its rollback and its next deploy, which it now completes.
 Then 1,001 kept every coin and item. In seed 7887 the cluster does not form again after crashes with empty disks, so its wallets were not read.
