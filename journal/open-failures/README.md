@@ -47,6 +47,9 @@ A later change of the generator or of the timing can change these schedules.
 | 40000005095 | P4 | Behind routers in a crash loop, under jitter, three leased callers refuse a live host at once for 15 s |
 | 40000005658 | S7 | Under `available`, a host with a blocked data port is left out of a side, merges into it after 2 s without probation, and is evicted 7 s later |
 
+Other ranges had two more. In 40000001608 (S7), six of eight members are in a crash loop under `available`. In 40000011168 (S2), a draining node with 20 times the CPU cost is evicted
+6.5 s after it became slow, while a handler of 731 ms runs somewhere. That fits a stuck data loop, but is not confirmed.
+
 On builds between e5496153 and 3403487e, `small.yaml` failed 4 of the 3,000 seeds from 38000000000. All four are fixed.
 [The replicated seeds](../bug-replicated-seeds.md) lists the results of `replicated.yaml`. Not traced are 37900001615 (S2), and 38400000284, 38700004124,
 38700004380 and 38100007540 (P5).
