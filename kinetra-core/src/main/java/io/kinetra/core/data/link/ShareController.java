@@ -21,7 +21,11 @@ final class ShareController {
   /** The levels added for a prediction that exceeds the target by one horizon. */
   private static final double GAIN = 8;
 
-  private static final double MAX_TREND = 0.85;
+  /** A queue that has just appeared may be one late time slice, and counts as 7 times the load. */
+  private static final double MAX_FIRST_TREND = 0.85;
+
+  /** One that keeps growing counts as up to 20 times the load. */
+  private static final double MAX_TREND = 0.95;
 
   /** After this many intervals without a queue, the share rises by ever larger steps. */
   private static final int CAUTIOUS_INTERVAL_COUNT = 3;
@@ -81,10 +85,11 @@ final class ShareController {
     }
     emptyIntervalCount = 0;
     double trend = (double) (minDelayNanos - referenceDelayNanos) / elapsedNanos;
+    double maxTrend = lastDelayNanos > TARGET_NANOS ? MAX_TREND : MAX_FIRST_TREND;
     // A queue that is offered r times its capacity has the trend 1 - 1/r.
     double excess =
         trend > 0 && minDelayNanos > TARGET_NANOS
-            ? -StrictMath.log(1 - Math.min(trend, MAX_TREND))
+            ? -StrictMath.log(1 - Math.min(trend, maxTrend))
             : Math.max(-1, Math.min(trend, 1));
     double predictedNanos = Math.min(minDelayNanos, MAX_COUNTED_NANOS) + excess * HORIZON_NANOS;
     // The head of a long queue was admitted before the latest steps, and says little about them.
