@@ -85,3 +85,18 @@ registry traffic. A silent peer reports no share, so a pause refuses none.
 - One-way messages alone can saturate a very slow host, and hold its share at 1/1024. With a floor of two requests a second, one schedule still failed S7 on 1 of 60 seeds, because few
   of its nodes called that host. With eight, it failed on none of 150, but `slow-machine.yaml` on 3 of 16. The floor is four. This is a threshold where a mechanism is missing: one-way messages should share the limit.
 - A node's calls to its own actors bypassed its share. Two local callers then took the whole node, and every remote call was refused for 17 s.
+
+## The cap on the trend
+
+`slow-machine.yaml` failed S9 in its first 3 s on 2 or 3 of 24 seeds, in release 0.3.0 too, and a change of timing made its own seed one of them. Its machine gets over ten times its capacity, but the trend
+was capped at that of seven times. So the share fell too slowly, and a third of the first burst timed out.
+
+| Variant, 24 seeds of 6 s | Mean count of `unknown` | Seeds that fail |
+|---|---|---|
+| Before | 106 | 2 |
+| Routers relay the shares every 10 ms in place of 50 | 121 | 3 |
+| The step grows with the length of the interval | 64 | 0 |
+| The cap is that of 20 times | 37 | 0 |
+| That, from the second interval with a queue (chosen) | 62 | 0 |
+
+The third and fourth rows would also cut deeper for one late time slice, which is common on crowded machines.
