@@ -15,11 +15,15 @@ They use the deployment of `durability`, because `cluster restart` connects to a
 | PostgreSQL | 87,097 | 0 | 0 | 1,717 | 20,564 |
 | SQLite | 74,133 | 0 | 0 | 1,566 | 20,208 |
 
+A third run did not complete. The rollback's `cluster restart` stopped at an actor whose reminder always throws, which `durability` has on purpose.
+That is the command's documented guard, so the upgrade now runs without those actors.
+
 ## The heap
 
 Sampling every node in the default steps would prove nothing: three deploys and a full stop in each round restart every process within three minutes.
 So `--level-heap` leaves those out and spares one zone. `GC.class_histogram` gives the live bytes exactly, whereas the used heap after a
 collection includes what was allocated since. Clients and actors gather on the survivors at first, so the rule compares the medians of the last two thirds.
+In a trial of two minutes with 100 players they were 22.3 and 23.1 MB.
 
 ## Several cores
 

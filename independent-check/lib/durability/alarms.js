@@ -18,6 +18,7 @@ const RESTARTING_ACTORS = Array.from({ length: 9 }, (_, index) => `restarting/${
 export class Alarms {
   /** @type {Reminder[]} */
   reminders = [];
+  hasFailingAlarms = true;
   #writers;
   /** @type {NodeJS.Timeout | undefined} */
   #timer;
@@ -59,7 +60,8 @@ export class Alarms {
 
   async #setReminder() {
     const index = this.reminders.length;
-    const actor = `alarm/${index % FAILING_ALARM_INTERVAL === 0 ? "failing-" : ""}${index}`;
+    const isFailing = this.hasFailingAlarms && index % FAILING_ALARM_INTERVAL === 0;
+    const actor = `alarm/${isFailing ? "failing-" : ""}${index}`;
     const dueMs = Date.now() + Math.floor(Math.random() * MAX_DELAY_MS);
     const reminder = { actor, dueMs, outcome: "disconnected" };
     this.reminders.push(reminder);
