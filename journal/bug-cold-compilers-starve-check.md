@@ -20,3 +20,16 @@ and `names-answer`, with one refusal of a moving name's last call, which was not
 It was not built, because a lowered compiler has delayed safepoints before, and only a run on many machines would show that.
 
 **Test.** None besides the two schedules. The cause is the kernel's scheduling of the JVM's threads, which the simulator does not model.
+
+## Release 0.4.0
+
+One run each on four cores, with JDK 25 and its ahead-of-time cache, at 5588111b:
+
+| Run | Result |
+|---|---|
+| `overload`: answers in the three periods, of 70,000 required | 66,179, 87,377, 80,230. One of 46,230 calls of bystanders was refused as `overloaded` |
+| `routers`: calls that break `calls-succeed` | 1 of 16,029, refused as `unavailable` 0.1 s into the load |
+| `routers`: calls that break `bystanders-serve` | 7 of 27,044 |
+
+Those seven have another cause, which was not traced. Their actor had moved from node 3 to node 0 and back. Their gateway got one answer from the new
+activation, node 0 was paused a second later, and the gateway's next calls timed out or were refused. So it did not use the route that had answered.
