@@ -1,8 +1,8 @@
 package io.kinetra.benchmarks.clients;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
-import io.kinetra.gateway.protocol.Json;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,7 +31,7 @@ final class PlayerClient implements Clients.Client {
   }
 
   private static final ObjectReader MESSAGE_READER =
-      Json.MAPPER
+      new ObjectMapper()
           .readerFor(Message.class)
           .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 

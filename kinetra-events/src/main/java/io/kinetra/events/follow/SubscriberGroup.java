@@ -28,7 +28,7 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
   private static final int PAUSE_FACTOR = 7;
 
   /** No pause makes the time between the starts of two passes longer than this. */
-  private static final long MAX_CYCLE_NANOS = 60_000_000;
+  private static final long MAX_CYCLE_NANOS = 45_000_000;
 
   /** All that a group needs from outside. Callbacks run later, on the group's thread. */
   public interface Environment<T> {
