@@ -135,7 +135,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [actor-test-kit](actor-test-kit.md) | Real activations without a cluster | Yes |
 | [client-protocol](client-protocol.md) | Binary frames, deltas and connections that resume | Yes |
 | [events](events.md) | Topics, revocations and presence as ordinary actors | Yes |
-| [players-per-core](players-per-core.md) | The gateway against Colyseus and Netty | Yes; its targets are missed |
+| [players-per-core](players-per-core.md) | The gateway against Colyseus and Netty | Yes; twice Colyseus is missed |
 | [clients](clients.md), [java-and-cpp-clients](java-and-cpp-clients.md) | Thin clients, and one conformance suite | Yes |
 | [gateway-calls](gateway-calls.md) | What a WebSocket call may cost | Yes |
 | [gateway-defaults](gateway-defaults.md) | A gateway without tokens cannot administer a cluster | Yes |

@@ -17,7 +17,7 @@ A topic is an ordinary actor whose state is a bounded log. It publishes each app
 | A cursor is a fencing token and an offset | A random log id | Cursors then rise across lost logs, so a stale gateway cannot repeat an event |
 | An accepted state loss is an entry | Only a new token | A subscriber behind the lost events would have missed them silently |
 
-A pass over the subscribers is followed by a pause of three times its length, within a cycle of 40 ms. So writes are batched only when there are many.
+A pass over the subscribers is followed by a pause of seven times its length, within a [cycle of 45 ms](players-per-core.md#subscribers). So writes are batched only when there are many.
 
 **Wrong guesses.**
 
