@@ -76,3 +76,7 @@ No phase is within twice its limit.
   A view change takes about 10 core-seconds of control loops and compilers on each machine, which has 1.5 idle cores. Thirty JVMs repeat both, and only `node.cores` removes that.
 - **With 40 processes it is the tail.** Three to five machines lose half of their time, and nothing moves load away from a loop that only skips ticks. Doing so needs each peer's spare time in the load reports.
   Requests are 1.2% of the messages, but their redirects make five messages of each, and all the traffic between machines. A name that shared its anchor's shard would need no redirect.
+
+## The release
+
+**Question.** The request path, the leases and the share's controller have changed since these runs. Do the three fleet scenarios pass on the release's core, without the counters, and does the table change?
