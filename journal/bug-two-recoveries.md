@@ -17,3 +17,10 @@ A recovery that has yet to record its takeover does not yield for 3 s, because i
 **What remains.** If the recovery with the store has no quorum when they meet, its nodes join the other one. That cannot know whether more of them run elsewhere, and refuses the store until an operator accepts it.
 
 **Tests.** The last three of `StoreEpochTest`. Their first version had its saves confirmed without the fix: the fenced side also had the later founding, so the node that had begun the row took the store over again.
+
+## An actor resumed after another owner
+
+**Found by** reading. A recovery that yields to the store's owner may join a view with a lower number. Its members took their own number as a bound on their removal, and the other recovery had of course granted no name since
+that view. So a suspended actor resumed although its name had had an owner there (S4).
+
+**Fix.** Such a member reports no bound, as under `available`, and its actors stop as `LOST`. **Test.** `StoreEpochTest.resumesNoActorOfARecoveryThatYieldsToALowerView` failed before it.

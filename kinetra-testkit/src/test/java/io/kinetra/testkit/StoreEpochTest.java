@@ -2,9 +2,13 @@ package io.kinetra.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Reply;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.scenario.TimelineEvent;
@@ -54,6 +58,23 @@ class StoreEpochTest {
                   })
           .withReplication()
           .toKind();
+
+  private static final long STOP_ADDEND = -1;
+  private static final ActorKind<Long, Long> MEMORY_SUM =
+      ActorKind.of("memory-sum", Codecs.LONG, Codecs.LONG, MemorySum::new).withActivationOnDemand();
+
+  private static final class MemorySum implements Actor<Long, Long> {
+    private long sum;
+
+    @Override
+    public void onMessage(ActorContext<Long, Long> context, Long addend, Reply<Long> reply) {
+      sum += addend;
+      reply.send(sum);
+      if (addend == STOP_ADDEND) {
+        context.stop();
+      }
+    }
+  }
 
   private static SimulatedCluster startCluster(SimulationRun run) {
     SimulatedCluster cluster =
@@ -200,12 +221,33 @@ class StoreEpochTest {
     }
   }
 
+  @Test
+  void resumesNoActorOfARecoveryThatYieldsToALowerView() {
+    try (SimulatedCluster cluster = startSecondRecovery(0)) {
+      cluster.runFor(Duration.ofSeconds(10));
+      for (int index = 0; index < NAME_COUNT; index++) {
+        ActorRef<Long, Long> counter = MEMORY_SUM.getRef("m" + index);
+        assertThat(cluster.ask(0, counter, 5L)).isInstanceOf(Outcome.Ok.class);
+        assertThat(cluster.ask(3, counter, STOP_ADDEND)).isInstanceOf(Outcome.Ok.class);
+      }
+
+      cluster.heal().runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(10));
+
+      for (int index = 0; index < NAME_COUNT; index++) {
+        assertThat(cluster.ask(0, MEMORY_SUM.getRef("m" + index), 0L))
+            .isInstanceOfSatisfying(Outcome.Ok.class, ok -> assertThat(ok.value()).isEqualTo(0L));
+      }
+      assertThat(cluster.finish().violations())
+          .noneMatch(violation -> violation.invariant().equals("S4"));
+    }
+  }
+
   /** Recovers nodes 0 and 1, and returns when nodes 3 and 4 have founded a view beside them. */
   private static SimulatedCluster startSecondRecovery(int offsetMillis) {
     SimulatedCluster cluster =
         SimulatedCluster.builder(1, 5)
             .addApplication(new InMemoryCheckpointStore())
-            .addApplication(builder -> builder.addKind(SUM))
+            .addApplication(builder -> builder.addKind(SUM).addKind(MEMORY_SUM))
             .start();
     assertThat(countConfirmedSaves(cluster.runFor(Duration.ofSeconds(2)), 0)).isEqualTo(NAME_COUNT);
     cluster.crash(2).isolate(3, 4);

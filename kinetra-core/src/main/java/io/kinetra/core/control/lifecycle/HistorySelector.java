@@ -35,6 +35,7 @@ final class HistorySelector {
   private final int generation;
   private long takeoverDeadlineNanos = Durations.NEVER;
   private long nextRequestNanos = Durations.DISTANT_PAST;
+  private boolean hasYieldedToOtherRecovery;
 
   HistorySelector(
       ControlContext context,
@@ -57,6 +58,7 @@ final class HistorySelector {
       if (isTakeoverPending(nowNanos)) {
         return false;
       } else if (storeEpochNumber > ownNumber && notice.hasQuorum()) {
+        hasYieldedToOtherRecovery = true;
         return true;
       } else if (storeEpochNumber < ownNumber && !lease.hasLostQuorum(nowNanos)) {
         if (nowNanos >= nextRequestNanos) {
@@ -76,6 +78,10 @@ final class HistorySelector {
       memory.sendDiscoveryRequest(source);
     }
     return order > 0;
+  }
+
+  boolean hasYieldedToOtherRecovery() {
+    return hasYieldedToOtherRecovery;
   }
 
   /** A recovery that yielded between its takeover and the view that records it would fence both. */

@@ -325,10 +325,7 @@ final class Lifecycle implements RecoveryHost {
     session = null;
     readiness.leaveView();
     View view = ended.getView();
-    // Under `available`, this node's own view numbers say nothing about the side that it rejoins.
-    int lowerBound = Math.max(view.getNumber() + 1, ended.getRemovalViewNumber());
-    memory.recordDeparture(
-        ended.getGeneration(), context.config().policy().hasOneHistory() ? lowerBound : 0);
+    memory.recordDeparture(ended.getGeneration(), ended.getMinRemovalViewNumber());
     ObjectSet<NodeAddress> leftAddresses = new ObjectOpenHashSet<>();
     if (ended.getIntent() == Intent.LEAVE) {
       leftAddresses.add(context.selfAddress());

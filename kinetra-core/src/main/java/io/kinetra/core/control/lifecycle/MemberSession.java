@@ -150,9 +150,14 @@ final class MemberSession {
     return state == State.ENDED;
   }
 
-  /** Returns the number of the view that removed this generation, or 0 if it is not known. */
-  int getRemovalViewNumber() {
-    return removalViewNumber;
+  /**
+   * Returns a lower bound on the number of the view that removed this generation. It is 0 if this
+   * member rejoins another side or recovery, about which its own view numbers say nothing.
+   */
+  int getMinRemovalViewNumber() {
+    return policy.hasOneHistory() && !histories.hasYieldedToOtherRecovery()
+        ? Math.max(getView().getNumber() + 1, removalViewNumber)
+        : 0;
   }
 
   /** Returns the member whose notice ended this generation, or {@code NONE}. */
