@@ -100,3 +100,6 @@ was capped at that of seven times. So the share fell too slowly, and a third of 
 | That, from the second interval with a queue (chosen) | 62 | 0 |
 
 The third and fourth rows would also cut deeper for one late time slice, which is common on crowded machines.
+
+A higher cap for every interval was also tried, at 10, 12 and 20 times. At worst 30, 23 and 23% of the first burst then failed in 15 or 20 seeds, against 35%. At 20 times, the share of a node
+with slow handlers swung in three of six seeds. With the chosen rule, 3 of 30 full runs still exceed the limit on a failover beside slow nodes, by up to 1.8 s.

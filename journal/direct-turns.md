@@ -2,7 +2,7 @@
 
 **Problem.** The main figure was 1.2 to 1.3 times that of 487b573f on an idle machine, and the target is twice. [The last attempt](latency-budget.md) had left one design unbuilt:
 run idle actors straight from the datagram, and admit them and check the lease once for each batch. **It is built now, gains about 5%, and the target is missed again.**
-[Performance](../docs/performance.md#one-machine) has the runs.
+[Performance](../docs/performance.md#one-machine) has the runs: 1.25 to 1.55 times with Zipf names, and 1.07 to 1.33 with uniform ones. Saturated, it has 0.76 and 0.95 of the medians of 4a15b17.
 
 ## Where a request's time goes
 
@@ -52,6 +52,7 @@ Two clusters of different builds stayed up and took seven turns of 0.5 s on the 
 | Direct turns: Zipf; uniform; saturated | 5% (−7 to 16); 6% (−3 to 12); 4% (−2 to 20) |
 | The same, as the host's time relative to the unchanged layers | From 0.48 to 0.41 to 0.43, or 2% of a request. On a loaded Xeon, from 0.55 to 0.37 |
 | OpenSSL's provider functions in place of EVP; best of 40 loops on the Xeon | 160 to 320 ns of 550 to 1,140 for each encryption. That is about 2% of a request, by my count |
+| All of these among 1,200 peers (`fleet`), in three alternating runs | 21.3, 23.9 and 26.7 µs per reply before; 18.6, 22.3 and 22.6 after. The ranges overlap |
 | A table of admit shares | The power took 22 ns per request in the overloaded run. Not timed afterwards |
 
 I expected 10% of direct turns. A fast actor's message had already skipped the mailbox, so only a ring, a second admission and scattered accounting were left to remove.
