@@ -32,12 +32,14 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
   /** A reply that is owed delays a move of this actor. */
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final Duration SAVE_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_NAMED_GATEWAY_COUNT = 64;
 
   private record PendingReply(long version, Reply<Entries> reply, Cancellable timer) {}
 
   private final Map<GatewayId, Long> confirmedVersions = new LinkedHashMap<>();
   private final Queue<PendingReply> pendingReplies = new ArrayDeque<>();
+  private Cancellable saveTimer = () -> {};
 
   @Override
   public void onMessage(
@@ -102,7 +104,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
       state = new Entries(state.version(), state.entries(), gateways);
       // A gateway must be able to start while the store is down, which also stops revocations.
       context.setState(state);
-      context.saveInBackground(failure -> {});
+      saveGateways(context);
     }
     sendConfirmedReplies(state);
     // A new gateway checks the others too, so that ended ones go without any revocation.
@@ -115,6 +117,17 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
             state.version(),
             List.of(),
             suspects.stream().skip(firstIndex).limit(MAX_NAMED_GATEWAY_COUNT).toList()));
+  }
+
+  /** A successor waits only for the gateways in the store, so a failed write is repeated. */
+  private void saveGateways(DurableContext<Entries, Command, Entries> context) {
+    context.saveInBackground(
+        failure -> {
+          if (failure.isPresent()) {
+            saveTimer.cancel();
+            saveTimer = context.schedule(SAVE_RETRY_DELAY, () -> saveGateways(context));
+          }
+        });
   }
 
   private List<GatewayId> listLaggingGateways(Entries state, long version) {
