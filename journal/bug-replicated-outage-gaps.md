@@ -31,7 +31,18 @@ stopped, and 17,697 of 20,000 were lost; such stops now leave the window. A proc
 And a node without a quorum wrote nothing, which is how the last node of a sequential stop ends, and the survivor of two hosts. It now writes its states and its copies as unproven,
 so they become the newest state of a lost name, and accepting that loss takes nothing back.
 
-**Open.** Those names are still refused as `STATE_LOST`. The node cannot know that no heir has continued elsewhere. A proof needs the recovery's seal to count a process
+**A reading of that code found four more.** The first three have tests in `FinalStateTest`, which failed on each of their seeds before.
+
+| Gap | Fix |
+|---|---|
+| A process without the kind, as after a rollback, discarded the state, and its drain deleted the file. So did one in another cluster, or under wire version 4 | It releases the reservation, and keeps the state for the next file. Keeping the reservation would block the name and the drain |
+| A recovery ended a stopping node's generation, and it exited at once. Its states had by then left their activations, so the file lacked them, and an accept took changes back | Without a lease, the file also gets every record that no activation has, as unproven |
+| A state was given up 10 s after its name's first denial, even if the node had no lease in between | The 10 s begin again |
+| A drain deleted a file that had not been read whole | It is renamed to `final_states.unread`, which nothing reads (`DataDirectoryTest`) |
+
+A state whose kind or cluster never returns stays in the file until that is deleted.
+
+**Open.** The names of a stop without a quorum are still refused as `STATE_LOST`. The node cannot know that no heir has continued elsewhere. A proof needs the recovery's seal to count a process
 that has such a file as a survivor, and the file to hold the last view. `FinalStateTest.reportsNoLossAfterAStopWithoutAQuorum` is the expected failure.
 
 **Limits.** The status is still 3. A node that returns after a kind's `onStateLoss` has accepted the older state is too late. The simulator does not end a forced drain at its

@@ -4,8 +4,10 @@ import static io.kinetra.testkit.ReplicatedCluster.READ;
 import static io.kinetra.testkit.ReplicatedCluster.REPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.core.DataLoop;
 import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.sim.SimulatedCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -96,6 +98,106 @@ class FinalStateTest {
     assertStates(2);
   }
 
+  @SimulationTest(seedCount = 2)
+  void keepsTheStatesThroughAReleaseWithoutTheirKind(SimulationRun run) {
+    stopWithoutStore(run);
+    counters.store.isDown = false;
+    counters.hasKind = false;
+    restartNodes(0, 1, 2);
+    counters.runSeconds(20);
+    List<DataLoop> loops =
+        cluster.getProcesses().stream().map(process -> process.getDataLoop()).toList();
+    cluster.forceLeave(0, 1, 2);
+    awaitExit(0, 1, 2);
+    statesByNode.clear();
+    loops.forEach(loop -> statesByNode.add(loop.listFinalStates()));
+
+    counters.hasKind = true;
+    restartNodes(0, 1, 2);
+    counters.runSeconds(20);
+
+    assertStates(2);
+  }
+
+  /** Node 2 is denied its names while the store is down, and again after an eviction. */
+  @SimulationTest(seedCount = 1)
+  void countsNoTimeWithoutALeaseAsThatOfAnotherOwner(SimulationRun run) {
+    stopWithoutStore(run);
+    restartNodes(0, 1);
+    cluster.restart(2);
+    counters.runSeconds(20);
+    cluster.crash(2);
+    counters.runSeconds(15);
+    tellAllNames(1);
+    restartNodes(2);
+    tellAllNames(10);
+    cluster.isolate(2);
+    tellAllNames(5);
+    counters.store.isDown = false;
+    tellAllNames(25);
+
+    cluster.heal();
+    tellAllNames(30);
+
+    assertStates(2);
+  }
+
+  private void tellAllNames(int seconds) {
+    int message = counters.createMessage(READ);
+    for (int step = 0; step < 10 * seconds; step++) {
+      cluster.execute(
+          0, system -> names.forEach(name -> system.tell(counters.kind.getRef(name), message)));
+      cluster.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsNoStateAfterStopsWithTheStore(SimulationRun run) {
+    cluster = counters.start(run.buildCluster(5));
+    run.allowOutage(cluster);
+    names = counters.startCounters(60);
+    for (int[] nodes : new int[][] {{4}, {0, 1, 2, 3}}) {
+      names.forEach(name -> counters.ask(name, REPLICATE));
+      List<DataLoop> loops =
+          IntStream.of(nodes).mapToObj(node -> cluster.getProcess(node).getDataLoop()).toList();
+
+      cluster.forceLeave(nodes);
+      awaitExit(nodes);
+
+      loops.forEach(loop -> assertThat(loop.listFinalStates()).isEmpty());
+    }
+  }
+
+  private void awaitExit(int... nodes) {
+    cluster.runUntil(
+        "the exit",
+        Duration.ofSeconds(20),
+        () -> IntStream.of(nodes).noneMatch(cluster::isRunning));
+  }
+
+  /** The survivor of two hosts has no quorum, and the other returns during its forced drain. */
+  @SimulationTest(seedCount = 3)
+  void offersTheNewestStatesOfAStopThatARecoveryEnds(SimulationRun run) {
+    counters.acceptsLoss = true;
+    cluster = counters.start(run.buildCluster(2));
+    run.allowOutage(cluster);
+    names = counters.startCounters(12);
+    counters.runSeconds(1);
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+    cluster.crash(0);
+    counters.runSeconds(6);
+    DataLoop loop = cluster.getProcess(1).getDataLoop();
+    cluster.forceLeave(1);
+    counters.runSeconds(2);
+
+    cluster.restart(0);
+    awaitExit(1);
+    cluster.restart(1).getProcess(1).getDataLoop().addFinalStates(loop.listFinalStates());
+    counters.runSeconds(20);
+
+    assertStates(2);
+  }
+
   /** The older of two hosts crashes, and the other is stopped without a quorum. */
   private void stopSurvivorWithoutQuorum() {
     names = counters.startCounters(12);
@@ -134,6 +236,28 @@ class FinalStateTest {
       stopSurvivorWithoutQuorum();
 
       assertStates(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a drain does not pass the state of a passivated actor on, and waits for its row",
+      withExceptions = AssertionError.class)
+  void drainsANodeWithAPassivatedActorWhileTheStoreIsDown() {
+    counters.definition = counters.definition.withIdleTimeout(Duration.ofSeconds(2));
+    try (SimulatedCluster started = counters.start(SimulatedCluster.builder(1, 4))) {
+      cluster = started;
+      counters.startCounters(1);
+      counters.runSeconds(1);
+      counters.store.isDown = true;
+      counters.ask("c0", REPLICATE);
+      counters.runSeconds(8);
+      int host = counters.hostsByName.get("c0");
+
+      cluster.forceLeave(host);
+      counters.runSeconds(15);
+
+      assertThat(cluster.isRunning(host)).isFalse();
     }
   }
 

@@ -54,6 +54,9 @@ final class ReplicatedCluster {
   /** Whether the kind is replicated on the processes that start from now on. */
   boolean isReplicated = true;
 
+  /** Whether the processes that start from now on have the kind. */
+  boolean hasKind = true;
+
   int stopCount;
   ActorKind<Integer, Long> kind;
   SimulatedCluster cluster;
@@ -98,8 +101,11 @@ final class ReplicatedCluster {
         clusterBuilder
             .addApplication(store)
             .addApplication(
-                builder ->
-                    builder.addKind(isReplicated ? definition.withReplication().toKind() : kind))
+                builder -> {
+                  if (hasKind) {
+                    builder.addKind(isReplicated ? definition.withReplication().toKind() : kind);
+                  }
+                })
             .start();
     return cluster.runFor(Duration.ofSeconds(5));
   }

@@ -33,6 +33,9 @@ final class FinalStateFile {
 
   private final Path file;
 
+  /** Whether {@link #read} has left out entries, which {@link #write} must not destroy. */
+  private boolean hasUnreadEntries;
+
   FinalStateFile(Path directory) {
     file = directory.resolve("final_states");
   }
@@ -56,15 +59,20 @@ final class FinalStateFile {
         remaining -= 2L * Integer.BYTES + length;
       }
     } catch (IOException | MalformedMessageException e) {
+      hasUnreadEntries = true;
       LOGGER.warn("Cannot read all of {}: {}", file, e.toString());
     }
     return states;
   }
 
-  /** Replaces the file, or deletes it if there are no {@code states}. */
+  /** Replaces the file, or deletes it if there are no {@code states}. An unread one is renamed. */
   void write(List<FinalState> states) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.deleteIfExists(temporaryFile);
+    if (hasUnreadEntries) {
+      Files.move(file, file.resolveSibling("final_states.unread"), StandardCopyOption.ATOMIC_MOVE);
+      hasUnreadEntries = false;
+    }
     if (states.isEmpty()) {
       Files.deleteIfExists(file);
       return;

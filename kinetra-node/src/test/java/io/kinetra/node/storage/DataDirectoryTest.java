@@ -3,7 +3,9 @@ package io.kinetra.node.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.control.recovery.StoredState;
+import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.node.EmbeddedCluster;
@@ -39,6 +41,23 @@ class DataDirectoryTest {
       content[content.length - 1]++;
       Files.write(path.resolve("hint"), content);
       assertThat(directory.readHint()).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsFinalStatesThatItCannotRead() throws IOException {
+    FinalState state = new FinalState(1, ActorKey.of("counter", "c0"), 2, 3, true, new byte[8]);
+    Path file = path.resolve("final_states");
+    try (DataDirectory directory = new DataDirectory(path)) {
+      directory.writeFinalStates(List.of(state, state));
+      byte[] content = Files.readAllBytes(file);
+      content[10]++;
+      Files.write(file, content);
+
+      directory.writeFinalStates(directory.readFinalStates(List.of()));
+
+      assertThat(file).doesNotExist();
+      assertThat(path.resolve("final_states.unread")).hasBinaryContent(content);
     }
   }
 

@@ -11,6 +11,7 @@ import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.wire.RegistryMessages.Reserve;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -31,7 +32,10 @@ final class FinalCopies extends DataComponent {
     /** It ranks below an heir's reservation of the same activation. */
     final Reserve reservation;
 
-    /** Since when the name has had another owner, while the store has answered. */
+    /**
+     * Since when the name has had another owner, while this node could claim and the store
+     * answered.
+     */
     long ownedNanos = Long.MAX_VALUE;
 
     long retryNanos = MIN_RETRY_NANOS;
@@ -48,6 +52,9 @@ final class FinalCopies extends DataComponent {
   /** Each stays until its activation has read the row, and so has its own state. */
   private final ObjectLinkedOpenHashSet<Copy> copies = new ObjectLinkedOpenHashSet<>(0);
 
+  /** What this process cannot use, but a later one may, as one that has the kind again. */
+  private final List<FinalState> unusableStates = new ArrayList<>(0);
+
   FinalCopies(DataContext context, Inheritances owner, BooleanSupplier isStoreResponsive) {
     super(context);
     this.owner = owner;
@@ -63,13 +70,15 @@ final class FinalCopies extends DataComponent {
   }
 
   Stream<FinalState> streamStates() {
-    return copies.stream().map(copy -> copy.state);
+    return Stream.concat(copies.stream().map(copy -> copy.state), unusableStates.stream());
   }
 
   /** Reserves and claims each name; the view is the first of a generation. */
   void handleFirstView() {
     if (cluster.getView().getWireVersion() < WireVersions.V6) {
-      copies.clear(); // That version has no reservations, and only the store confirms.
+      // That version has no reservations.
+      copies.forEach(copy -> unusableStates.add(copy.state));
+      copies.clear();
     }
     if (copies.isEmpty()) {
       return;
@@ -82,6 +91,7 @@ final class FinalCopies extends DataComponent {
           if (copy == null) {
             return null;
           }
+          copy.ownedNanos = Long.MAX_VALUE;
           time.defer(() -> tryClaim(copy, generation));
           return copy.reservation;
         });
@@ -93,8 +103,10 @@ final class FinalCopies extends DataComponent {
       return;
     }
     if (copy.state.clusterId() != cluster.getState().clusterId() || !owner.canHost(key)) {
+      unusableStates.add(copy.state);
       remove(copy);
     } else if (owner.checkAdmission(key, /* ignoresDrain= */ true) != null) {
+      copy.ownedNanos = Long.MAX_VALUE;
       retryClaim(copy, generation);
     } else if (owner.registrar.find(key) != null) {
       awaitOwner(copy, generation);

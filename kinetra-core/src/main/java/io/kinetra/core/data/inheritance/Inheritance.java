@@ -27,8 +27,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +51,7 @@ final class Inheritance extends DataComponent {
   }
 
   private final Inheritances owner;
-  private final FrozenCopies frozen;
+  final FrozenCopies frozen;
   private final ShardedMap<InheritedCopy> copiesByName = new ShardedMap<>();
   private final CopyExchange exchange;
   private final IncrementalTask roleTask;
@@ -131,14 +129,12 @@ final class Inheritance extends DataComponent {
     }
   }
 
-  /** Returns the remaining copies, for a recovery with the given proof. */
-  Function<SurvivorProof, Stream<Remnant>> handleGenerationEnd() {
+  RemainingCopies handleGenerationEnd() {
     int awaitedSlot = phase == Phase.TAKING ? NO_PEER : peerSlot;
     phase = Phase.CLOSED;
     peerSlot = NO_PEER;
-    return proof ->
-        owner.streamRemnants(
-            frozen, isProven && (awaitedSlot == NO_PEER || proof.hasSurvived(awaitedSlot)));
+    return new RemainingCopies(
+        frozen, proof -> isProven && (awaitedSlot == NO_PEER || proof.hasSurvived(awaitedSlot)));
   }
 
   void handleMessage(HeirMessage message) {

@@ -34,7 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.Spliterators;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,7 @@ public final class Inheritances extends DataComponent {
   private View lastView = View.EMPTY;
   private int selfSlot;
   private List<Remnant> ownStates = new ArrayList<>(0);
-  private final List<Function<SurvivorProof, Stream<Remnant>>> heldCopies = new ArrayList<>(0);
+  private final List<RemainingCopies> heldCopies = new ArrayList<>(0);
 
   private final List<FrozenCopies> frozenCopies = new ArrayList<>(0);
   private final Map<MemberRef, Inheritance> inheritancesByHost =
@@ -117,7 +117,9 @@ public final class Inheritances extends DataComponent {
     if (isRecovered) {
       SurvivorProof proof = new SurvivorProof(lastView, cluster.getState(), time.getNowNanos());
       surviving.addAll(proof, ownStates.stream());
-      heldCopies.forEach(source -> surviving.addAll(proof, source.apply(proof)));
+      for (RemainingCopies held : heldCopies) {
+        surviving.addAll(proof, streamRemnants(held.frozen(), held.isProvable().test(proof)));
+      }
     } else {
       ownStates.forEach(state -> returned.add(state.key(), state.record()));
     }
@@ -135,23 +137,41 @@ public final class Inheritances extends DataComponent {
 
   /**
    * Returns the states for this node's next process; the loop must run no more. Without a lease,
-   * nothing shows that the hosts of the copies in {@code table} still have them.
+   * nothing shows that any other member still has a record, so all of them count.
    */
   public List<FinalState> listFinalStates(CopyTable table) {
     Set<FinalState> states = new LinkedHashSet<>();
     Stream.concat(finalCopies.streamStates(), replicas.streamFinalStates()).forEach(states::add);
     if (!cluster.isLeased()) {
       long clusterId = cluster.getState().clusterId();
-      table.forEachCopy(
+      BiConsumer<ActorKey, ReplicaRecord> collector =
           (key, record) ->
               Stream.ofNullable(FinalState.of(clusterId, key, record, /* isProven= */ false))
-                  .forEach(states::add));
+                  .forEach(states::add);
+      table.forEachCopy(collector);
+      forEachRecord(collector);
     }
     return List.copyOf(states);
   }
 
+  /** Visits the records that no activation has, of this generation and of the ended one. */
+  private void forEachRecord(BiConsumer<ActorKey, ReplicaRecord> visitor) {
+    ownStates.forEach(state -> visitor.accept(state.key(), state.record()));
+    moved.forEachRecord(visitor);
+    returned.forEachRecord(visitor);
+    surviving.forEachRecord(visitor);
+    List<FrozenCopies> sources = new ArrayList<>(frozenCopies);
+    heldCopies.forEach(held -> sources.add(held.frozen()));
+    inheritancesByHost.values().forEach(inheritance -> sources.add(inheritance.frozen));
+    for (FrozenCopies frozen : sources) {
+      frozen
+          .iterateKeys()
+          .forEachRemaining(key -> visitor.accept(key, Objects.requireNonNull(frozen.get(key))));
+    }
+  }
+
   /** Reads {@code frozen} only as the stream is consumed. */
-  Stream<Remnant> streamRemnants(FrozenCopies frozen, boolean isProvable) {
+  private Stream<Remnant> streamRemnants(FrozenCopies frozen, boolean isProvable) {
     int slot = selfSlot;
     boolean isLowerHolder = frozen.getHeirs().stream().allMatch(heir -> heir.slot() >= slot);
     return StreamSupport.stream(Spliterators.spliteratorUnknownSize(frozen.iterateKeys(), 0), false)
@@ -193,8 +213,8 @@ public final class Inheritances extends DataComponent {
     inheritancesByHost.clear();
     for (FrozenCopies frozen : frozenCopies) {
       heldCopies.add(
-          proof ->
-              streamRemnants(frozen, frozen.getCause() == FrozenCopies.Cause.GENERATION_ENDED));
+          new RemainingCopies(
+              frozen, proof -> frozen.getCause() == FrozenCopies.Cause.GENERATION_ENDED));
     }
     frozenCopies.clear();
     moved.handleGenerationEnd(this::addOwnState);

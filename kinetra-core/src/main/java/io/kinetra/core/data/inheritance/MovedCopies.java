@@ -122,6 +122,10 @@ public final class MovedCopies extends DataComponent {
     owner.replicas.copies.write(copy.reservation.key(), record, copy);
   }
 
+  void forEachRecord(BiConsumer<ActorKey, ReplicaRecord> visitor) {
+    copiesByName.forEach((key, copy) -> visitor.accept(key, copy.record));
+  }
+
   /** Passes each state to {@code retainer}. */
   void handleGenerationEnd(BiConsumer<ActorKey, ReplicaRecord> retainer) {
     copiesByName.forEach(

@@ -11,6 +11,7 @@ import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.wire.RegistryMessages.Reserve;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,10 @@ final class ReturnedCopies extends DataComponent {
 
   void add(ActorKey key, ReplicaRecord record) {
     copies.add(new Copy(key, record));
+  }
+
+  void forEachRecord(BiConsumer<ActorKey, ReplicaRecord> visitor) {
+    copies.forEach(copy -> visitor.accept(copy.reservation.key(), copy.record));
   }
 
   /** Reserves and claims each name; the view is the first of a generation. */

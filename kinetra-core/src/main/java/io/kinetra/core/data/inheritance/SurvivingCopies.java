@@ -8,10 +8,12 @@ import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.Origin;
 import io.kinetra.core.data.ledger.Origin.Evidence;
 import io.kinetra.core.data.migration.MovableActor;
+import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.wire.RegistryMessages.Reserve;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,12 @@ final class SurvivingCopies extends DataComponent {
   void addAll(SurvivorProof newProof, Stream<Remnant> remnants) {
     proof = newProof;
     unreserved.add(remnants.map(remnant -> new Copy(remnant, newProof)).iterator());
+  }
+
+  /** Consumes the unreserved copies, so it is only for a loop that runs no more. */
+  void forEachRecord(BiConsumer<ActorKey, ReplicaRecord> visitor) {
+    unreserved.forEach(source -> source.forEachRemaining(copies::add));
+    copies.forEach(copy -> visitor.accept(copy.remnant.key(), copy.remnant.record()));
   }
 
   void handleView() {
