@@ -15,8 +15,9 @@ A recovery that has yet to record its takeover does not yield for 3 s, because i
 | The winner takes the store back | It ends the actors of the only side that could serve |
 
 **What remains.** If the recovery with the store has no quorum when they meet, its nodes join the other one. That cannot know whether more of them run elsewhere, and refuses the store until an operator accepts it.
+`StoreEpochTest.confirmsSavesAfterTheRecoveryWithTheStoreHasMergedWithoutAQuorum` is the expected failure.
 
-**Tests.** The last three of `StoreEpochTest`. Their first version had its saves confirmed without the fix: the fenced side also had the later founding, so the node that had begun the row took the store over again.
+**Tests.** Three of `StoreEpochTest`. Their first version had its saves confirmed without the fix: the fenced side also had the later founding, so the node that had begun the row took the store over again.
 
 ## An actor resumed after another owner
 

@@ -18,6 +18,10 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | `replicated-move-behind-routers` | S6 | At 210 ms of delay on each routed hop, a replicated actor's move for load pauses it for 1.5 s, and a held request times out |
 | `slow-handler-delays-timeouts`, 38000002447 | S3 | A delayed request reaches the slow actor after its fault's scheduled end. The handler blocks the loop for 948 ms, and that node's timeouts fire late. The checker excuses this only during the fault, since no trace has the handler's real end. 13 of 30 seeds of the first fail |
 | `late-store-takeover` | S10 | Both disks are rolled back to before the first store epoch, so each recovery inherits the operator's right to take the store over. Two of them crash while the store stalls, and their inspections run after the third one's. No node then inspects the store again. 6 of 40 seeds fail. Ordering takeovers by founding would keep a recovery from fencing a hidden majority |
+| `recovery-by-stopping-nodes`, 40000016774 | P5 | The seal of an operator's recovery ends the membership of a stopping node, which exits. That seal then founds no view, and the coordinator, which is stopping too, exits with the command before it retries. 4 of 8 seeds of the first fail. The second first failed on 9223ba84, but only by timing: with seed 2 it fails on 4984b0b3 by the same steps |
+| `only-host-drain-v4` | P5 | Wire version 4 cannot withdraw a drain, so the only host stays draining and starts no actor. 8 of 8 seeds fail |
+| `emptied-read-only-disk` | P5 | A false report. The emptied disk could not store its new member id, so the cluster must wait for an operator. `DiskHistory` counts the disk as intact from its node's admission. 8 of 8 seeds fail |
+| `tell-without-host` | S10 | A false report. Both hosts have left, so the message is dropped and counted as a request would be refused. `OneWayChecker` lacks that cause. 2 of 8 seeds fail |
 | `starved-machines` | S6 | Requests that were admitted in the first second of an overload time out while rebalancing moves their actors. Without rebalancing nearly as many do (316 against 319), so the missing mechanism is an earlier refusal at the senders |
 | 83000000217 | S7 | The faults of `available-deaf-leader-of-two`. The healthy member needs 7 s to evict the deaf one, and the names 6.7 s more. 1 of 300 seeds fails |
 | 74000004621 | S7 | A host's round trip of 900 ms passes its trials, as a healthy one's must. With 3% loss and requests of two datagrams, its links then answer too late. 41 of 60 seeds fail |

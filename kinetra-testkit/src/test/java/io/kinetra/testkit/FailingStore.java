@@ -10,6 +10,7 @@ final class FailingStore implements CheckpointStore {
   InMemoryCheckpointStore rows;
   boolean isDown;
   boolean isReadOnly;
+  boolean isSaveFailing;
   long clockErrorMillis;
   long storeId;
   int transferCount;
@@ -42,6 +43,9 @@ final class FailingStore implements CheckpointStore {
   @Override
   public boolean save(Write write) throws IOException {
     saveCount++;
+    if (isSaveFailing && !write.writer().kind().startsWith("kinetra.")) {
+      throw new IOException("the store refuses saves");
+    }
     return getWritableRows().save(write);
   }
 

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which founding of a cluster may use the store. */
 class StoreEpochTest {
@@ -202,6 +203,20 @@ class StoreEpochTest {
       assertThat(cluster.getProcess(3).getClusterState().generation()).isEqualTo(generation);
       assertThat(cluster.finish().violations())
           .noneMatch(violation -> violation.invariant().equals("S5"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the fenced recovery cannot know whether more nodes of the store's owner run",
+      withExceptions = AssertionError.class)
+  void confirmsSavesAfterTheRecoveryWithTheStoreHasMergedWithoutAQuorum() {
+    try (SimulatedCluster cluster = startSecondRecovery(0)) {
+      cluster.runFor(Duration.ofSeconds(10)).crash(3).runFor(Duration.ofSeconds(10));
+
+      cluster.heal().restart(3).runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(15));
+
+      assertThat(countConfirmedSaves(cluster, 0)).isEqualTo(NAME_COUNT);
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node has another store than the cluster's, or cannot reach it. */
 class UnusableStoreTest {
@@ -171,6 +172,34 @@ class UnusableStoreTest {
             .containsOnly(expected);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S7: each claim that succeeds ends the search for a member whose saves succeed",
+      withExceptions = AssertionError.class)
+  void savesThroughAnotherMemberWhileItsOwnClaimsSucceedAndSavesFail() {
+    try (SimulatedCluster cluster = startCluster(1)) {
+      addToCounters(cluster, 1);
+      storeOfNode3.isSaveFailing = true;
+
+      for (int step = 0; step < 200; step++) {
+        ActorRef<Long, Long> counter = COUNTER.getRef("new" + step);
+        cluster.execute(0, system -> system.tell(counter, 1L));
+        cluster.runFor(Duration.ofMillis(100));
+      }
+
+      assertThat(IntStream.range(0, 40).mapToObj(index -> askBesideAClaim(cluster, index)))
+          .allMatch(Outcome.Ok.class::isInstance);
+    }
+  }
+
+  private static Outcome<Long> askBesideAClaim(SimulatedCluster cluster, int index) {
+    for (int other = 0; other < 10; other++) {
+      ActorRef<Long, Long> counter = COUNTER.getRef("other" + index + "-" + other);
+      cluster.execute(0, system -> system.tell(counter, 1L));
+    }
+    return cluster.ask(0, COUNTER.getRef("c" + index), 1L);
   }
 
   @ParameterizedTest(name = "delaySeconds={0}")
