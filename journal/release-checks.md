@@ -16,7 +16,8 @@ They use the deployment of `durability`, because `cluster restart` connects to a
 | SQLite | 74,133 | 0 | 0 | 1,566 | 20,208 |
 
 A third run did not complete. The rollback's `cluster restart` stopped at an actor whose reminder always throws, which `durability` has on purpose.
-That is the command's documented guard, so the upgrade now runs without those actors.
+That is the command's documented guard. Removing those actors avoided the stop, but left their retries across releases unchecked, so they are back.
+Both runs now require that a stop has status 3 and names such an actor and its exception, and then restart the remaining nodes with the same guard.
 
 ## The heap
 

@@ -18,7 +18,6 @@ const RESTARTING_ACTORS = Array.from({ length: 9 }, (_, index) => `restarting/${
 export class Alarms {
   /** @type {Reminder[]} */
   reminders = [];
-  hasFailingAlarms = true;
   #writers;
   /** @type {NodeJS.Timeout | undefined} */
   #timer;
@@ -60,8 +59,7 @@ export class Alarms {
 
   async #setReminder() {
     const index = this.reminders.length;
-    const isFailing = this.hasFailingAlarms && index % FAILING_ALARM_INTERVAL === 0;
-    const actor = `alarm/${isFailing ? "failing-" : ""}${index}`;
+    const actor = `alarm/${index % FAILING_ALARM_INTERVAL === 0 ? "failing-" : ""}${index}`;
     const dueMs = Date.now() + Math.floor(Math.random() * MAX_DELAY_MS);
     const reminder = { actor, dueMs, outcome: "disconnected" };
     this.reminders.push(reminder);

@@ -23,8 +23,6 @@ export class UpgradeRun extends PhasedRun {
   constructor(directory, basePort, usesSqlite) {
     super(directory, basePort);
     this.#usesSqlite = usesSqlite;
-    // `cluster restart` stops, as it must, at a node that throws more often than the others did.
-    this.alarms.hasFailingAlarms = false;
     this.deployment.version = 2;
     this.deployment.hasNextWireVersion = true;
     this.deployment.applicationJar = join(PREVIOUS_RELEASE, "application.jar");
