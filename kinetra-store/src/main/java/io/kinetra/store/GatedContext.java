@@ -199,7 +199,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R>, CallbackBinder 
     return inputWork == null || isStarting
         ? context.schedule(delayNanos, () -> runCallback(task))
         : inputWork.startTimer(
-            delayNanos, task, bound -> context.schedule(delayNanos, () -> runCallback(bound)));
+            delayNanos, task, bound -> context.schedule(delayNanos, bound), this::runCallback);
   }
 
   @Override

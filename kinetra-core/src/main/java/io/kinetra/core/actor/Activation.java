@@ -46,6 +46,9 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
     @Nullable OpenReplies openReplies;
 
+    /** The undecided inputs with a timer that is due before their deadline. */
+    int timerWaitCount;
+
     /** The inputs that {@link #handOver} has deferred. */
     @Nullable ArrayDeque<Input> deferredInputs;
   }
@@ -336,11 +339,15 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     return (extras != null && extras.holdCount > ignoredHoldCount) || hasWaitingCaller();
   }
 
-  /** Returns whether a request that has not timed out still lacks its reply. */
+  /**
+   * Returns whether a request that has not timed out still lacks its reply, or an input awaits its
+   * timer.
+   */
   public boolean hasWaitingCaller() {
     return extras != null
-        && extras.openReplies != null
-        && extras.openReplies.hasWaitingCaller(executor.nowNanos);
+        && (extras.timerWaitCount > 0
+            || (extras.openReplies != null
+                && extras.openReplies.hasWaitingCaller(executor.nowNanos)));
   }
 
   void addOpenReply(long deadlineNanos) {

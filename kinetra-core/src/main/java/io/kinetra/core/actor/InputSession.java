@@ -6,6 +6,7 @@ import io.kinetra.core.codec.WireWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +54,10 @@ final class InputSession {
   private final TreeMap<Long, Run> runs = new TreeMap<>();
 
   /**
-   * The deadlines of the replies that handlers have deferred, by sequence. They end with the
-   * activation.
+   * By sequence, whether a reply that a handler has deferred may still come at a given time. They
+   * end with the activation.
    */
-  private final TreeMap<Long, Long> replyDeadlines = new TreeMap<>();
+  private final TreeMap<Long, LongPredicate> deferredReplies = new TreeMap<>();
 
   private int retainedBytes;
 
@@ -69,13 +70,13 @@ final class InputSession {
     return retainedBytes;
   }
 
-  void awaitReply(long sequence, long deadlineNanos) {
-    replyDeadlines.put(sequence, deadlineNanos);
+  void awaitReply(long sequence, LongPredicate isPending) {
+    deferredReplies.put(sequence, isPending);
   }
 
   /** Returns false if the input has got another outcome while its reply was deferred. */
   boolean tryEndWait(long sequence) {
-    return replyDeadlines.remove(sequence) != null;
+    return deferredReplies.remove(sequence) != null;
   }
 
   /**
@@ -83,11 +84,11 @@ final class InputSession {
    * come.
    */
   @Nullable InputOutcome findOutcome(long sequence, long nowNanos) {
-    Long deadlineNanos = replyDeadlines.get(sequence);
-    if (deadlineNanos != null && nowNanos < deadlineNanos) {
+    LongPredicate isPending = deferredReplies.get(sequence);
+    if (isPending != null && isPending.test(nowNanos)) {
       return null;
     }
-    replyDeadlines.remove(sequence);
+    deferredReplies.remove(sequence);
     Map.Entry<Long, Run> entry = runs.floorEntry(sequence);
     if (entry != null && sequence <= entry.getValue().last()) {
       return entry.getValue().outcome();
@@ -134,8 +135,8 @@ final class InputSession {
     while (!runs.isEmpty() && runs.firstEntry().getValue().last() < firstUnconfirmed) {
       retainedBytes -= runs.pollFirstEntry().getValue().getSize();
     }
-    while (!replyDeadlines.isEmpty() && replyDeadlines.firstKey() < firstUnconfirmed) {
-      replyDeadlines.pollFirstEntry();
+    while (!deferredReplies.isEmpty() && deferredReplies.firstKey() < firstUnconfirmed) {
+      deferredReplies.pollFirstEntry();
     }
     lastForgotten = lastForgotten < firstUnconfirmed ? 0 : lastForgotten;
   }

@@ -15,6 +15,7 @@ public final class InputWork {
     private final boolean isLate;
     private Cancellable timer = () -> {};
     private boolean isEnded;
+    private boolean isScheduled;
 
     BoundTimer(boolean isLate) {
       this.isLate = isLate;
@@ -29,9 +30,18 @@ public final class InputWork {
     @Override
     public void cancel() {
       timer.cancel();
+      setScheduled(false);
       if (!isEnded) {
         markEnded();
         reportIfIdle();
+      }
+    }
+
+    void setScheduled(boolean value) {
+      if (!isLate && isScheduled != value) {
+        isScheduled = value;
+        scheduledTimerCount += value ? 1 : -1;
+        input.updateTimerWait();
       }
     }
 
@@ -56,6 +66,9 @@ public final class InputWork {
 
   private int lateTimerCount;
 
+  /** The timers that are due before the input's deadline and have not expired yet. */
+  private int scheduledTimerCount;
+
   InputWork(NumberedInput<?, ?> input) {
     this.input = input;
   }
@@ -67,13 +80,25 @@ public final class InputWork {
     return value -> runCallback(() -> callback.accept(value));
   }
 
-  /** {@code scheduler} starts a timer of {@code delayNanos} for the task that it is given. */
+  /**
+   * {@code scheduler} starts a timer of {@code delayNanos} for the task that it is given. At its
+   * expiry, {@code runner} runs the callback, or skips it if the actor is ending.
+   */
   public Cancellable startTimer(
-      long delayNanos, Runnable task, Function<Runnable, Cancellable> scheduler) {
+      long delayNanos,
+      Runnable task,
+      Function<Runnable, Cancellable> scheduler,
+      Consumer<Runnable> runner) {
     checkAllowed();
     BoundTimer bound = new BoundTimer(delayNanos >= input.getRemainingNanos());
-    bound.timer = scheduler.apply(() -> bound.runTask(task));
+    bound.timer =
+        scheduler.apply(
+            () -> {
+              bound.setScheduled(false);
+              runner.accept(() -> bound.runTask(task));
+            });
     bound.addCount(1);
+    bound.setScheduled(true);
     return bound;
   }
 
@@ -92,6 +117,10 @@ public final class InputWork {
   /** Returns whether the work may still end before the input's deadline. */
   boolean isPending() {
     return pendingCount > 0;
+  }
+
+  boolean hasScheduledTimer() {
+    return scheduledTimerCount > 0;
   }
 
   boolean hasLateTimer() {

@@ -123,6 +123,8 @@ public final class NumberedInput<M, R> implements Reply<R> {
   /** Set while the handler has returned and the outcome is open. */
   private @Nullable InputSession waitingSession;
 
+  private boolean isAwaitingTimer;
+
   private NumberedInput(
       Activation<M, R> activation,
       ReplyChannel<R> channel,
@@ -313,7 +315,18 @@ public final class NumberedInput<M, R> implements Reply<R> {
     if (header.origin() == InputHeader.Origin.CLIENT) {
       getTable().addOutcome(streamId, session, header.sequence(), getDefaultOutcome());
     }
-    session.awaitReply(header.sequence(), deadlineNanos);
+    updateTimerWait();
+    session.awaitReply(
+        header.sequence(),
+        nowNanos -> nowNanos < deadlineNanos || (isAwaitingTimer && !activation.isEnded()));
+  }
+
+  /** A pause or suspension can delay a timer past the deadline, and must not end the input. */
+  void updateTimerWait() {
+    if (isAwaitingTimer != (waitingSession != null && work.hasScheduledTimer())) {
+      isAwaitingTimer = !isAwaitingTimer;
+      activation.getExtras().timerWaitCount += isAwaitingTimer ? 1 : -1;
+    }
   }
 
   /** Returns the outcome if nothing further happens. */
@@ -432,6 +445,7 @@ public final class NumberedInput<M, R> implements Reply<R> {
   private void endWait(InputOutcome answer) {
     InputSession session = waitingSession;
     waitingSession = null;
+    updateTimerWait();
     if (session != null && !activation.isEnded() && session.tryEndWait(header.sequence())) {
       host.markChanged();
       decideOutcome(session, answer);

@@ -172,7 +172,8 @@ abstract class Scope implements ActorSystem, CallbackBinder {
     InputWork work = findInputWork();
     return work == null || task instanceof StoreClaim.Task
         ? new Timer(this, 0, task).startAt(dueNanos)
-        : work.startTimer(delayNanos, task, bound -> new Timer(this, 0, bound).startAt(dueNanos));
+        : work.startTimer(
+            delayNanos, task, bound -> new Timer(this, 0, bound).startAt(dueNanos), Runnable::run);
   }
 
   @Override
