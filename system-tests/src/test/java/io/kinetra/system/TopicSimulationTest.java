@@ -144,6 +144,12 @@ class TopicSimulationTest {
       int answeredCount = answered.size();
       sendRevocations(cluster, answered, Duration.ofSeconds(2));
       assertThat(answered).as("without node=%d", victim).hasSizeGreaterThan(answeredCount);
+      // The invariant exempts a gateway that does not serve.
+      for (int node : List.of((victim + 1) % 3, (victim + 2) % 3)) {
+        assertThat(copies.get(node).isServing())
+            .as("node=%d serves without node=%d", node, victim)
+            .isTrue();
+      }
       cluster.heal();
       sendRevocations(cluster, answered, Duration.ofSeconds(3));
       cluster.runUntil(
