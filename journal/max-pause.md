@@ -123,10 +123,12 @@ at least 5 s as before, and at most the promised 10 s. The verdicts of 380000101
 
 The wider window above was a weaker check, and its argument covered only 5 s. In the next 2,500 seeds of `small.yaml`, five of the six failures of S7 had a P above 2 s.
 The window is 5 s again, and higher values are refused, for these reasons. R is the round trip of a good link, 1 s.
+**Only values above 4.67 s are proven impossible. From 2 to 4.67 s, the refusal is a limit of this design:** the failures of S7 at 3 s were not fixed.
 
-- **S2 and P2 exclude each other above 2.25 s.** A verdict needs a ping that was unanswered for P + R, and that was sent within the last 5 s, since the link may have been cut until then.
+- **The checker's window of 5 s and P2 exclude each other above 2.25 s.** A verdict needs a ping that was unanswered for P + R, and that was sent within the last 5 s, since the link may have been cut until then.
   Let the observer pause for P, run for g, and so on, with g just below R / 2. Two neighbouring runs span P + 2 g < P + R, so the ping is at least two pauses old: 2 P + g > 5 s.
   The observer then gives no verdict, against P2, or a false one. This holds for every detector whose members answer probes. It does not hold if all members send to all others unasked.
+  It proves nothing about S2, which promises a window of 10 s.
 - **P2 alone fails above 4.67 s**, for any detector: 3 P + R > 15 s, as shown above.
 - **S7 had no room in this protocol.** A host's names wait for its lease of 2 P. If the host must first be found impaired, that test outlasts a pause too, and one more pause of a
   member delays the settling: 4 P + R is 15 s at 3.5 s. This is a bound of the design, not of every system.

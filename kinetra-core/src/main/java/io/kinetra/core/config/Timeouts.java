@@ -33,7 +33,10 @@ public record Timeouts(
 
   private static final long MILLISECOND = 1_000_000;
 
-  /** Also the highest value: P2, S2 and S7 have no room for more (journal/max-pause.md). */
+  /**
+   * Also the highest value. No failure detector keeps P2 above 4.67 s. From 2 s to that bound, the
+   * refusal is a limit of this design, which failed S7 at 3 s (journal/max-pause.md).
+   */
   public static final long DEFAULT_MAX_PAUSE_NANOS = 2_000 * MILLISECOND;
 
   public static final long MAX_LEASE_NANOS = 60_000 * MILLISECOND;
