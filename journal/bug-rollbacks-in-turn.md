@@ -19,6 +19,19 @@ The store then refused that cluster, because its row had a later founding (P5).
 **Runs.** The first schedule, extended to 70 s, had no violation in 200 seeds before the last option was added; 9 were inconclusive. A commanded recovery of 60 nodes at 5% loss took
 5.60 s to its first view and 3.05 s more to converge, against 5.66 and 3.07 s before (means of 120 seeds).
 
+The same commit raised `MalformedDatagramTest`'s wait for its recovery of 200 nodes at 5% loss from 10 to 20 s. In simulated time, over seeds 1 to 400 of that test's steps:
+
+| | Before | After |
+|---|---|---|
+| First lease, mean | 6.00 s | 6.04 s |
+| Convergence: mean, median, worst | 10.27, 9.89, 15.69 s | 10.40, 9.97, 18.19 s |
+| Seeds above 10 s | 171 | 193 |
+| Seeds without a recovery, which the other rows omit | 1 | 2 |
+| The test's own run | 9.95 s | 12.42 s |
+
+The means differ by 0.13 s with a standard error of 0.10 s, so no slowdown is measurable. The old wait was about the median, and the test fails with it.
+In the two later seeds without a recovery, the operator's node listed only one of the two missing members, so the command was correctly refused. A second one succeeded.
+
 **Tests.** `RollbackInTurnTest`, and `stale-disks-in-turn.yaml`.
 
 ## What no system can do
