@@ -11,7 +11,9 @@ import io.kinetra.sim.fabric.SimulatedProcess;
 import io.kinetra.trace.FaultRecorder;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.verify.report.Report;
+import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /**
@@ -25,6 +27,9 @@ public final class ScenarioRunner {
 
   /** Longer than a request's deadline, after which the checkers report an open request. */
   private static final long DRAIN_TIMEOUT_NANOS = 5 * SECOND_NANOS;
+
+  private static final long CONVERGENCE_TIMEOUT_NANOS = 30 * SECOND_NANOS;
+  private static final long FINAL_CHECK_TIMEOUT_NANOS = 60 * SECOND_NANOS;
 
   private final Scenario scenario;
   private final Simulation simulation;
@@ -154,7 +159,26 @@ public final class ScenarioRunner {
     progress.reportLoad(scenario.durationNanos());
     long cpuNanos = fabric.getCpuNanos() - startCpuNanos;
     simulation.advanceUntil(() -> workload.isDrained(fabric.getProcesses()), DRAIN_TIMEOUT_NANOS);
+    if (scenario.workload().transfers() != null) {
+      checkFinalTransfers();
+    }
     return cpuNanos;
+  }
+
+  /**
+   * Ends the permanent network faults, and lets the cluster settle. One that does not converge, as
+   * without a quorum, cannot deliver; P5 decides whether it had to.
+   */
+  private void checkFinalTransfers() {
+    fabric.setNetworkFaults(
+        new FaultTimeline(scenario.cluster(), List.of(), List.of()), simulation.getNowNanos());
+    if (simulation.advanceUntil(fabric::isConverged, CONVERGENCE_TIMEOUT_NANOS)) {
+      AtomicBoolean isDone = new AtomicBoolean();
+      workload.checkFinalTransfers(fabric.getProcesses().get(0), () -> isDone.set(true));
+      if (!simulation.advanceUntil(isDone::get, FINAL_CHECK_TIMEOUT_NANOS)) {
+        recordFailure("the final check of the transfers did not end");
+      }
+    }
   }
 
   private void scheduleFaults(FaultTimeline timeline, long startNanos) {

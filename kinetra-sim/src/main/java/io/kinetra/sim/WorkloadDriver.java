@@ -141,6 +141,7 @@ final class WorkloadDriver implements NodeSoftware {
           inputClients,
           process.getNode()::getNowNanos,
           () -> process.getClusterState().view().getWireVersion());
+      process.getDataTrace().addListener(inputClients.getActivationListener());
     }
     workload.addTransfers(transferChecker, process.getNode()::getNowNanos);
     workloads[node] = workload;
@@ -266,6 +267,11 @@ final class WorkloadDriver implements NodeSoftware {
   boolean isDrained(List<SimulatedProcess> processes) {
     return processes.stream()
         .allMatch(process -> process.isPaused() || getWorkload(process).isDrained());
+  }
+
+  /** See {@link Workload#checkFinalTransfers}. */
+  void checkFinalTransfers(SimulatedProcess process, Runnable onDone) {
+    process.execute(system -> getWorkload(process).checkFinalTransfers(system, onDone));
   }
 
   private void startLoad(SimulatedProcess process) {

@@ -62,7 +62,10 @@ public final class NodeTrace implements EventSink {
     this.toRunTime = toRunTime;
   }
 
-  /** Passes the moves, the load and the dead letters of this loop to {@code added} too. */
+  /**
+   * Passes the actor events, the moves, the load and the dead letters of this loop to {@code added}
+   * too.
+   */
   public void addListener(EventSink added) {
     listener = CompositeEventSink.of(List.of(listener, added));
   }
@@ -339,6 +342,7 @@ public final class NodeTrace implements EventSink {
       body.writeString(kindName);
     }
     writer.commit();
+    listener.onActor(nowNanos, kindName, key, fencingToken, generation, event, stopReason);
   }
 
   /** Records that the events of an activation begin here, although it started earlier. */

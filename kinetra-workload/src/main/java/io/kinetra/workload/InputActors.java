@@ -25,6 +25,7 @@ final class InputActors {
   record Message(int clientIndex, long sequence) {}
 
   static final long READ = 0;
+  static final String KIND_PREFIX = "workload-input-";
 
   private static final Codec<Message> MESSAGE_CODEC = Codecs.forType(Message.class);
   private static final Codec<long[]> BITS_CODEC = Codecs.forType(long[].class);
@@ -39,11 +40,11 @@ final class InputActors {
   InputActors(InputLoad load, boolean isReplicated) {
     this.load = load;
     kinds.add(
-        ActorKind.of("workload-input-plain", MESSAGE_CODEC, BITS_CODEC, PlainActor::new)
+        ActorKind.of(KIND_PREFIX + "plain", MESSAGE_CODEC, BITS_CODEC, PlainActor::new)
             .withActivationOnDemand());
-    kinds.add(defineKind("workload-input-durable").withIdleTimeout(IDLE_TIMEOUT).toKind());
+    kinds.add(defineKind(KIND_PREFIX + "durable").withIdleTimeout(IDLE_TIMEOUT).toKind());
     if (isReplicated) {
-      kinds.add(defineKind("workload-input-replicated").withReplication().toKind());
+      kinds.add(defineKind(KIND_PREFIX + "replicated").withReplication().toKind());
     }
   }
 
@@ -63,10 +64,17 @@ final class InputActors {
 
   private void handleDurably(
       DurableContext<long[], Message, long[]> context, Message message, Reply<long[]> reply) {
-    boolean isPersisted =
-        message.sequence() == READ
-            || load.getClient(message.clientIndex()).getInput(message.sequence()).action()
-                == InputClient.Action.PERSIST;
+    boolean isPersisted = true;
+    if (message.sequence() != READ) {
+      InputClient client = load.getClient(message.clientIndex());
+      InputClient.Input input = client.getInput(message.sequence());
+      isPersisted = input.action() == InputClient.Action.PERSIST;
+      if (input.isDeferred()) {
+        client.deferringTokens.put(input.sequence(), context.getFencingToken());
+      } else if (input.action() == InputClient.Action.THROW) {
+        load.checker.activations.recordFailure(client.actorName, context.getFencingToken());
+      }
+    }
     Consumer<long[]> setter = isPersisted ? context::replicate : context::setState;
     setter.accept(context.getState());
     handleMessage(context, context::getState, setter, message, reply);

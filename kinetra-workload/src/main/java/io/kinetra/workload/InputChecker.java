@@ -20,6 +20,8 @@ final class InputChecker {
   /** A gateway gives an input up after this many failures of its actor. */
   private static final int FAILURES_BEFORE_UNKNOWN = 3;
 
+  final ActivationHistory activations = new ActivationHistory();
+
   private final boolean allowsDuplicates;
   private final Map<String, Integer> failureCountsByActor = new TreeMap<>();
 
@@ -116,11 +118,17 @@ final class InputChecker {
     if (client.actorType != InputClients.ActorType.PLAIN
         && !(isStateLost && client.actorType == InputClients.ActorType.REPLICATED)
         && input.action() != InputClient.Action.THROW
-        && !input.isDeferred() // The end of an activation ends its timers.
+        && !isTimerLost(client, input)
         && !hasFailingActor(client, input)) {
       reporter.accept(
           "input=" + input.sequence() + " of a durable actor is unknown without a cause");
     }
+  }
+
+  /** Returns whether the activation that deferred {@code input} crashed, failed or was fenced. */
+  private boolean isTimerLost(InputClient client, InputClient.Input input) {
+    Long fencingToken = client.deferringTokens.get(input.sequence());
+    return fencingToken != null && activations.isAborted(client.actorName, fencingToken);
   }
 
   private boolean hasFailingActor(InputClient client, InputClient.Input input) {

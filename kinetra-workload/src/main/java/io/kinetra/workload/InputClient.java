@@ -3,6 +3,8 @@ package io.kinetra.workload;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** What one client keeps across its connections, and what the checker knows of its inputs. */
 final class InputClient {
@@ -48,6 +50,9 @@ final class InputClient {
 
   /** When its connection was last served, on the simulation's clock. */
   long lastHeardNanos;
+
+  /** By sequence, the fencing token of the last durable activation that deferred the input. */
+  final Map<Long, Long> deferringTokens = new TreeMap<>();
 
   // By sequence.
   final BitSet handledInputs = new BitSet();

@@ -2,6 +2,7 @@ package io.kinetra.workload;
 
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
+import io.kinetra.core.event.EventSink;
 import io.kinetra.scenario.InputSpec;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.trace.WorkloadNames;
@@ -41,6 +42,11 @@ public final class InputClients {
               ActorType.values()[actorIndex % typeCount],
               WorkloadNames.formatReplicated(WorkloadNames.getInputActorId(actorIndex))));
     }
+  }
+
+  /** Returns the listener that the data trace of each process must have. */
+  public EventSink getActivationListener() {
+    return checker.activations;
   }
 
   /** Returns null if {@code scenario} has no such clients. */

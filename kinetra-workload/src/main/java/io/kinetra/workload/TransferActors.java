@@ -119,6 +119,10 @@ final class TransferActors {
             .accept("coin=" + coin + " ended without a cause as " + failure.outcome());
       }
       addEntry(context, TransferChecker.Entry.REFUND, coin, context.getState().lastCoins());
+      if (checker.getCoin(coin).sender == TransferChecker.PAYER) {
+        // No read can confirm it, because a read would start the payer.
+        checker.confirmEntry(TransferChecker.Entry.REFUND, coin, load.getTrueNanos());
+      }
     }
 
     private void sendCoin(DurableContext<State, Message, long[]> context, int number) {

@@ -5,7 +5,9 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Follows each coin of one simulation, whose nodes share this instance and one thread. No coin is
@@ -47,18 +49,30 @@ public final class TransferChecker {
       this.isRefused = isRefused;
       remainingFailureCount = failureCount;
     }
+
+    private Entry getLastEntry() {
+      return isRefused ? Entry.REFUND : Entry.CREDIT;
+    }
+
+    private boolean isInTransit() {
+      return savedNanos.containsKey(Entry.DEBIT) && !savedNanos.containsKey(getLastEntry());
+    }
   }
 
   /** The sender of a coin that comes from no wallet. */
   static final int PAYER = -1;
 
-  /** How long a coin may be under way while every call is answered. */
-  private static final long MAX_TRANSIT_NANOS = 15_000_000_000L;
+  /** How long a coin may be under way while every call is answered, or after the load. */
+  static final long MAX_TRANSIT_NANOS = 15_000_000_000L;
 
   /** A longer time without a reply counts as an outage, since all callers may be down. */
   private static final long MAX_REPLY_INTERVAL_NANOS = 3_000_000_000L;
 
   private final List<Coin> coins = new ArrayList<>();
+
+  /** By wallet, the start of the last read that was answered. */
+  private final Map<Integer, Long> lastReadNanos = new TreeMap<>();
+
   private long lastOutageNanos;
   private long lastReplyNanos;
 
@@ -75,6 +89,18 @@ public final class TransferChecker {
     getCoin(coin).savedNanos.putIfAbsent(entry, nowNanos);
   }
 
+  /** Returns the numbers of the debited coins whose credit or refund is not confirmed. */
+  List<Integer> listCoinsInTransit() {
+    return IntStream.range(0, coins.size())
+        .filter(number -> getCoin(number).isInTransit())
+        .boxed()
+        .toList();
+  }
+
+  long countWalletsReadSince(long startNanos) {
+    return lastReadNanos.values().stream().filter(nanos -> nanos >= startNanos).count();
+  }
+
   void noteOutage(long nowNanos) {
     lastOutageNanos = nowNanos;
   }
@@ -89,10 +115,10 @@ public final class TransferChecker {
       noteOutage(nowNanos);
     }
     lastReplyNanos = nowNanos;
+    lastReadNanos.merge(wallet, startNanos, Math::max);
     for (int number = 0; number < coins.size(); number++) {
       Coin coin = coins.get(number);
-      Entry lastEntry = coin.isRefused ? Entry.REFUND : Entry.CREDIT;
-      for (Entry entry : List.of(Entry.DEBIT, lastEntry)) {
+      for (Entry entry : List.of(Entry.DEBIT, coin.getLastEntry())) {
         if (wallet != (entry == Entry.CREDIT ? coin.receiver : coin.sender)) {
           continue;
         }

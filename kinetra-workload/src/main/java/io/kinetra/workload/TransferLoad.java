@@ -7,6 +7,7 @@ import io.kinetra.core.random.SeededRandom;
 import io.kinetra.scenario.TransferSpec;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -16,6 +17,7 @@ import java.util.function.LongSupplier;
  */
 final class TransferLoad {
   private static final long RETRY_NANOS = 200_000_000;
+  private static final long FINAL_READ_INTERVAL_NANOS = 500_000_000;
   private static final int CALLS_PER_PAYOUT = 3;
   private static final int MAX_COINS_PER_CALL = 4;
   private static final int COINS_PER_REFUSAL = 8;
@@ -76,6 +78,29 @@ final class TransferLoad {
       }
     }
     readWallet(system, random.nextInt(spec.walletCount()));
+  }
+
+  /** Reads all wallets until no coin is in transit. No failed call extends this timeout. */
+  void checkFinalState(ActorSystem system, Runnable onDone) {
+    pollFinalState(system, getTrueNanos(), onDone);
+  }
+
+  private void pollFinalState(ActorSystem system, long startNanos, Runnable onDone) {
+    List<Integer> coins = checker.listCoinsInTransit();
+    if (getTrueNanos() - startNanos > TransferChecker.MAX_TRANSIT_NANOS) {
+      for (int coin : coins) {
+        createReporter(system, actors.getWallet(checker.getCoin(coin).receiver))
+            .accept("coin=" + coin + " is debited, and neither credited nor refunded at the end");
+      }
+      onDone.run();
+    } else if (coins.isEmpty() && checker.countWalletsReadSince(startNanos) == spec.walletCount()) {
+      onDone.run();
+    } else {
+      for (int index = 0; index < spec.walletCount(); index++) {
+        readWallet(system, index);
+      }
+      system.schedule(FINAL_READ_INTERVAL_NANOS, () -> pollFinalState(system, startNanos, onDone));
+    }
   }
 
   private void sendPayment(

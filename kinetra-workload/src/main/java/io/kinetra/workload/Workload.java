@@ -14,6 +14,7 @@ import io.kinetra.scenario.WorkloadSpec;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.WorkloadNames;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
@@ -219,6 +220,14 @@ public final class Workload implements Application {
     return sessions.getPendingCount() == 0
         && !tally.hasUnwrittenCounts()
         && !sessions.getLedger().getTally().hasUnwrittenCounts();
+  }
+
+  /**
+   * After the load, reports each debited coin that is neither credited nor refunded, then runs
+   * {@code onDone}. The scenario must have wallets.
+   */
+  public void checkFinalTransfers(ActorSystem system, Runnable onDone) {
+    Objects.requireNonNull(transfers).checkFinalState(system, onDone);
   }
 
   /** Writes the last counts to the trace. Another thread may call it once the node has stopped. */

@@ -133,6 +133,30 @@ class PlantedBugTest {
     assertThat(listViolationsOfPatch(patchName, scenario)).containsOnly("S12");
   }
 
+  /** Each pause delays an input's timer past its deadline, and no activation is lost. */
+  @ParameterizedTest
+  @ValueSource(strings = {"input-passivated-early", "input-overdue-timer-ignored"})
+  void pausesExposeALostTimer(String patchName) throws Exception {
+    String scenario =
+        """
+        duration: 20s
+        cluster: {nodes: 3}
+        workload: {inputs: {clients: 72, rate: 10}}
+        faults:
+          - {at: 4s, type: pause, length: 2s, nodes: [0]}
+          - {at: 8s, type: pause, length: 2s, nodes: [1]}
+          - {at: 12s, type: pause, length: 2s, nodes: [2]}
+        """;
+    assertThat(listViolationsOfPatch(patchName, scenario)).containsOnly("S12");
+  }
+
+  @Test
+  void finalCheckExposesAWalletThatRefusesEverything() throws Exception {
+    String scenario =
+        "{duration: 5s, cluster: {nodes: 3}, workload: {transfers: {wallets: 12, rate: 10}}}";
+    assertThat(listViolationsOfPatch("transfer-receiver-refuses", scenario)).containsOnly("S12");
+  }
+
   @ParameterizedTest
   @CsvSource({"transfer-without-wake-up, 0", "transfer-session-not-stored, 0-2"})
   void transfersExposeTheBug(String patchName, String crashedNodes) throws Exception {
