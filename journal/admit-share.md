@@ -103,3 +103,8 @@ The third and fourth rows would also cut deeper for one late time slice, which i
 
 A higher cap for every interval was also tried, at 10, 12 and 20 times. At worst 30, 23 and 23% of the first burst then failed in 15 or 20 seeds, against 35%. At 20 times, the share of a node
 with slow handlers swung in three of six seeds. With the chosen rule, 3 of 30 full runs still exceed the limit on a failover beside slow nodes, by up to 1.8 s.
+
+## A longer path looks like a queue
+
+When the round trip to all machines rose from 50 to 160 ms, lightly loaded real nodes refused about 40% of their requests for 3 to 6 s. The simulator refuses 718 of 24,000, and 730 with release 0.3.0. The network's controller
+takes a delay for the path's length only once it has outlasted 2 s of shedding. This is open, with an expected failure in `NetworkOverloadTest`.

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.verify.report.Report;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sparse traffic above a machine's bandwidth is refused early, and the rest is answered. */
 class NetworkOverloadTest {
@@ -29,5 +31,25 @@ class NetworkOverloadTest {
     assertThat(report.requests().refused()).isPositive();
     assertThat(report.requests().unknown()).isZero();
     assertThat(report.requests().ok()).isGreaterThan(report.requests().refused());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a delay to all machines counts as a queue until it has outlasted the shedding",
+      withExceptions = AssertionError.class)
+  void refusesNothingWhenAllPathsBecomeLonger() {
+    Report report =
+        ScenarioRunner.run(
+            ScenarioReader.readText(
+                """
+                duration: 20s
+                cluster: {nodes: 4, machines: 4}
+                network: {latency: 25ms}
+                workload: {actors: 400, rate: 200}
+                faults: [{at: 10s, type: delay, latency: 55ms}]
+                """),
+            SimulationOptions.DEFAULT);
+
+    assertThat(report.requests().refused()).isZero();
   }
 }
