@@ -12,7 +12,7 @@ The main job at full size: 3 million actors on 40 machines of 8 cores, with JDK 
 `machine-profile.csv`, and `PhaseTable` makes the rows. A machine has finished a phase when its count has made 95% of its change. The builds also counted each refusal by its line of code.
 
 The shares are of all cores, from the start of the phase until 90% of the machines have finished it. *Loops* are the data loops, a tenth of whose time is in system calls. *Other* is the control loops,
-the collectors and the JVMs' starts. *Network* is the busy time outside the nodes' threads: interrupts and tunnels. *Stolen* is the wait for the hypervisor. The wait for disks was 0% in every phase.
+the collectors and the JVMs' starts. *Network* is the busy time outside the nodes' threads: interrupts and tunnels. *Stolen* is the wait for the hypervisor. The wait for disks was 0% in every phase. The cores of the steady load are the nodes' mean after the ramp.
 
 The limits are counted from three measured costs: 0.3 µs for a message, which is half of what the minimal encrypted prototype needs for a request and its reply; 10 µs to start an actor elsewhere,
 as in a drain; and 2.8 CPU-seconds to start a JVM. No protocol may replace a silent machine before the 2 s for which it may pause. This one needs 4.2 s when the cluster is quiet.
@@ -80,3 +80,32 @@ No phase is within twice its limit.
 ## The release
 
 **Question.** The request path, the leases and the share's controller have changed since these runs. Do the three fleet scenarios pass on the release's core, without the counters, and does the table change?
+
+**No.** These ran on 6b3bd4f9, on 40 other machines. The third had a class archive from the second. Two machines' files of the third were too large to fetch, so it covers 38.
+
+| Seed | Scenario | Verdict | Failovers in s | Healthy nodes evicted | Requests: typical, slowest 1%, refused |
+|---|---|---|---|---|---|
+| 511 | `matches-cores` | Fail: S9 on two machines | 5.8 (silent), 1.8 (killed) | 0 | 32 ms, 323 ms, 7.8% |
+| 512 | `faults-under-load` | Fail: S2, S3, S7, P5 | 7.8, 7.2, 7.8, 4.7 | 24 | 26 ms, 378 ms, 12.2% |
+| 513 | `matches-faults` | Fail: S2, S3, S6, S7, S9, P5 | 8.7, 14.6, 20.0, 10.2 | 22 | 50 ms, 656 ms, 9.5% |
+
+No run had an overlap or a lost one-way message. In seed 512 the hypervisor took 55 to 69% of the machine on which 23 nodes lost their leases. In seed 513 it took 46% of the machine whose evictions were opened.
+Seed 502 had evicted nobody; whether the faster cut of the share contributed is not known.
+
+| Phase | Half | 90% | Last | Loops | Compilers | Other | Network | Stolen | Idle | The last machine |
+|---|---|---|---|---|---|---|---|---|---|---|
+| **40 processes** (seed 511) | | | | | | | | | | |
+| Start and join | 10.6 s | 11.0 s | 11.5 s | 1% | 8% | 6% | 2% | 4% | 79% | 27% stolen |
+| Register the actors | 8.8 s | 9.8 s | 13.3 s | 19% | 21% | 2% | 13% | 17% | 30% | 48% stolen |
+| Steady load | | | 141 cores | 41% | 1% | 2% | 12% | 13% | 31% | |
+| A silent machine | 5.6 s | 7.4 s | 8.8 s | 43% | 7% | 3% | 12% | 11% | 24% | 18% stolen |
+| A killed process | 1.8 s | 2.8 s | 7.2 s | 43% | 3% | 2% | 12% | 13% | 28% | Not explained: 43% idle |
+| **1,200 processes** (seed 513) | | | | | | | | | | |
+| Start and join | 35.5 s | 35.8 s | 35.8 s | 2% | 38% | 25% | 3% | 2% | 29% | Compiling |
+| Register the actors | 4.8 s | 5.7 s | 6.9 s | 34% | 43% | 7% | 7% | 7% | 2% | 33% stolen |
+| A silent machine | 7.2 s | 7.8 s | 9.5 s | 51% | 8% | 12% | 13% | 9% | 9% | 46% stolen |
+| A fifth | 9.5 s | 9.8 s | 16.5 s | 55% | 11% | 9% | 10% | 9% | 6% | 40% stolen |
+| The fifth returns | 50.5 s | 69.6 s | 69.6 s | 37% | 32% | 15% | 9% | 6% | 0% | Compiling |
+| A third | 11.6 s | 17.1 s | 18.1 s | 57% | 10% | 11% | 9% | 9% | 4% | Still cold: 25% compilers |
+
+The class archive shortened the start of 1,200 processes from 59 to 36 s. The other differences are within those between two sets of machines. All runs in this file cost 349 core-hours.

@@ -1,0 +1,11 @@
+# S6: in a planned move, activation=1:1939521981114 of name=session-0 handed over its state, but no activation began with it
+version: 1
+name: replicated
+seed: 41000002281
+duration: 38s
+cluster: {nodes: 13, machines: 3}
+workload: {actors: 3, match: {size: 2, tick_rate: 5, placement: place_near, replicated: true, state_size: 400B}}
+expect: [outage, overload]
+faults:
+  - {at: 4998ms, for: 16s, every: 347ms, type: leave, nodes: {random: 1}, restart_after: 1s, force: true}
+  - {at: 6s, for: 22s, type: store_stall}
