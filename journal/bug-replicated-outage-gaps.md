@@ -61,3 +61,5 @@ timeout, so the search does not reach the file.
 **Test.** `ReplicationTest.copiesAStoppedActorAgainUntilTheStoreAnswers` failed on all three seeds before.
 
 None of the three changes is in `models/ledger.pml`.
+
+**A damaged file that the operator removed** made the next write fail at its rename, which lost the new states. The new file is now synced first, and only an existing file is renamed (`DataDirectoryTest`).

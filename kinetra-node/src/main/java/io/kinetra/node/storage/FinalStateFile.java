@@ -69,14 +69,21 @@ final class FinalStateFile {
   void write(List<FinalState> states) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.deleteIfExists(temporaryFile);
-    if (hasUnreadEntries) {
-      Files.move(file, file.resolveSibling("final_states.unread"), StandardCopyOption.ATOMIC_MOVE);
-      hasUnreadEntries = false;
+    if (!states.isEmpty()) {
+      writeEntries(temporaryFile, states);
     }
+    if (hasUnreadEntries && Files.exists(file)) {
+      Files.move(file, file.resolveSibling("final_states.unread"), StandardCopyOption.ATOMIC_MOVE);
+    }
+    hasUnreadEntries = false;
     if (states.isEmpty()) {
       Files.deleteIfExists(file);
-      return;
+    } else {
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
+  }
+
+  private static void writeEntries(Path temporaryFile, List<FinalState> states) throws IOException {
     try (DataOutputStream output =
         new DataOutputStream(new BufferedOutputStream(PrivateFiles.createFile(temporaryFile)))) {
       WireWriter entry = new WireWriter();
@@ -92,7 +99,6 @@ final class FinalStateFile {
     try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
       channel.force(true);
     }
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static FinalState decodeEntry(WireReader entry) {

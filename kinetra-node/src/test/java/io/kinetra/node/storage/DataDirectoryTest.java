@@ -62,6 +62,21 @@ class DataDirectoryTest {
   }
 
   @Test
+  void writesFinalStatesAfterADamagedFileWasRemoved() throws IOException {
+    FinalState state = new FinalState(1, ActorKey.of("counter", "c0"), 2, 3, true, new byte[8]);
+    Path file = path.resolve("final_states");
+    try (DataDirectory directory = new DataDirectory(path)) {
+      Files.write(file, new byte[3]);
+      assertThat(directory.readFinalStates(List.of())).isEmpty();
+      Files.delete(file);
+
+      directory.writeFinalStates(List.of(state));
+
+      assertThat(directory.readFinalStates(List.of())).hasSize(1);
+    }
+  }
+
+  @Test
   void refusesASecondNodeAndAnotherFormat() throws IOException {
     DataDirectory first = new DataDirectory(path);
     assertThatThrownBy(() -> new DataDirectory(path))
