@@ -17,6 +17,7 @@ for (const [name, result] of Object.entries({
   "another exit status": { exitStatus: 1, output: OUTPUT },
   "another actor": { exitStatus: 3, output: OUTPUT.replace("failing-0", "1") },
   "another exception": { exitStatus: 3, output: OUTPUT.replace("IllegalState", "NullPointer") },
+  "several exceptions": { exitStatus: 3, output: OUTPUT.replace("1 exceptions", "2 exceptions") },
   "failed starts": { exitStatus: 3, output: OUTPUT.replace("exceptions", "failed starts") },
 })) {
   test(`a stop with ${name} fails the run`, () => {

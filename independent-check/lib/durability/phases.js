@@ -9,11 +9,12 @@ import { Writers } from "./writers.js";
 const RESTART_EXIT_STATUS = 75;
 const STOPPED_EXIT_STATUS = 3;
 const FAILING_ALARM_STOP =
-  /^kinetra: \S+ is unhealthy: \d+ exceptions, the last in alarm\/failing-\d+: java\.lang\.IllegalStateException: reminder=failing always throws\nThe restart has stopped .*`kinetra cluster restart (?<addresses>[^`]+)`$/m;
+  /^kinetra: \S+ is unhealthy: 1 exceptions, the last in alarm\/failing-\d+: java\.lang\.IllegalStateException: reminder=failing always throws\nThe restart has stopped .*`kinetra cluster restart (?<addresses>[^`]+)`$/m;
 
 /**
  * Returns the addresses that a stopped `cluster restart` has restarted. Throws unless it has
- * stopped at an alarm that always throws, which its guard may do.
+ * stopped at an alarm that always throws, which its guard may do. The guard names only the last
+ * exception, so several fail the run.
  *
  * @param {{exitStatus: number, output: string}} result
  */

@@ -148,6 +148,8 @@ final class InputChecker {
       if (lostSequence > 0) {
         reporter.accept("the durable state lacks the confirmed input=" + lostSequence);
       }
+      // The timer of such an input has run and is saved, so no later abort excuses its outcome.
+      client.deferringTokens.keySet().removeIf(sequence -> state.get(Math.toIntExact(sequence)));
       if (state.intersects(client.refusedInputs)) {
         reporter.accept("the durable state has an input that was refused");
       }
