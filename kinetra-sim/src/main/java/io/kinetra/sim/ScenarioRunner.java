@@ -11,7 +11,6 @@ import io.kinetra.sim.fabric.SimulatedProcess;
 import io.kinetra.trace.FaultRecorder;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.verify.report.Report;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -159,19 +158,16 @@ public final class ScenarioRunner {
     progress.reportLoad(scenario.durationNanos());
     long cpuNanos = fabric.getCpuNanos() - startCpuNanos;
     simulation.advanceUntil(() -> workload.isDrained(fabric.getProcesses()), DRAIN_TIMEOUT_NANOS);
-    if (scenario.workload().transfers() != null) {
+    long endNanos = simulation.getNowNanos() - startNanos;
+    if (scenario.workload().transfers() != null
+        && timeline.networkFaults().stream().noneMatch(fault -> fault.isActive(endNanos))) {
       checkFinalTransfers();
     }
     return cpuNanos;
   }
 
-  /**
-   * Ends the permanent network faults, and lets the cluster settle. One that does not converge, as
-   * without a quorum, cannot deliver; P5 decides whether it had to.
-   */
+  /** A cluster that does not converge cannot deliver; P5 decides whether it had to. */
   private void checkFinalTransfers() {
-    fabric.setNetworkFaults(
-        new FaultTimeline(scenario.cluster(), List.of(), List.of()), simulation.getNowNanos());
     if (simulation.advanceUntil(fabric::isConverged, CONVERGENCE_TIMEOUT_NANOS)) {
       AtomicBoolean isDone = new AtomicBoolean();
       workload.checkFinalTransfers(fabric.getProcesses().get(0), () -> isDone.set(true));
