@@ -32,3 +32,34 @@ In a trial of two minutes with 100 players they were 22.3 and 23.1 MB.
 if the same gateway has lately reached the same activation, so that it has the route. But each core has its own routes: 30 of the calls
 came on another connection than the earlier one, or over HTTP. With several cores the check therefore compares the calls of one WebSocket.
 By that rule, 2 of 4,007 calls of the same record still fail. They were refused as `overloaded` while three tests shared four cores.
+
+That rule is weaker: it judges no HTTP call. In the final run below it judges 6,197 calls, which all pass. The former rule judges 11,141 calls of the same record, and 24 fail.
+The guarantees promise no such answer during a kill or pause, only S7's 15 s, so the rule is no weaker than they are for the faults of `moves-cores`.
+They do promise it during an overload (S9), on any connection, and no schedule overloads a node with several cores. One that does must not use this rule.
+
+## The final run
+
+All 19 schedules ran once at c5b9f91f with JDK 25, and all passed. Up to three ran at a time, each on its own cores of a busy machine with 32.
+
+| Cores | Schedules |
+|---|---|
+| 10 | `routers`, `overload` |
+| 5 | `upgrade`, `upgrade-sqlite`, `processes`, `processes-short`, `network`, `machines`, `moves`, `moves-cores`, `available`, `delivery`, `delivery-available`, `delivery-available-pooled` |
+| 4 | `durability`, `processes-cores`, `harmful`, `delivery-pooled`, `delivery-short` |
+
+| Schedule | Confirmed saves | Lost | Reminders |
+|---|---|---|---|
+| `durability` | 183,020 | 0 | 5,309 |
+| `upgrade` | 96,169 | 0 | 1,347 |
+| `upgrade-sqlite` | 83,483 | 0 | 1,326 |
+
+`overload` answered 88,926, 91,992 and 86,341 calls in its three periods, of 70,000 required. These passes do not close
+[the failures on four cores](bug-cold-compilers-starve-check.md). The guard of `cluster restart` stopped none of these runs.
+
+## A failed replay that did not recur (open)
+
+Three nodes run actors that use the whole context API at random, through two pauses, a kill, a partition and a drain, and their recordings are replayed.
+One of six such runs ended with the verdict `FAIL`, without a difference in any actor. Its reason and recordings were not kept, so its cause is unknown.
+
+Of 61 further runs at 2b9301cd, with three or more sharing four cores, 54 passed and none failed. None had an overlap, a divergence or a difference.
+Seven were `INCONCLUSIVE`. In six, an actor's stop could be missing from the last second of a recording: four at the kill, and two at the collection. One had a gap in its actors' recordings.
