@@ -55,6 +55,7 @@ All 19 schedules ran once at c5b9f91f with JDK 25, and all passed. Up to three r
 
 `overload` answered 88,926, 91,992 and 86,341 calls in its three periods, of 70,000 required. These passes do not close
 [the failures on four cores](bug-cold-compilers-starve-check.md). The guard of `cluster restart` stopped none of these runs.
+So two further runs of `upgrade` set failing alarms only during the first deploy. In both the guard stopped after one node, the restart continued, and every check passed.
 
 ## A failed replay that did not recur (open)
 
