@@ -64,3 +64,9 @@ One of six such runs ended with the verdict `FAIL`, without a difference in any 
 
 Of 61 further runs at 2b9301cd, with three or more sharing four cores, 54 passed and none failed. None had an overlap, a divergence or a difference.
 Seven were `INCONCLUSIVE`. In six, an actor's stop could be missing from the last second of a recording: four at the kill, and two at the collection. One had a gap in its actors' recordings.
+
+## The soak
+
+`system-tests/soak/run --players 1000 --cores 2 --workers 3 --heap 1g --ramp-seconds 30 --level-heap --rounds 4` passed on the core of c5b9f91f, with JDK 25 on 15 shared cores. It took 32 minutes.
+All 50,248,769 inputs were confirmed, and no match stopped for over 5.5 s. The two spared nodes' live heaps had medians of 34.3 and 35.4 MB in the middle third, and 34.7 and 36.3 MB in the last.
+They were 25 and 27 MB before the first fault.

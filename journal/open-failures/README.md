@@ -42,6 +42,25 @@ All 15 schedules of the independent check held on 70b7ec6e. These results of sli
 - `bystanders-serve` failed in four runs, with one to six calls. In one, a caller kept its route to a move's source although the target had answered, and the source then froze. In another, callers
   had just changed to a new primary, which paused. Two were single refusals as `overloaded`.
 
+## The search for 0.4.0
+
+Each row has 2,000 seeds, and lists the last five digits of those that failed. The simulated core last changed in c5b9f91f, so the first four rows ran before that.
+
+| First seed | Scenario | Build | Failures |
+|---|---|---|---|
+| 41000000000 | `small` | 0f03a1ed | None |
+| 41000002000 | `replicated` | b0a63d54 | 02281 (`move-into-full-stop`), 03532 (S6); 02965 (P5); 03345, 03775 (S7) |
+| 41000004000 | `cores` | eb4b6da9 | 04240, 04603, 04824, 04865 (S6); 04158, 04174, 04845, 04992, 05620, 05736 (P5); 04594 (S7); 04765 (P4); 05671 (P2) |
+| 41000006000 | `small` | 8943f8d9 | 06389 (S2) |
+| 41000008000 | `replicated-inputs` | c5b9f91f | 08169 (P4) |
+| 41000010000 | `replicated` | 84b153d7 | 11172 (S6), 11391 (S7), 11931 (S9) |
+| 41000012000 | `transfers` | 88704f0b | 13822 (`repeated-key-before-save`). Another 42 were [false reports of P5](../bug-refusing-wallet-hides-coins.md), and pass on ca4732d8 |
+| 41000014000 | `small` | ca4732d8 | 15886 (S10) |
+| 41000016000 | `replicated` | 10da7369 | 16086 (P5), 16830 (S7), 17324 (S2); 16415 (P3), in which all disks are rolled back together |
+| 41000018000 | `small` | 10da7369 | 18764 (S7), 19917 (P5) |
+
+Only 02281, 13822 and 16415 were traced, and three of `cores` shrunk. The others have no schedule here.
+
 ## Results without a schedule here
 
 With `cluster.max_pause` limited to 2 s and varied in 60% of the seeds, 6 of the 2,000 seeds of `small.yaml` from 40000003900 failed, each for another reason. 4384 is [fixed](../bug-no-view-settles.md).
