@@ -5,6 +5,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.actor.ReplicaEffects.Restored;
+import io.kinetra.core.actor.ReplicaEffects.StoreWait;
 import io.kinetra.core.actor.ReplicaEffects.Verdict;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.store.CheckpointStore.WakeUp;
@@ -52,7 +53,7 @@ final class ReplicaSession {
   static void write(
       ActorContext<?, ?> context,
       StateWriter.EncodedVersion version,
-      boolean needsStore,
+      StoreWait storeWait,
       boolean isUrgent,
       CheckpointSession.WriteCallback callback) {
     CheckpointSession session = CheckpointSession.of(context);
@@ -65,7 +66,7 @@ final class ReplicaSession {
         ReplicaEffects.REPLICATE,
         new ReplicaEffects.Change(
             version.version(),
-            needsStore,
+            storeWait,
             isUrgent,
             encodeWakeUp(version.wakeUp()),
             merged == null ? ReplicaRows.NO_BYTES : merged.value(),

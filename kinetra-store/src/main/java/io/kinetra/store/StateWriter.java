@@ -2,6 +2,7 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Cancellable;
+import io.kinetra.core.actor.ReplicaEffects.StoreWait;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.Tracing;
 import io.kinetra.core.codec.WireReader;
@@ -152,6 +153,13 @@ final class StateWriter {
     return persistedVersion > durableVersion;
   }
 
+  private StoreWait selectStoreWait(boolean isBackgroundSave) {
+    if (needsStore()) {
+      return StoreWait.PERSIST;
+    }
+    return isBackgroundSave ? StoreWait.BACKGROUND : StoreWait.NONE;
+  }
+
   /** Excludes the changes since the required version from all further writes. */
   void freeze() {
     isFrozen = true;
@@ -232,7 +240,7 @@ final class StateWriter {
     ReplicaSession.write(
         context,
         encoded,
-        /* needsStore= */ true,
+        selectStoreWait(/* isBackgroundSave= */ true),
         /* isUrgent= */ false,
         cause -> callbacks.forEach(callback -> callback.complete(cause)));
     recycleUnlessPending(encoded);
@@ -267,7 +275,7 @@ final class StateWriter {
         };
     if (isReplicated) {
       ReplicaSession.write(
-          context, encoded, needsStore() || !callbacks.isEmpty(), gate.hasReply(), completion);
+          context, encoded, selectStoreWait(!callbacks.isEmpty()), gate.hasReply(), completion);
       recycleUnlessPending(encoded);
     } else {
       session.write(encoded.state(), encoded.wakeUp(), completion);

@@ -49,6 +49,7 @@ final class ReplicatedCluster {
           Codecs.LONG,
           Counter::new);
   Script startScript = READ;
+  Script stopScript = READ;
   boolean acceptsLoss;
 
   /** Whether the kind is replicated on the processes that start from now on. */
@@ -86,6 +87,7 @@ final class ReplicatedCluster {
     @Override
     public void onStop(DurableContext<Long, Integer, Long> context, StopReason reason) {
       stopCount++;
+      stopScript.accept(context);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.kinetra.api.Effect;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.IntFunction;
 
 /**
@@ -42,11 +43,21 @@ public final class ReplicaEffects {
   /** The answer to a {@link Restore}. */
   public record Restored(Verdict verdict, long claimToken, byte[] state) {}
 
+  /** What waits until the store has a {@link Change}. */
+  public enum StoreWait {
+    NONE,
+    /** Its result and all later outputs, also those of a successor. */
+    PERSIST,
+    /** Only its result. */
+    BACKGROUND
+  }
+
+  private static final List<StoreWait> STORE_WAITS = List.of(StoreWait.values());
+
   /**
    * Replaces the state, unless the node has a later {@code version}. The result is false if another
    * activation has claimed the row.
    *
-   * @param needsStore whether the result also waits for the store
    * @param isUrgent whether a reply waits for the result
    * @param wakeUp the name's wake-up once its row is complete
    * @param stateEnd the rest of {@code state}, which spares the sender a copy. Decoding joins the
@@ -54,7 +65,7 @@ public final class ReplicaEffects {
    */
   public record Change(
       long version,
-      boolean needsStore,
+      StoreWait storeWait,
       boolean isUrgent,
       byte[] wakeUp,
       byte[] state,
@@ -64,19 +75,23 @@ public final class ReplicaEffects {
     /** Decodes a change, with the state in an array of the length that {@code allocator} gets. */
     public static Change read(WireReader reader, IntFunction<byte[]> allocator) {
       long version = reader.readVarLong();
-      boolean needsStore = reader.readBoolean();
+      StoreWait storeWait = reader.readChoice(STORE_WAITS);
       boolean isUrgent = reader.readBoolean();
       int wakeUpLength = reader.readVarInt();
       byte[] wakeUp = wakeUpLength == 0 ? NO_BYTES : reader.readRawBytes(wakeUpLength);
       byte[] state = allocator.apply(reader.getRemaining());
       System.arraycopy(reader.getBuffer(), reader.skip(state.length), state, 0, state.length);
-      return new Change(version, needsStore, isUrgent, wakeUp, state, NO_BYTES);
+      return new Change(version, storeWait, isUrgent, wakeUp, state, NO_BYTES);
+    }
+
+    public boolean needsStore() {
+      return storeWait != StoreWait.NONE;
     }
 
     private void write(WireWriter writer) {
       writer
           .writeVarLong(version)
-          .writeBoolean(needsStore)
+          .writeByte(STORE_WAITS.indexOf(storeWait))
           .writeBoolean(isUrgent)
           .writeBytes(wakeUp);
       writer.writeRawBytes(state, 0, state.length).writeRawBytes(stateEnd, 0, stateEnd.length);

@@ -5,48 +5,18 @@ import io.kinetra.core.actor.Call;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The changes of one replica that await their confirmation, and the last state that has had it. */
+/** The changes of one replica that await their confirmation. */
 final class PendingChanges {
-  private static final byte[] NO_BYTES = {};
-
-  private record Change(Call<?> call, long sequence, byte[] state, boolean needsStore) {}
+  private record Change(Call<?> call, long sequence, boolean needsStore) {}
 
   private final List<Change> changes = new ArrayList<>(1);
-  private byte[] confirmedState = NO_BYTES;
-  private long confirmedSequence;
-  private boolean isConfirmedStateFixed;
 
-  boolean isEmpty() {
-    return changes.isEmpty();
-  }
-
-  void add(Call<?> call, long sequence, byte[] state, boolean needsStore) {
-    changes.add(new Change(call, sequence, state, needsStore));
+  void add(Call<?> call, long sequence, boolean needsStore) {
+    changes.add(new Change(call, sequence, needsStore));
   }
 
   void clear() {
     changes.clear();
-  }
-
-  /** Returns the latest state that the actor knows as confirmed, or else {@code fallback}. */
-  byte[] getConfirmedState(byte[] fallback) {
-    return confirmedSequence > 0 ? confirmedState : fallback;
-  }
-
-  void setConfirmedState(long sequence, byte[] state) {
-    if (sequence > confirmedSequence && !isConfirmedStateFixed) {
-      confirmedSequence = sequence;
-      confirmedState = state;
-    }
-  }
-
-  /** Keeps the present confirmed state, for which the holders had room. */
-  void fixConfirmedState() {
-    isConfirmedStateFixed = true;
-  }
-
-  void dropConfirmedState() {
-    confirmedState = NO_BYTES;
   }
 
   /**
@@ -61,7 +31,6 @@ final class PendingChanges {
         index++;
       } else {
         changes.remove(index);
-        setConfirmedState(change.sequence(), change.state());
         change.call().finish(result);
       }
     }

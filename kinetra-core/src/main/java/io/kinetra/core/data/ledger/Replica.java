@@ -11,6 +11,7 @@ import io.kinetra.core.actor.ReplicaEffects.LoadedRow;
 import io.kinetra.core.actor.ReplicaEffects.Restored;
 import io.kinetra.core.actor.ReplicaEffects.Row;
 import io.kinetra.core.actor.ReplicaEffects.RowClaim;
+import io.kinetra.core.actor.ReplicaEffects.StoreWait;
 import io.kinetra.core.actor.ReplicaEffects.Verdict;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ledger.CopyHeader.Use;
@@ -50,6 +51,7 @@ final class Replica implements RowClient.Listener, CopyListener {
 
   private final Replicas owner;
   private final CopySender copies;
+  private final RecordWriter records;
   private final RowClient row;
   private final PendingChanges changes = new PendingChanges();
   final ActorKey key;
@@ -73,18 +75,13 @@ final class Replica implements RowClient.Listener, CopyListener {
   private long version;
   private boolean isUrgent;
   private int groupHash;
-  private @Nullable CopyHeader sentHeader;
-  private byte[] sentMetadata = NO_BYTES;
 
-  // Sequences of this activation's records. Each change of the state or the header has a new one.
-  private long lastSequence = 1;
+  // Sequences of this activation's records.
   private long stateSequence = 1;
   private long firstChangeSequence = Long.MAX_VALUE;
-  private long sentSequence;
-  private long sufficientSequence;
-  private long copiedSequence;
   private long storedSequence;
   private long requiredStoreSequence;
+  private long persistedSequence;
   private long confirmedSequence;
 
   private long storedEpochNumber;
@@ -92,9 +89,6 @@ final class Replica implements RowClient.Listener, CopyListener {
 
   /** Whether another member may start the actor from an older copy without this one's consent. */
   private boolean hasRival;
-
-  /** Whether the holders have rejected a state, so that only the store confirms. */
-  private boolean isRejected;
 
   /** From a failure until the store answers, the row stays open for a successor on this node. */
   private boolean isRestartable;
@@ -109,6 +103,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     this.origin = origin;
     token = claim.token();
     copies = owner.copies;
+    records = new RecordWriter(copies, key, token, this);
     row = owner.createRowClient(claim, writeCount, this);
     groupHash = key.hashCode();
     if (origin != null) {
@@ -152,7 +147,7 @@ final class Replica implements RowClient.Listener, CopyListener {
       state = change.state();
       isUrgent = change.isUrgent();
       completeWakeUp = change.wakeUp();
-      stateSequence = ++lastSequence;
+      stateSequence = records.allocateSequence();
       firstChangeSequence = Math.min(firstChangeSequence, stateSequence);
       unsavedRemnant = null;
       setPhase(Phase.SERVING);
@@ -160,7 +155,10 @@ final class Replica implements RowClient.Listener, CopyListener {
     if (change.needsStore()) {
       requiredStoreSequence = stateSequence;
     }
-    changes.add(call, stateSequence, state, change.needsStore());
+    if (change.storeWait() == StoreWait.PERSIST) {
+      persistedSequence = stateSequence;
+    }
+    changes.add(call, stateSequence, change.needsStore());
     advance();
   }
 
@@ -174,7 +172,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   void handleEnd(StopReason reason) {
-    isRestartable = reason == StopReason.FAILED && canCopiesConfirm();
+    isRestartable = reason == StopReason.FAILED && canSuccessorBypassStore();
     isEnded = true;
     isFinished |= reason == StopReason.FINISHED || reason == StopReason.FAILED;
     changes.clear();
@@ -199,13 +197,13 @@ final class Replica implements RowClient.Listener, CopyListener {
       return FinalState.of(clusterId, key, origin.record(), origin.evidence() == Evidence.FINAL);
     }
     return hasUnstoredState()
-        ? FinalState.of(clusterId, key, createRecord(), !canHeirsBypassStore())
+        ? FinalState.of(clusterId, key, createRecord(), !records.canHeirsBypassStore())
         : null;
   }
 
   /** Returns the record for a successor, or null if the state must pass through the store. */
   @Nullable ReplicaRecord tryStartMove() {
-    if (!canCopiesConfirm()) {
+    if (!canSuccessorBypassStore()) {
       return null;
     }
     setPhase(Phase.MOVING);
@@ -219,8 +217,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     }
     setPhase(Phase.MOVING);
     advance();
-    byte[] metadata = new CopyHeader(Use.ASK_STORE, groupHash).encode();
-    return new ReplicaRecord(token, lastSequence, metadata, state);
+    return records.createRecord(new CopyHeader(Use.ASK_STORE, groupHash), state);
   }
 
   /** The source of the move from the activation with {@code sourceToken} has dropped its copies. */
@@ -240,23 +237,21 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private ReplicaRecord createRecord() {
-    return new ReplicaRecord(token, lastSequence, createHeader().encode(), state);
+    return records.createRecord(createHeader(), state);
   }
 
   @Override
   public void onConfirmed(ActorKey confirmedKey, long confirmedToken, long sequence) {
     if (confirmedToken == token) {
-      copiedSequence = Math.max(copiedSequence, sequence);
+      records.handleConfirmation(sequence);
       advance();
     }
   }
 
   @Override
   public void onRefused(ActorKey refusedKey, ReplicaRecord record, CopyRefusal refusal) {
-    if (record.token() == token && !isRejected) {
-      isRejected = true;
-      changes.fixConfirmedState();
-      lastSequence++; // The refused record may have had the header that the heirs must get.
+    if (record.token() == token) {
+      records.handleRefusal();
     }
     advance();
   }
@@ -268,10 +263,8 @@ final class Replica implements RowClient.Listener, CopyListener {
     byte[] array = record.state();
     if (record.token() == token
         && record.sequence() >= firstChangeSequence
-        && !isRejected
-        && changes.isEmpty()
-        && array != state
-        && array != changes.getConfirmedState(state)) {
+        && !records.isRefused()
+        && array != state) {
       owner.stateArrays.add(array);
     }
   }
@@ -371,10 +364,10 @@ final class Replica implements RowClient.Listener, CopyListener {
     releaseOrigin();
     answerRestore(Verdict.FENCED);
     changes.fail(owner.createResult(FALSE), /* includesAll= */ true);
-    if (sentSequence > 0) {
+    if (records.hasSent()) {
       sendCopy();
     }
-    if (isEnded && !canHeirsBypassStore()) {
+    if (isEnded && !records.canHeirsBypassStore()) {
       close();
     }
   }
@@ -382,7 +375,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   /** No other member may get the state while heirs would continue from it unasked. */
   private void advanceMove() {
     sendCopy();
-    if (isEnded && !canHeirsBypassStore()) {
+    if (isEnded && !records.canHeirsBypassStore()) {
       setPhase(Phase.CLOSED);
       owner.handOver(this, createRecord());
       closeListener.run();
@@ -396,18 +389,19 @@ final class Replica implements RowClient.Listener, CopyListener {
       sendCopy();
       startRowWrite();
     }
+    long copiedSequence = records.getCopiedSequence();
     if (mark == Mark.COMPLETE) {
       confirmedSequence = Math.max(confirmedSequence, storedSequence);
     } else if (canCopiesConfirm()) {
       confirmedSequence = Math.max(confirmedSequence, copiedSequence);
     }
+    records.checkSubstitute(confirmedSequence);
     // An empty pair confirms each record, but holds none.
     if (storedSequence > 0
         || (copiedSequence > 0 && (!copies.isStoreRequired(key.getKindId()) || isProbingStore()))) {
       releaseOrigin();
     }
     if (confirmedSequence > 0 && restoreCall != null) {
-      changes.setConfirmedState(1, state);
       answerRestore(isFinished ? Verdict.FINISHED : Verdict.PROVEN);
     }
     changes.confirm(confirmedSequence, storedSequence, owner.confirmation);
@@ -454,7 +448,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private boolean needsCompleteRowItself() {
-    return isEnded || isFinished || isRejected;
+    return isEnded || isFinished || records.isRefused();
   }
 
   private boolean canCopiesConfirm() {
@@ -465,37 +459,21 @@ final class Replica implements RowClient.Listener, CopyListener {
     return mark == Mark.COMPLETE && storedSequence >= stateSequence;
   }
 
-  private boolean canHeirsBypassStore() {
-    return sufficientSequence > 0
-        && copiedSequence <= sufficientSequence
-        && copies.canBeInherited();
+  /** The outputs that an unsaved {@code persist} holds must not leave from a successor either. */
+  private boolean canSuccessorBypassStore() {
+    return canCopiesConfirm() && storedSequence >= persistedSequence;
   }
 
   private CopyHeader createHeader() {
     Use use = isFinished ? Use.FINISH : Use.ASK_STORE;
-    return new CopyHeader(canCopiesConfirm() ? Use.CONTINUE : use, groupHash);
+    return new CopyHeader(canSuccessorBypassStore() ? Use.CONTINUE : use, groupHash);
   }
 
   private void sendCopy() {
-    CopyHeader header = createHeader();
-    boolean isInStore = isRejected && mark == Mark.COMPLETE;
-    if (isInStore) {
-      changes.dropConfirmedState(); // The row stays complete, so heirs need only the name.
-      header = new CopyHeader(isFinished ? Use.DISCARD : Use.IN_STORE, groupHash);
-    }
-    boolean isSent = header.equals(sentHeader);
-    if (!isSent) {
-      sentHeader = header;
-      sentMetadata = header.encode();
-      lastSequence = Math.max(lastSequence, sentSequence + 1);
-    }
-    if (sentSequence < lastSequence && !(isInStore && isSent)) {
-      sentSequence = lastSequence;
-      sufficientSequence = header.isSufficient() ? sentSequence : sufficientSequence;
-      // The holders had room for the last confirmed state, which replaces a rejected one.
-      byte[] copied = isRejected ? changes.getConfirmedState(isInStore ? NO_BYTES : state) : state;
-      copies.write(
-          key, new ReplicaRecord(token, sentSequence, sentMetadata, copied), this, isUrgent);
+    if (records.isRefused() && mark == Mark.COMPLETE) {
+      records.writeName(new CopyHeader(isFinished ? Use.DISCARD : Use.IN_STORE, groupHash));
+    } else {
+      records.write(createHeader(), state, isUrgent);
     }
   }
 
@@ -508,12 +486,12 @@ final class Replica implements RowClient.Listener, CopyListener {
       // A write that has begun keeps the copies from confirming until the store answers.
       boolean mayStayOpen =
           mark == Mark.OPEN && !needsCompleteRowItself() && copies.isAwaitingFirstPair();
-      if (!isStoredCompletely() && !canHeirsBypassStore() && !mayStayOpen) {
+      if (!isStoredCompletely() && !records.canHeirsBypassStore() && !mayStayOpen) {
         writeRow(Mark.COMPLETE, new Row(0, 0, state), completeWakeUp);
       }
     } else if (mark == Mark.OPEN
-        ? isRowOutdated() && copiedSequence > 0
-        : copiedSequence >= Math.max(1, storedSequence)) {
+        ? isRowOutdated() && records.getCopiedSequence() > 0
+        : records.getCopiedSequence() >= Math.max(1, storedSequence)) {
       writeRow(Mark.OPEN, new Row(token, stateSequence, state), openWakeUp);
     }
   }
@@ -566,7 +544,7 @@ final class Replica implements RowClient.Listener, CopyListener {
 
   private void close() {
     setPhase(Phase.CLOSED);
-    if (sentSequence > 0 || originToken != 0) {
+    if (records.hasSent() || originToken != 0) {
       copies.retire(key, token);
     }
     owner.remove(this);

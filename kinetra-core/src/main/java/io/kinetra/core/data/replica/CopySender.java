@@ -82,6 +82,11 @@ public final class CopySender extends DataComponent {
     copies.retire(key, token);
   }
 
+  /** Returns the newest record of {@code key} whose confirmation was reported, or null. */
+  public @Nullable ReplicaRecord findConfirmed(ActorKey key) {
+    return copies.findConfirmed(key);
+  }
+
   /** Returns whether the pair or the next pair is empty, so that a record also needs the store. */
   public boolean isStoreRequired() {
     return changer == null || isStoreOnly() || changer.getJointPair().isEmpty();

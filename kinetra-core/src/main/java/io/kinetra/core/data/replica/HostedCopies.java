@@ -9,6 +9,7 @@ import io.kinetra.core.data.replica.HostedCopy.Phase;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A host's newest record of each name, and the decision when one is confirmed or dropped. */
 final class HostedCopies extends DataComponent {
@@ -56,6 +57,11 @@ final class HostedCopies extends DataComponent {
     if (quorum.streams.length == 0) {
       deferUpdate(copy);
     }
+  }
+
+  @Nullable ReplicaRecord findConfirmed(ActorKey key) {
+    HostedCopy copy = copies.get(key);
+    return copy == null ? null : copy.confirmed;
   }
 
   void retire(ActorKey key, long token) {

@@ -1,0 +1,142 @@
+package io.kinetra.core.data.ledger;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.replica.CopyListener;
+import io.kinetra.core.data.replica.CopySender;
+import io.kinetra.core.data.replica.ReplicaRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the records of one activation, and passes them to its holders. A sequence always names
+ * the same state, and the newest record has every change that was confirmed while the row is open.
+ *
+ * <p>Once the holders have refused a state, each further header comes with a <i>substitute</i>: the
+ * newest state that they have acknowledged, or none if the row is complete.
+ */
+final class RecordWriter {
+  private static final byte[] NO_BYTES = {};
+
+  private final CopySender copies;
+  private final ActorKey key;
+  private final long token;
+  private final CopyListener listener;
+  private @Nullable CopyHeader sentHeader;
+  private byte[] sentMetadata = NO_BYTES;
+
+  /** It always names the current state. Each change of the state or the header has a new one. */
+  private long lastSequence = 1;
+
+  private long sentSequence;
+  private long sufficientSequence;
+  private long copiedSequence;
+  private boolean isRefused;
+
+  /** The newest acknowledged record at the refusal, until the row is complete. */
+  private @Nullable ReplicaRecord substitute;
+
+  RecordWriter(CopySender copies, ActorKey key, long token, CopyListener listener) {
+    this.copies = copies;
+    this.key = key;
+    this.token = token;
+    this.listener = listener;
+  }
+
+  /** Returns the sequence of a new state. */
+  long allocateSequence() {
+    return ++lastSequence;
+  }
+
+  /** Returns the sequence of the newest record that the holders have acknowledged, or 0. */
+  long getCopiedSequence() {
+    return copiedSequence;
+  }
+
+  boolean hasSent() {
+    return sentSequence > 0;
+  }
+
+  /** Returns whether the holders have refused a state, so that only the store confirms. */
+  boolean isRefused() {
+    return isRefused;
+  }
+
+  /** Returns whether an heir may find a record that lets it continue without asking the store. */
+  boolean canHeirsBypassStore() {
+    return sufficientSequence > 0
+        && copiedSequence <= sufficientSequence
+        && copies.canBeInherited();
+  }
+
+  /** {@code state} must be the current state. */
+  ReplicaRecord createRecord(CopyHeader header, byte[] state) {
+    return new ReplicaRecord(token, lastSequence, header.encode(), state);
+  }
+
+  void handleConfirmation(long sequence) {
+    copiedSequence = Math.max(copiedSequence, sequence);
+  }
+
+  void handleRefusal() {
+    if (!isRefused) {
+      isRefused = true;
+      ReplicaRecord acknowledged = copies.findConfirmed(key);
+      substitute = acknowledged != null && acknowledged.token() == token ? acknowledged : null;
+      sentHeader = null; // The refused record may have had the header that the heirs must get.
+    }
+  }
+
+  /** Throws if heirs would get a substitute that is older than {@code confirmedSequence}. */
+  void checkSubstitute(long confirmedSequence) {
+    if (substitute != null && substitute.sequence() < confirmedSequence) {
+      throw new IllegalStateException(
+          ("name=" + key + " has confirmed sequence=" + confirmedSequence)
+              + (", but its copies have the state of sequence=" + substitute.sequence()));
+    }
+  }
+
+  /** Sends {@code header} with the current {@code state} or its substitute, if either is new. */
+  void write(CopyHeader header, byte[] state, boolean isUrgent) {
+    if (substitute != null) {
+      writeSubstitute(header, substitute.state(), isUrgent);
+      return;
+    }
+    if (trySetHeader(header)) {
+      lastSequence = Math.max(lastSequence, sentSequence + 1);
+    }
+    if (sentSequence < lastSequence) {
+      send(header, state, isUrgent);
+    }
+  }
+
+  /** Sends only {@code header}, after a refusal. The row must be complete. */
+  void writeName(CopyHeader header) {
+    substitute = null;
+    writeSubstitute(header, NO_BYTES, /* isUrgent= */ false);
+  }
+
+  /** The record gets a sequence of its own, between two that name the current state. */
+  private void writeSubstitute(CopyHeader header, byte[] state, boolean isUrgent) {
+    if (trySetHeader(header)) {
+      lastSequence++;
+      send(header, state, isUrgent);
+      lastSequence++;
+    }
+  }
+
+  /** Returns false if the last record had {@code header}. */
+  private boolean trySetHeader(CopyHeader header) {
+    if (header.equals(sentHeader)) {
+      return false;
+    }
+    sentHeader = header;
+    sentMetadata = header.encode();
+    return true;
+  }
+
+  private void send(CopyHeader header, byte[] state, boolean isUrgent) {
+    sentSequence = lastSequence;
+    sufficientSequence = header.isSufficient() ? sentSequence : sufficientSequence;
+    ReplicaRecord record = new ReplicaRecord(token, sentSequence, sentMetadata, state);
+    copies.write(key, record, listener, isUrgent);
+  }
+}
