@@ -3,8 +3,6 @@ package io.kinetra.events;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.core.codec.IncompatibleSchemaException;
-import io.kinetra.core.codec.Schema;
-import io.kinetra.core.codec.SchemaComparison;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.events.EventPage.Entry;
@@ -31,7 +29,10 @@ final class EventLog {
 
   private static final Cursor UNOPENED = new Cursor(0, 0);
 
-  /** The encoded schema of the events up to {@code lastOffset}, and after those of the previous. */
+  /**
+   * An encoded schema, with the latest event that it has written. Each occurs once, however two
+   * releases alternate, and the list is ordered by {@code lastOffset}.
+   */
   private record WriterSchema(byte[] schema, long lastOffset) {}
 
   private final List<Entry> entries = new ArrayList<>();
@@ -55,41 +56,32 @@ final class EventLog {
     hasLoss = isOpen();
   }
 
-  /**
-   * Records a marked loss, and drops the events that a codec with {@code readerSchema} would
-   * misread. Returns whether the log has changed.
-   */
-  boolean repair(long fencingToken, byte[] readerSchema) {
+  /** Records a marked loss, and returns whether the log has changed. */
+  boolean recordLoss(long fencingToken) {
     boolean isChanged = hasLoss;
     if (hasLoss) {
       hasLoss = false;
       addEntry(fencingToken, null);
     }
-    for (WriterSchema writer : List.copyOf(schemas)) {
-      if (hasConflict(writer.schema(), readerSchema)) {
-        removeOldest((int) (writer.lastOffset() - start.offset()));
-        isChanged = true;
-      }
-    }
     return isChanged;
   }
 
-  private static boolean hasConflict(byte[] writerSchema, byte[] readerSchema) {
-    return writerSchema.length > 0
-        && readerSchema.length > 0
-        && !Arrays.equals(writerSchema, readerSchema)
-        && !new SchemaComparison(Schema.fromBytes(writerSchema), Schema.fromBytes(readerSchema))
-            .getConflicts()
-            .isEmpty();
+  /** Returns the schemas of the events after {@code offset}. */
+  List<byte[]> listSchemasAfter(long offset) {
+    List<byte[]> result = new ArrayList<>(1);
+    for (WriterSchema writer : schemas) {
+      if (writer.lastOffset() > offset) {
+        result.add(writer.schema());
+      }
+    }
+    return result;
   }
 
   /** Returns the page of the new entry. At least the latest {@code retentionSize} bytes remain. */
   EventPage appendEvent(long fencingToken, byte[] event, byte[] schema, int retentionSize) {
     Cursor previous = getCursorBefore(entries.size());
     Entry entry = addEntry(fencingToken, event);
-    if (!schemas.isEmpty() && Arrays.equals(schemas.get(schemas.size() - 1).schema(), schema)) {
-      schemas.remove(schemas.size() - 1);
-    }
+    schemas.removeIf(writer -> Arrays.equals(writer.schema(), schema));
     schemas.add(new WriterSchema(schema, entry.cursor().offset()));
     if (size > retentionSize + retentionSize / TRIM_DIVISOR) {
       int count = 0;

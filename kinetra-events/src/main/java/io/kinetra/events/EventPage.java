@@ -11,9 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param isGap whether the log lacks the cursor that was read from
  * @param isFirst whether the log has nothing before {@code start}
  * @param isLast whether the log had nothing after these entries
+ * @param otherSchemas the encoded schemas that may have written these entries, except the host's,
+ *     which each member has compared when it joined
  */
 public record EventPage(
-    Cursor start, List<Entry> entries, boolean isGap, boolean isFirst, boolean isLast) {
+    Cursor start,
+    List<Entry> entries,
+    boolean isGap,
+    boolean isFirst,
+    boolean isLast,
+    List<byte[]> otherSchemas) {
+  public EventPage(
+      Cursor start, List<Entry> entries, boolean isGap, boolean isFirst, boolean isLast) {
+    this(start, entries, isGap, isFirst, isLast, List.of());
+  }
+
   /**
    * One entry.
    *

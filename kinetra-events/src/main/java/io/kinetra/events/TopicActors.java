@@ -11,11 +11,13 @@ import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableContext;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
-/** The actors of one {@link TopicKind}; {@code eventSchema} is empty for a hand-written codec. */
-record TopicActors(byte[] eventSchema, int retentionSize, Duration idleTimeout) {
+/** The actors of one {@link TopicKind}. */
+record TopicActors(EventType eventType, int retentionSize, Duration idleTimeout) {
   private static final String EXPIRY_REMINDER = "expiry";
 
   Actor<TopicMessage, EventPage> createMemoryTopic() {
@@ -35,7 +37,7 @@ record TopicActors(byte[] eventSchema, int retentionSize, Duration idleTimeout) 
     if (!(message instanceof TopicMessage.Append append)) {
       TopicMessage.Read read = (TopicMessage.Read) message;
       EventPage page = log.readPage(read);
-      reply.send(page);
+      reply.send(addSchemas(page, log));
       // A duplicate under the policy available lacks later events too, but it cannot write.
       return read.cursor() != null && page.start().compareTo(read.cursor()) < 0;
     }
@@ -45,14 +47,24 @@ record TopicActors(byte[] eventSchema, int retentionSize, Duration idleTimeout) 
           "event size=" + append.event().length + " must be <= " + TopicKind.MAX_EVENT_SIZE);
       return false;
     }
+    byte[] schema = Objects.requireNonNullElse(append.schema(), eventType.getSchema());
     EventPage page =
-        log.appendEvent(context.getFencingToken(), append.event(), eventSchema, retentionSize);
-    context.publish(page);
+        log.appendEvent(context.getFencingToken(), append.event(), schema, retentionSize);
+    context.publish(addSchemas(page, log));
     Cursor end = page.entries().get(0).cursor();
     reply.send(
         new EventPage(
             end, List.of(), /* isGap= */ false, /* isFirst= */ false, /* isLast= */ true));
     return true;
+  }
+
+  private EventPage addSchemas(EventPage page, EventLog log) {
+    List<byte[]> schemas = log.listSchemasAfter(page.start().offset());
+    schemas.removeIf(schema -> Arrays.equals(schema, eventType.getSchema()));
+    return schemas.isEmpty()
+        ? page
+        : new EventPage(
+            page.start(), page.entries(), page.isGap(), page.isFirst(), page.isLast(), schemas);
   }
 
   private static final class MemoryTopic implements Actor<TopicMessage, EventPage> {
@@ -95,7 +107,7 @@ record TopicActors(byte[] eventSchema, int retentionSize, Duration idleTimeout) 
 
     @Override
     public void restoreState(byte[] state) {
-      log = Codecs.fromBytes(EventLog.CODEC, state);
+      log = Codecs.fromBytes(settings.eventType().createLogCodec(), state);
     }
   }
 
@@ -111,7 +123,7 @@ record TopicActors(byte[] eventSchema, int retentionSize, Duration idleTimeout) 
     @Override
     public void onStart(
         DurableContext<EventLog, TopicMessage, EventPage> context, StartReason reason) {
-      if (context.getState().repair(context.getFencingToken(), settings.eventSchema())) {
+      if (context.getState().recordLoss(context.getFencingToken())) {
         context.replicate(context.getState());
       }
     }

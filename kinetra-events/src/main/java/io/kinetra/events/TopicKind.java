@@ -7,7 +7,7 @@ import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
-import io.kinetra.core.codec.Schema;
+import io.kinetra.core.codec.StoredValues;
 import io.kinetra.store.DurableKind;
 import java.time.Duration;
 import java.util.Objects;
@@ -61,9 +61,7 @@ public final class TopicKind<E> implements Application {
     this.idleTimeout = idleTimeout;
     TopicActors actors =
         new TopicActors(
-            eventCodec instanceof Schema.Provider provider
-                ? provider.getEncodedSchema()
-                : new byte[0],
+            new EventType(eventCodec),
             retentionSize,
             Objects.requireNonNullElse(
                 idleTimeout, storage == Storage.MEMORY ? MEMORY_IDLE_TIMEOUT : STORE_IDLE_TIMEOUT));
@@ -72,8 +70,8 @@ public final class TopicKind<E> implements Application {
 
   private static ActorKind<TopicMessage, EventPage> defineActorKind(
       String name, Storage storage, TopicActors actors) {
-    Codec<TopicMessage> messageCodec = Codecs.forType(TopicMessage.class);
-    Codec<EventPage> pageCodec = Codecs.forType(EventPage.class);
+    Codec<TopicMessage> messageCodec = actors.eventType().createMessageCodec();
+    Codec<EventPage> pageCodec = actors.eventType().createPageCodec();
     if (storage == Storage.MEMORY) {
       return ActorKind.of(name, messageCodec, pageCodec, actors::createMemoryTopic)
           .withActivationOnDemand();
@@ -81,7 +79,7 @@ public final class TopicKind<E> implements Application {
     DurableKind<EventLog, TopicMessage, EventPage> kind =
         DurableKind.of(
             name,
-            EventLog.CODEC,
+            actors.eventType().createLogCodec(),
             EventLog::new,
             messageCodec,
             pageCodec,
@@ -156,7 +154,8 @@ public final class TopicKind<E> implements Application {
 
   /** Returns the message that appends {@code event}. Its reply means that the log has it. */
   public TopicMessage createAppend(E event) {
-    return new TopicMessage.Append(Codecs.toBytes(eventCodec, event));
+    return new TopicMessage.Append(
+        Codecs.toBytes(eventCodec, event), StoredValues.getSchema(eventCodec).clone());
   }
 
   public ActorRef<TopicMessage, EventPage> getRef(String topicName) {

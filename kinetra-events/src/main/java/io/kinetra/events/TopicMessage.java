@@ -4,8 +4,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A message to a topic, which answers with an {@link EventPage}. */
 public sealed interface TopicMessage {
-  /** The result of {@link TopicKind#createAppend}. */
-  record Append(byte[] event) implements TopicMessage {}
+  /**
+   * The result of {@link TopicKind#createAppend}.
+   *
+   * @param schema the encoded schema of {@code event}. It is null from release 0.4.0, and the host
+   *     then records its own
+   */
+  record Append(byte[] event, byte @Nullable [] schema) implements TopicMessage {
+    public Append(byte[] event) {
+      this(event, null);
+    }
+  }
 
   /**
    * Asks for the entries after {@code cursor}.

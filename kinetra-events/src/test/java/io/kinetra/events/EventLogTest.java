@@ -1,10 +1,18 @@
 package io.kinetra.events;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.core.codec.Schema;
+import io.kinetra.core.codec.SchemaComparison;
+import io.kinetra.core.codec.StoredValues;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Properties;
 import org.junit.jupiter.api.Test;
 
 class EventLogTest {
@@ -70,8 +78,8 @@ class EventLogTest {
     appendEvents(7, 2, 1, NO_SCHEMA);
     log.markLoss();
     appendEvents(7, 0, 0, NO_SCHEMA);
-    assertThat(log.repair(9, NO_SCHEMA)).isTrue();
-    assertThat(log.repair(10, NO_SCHEMA)).isFalse();
+    assertThat(log.recordLoss(9)).isTrue();
+    assertThat(log.recordLoss(10)).isFalse();
     appendEvents(10, 1, 1, NO_SCHEMA);
 
     assertThat(readAfter(7, 1).entries())
@@ -82,16 +90,70 @@ class EventLogTest {
         .returns(new Cursor(9, 3), EventPage::start);
   }
 
-  @Test
-  void dropsOnlyTheEventsThatANewTypeWouldMisread() {
-    appendEvents(7, 2, 1, getSchema(First.class));
-    assertThat(log.repair(8, getSchema(Extended.class))).isFalse();
-    assertThat(log.repair(8, getSchema(Conflicting.class))).isTrue();
-    appendEvents(8, 1, 1, getSchema(Conflicting.class));
-    assertThat(log.repair(9, getSchema(Conflicting.class))).isFalse();
+  private EventLog decodeLog(Class<?> eventType) {
+    return Codecs.fromBytes(
+        new EventType(Codecs.forType(eventType)).createLogCodec(),
+        Codecs.toBytes(EventLog.CODEC, log));
+  }
 
-    assertThat(readAfter(7, 1).isGap()).isTrue();
-    assertThat(listCursors(readAfter(7, 1))).containsExactly(new Cursor(8, 3));
-    assertThat(readAfter(7, 2).isGap()).isFalse();
+  @Test
+  void refusesAConflictingTypeWhileItRetainsAnEventOfTheFormerOne() {
+    appendEvents(7, 2, 1, getSchema(First.class));
+
+    assertThatThrownBy(() -> decodeLog(Conflicting.class)).hasMessageContaining("'text'");
+    log = decodeLog(Extended.class);
+    assertThat(listCursors(readAfter(7, 0))).containsExactly(new Cursor(7, 1), new Cursor(7, 2));
+
+    appendEvents(8, 130, 984, getSchema(Conflicting.class));
+    assertThat(decodeLog(Conflicting.class).listSchemasAfter(0)).hasSize(1);
+  }
+
+  @Test
+  void storesEachSchemaOnceWhileTwoReleasesAlternate() {
+    for (int round = 0; round < 3; round++) {
+      appendEvents(7, 1, 1, getSchema(Extended.class));
+      appendEvents(7, 1, 1, getSchema(First.class));
+    }
+
+    assertThat(log.listSchemasAfter(0))
+        .containsExactly(getSchema(Extended.class), getSchema(First.class));
+    assertThat(log.listSchemasAfter(5)).containsExactly(getSchema(First.class));
+  }
+
+  /** Returns bytes that release 0.4.0 has written for the event {@code First("hi")}. */
+  private static byte[] readFixture(String name) throws IOException {
+    try (InputStream input =
+        EventLogTest.class.getResourceAsStream("/release-0.4.0/topic.properties")) {
+      Properties fixtures = new Properties();
+      fixtures.load(input);
+      return HexFormat.of().parseHex(fixtures.getProperty(name));
+    }
+  }
+
+  private static <T> T decodeFixture(String name, Codec<T> codec) throws IOException {
+    byte[] schema = readFixture(name + "_schema");
+    Schema own = ((Schema.Provider) codec).getSchema();
+    assertThat(new SchemaComparison(Schema.fromBytes(schema), own).getConflicts()).isEmpty();
+    assertThat(StoredValues.isFullyReadable(readFixture(name), schema, codec)).isTrue();
+    return Codecs.fromBytes(codec, readFixture(name));
+  }
+
+  @Test
+  void readsTheLogAppendAndPageOfRelease040() throws IOException {
+    EventType type = new EventType(Codecs.forType(First.class));
+    byte[] event = Codecs.toBytes(Codecs.forType(First.class), new First("hi"));
+
+    log = Codecs.fromBytes(type.createLogCodec(), readFixture("log"));
+    var append = (TopicMessage.Append) decodeFixture("append", type.createMessageCodec());
+    EventPage page = decodeFixture("page", type.createPageCodec());
+
+    assertThat(Codecs.toBytes(EventLog.CODEC, log)).isEqualTo(readFixture("log"));
+    assertThat(
+            List.of(
+                readAfter(7, 0).entries().get(0).event(),
+                append.event(),
+                page.entries().get(0).event()))
+        .containsOnly(event);
+    assertThat(append.schema()).isNull();
   }
 }
