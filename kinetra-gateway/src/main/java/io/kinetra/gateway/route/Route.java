@@ -1,6 +1,8 @@
 package io.kinetra.gateway.route;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.events.OnlinePlayers;
+import io.kinetra.events.Revocations;
 import io.kinetra.gateway.auth.Authorizer;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.auth.RouteCall;
@@ -41,6 +43,12 @@ public record Route<M, R>(
       @Nullable Function<Caller, ? extends M> onConnect,
       @Nullable Function<Caller, ? extends M> onDisconnect,
       boolean connectsEachPlayer) {}
+
+  /** Returns whether the kind is Kinetra's own, whose names are fixed. */
+  public boolean isBuiltIn() {
+    return kind.name().equals(Revocations.REF.kind().name())
+        || kind.name().equals(OnlinePlayers.KIND.name());
+  }
 
   /** Returns the message of one call, or throws a {@link RefusedException}. */
   public M createMessage(String methodName, RouteCall call, Payload body) {

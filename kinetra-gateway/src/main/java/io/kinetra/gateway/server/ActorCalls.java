@@ -101,11 +101,20 @@ final class ActorCalls {
         });
   }
 
+  /** Returns whether {@code caller} may start {@code target} without a message of its route. */
+  boolean canCreate(Caller caller, Target<?, ?> target) {
+    return !target.route().isBuiltIn()
+        && (authenticator.canManageActors(caller)
+            || caller.role() == Caller.Role.SERVICE
+            || target.route().isCreateAllowed());
+  }
+
   void create(Caller caller, Target<?, ?> target, Consumer<Result> callback) {
-    if (!authenticator.canManageActors(caller)
-        && caller.role() != Caller.Role.SERVICE
-        && !target.route().isCreateAllowed()) {
-      throw new RefusedException(Reason.FORBIDDEN, "players may not create actors of this kind");
+    if (!canCreate(caller, target)) {
+      throw new RefusedException(
+          Reason.FORBIDDEN,
+          (target.route().isBuiltIn() ? "clients" : "players")
+              + " may not create actors of this kind");
     }
     Consumer<Outcome<Owner>> handler =
         createHandler(caller, callback, owner -> describeOwner(caller, owner));
@@ -158,14 +167,27 @@ final class ActorCalls {
     }
   }
 
-  /** Consults the route's hook; {@code callback} gets null if the caller may reach the actor. */
+  /**
+   * Consults the route's hook; {@code callback} gets null if the caller may reach the actor. A
+   * decision that began before a revocation grants nothing, so the hook is then consulted again.
+   */
   void authorize(Caller caller, Target<?, ?> target, Consumer<Result.@Nullable Refused> callback) {
+    long revocationCount = gateway.countRevokedGrants(caller, target);
+    Consumer<Result.@Nullable Refused> handler =
+        refusal -> {
+          if (gateway.countRevokedGrants(caller, target) == revocationCount) {
+            callback.accept(refusal);
+          } else {
+            failures.runUnlessRefused(
+                refusal, () -> authorize(caller, target, callback), callback::accept);
+          }
+        };
     this.<Boolean>consultHook(
         caller,
         target,
         Objects.requireNonNull(target.route().authorizer())::authorize,
         isAllowed ->
-            callback.accept(
+            handler.accept(
                 Boolean.TRUE.equals(isAllowed)
                     ? null
                     : new Result.Refused(

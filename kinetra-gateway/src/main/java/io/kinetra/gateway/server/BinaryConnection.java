@@ -52,6 +52,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   final Fences fences = new Fences();
   final ClientClock clientClock = new ClientClock();
   final InputWindow inputWindow;
+  final AcceptedInputs acceptedInputs = new AcceptedInputs(MAX_CHANNEL_COUNT);
 
   private final Queue<InputChannel> unconfirmedChannels = new ArrayDeque<>(0);
   private final Runnable delayedFlush = this::runDelayedFlush;
@@ -162,7 +163,9 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
       handleWatch(openSession, watch);
     } else if (frame instanceof ClientFrame.Begin begin) {
       if (tryAdmitChannel(begin.channel(), begin.firstUnsent())) {
-        openChannel(new InputChannel(this, openSession, begin));
+        boolean hasAcceptedInput = acceptedInputs.tryRemoveChannel(begin);
+        controlFrameBudget += hasAcceptedInput ? 1 : 0; // The gateway has caused this frame.
+        openChannel(new InputChannel(this, openSession, begin, hasAcceptedInput));
       }
     } else if (frame instanceof ClientFrame.Subscribe subscribe) {
       if (tryAdmitChannel(subscribe.channel(), 0)) {
@@ -351,6 +354,14 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     List.copyOf(channels.values()).stream()
         .filter(open -> actorFilter.test(open.actor))
         .forEach(ClientChannel::recheckAccess);
+  }
+
+  @Override
+  public void handleDenial(String actor, Result.Refused refusal) {
+    channels.values().stream()
+        .filter(open -> open.actor.equals(actor))
+        .toList()
+        .forEach(open -> open.refuse(refusal));
   }
 
   @Override

@@ -23,6 +23,9 @@ final class ClientSession {
     /** Runs when the caller has lost the access to {@code actor}, after its watch has ended. */
     void handleWatchEnd(String actor, Result.Refused refusal);
 
+    /** Runs when the caller has lost the access to {@code actor}, to end its other channels. */
+    default void handleDenial(String actor, Result.Refused refusal) {}
+
     /** Runs when the last pending request has its result. */
     void handleIdle();
 
@@ -216,12 +219,22 @@ final class ClientSession {
           if (!isClosed || request.operation() == ClientRequest.Operation.TELL) {
             gateway.failures.runUnlessRefused(
                 request.operation() == ClientRequest.Operation.UNWATCH ? null : refusal,
-                () -> runOperation(target, request, callback),
+                () -> runOperation(recheckTarget(target, request), request, callback),
                 callback::accept);
           }
           reportIfIdle();
         });
     pendingRequestCount++;
+  }
+
+  /** The token may have changed or ended while {@code request} has waited, also after the close. */
+  private Target<?, ?> recheckTarget(Target<?, ?> target, ClientRequest request) {
+    if (request.operation() == ClientRequest.Operation.UNWATCH) {
+      return target;
+    }
+    checkToken();
+    long unused = gateway.checkRevocations(caller, revocationVersion);
+    return resolveTarget(target.actor());
   }
 
   private void runOperation(Target<?, ?> target, ClientRequest request, Consumer<Result> callback) {
@@ -311,9 +324,12 @@ final class ClientSession {
   private void handleDecision(String actor, Result.@Nullable Refused refusal) {
     if (refusal == null) {
       watches.resumeWatch(actor);
-    } else if (Grants.isDenial(refusal) && watches.isWatching(actor)) {
-      watches.removeWatch(actor);
-      output.handleWatchEnd(actor, refusal);
+    } else if (Grants.isDenial(refusal)) {
+      if (watches.isWatching(actor)) {
+        watches.removeWatch(actor);
+        output.handleWatchEnd(actor, refusal);
+      }
+      output.handleDenial(actor, refusal);
     }
   }
 

@@ -165,6 +165,11 @@ final class GatewayContext {
         : 0;
   }
 
+  /** Returns a number that rises with each revocation of this grant, and rarely of another. */
+  long countRevokedGrants(Caller caller, Target<?, ?> target) {
+    return revocations == null ? 0 : revocations.countRevokedGrants(caller.id(), target.actor());
+  }
+
   /** Returns why this gateway should get no clients, although its node is ready. */
   List<String> findProblems() {
     List<String> problems = new ArrayList<>(node.findServiceProblems());

@@ -5,11 +5,9 @@ import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.Result;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -56,9 +54,6 @@ final class Grants {
   private final Map<String, List<Consumer<Result.@Nullable Refused>>> waitersByActor =
       new HashMap<>();
 
-  /** The actors whose pending decision has begun before a revocation, and so grants nothing. */
-  private Set<String> outdatedActors = Set.of();
-
   Grants(
       Connection<?> connection,
       Supplier<Caller> caller,
@@ -88,7 +83,7 @@ final class Grants {
   void requestGrant(Target<?, ?> target, Consumer<Result.@Nullable Refused> waiter) {
     String actor = target.actor();
     if (!isPending(actor)) {
-      consultHook(target);
+      calls.authorize(caller.get(), target, refusal -> handleDecision(actor, refusal));
     }
     waitersByActor.computeIfAbsent(actor, unused -> new ArrayList<>()).add(waiter);
   }
@@ -117,24 +112,6 @@ final class Grants {
 
   void revokeGrants(Predicate<String> actorFilter) {
     grantsByActor.keySet().removeIf(actorFilter);
-    outdatedActors = new HashSet<>(outdatedActors);
-    waitersByActor.keySet().stream().filter(actorFilter).forEach(outdatedActors::add);
-  }
-
-  private void consultHook(Target<?, ?> target) {
-    String actor = target.actor();
-    calls.authorize(
-        caller.get(),
-        target,
-        refusal -> {
-          if (outdatedActors.contains(actor)) {
-            outdatedActors.remove(actor);
-            failures.runUnlessRefused(
-                refusal, () -> consultHook(target), failure -> handleDecision(actor, failure));
-          } else {
-            handleDecision(actor, refusal);
-          }
-        });
   }
 
   private void handleDecision(String actor, Result.@Nullable Refused refusal) {

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.TraceParent;
 import io.kinetra.gateway.auth.Caller;
+import io.kinetra.gateway.auth.Credential;
 import io.kinetra.gateway.metrics.GatewayMetrics;
 import io.kinetra.gateway.protocol.MessageWriter;
 import io.kinetra.gateway.protocol.Payload;
@@ -72,7 +73,8 @@ final class HttpApi {
     } else if (path.startsWith(ACTORS_PREFIX)) {
       handleActorRequest(request, path, result -> responder.accept(createResponse(result)));
     } else if (path.startsWith("/v1/") || path.equals(METRICS_PATH)) {
-      handleAdminRequest(request.method() + " " + path, authenticate(request), responder);
+      handleAdminRequest(
+          request.method() + " " + path, authenticate(request).getCaller(), responder);
     } else if (request.method().equals(HttpMethod.GET)
         || request.method().equals(HttpMethod.HEAD)) {
       gateway.addressLimiter.getAdmission(client.getHostString()).run();
@@ -124,25 +126,23 @@ final class HttpApi {
     }
   }
 
-  private Caller authenticate(FullHttpRequest request) {
+  private Credential authenticate(FullHttpRequest request) {
     String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     boolean isBearer =
         authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
-    Caller caller =
-        gateway
-            .authenticator
-            .authenticate(
-                isBearer ? authorization.substring(BEARER_PREFIX.length()).strip() : "",
-                decodeUtf8(
-                    request.headers().get(PLAYER_HEADER, ""),
-                    "the header Kinetra-Player must be UTF-8"))
-            .getCaller();
-    gateway.getAdmission(caller).run();
-    return caller;
+    Credential credential =
+        gateway.authenticator.authenticate(
+            isBearer ? authorization.substring(BEARER_PREFIX.length()).strip() : "",
+            decodeUtf8(
+                request.headers().get(PLAYER_HEADER, ""),
+                "the header Kinetra-Player must be UTF-8"));
+    gateway.getAdmission(credential.getCaller()).run();
+    return credential;
   }
 
   private void handleActorRequest(FullHttpRequest request, String path, Consumer<Result> callback) {
-    Caller caller = authenticate(request);
+    Credential credential = authenticate(request);
+    Caller caller = credential.getCaller();
     gateway.checkBan(caller);
     String[] segments = path.substring(ACTORS_PREFIX.length()).split("/", -1);
     HttpMethod method = request.method();
@@ -179,10 +179,17 @@ final class HttpApi {
           }
         };
     if (target.needsAuthorization(caller)) {
+      Runnable delayedAction =
+          () -> {
+            // The access may have ended while the hook has decided.
+            credential.checkValidity();
+            gateway.checkBan(caller);
+            action.run();
+          };
       calls.authorize(
           caller,
           target,
-          refusal -> gateway.failures.runUnlessRefused(refusal, action, callback::accept));
+          refusal -> gateway.failures.runUnlessRefused(refusal, delayedAction, callback::accept));
     } else {
       action.run();
     }

@@ -4,7 +4,9 @@ import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.stream.InputSender;
 import io.kinetra.gateway.protocol.BinaryResult;
+import io.kinetra.gateway.protocol.Payload;
 import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
 import io.kinetra.protocol.ClientFrame;
 import io.kinetra.protocol.GatewayFrame;
@@ -18,9 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One client's numbered inputs to one actor. They wait here for access and for the caller's rate.
+ *
+ * <p>Each transmission starts an actor that is activated on demand, and {@code BEGIN} names no
+ * method. So a caller who may not create the actor reaches it only once the route has accepted an
+ * input. Until then a new channel has a provisional session, which no actor knows.
  */
 final class InputChannel extends ClientChannel {
   private record WaitingInput(ClientFrame.Input frame, InputSender.Options options) {}
+
+  /** An actor's session ids are odd, and 0 stands for none. */
+  private static final long PROVISIONAL_SESSION_ID = 2;
 
   private final InputSender.Position position;
   private final Queue<WaitingInput> waitingInputs = new ArrayDeque<>(0);
@@ -30,13 +39,24 @@ final class InputChannel extends ClientChannel {
 
   private @Nullable InputRelay<?, ?> relay;
   private boolean hasSession;
+  private boolean isProvisional;
+  private boolean hasAcceptedInput;
+
+  /** How many of {@link #waitingInputs} the route has refused before the relay's start. */
+  private int refusedInputCount;
+
   private boolean isClosedByClient;
   private long nextSequence;
 
   /** The last of the applied inputs that the client has not been told of, or 0. */
   private long unreportedSequence;
 
-  InputChannel(BinaryConnection connection, ClientSession session, ClientFrame.Begin frame) {
+  /** {@code hasAcceptedInput} is true if this channel's provisional session has ended for one. */
+  InputChannel(
+      BinaryConnection connection,
+      ClientSession session,
+      ClientFrame.Begin frame,
+      boolean hasAcceptedInput) {
     super(connection, session, frame.channel(), frame.actor());
     hasSession = frame.session().length > 0;
     if ((hasSession && frame.session().length != Long.BYTES)
@@ -55,6 +75,8 @@ final class InputChannel extends ClientChannel {
             frame.firstUnconfirmed(),
             frame.firstUnsent());
     nextSequence = frame.firstUnconfirmed();
+    isProvisional = position.sessionId() == PROVISIONAL_SESSION_ID;
+    this.hasAcceptedInput = hasAcceptedInput;
   }
 
   /** Takes the next input, or throws what ends the connection. */
@@ -91,15 +113,100 @@ final class InputChannel extends ClientChannel {
                 Reason.UNAVAILABLE, "numbered inputs need `kinetra cluster upgrade`"));
         return;
       }
+      if (!tryAuthorizeRelay(target)) {
+        return;
+      }
       session.admitRequest();
       relay = new InputRelay<>(this, target, position);
     }
+    relay.updatePause();
     while (!waitingInputs.isEmpty()) {
       session.admitRequest();
       WaitingInput input = waitingInputs.remove();
       relay.addInput(input.frame(), input.options());
     }
     session.grants.renewGrant(target);
+  }
+
+  /** Returns whether the actor may get this channel's transmissions, or throws a refusal. */
+  private boolean tryAuthorizeRelay(Target<?, ?> target) {
+    if (target.route().methods().isEmpty()) {
+      throw new RefusedException(Reason.UNKNOWN_METHOD, "actors of this kind have no method");
+    }
+    if (isProvisional) {
+      decideProvisionalInputs(target);
+    } else if (hasAcceptedInput
+        || !target.route().kind().isActivatedOnDemand()
+        || connection.calls.canCreate(session.getCaller(), target)) {
+      return true;
+    } else if (hasSession) {
+      return tryAcceptResumedInput(target);
+    } else {
+      session.admitRequest();
+      isProvisional = true;
+      handleSession(PROVISIONAL_SESSION_ID);
+    }
+    return false;
+  }
+
+  /**
+   * The first accepted input ends the provisional session, because the client must have the actor's
+   * session before that input can be applied.
+   */
+  private void decideProvisionalInputs(Target<?, ?> target) {
+    while (!waitingInputs.isEmpty()) {
+      ClientFrame.Input input = waitingInputs.element().frame();
+      Result.Refused refusal = findRefusal(target, input);
+      if (refusal == null) {
+        connection.acceptedInputs.addChannel(number, actor);
+        handleEnd(input.sequence(), null);
+        return;
+      }
+      waitingInputs.remove();
+      handleOutcome(
+          input.sequence(), connection.gateway.encodeResult(refusal, BinaryResult::encode));
+    }
+  }
+
+  /**
+   * A client can invent a session. If the route refuses all repeated inputs, they end as unknown,
+   * because only the actor could tell whether another gateway has had them applied.
+   */
+  private boolean tryAcceptResumedInput(Target<?, ?> target) {
+    for (WaitingInput input : waitingInputs.stream().skip(refusedInputCount).toList()) {
+      if (findRefusal(target, input.frame()) == null) {
+        hasAcceptedInput = true;
+        return true;
+      }
+      refusedInputCount++;
+    }
+    if (refusedInputCount > 0 && nextSequence >= position.firstUnsent()) {
+      handleEnd(position.firstUnsent(), null);
+    }
+    return false;
+  }
+
+  /** Returns the route's refusal of {@code input}, or throws that of the caller's rate. */
+  private Result.@Nullable Refused findRefusal(Target<?, ?> target, ClientFrame.Input input) {
+    session.admitRequest();
+    try {
+      var unused =
+          target.createMessage(
+              session.getCaller(),
+              input.method(),
+              new Payload(input.body(), 0, input.body().length));
+      return null;
+    } catch (Throwable e) {
+      return connection.gateway.failures.toRefusal(e);
+    }
+  }
+
+  @Override
+  void recheckAccess() {
+    if (relay != null) {
+      relay.updatePause();
+    }
+    requestAccess();
   }
 
   @Override
@@ -111,6 +218,10 @@ final class InputChannel extends ClientChannel {
   void runPeriodicTasks() {
     if (relay != null) {
       relay.forgetNotedToken();
+      // The sender repeats an open or an input until it is decided, which needs the grant.
+      if (!isEnded() && (!hasSession || !bodyLengths.isEmpty())) {
+        recheckAccess();
+      }
     }
   }
 
@@ -165,7 +276,9 @@ final class InputChannel extends ClientChannel {
 
   @Override
   void refuse(Result.Refused refusal) {
-    handleEnd(Math.max(position.firstUnsent(), nextSequence - waitingInputs.size()), refusal);
+    long firstWaiting = nextSequence - waitingInputs.size();
+    handleEnd(
+        isProvisional ? firstWaiting : Math.max(position.firstUnsent(), firstWaiting), refusal);
   }
 
   @Override

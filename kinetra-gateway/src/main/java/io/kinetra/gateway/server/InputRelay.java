@@ -37,6 +37,7 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
   private @Nullable InputSender<M> sender;
 
   private boolean isRetryScheduled;
+  private boolean isPaused;
 
   /** The activation for which the recording has had this caller within the last second. */
   private long notedToken;
@@ -70,6 +71,15 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
   /** Runs about once a second, because each segment of the recording needs its own notes. */
   void forgetNotedToken() {
     notedToken = 0;
+  }
+
+  /** Pauses the sender while the caller has no grant, and resumes it otherwise. */
+  void updatePause() {
+    boolean isGrantMissing = !channel.session.grants.isGranted(target);
+    if (isPaused != isGrantMissing) {
+      isPaused = isGrantMissing;
+      submitCommand(started -> started.setPaused(isGrantMissing));
+    }
   }
 
   void stop(boolean endsSession) {

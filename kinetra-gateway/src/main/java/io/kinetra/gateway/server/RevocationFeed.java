@@ -11,7 +11,9 @@ import io.kinetra.gateway.protocol.Result;
 import io.kinetra.node.KinetraNode;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the {@link Revocations} to this gateway's players. It runs on the data loop. */
@@ -20,6 +22,7 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
   static final long NO_CONNECTION = Long.MAX_VALUE;
 
   private static final int MIN_PURGE_COUNT = 1_024;
+  private static final int GRANT_COUNTER_COUNT = 1 << 14;
 
   /** A player's latest {@link Revocations.Disconnect}, and the one whose ban ends last. */
   private record Disconnections(Revocations.Entry latest, Revocations.Entry longest) {
@@ -39,6 +42,9 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
   private volatile Map<String, Disconnections> disconnectionsByPlayer = new ConcurrentHashMap<>();
   private volatile @Nullable RevocationFollower follower;
   private volatile long appliedVersion;
+
+  /** The revoked grants by the hash of player and actor, which bounds their memory. */
+  private final AtomicLongArray grantCounters = new AtomicLongArray(GRANT_COUNTER_COUNT);
 
   RevocationFeed(KinetraNode node, PlayerSessions sessions) {
     this.node = node;
@@ -74,6 +80,16 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
       throw new RefusedException(Reason.FORBIDDEN, getMessage(found.latest()));
     }
     return version;
+  }
+
+  /** See {@link GatewayContext#countRevokedGrants}. */
+  long countRevokedGrants(String player, String actor) {
+    return grantCounters.get(getCounterIndex(player, actor))
+        + grantCounters.get(getCounterIndex(player, ""));
+  }
+
+  private static int getCounterIndex(String player, String actor) {
+    return Math.floorMod(Objects.hash(player, actor), GRANT_COUNTER_COUNT);
   }
 
   private static boolean isActive(Revocations.Entry ban) {
@@ -128,6 +144,7 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
         Result.Refused refusal = new Result.Refused(Reason.FORBIDDEN, getMessage(entry));
         sessions.forEachSession(disconnect.player(), session -> session.disconnect(refusal));
       } else if (entry.revocation() instanceof Revocations.RevokeGrant grant) {
+        grantCounters.incrementAndGet(getCounterIndex(grant.player(), grant.actor()));
         sessions.forEachSession(grant.player(), session -> session.revokeGrants(grant.actor()));
       }
     }

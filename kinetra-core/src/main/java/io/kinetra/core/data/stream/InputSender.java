@@ -129,6 +129,10 @@ public final class InputSender<M> {
   private long backoffNanos;
   private long hostToken;
   private ClockBound hostClock = new ClockBound();
+  private boolean isPaused;
+
+  /** Whether the backoff has ended during a pause. */
+  private boolean isRoundDue;
 
   /** What ends this sender once no transmission is pending. */
   private @Nullable Runnable ending;
@@ -170,6 +174,16 @@ public final class InputSender<M> {
     addEntry(entry);
   }
 
+  /** A paused sender starts no transmission, but reports the outcomes of the pending ones. */
+  public void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    if (isRoundDue) {
+      startRound();
+    } else {
+      sendEntries();
+    }
+  }
+
   /** Stops without a further callback. The session stays, for the client's next connection. */
   public void stop() {
     state = State.ENDED;
@@ -208,7 +222,8 @@ public final class InputSender<M> {
   }
 
   private void startRound() {
-    if (state != State.WAITING) {
+    isRoundDue = isPaused;
+    if (state != State.WAITING || isPaused) {
       return;
     }
     if (sessionId == 0) {
@@ -233,7 +248,7 @@ public final class InputSender<M> {
 
   private void sendEntries() {
     int maxCount = state == State.FLOWING ? MAX_PENDING_COUNT : state == State.PROBING ? 1 : 0;
-    while (pendingCount < maxCount && !unsentEntries.isEmpty()) {
+    while (!isPaused && pendingCount < maxCount && !unsentEntries.isEmpty()) {
       Entry entry = unsentEntries.remove();
       if (entry.type == InputHeader.Type.INPUT
           && scope.getNanoTime() > entry.options.expiryNanos()) {
