@@ -11,8 +11,11 @@ public final class WireVersions {
   /** The version of release 0.4.0. */
   public static final int V6 = 6;
 
+  /** The version of release 0.5.0. It adds messages and values, and changes no layout. */
+  public static final int V7 = 7;
+
   public static final int OLDEST = V4;
-  public static final int NEWEST = V6;
+  public static final int NEWEST = V7;
 
   private WireVersions() {}
 }

@@ -51,7 +51,7 @@ public final class ControlConfig {
               WireVersions.NEWEST,
               2,
               WireVersions.NEWEST,
-              "The newest wire version that the node supports. With 4, it founds a cluster that release 0.3.0 can join. 2 and 3 mean 4 and 5.")
+              "The newest wire version that the node supports. With 6, it founds a cluster that release 0.4.0 can join, and with 4 one for 0.3.0. 2 and 3 mean 4 and 5.")
           .mapValue(version -> version < WireVersions.OLDEST ? version + 2 : version);
 
   private final Config config;

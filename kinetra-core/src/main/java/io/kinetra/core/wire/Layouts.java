@@ -3,6 +3,7 @@ package io.kinetra.core.wire;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
@@ -176,6 +177,10 @@ public final class Layouts {
               createLayout(
                   fields[index].getGenericType(), encoded == null ? null : encoded.value());
           Since since = components[index].getAnnotation(Since.class);
+          if (since != null && since.value() != WireVersions.V6) {
+            throw new LinkageError(
+                "field=" + fields[index] + " needs a new message: TypeCode marks only version 6");
+          }
           layouts[index] = since == null ? layout : layout.toAddedIn(since.value());
         }
         constructor =

@@ -141,7 +141,7 @@ class ControlMessageTest {
             new JoinMessages.JoinRequest(
                 ADDRESS, "c", 1, 2, 3, 4, 5, 6, 7, profile, true, List.of(9L)),
             "4e e8b9848080c00201630100000002000000000000000300000004000000"
-                + "0500000006070604060000000001 01 0900000000000000"),
+                + "0500000006070604070000000001 01 0900000000000000"),
         new Golden(new JoinMessages.Welcome(VIEW, 1, 2, 3, 4), "4f VIEW 01000000020304"),
         new Golden(new JoinMessages.SnapshotRequest(VIEW, 1), "50 VIEW 01"),
         new Golden(
@@ -175,7 +175,7 @@ class ControlMessageTest {
                 1, PEER, 2, RECORDS, 3, 4, true, false, true, false, 5, 6, NONE, false, false,
                 false, 0, profile),
             "55 0100000000000000016301000000000000000200000000000000030202"
-                + "02010100000000000000e8b9848080c00202030401000100050000000600000006040600000000"),
+                + "02010100000000000000e8b9848080c00202030401000100050000000600000006040700000000"),
         new Golden(
             new RecoveryMessages.InEpoch(2, 7, new RecoveryMessages.DiscoveryRequest(PEER)),
             "ec 02 07 52 0163 0100000000000000 0200000000000000 030202"),

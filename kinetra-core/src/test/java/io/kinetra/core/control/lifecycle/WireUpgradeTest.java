@@ -57,7 +57,7 @@ class WireUpgradeTest {
   @Test
   void foundsAClusterWithTheNewestVersionThatEverySeedSupports() {
     assertThat(ControlCluster.startFormed(1, 5).get(0).getState().view().getWireVersion())
-        .isEqualTo(6);
+        .isEqualTo(7);
     assertThat(cluster.get(0).getState().view().getWireVersion()).isEqualTo(4);
   }
 
