@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The attempts of one {@link ActorSystem#retry}. */
 final class RetriedCall<T> {
   private final ActorSystem system;
+  private final CallbackBinder binder;
   private final RetryPolicy policy;
   private final Supplier<AsyncResult<T>> call;
   private final long deadlineNanos;
@@ -21,7 +22,7 @@ final class RetriedCall<T> {
     this.system = system;
     this.policy = policy;
     this.call = call;
-    CallbackBinder binder = CallbackBinder.of(system);
+    binder = CallbackBinder.of(system);
     result = new AsyncResult<>(binder);
     nextAttempt = binder.bindToTrace(this::startAttempt);
     deadlineNanos = system.getNanoTime() + policy.timeout().toNanos();
@@ -35,11 +36,16 @@ final class RetriedCall<T> {
 
   private void handleOutcome(Outcome<T> outcome) {
     unknown = outcome instanceof Outcome.Unknown ? outcome : unknown;
+    Outcome<T> last = outcome instanceof Outcome.Refused && unknown != null ? unknown : outcome;
     if (policy.allowsRetry(outcome) && deadlineNanos - system.getNanoTime() >= delayNanos) {
-      system.schedule(delayNanos - system.getRandom().nextLong(delayNanos / 2), nextAttempt);
+      long waitNanos = delayNanos - system.getRandom().nextLong(delayNanos / 2);
+      Runnable abortTask = binder.bindToTrace(() -> result.complete(last));
+      if (!binder.tryScheduleRetry(waitNanos, nextAttempt, abortTask)) {
+        system.schedule(waitNanos, nextAttempt);
+      }
       delayNanos = Math.min(2 * delayNanos, policy.maxDelay().toNanos());
     } else {
-      result.complete(outcome instanceof Outcome.Refused && unknown != null ? unknown : outcome);
+      result.complete(last);
     }
   }
 }

@@ -11,8 +11,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Confirms a durable actor's numbered inputs, each with the write that contains it. No other output
- * waits for these writes.
+ * Confirms a durable actor's numbered inputs, each with the write that contains it. Later outputs
+ * wait for that too; see {@link StateContext#holdOutputsForInputs}.
  */
 final class DurableInputs<M, R> implements NumberedInput.Host<M, R> {
   /**
@@ -69,6 +69,7 @@ final class DurableInputs<M, R> implements NumberedInput.Host<M, R> {
   @Override
   public boolean runHandler(M message, Reply<R> reply) {
     long version = state.getVersion();
+    context.inputVersion = version;
     handler.accept(message, reply);
     return state.getVersion() != version;
   }
@@ -84,7 +85,7 @@ final class DurableInputs<M, R> implements NumberedInput.Host<M, R> {
   public boolean holdOutputs() {
     boolean hasOutput = context.gate.hasUnsealedOutput();
     context.isPersistRequested |= hasOutput;
-    return hasOutput || state.isStopped; // The stop becomes an output when the callback ends.
+    return hasOutput || context.isStopCalled; // The stop becomes an output when the callback ends.
   }
 
   @Override

@@ -33,8 +33,7 @@ final class DurableState<S> {
   /** Null until the first durable message. */
   private @Nullable Outbox outbox;
 
-  /** Whether the actor has called {@code stop}, and none of its callbacks has started it again. */
-  boolean isStopped;
+  private StopState stopState = StopState.RUNNING;
 
   private S value;
   private boolean isAbsent;
@@ -114,24 +113,40 @@ final class DurableState<S> {
   }
 
   /** Returns whether a durable message from or to this actor may start it without a new message. */
-  boolean hasOpenStream() {
+  private boolean hasOpenStream() {
     return hasOutbox() || (sessions != null && sessions.hasSenders());
   }
 
-  /** Counts a change of the outbox or of {@link #isStopped}. */
+  /** Returns whether the actor has called {@code stop}, and has had no {@code onStart} since. */
+  boolean isStopped() {
+    return stopState != StopState.RUNNING;
+  }
+
+  /** Counts a change if the checkpoint shows the transition. */
+  void setStopState(StopState next) {
+    boolean wasStored = isStopStored();
+    stopState = next;
+    version += wasStored == isStopStored() ? 0 : 1;
+  }
+
+  private boolean isStopStored() {
+    return stopState == StopState.DORMANT || (stopState == StopState.STOPPED && hasOpenStream());
+  }
+
+  /** Counts a change of the outbox. */
   void markStreamsChanged() {
     version++;
   }
 
   private StoredStreams encodeStreams() {
-    if (sessions == null && outbox == null) {
+    if (sessions == null && outbox == null && !isStopStored()) {
       return StoredStreams.NONE;
     }
     return new StoredStreams(
         sessions == null ? new byte[0] : sessions.toBytes(),
         outbox == null ? new byte[0] : outbox.toBytes(),
         false,
-        isStopped && hasOpenStream());
+        isStopStored());
   }
 
   private void setStreams(StoredStreams streams) {
@@ -140,7 +155,7 @@ final class DurableState<S> {
       getSessions().replaceAll(streams.sessions());
     }
     outbox = streams.outbox().length == 0 ? null : Outbox.fromBytes(streams.outbox());
-    isStopped = streams.isStopped();
+    stopState = streams.isStopped() ? StopState.DORMANT : StopState.RUNNING;
   }
 
   long getSessionsVersion() {

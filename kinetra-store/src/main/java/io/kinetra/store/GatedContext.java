@@ -16,6 +16,7 @@ import io.kinetra.api.Tick;
 import io.kinetra.api.Watcher;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.InputWork;
+import io.kinetra.core.actor.RetryTimers;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.callback.CallbackBinder;
 import io.kinetra.core.codec.StreamStamp;
@@ -312,6 +313,26 @@ abstract class GatedContext<M, R> implements ActorContext<M, R>, CallbackBinder 
     return CallbackBinder.of(context).bindToTrace(task);
   }
 
+  @Override
+  public final boolean tryScheduleRetry(long delayNanos, Runnable attempt, Runnable abortTask) {
+    if (!(context instanceof Activation<?, ?> activation)) {
+      return false;
+    }
+    Consumer<Runnable> runner = countAsPending(Runnable::run);
+    RetryTimers.scheduleRetry(
+        activation, this, delayNanos, () -> runner.accept(attempt), () -> runner.accept(abortTask));
+    return true;
+  }
+
+  /** Keeps the actor from passivating until the result has run, which it must do once. */
+  final <T> Consumer<T> countAsPending(Consumer<T> callback) {
+    pendingCallCount++;
+    return value -> {
+      pendingCallCount--;
+      callback.accept(value);
+    };
+  }
+
   private void checkSubscriptionAllowed() {
     if (inputWork != null && !isStarting) {
       inputWork.checkAllowed();
@@ -335,11 +356,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R>, CallbackBinder 
   private <T> Consumer<T> bindCallback(Consumer<T> callback) {
     StoreClaim.checkAccess(context);
     Consumer<T> bound = bindToInput(callback);
-    pendingCallCount++;
-    return outcome -> {
-      pendingCallCount--;
-      runCallback(() -> bound.accept(outcome));
-    };
+    return countAsPending(outcome -> runCallback(() -> bound.accept(outcome)));
   }
 
   /**

@@ -60,6 +60,7 @@ final class OutboxSender {
   private final Activation<?, ?> activation;
   private final DurableState<?> state;
   private final StateWriter writer;
+  private final OutputGate gate;
   private final StoreClaim claim;
   private final Host host;
   private long checkedVersion = -1;
@@ -70,10 +71,11 @@ final class OutboxSender {
   /** Set while the actor's stop waits for the outbox. */
   private @Nullable Runnable stopTask;
 
-  OutboxSender(ActorContext<?, ?> context, DurableState<?> state, StateWriter writer, Host host) {
+  OutboxSender(ActorContext<?, ?> context, DurableState<?> state, StateWriter writer, OutputGate gate, Host host) {
     activation = (Activation<?, ?>) context;
     this.state = state;
     this.writer = writer;
+    this.gate = gate;
     this.host = host;
     claim = context.getLocal(StoreClaim.class, StoreClaim::new);
   }
@@ -342,11 +344,12 @@ final class OutboxSender {
     stream.isWaiting = true;
     stream.barrierVersion = markChanged();
     Outcome<?> failure = InputAck.toFailure(outcome);
-    activation.dropMessage(
-        stream.target,
-        message.payload(),
-        failure instanceof Outcome.Refused<?> refused ? refused.reason() : Refusal.UNAVAILABLE,
-        outcome.getMessage());
+    Refusal reason =
+        failure instanceof Outcome.Refused<?> refused ? refused.reason() : Refusal.UNAVAILABLE;
+    gate.addOutput(
+        () -> activation.dropMessage(stream.target, message.payload(), reason, outcome.getMessage()),
+        null,
+        message.payload().length);
     host.handleDeliveryFailure(
         new DeliveryFailure(
             stream.target.kind().name(),

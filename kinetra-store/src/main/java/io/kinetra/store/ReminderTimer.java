@@ -72,6 +72,9 @@ final class ReminderTimer<S, M, R> {
     owner.recordActivity();
     startReminders = null;
     owner.endDormancy();
+    if (!state.reminders.contains(reminder)) {
+      return; // onStart has replaced or removed it, which has armed the next timer.
+    }
     owner.runCallback(() -> runReminder(reminder));
     // If the handler persisted nothing, its outputs leave before the removal is written.
     owner.runCallback(() -> owner.isPersistRequested = true);

@@ -116,9 +116,10 @@ final class ReplicaRows {
     InputSessions sessions = new InputSessions();
     sessions.replaceAll(streams.sessions());
     sessions.endClientSessions();
-    StoredState deleted =
-        new StoredStreams(sessions.toBytes(), streams.outbox(), true, true).toDeletedState();
-    return deleted == null ? NO_BYTES : deleted.toBytes();
+    StoredStreams kept = new StoredStreams(sessions.toBytes(), streams.outbox(), true, true);
+    return kept.getLength() == 0
+        ? NO_BYTES
+        : Objects.requireNonNull(kept.toDeletedState()).toBytes();
   }
 
   private static List<LoadedRow> decodeRows(List<?> results) {

@@ -83,10 +83,9 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     }
     state.removeExpired(getWallTime().getEpochSecond());
     isDormant =
-        state.isStopped
+        state.isStopped()
             && !isReminderNear()
             && (state.hasOutbox() || reason != StartReason.CREATED);
-    state.isStopped = isDormant;
     if (state.hasOutbox()) {
       getOutboxSender().resumeStreams(definition.isReplicated(), reason);
     }
@@ -98,17 +97,23 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
       getReminderTimer().handleStart();
     }
     startIdleTimer();
-    runAsStart(() -> runCallback(isDormant ? () -> {} : () -> actor.onStart(this, reason)));
+    runAsStart(() -> runCallback(isDormant ? () -> {} : () -> runStartCallback(reason)));
+  }
+
+  private void runStartCallback(StartReason reason) {
+    // A failover follows no message, so only the copy can tell that the actor runs again.
+    isPersistRequested |= state.isStopped() && definition.isReplicated();
+    state.setStopState(StopState.RUNNING);
+    actor.onStart(this, reason);
   }
 
   void endDormancy() {
     if (isDormant && !isEnding()) {
       isDormant = false;
-      state.isStopped = false;
       if (definition.isRestarted()) {
         persistWakeUp();
       }
-      runCallback(() -> runAsStart(() -> actor.onStart(this, StartReason.ON_DEMAND)));
+      runCallback(() -> runAsStart(() -> runStartCallback(StartReason.ON_DEMAND)));
     }
   }
 
@@ -137,6 +142,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
         || isEnding()
         || isAwaitingFirstReminder()
         || claimChecks.isPending()
+        || inputVersion > writer.getDurableVersion()
         || isDormant
         || (state.hasOutbox() && !getOutboxSender().isQuiet())) {
       return null;
@@ -347,7 +353,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     beginChange();
     if (isInOwnCallback()) {
       requestStop();
-      state.isStopped = true;
+      isStopCalled = true;
     } else {
       context.schedule(0, (StoreClaim.Task) () -> runCallback(this::stop));
     }
@@ -360,6 +366,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
 
   void withdrawStop() {
     phase = phase == Phase.STOPPING ? Phase.RUNNING : phase;
+    isStopCalled = false;
   }
 
   @Override

@@ -23,8 +23,14 @@ abstract class StateContext<S, M, R> extends GatedContext<M, R>
   boolean isPersistRequested;
   boolean isDeleteRequested;
 
+  /** Whether the application has called {@code stop}, which a passivation does not. */
+  boolean isStopCalled;
+
   /** Whether the callbacks that wait behind a failed write run, as part of the stop callback. */
   boolean isEndingBackgroundSaves;
+
+  /** The version at which the latest numbered input or keyed call reached the handler. */
+  long inputVersion;
 
   private @Nullable OutboxSender outboxSender;
 
@@ -138,7 +144,7 @@ abstract class StateContext<S, M, R> extends GatedContext<M, R>
   @Override
   public void saveInBackground(Consumer<Optional<String>> callback) {
     beginChange();
-    Consumer<Optional<String>> bound = bindToInput(callback);
+    Consumer<Optional<String>> bound = countAsPending(bindToInput(callback));
     writer.addBackgroundCallback(
         failure -> {
           Runnable completion = () -> bound.accept(Optional.ofNullable(failure));
@@ -156,12 +162,23 @@ abstract class StateContext<S, M, R> extends GatedContext<M, R>
 
   OutboxSender getOutboxSender() {
     if (outboxSender == null) {
-      outboxSender = new OutboxSender(context, state, writer, this);
+      outboxSender = new OutboxSender(context, state, writer, gate, this);
     }
     return outboxSender;
   }
 
+  /**
+   * Makes the running callback's outputs wait for the session of every input so far. Any of those
+   * may have caused them, through a timer or a field, and an unwritten input is handled again.
+   */
+  void holdOutputsForInputs() {
+    isPersistRequested |=
+        inputVersion > Math.max(writer.getRequiredVersion(), writer.getDurableVersion())
+            && gate.hasUnsealedOutput();
+  }
+
   void requirePersistedVersion() {
+    holdOutputsForInputs();
     if (isDeleteRequested) {
       isDeleteRequested = false;
       session.discardUnknownComponents();

@@ -49,11 +49,26 @@ final class StopSequence<S, M, R> {
     if (owner.definition.isRestarted() || owner.isReminderNear()) {
       owner.persistWakeUp();
     }
-    if (state.isStopped && !owner.isDormant() && state.hasOpenStream()) {
-      state.markStreamsChanged();
+    if (owner.isStopCalled || owner.isDormant()) {
+      state.setStopState(StopState.STOPPED);
     }
     owner.isPersistRequested |= !writer.isSaved();
-    gate.addOutput(this::finishStop, null, 0);
+    addStep(this::finishStop);
+  }
+
+  /**
+   * Makes {@code next} an output. After an exception it does not run, because it would save or send
+   * what the failed callback has left in memory.
+   */
+  private void addStep(Runnable next) {
+    gate.addOutput(
+        () -> {
+          if (!owner.isFailing()) {
+            next.run();
+          }
+        },
+        null,
+        0);
   }
 
   /** Handles the runtime's stop callback; outputs that cannot leave end with {@code cause}. */
@@ -62,7 +77,15 @@ final class StopSequence<S, M, R> {
     List<Runnable> backgroundCallbacks =
         isPlanned(reason) && !owner.isEnding() ? writer.takeBackgroundCallbacks() : List.of();
     try {
-      if (reason != StopReason.MIGRATED || isPostponed() || owner.definition.isReplicated()) {
+      // The move has overtaken the actor's own stop, which the successor must finish.
+      boolean isStopMoved = reason == StopReason.MIGRATED && state.isStopped() && !owner.isFailing();
+      if (isStopMoved) {
+        state.setStopState(StopState.DORMANT);
+      }
+      if (reason != StopReason.MIGRATED
+          || isStopMoved
+          || isPostponed()
+          || owner.definition.isReplicated()) {
         saveFinalState(reason); // Before the callback too, which may throw.
       }
       long savedVersion = state.getVersion();
@@ -70,7 +93,8 @@ final class StopSequence<S, M, R> {
       backgroundCallbacks.forEach(Runnable::run);
       owner.isEndingBackgroundSaves = false;
       runStopCallback(reason);
-      if (state.getVersion() != savedVersion && !owner.isFailing()) {
+      owner.holdOutputsForInputs();
+      if ((state.getVersion() != savedVersion || owner.isPersistRequested) && !owner.isFailing()) {
         saveFinalState(reason);
         isWaiting = tryPostponeStop(reason);
       }
@@ -156,7 +180,7 @@ final class StopSequence<S, M, R> {
   private void flushBefore(Runnable stop) {
     owner.isPersistRequested = true;
     owner.requirePersistedVersion();
-    gate.addOutput(stop, null, 0);
+    addStep(stop);
     gate.sealOutputs(writer.getRequiredVersion());
     writer.flush();
   }

@@ -170,10 +170,10 @@ record StoredState(
     int plainVersion = hasDecision ? DECISION_VERSION : PLAIN_VERSION;
     WireWriter writer =
         new WireWriter(schema.length + reminders.length + streams.getLength() + 3 * FOOTER_LENGTH)
-            .writeByte(streams.getLength() > 0 ? STREAMS_VERSION : plainVersion)
+            .writeByte(streams.hasContent() ? STREAMS_VERSION : plainVersion)
             .writeBytes(schema)
             .writeInt(keeperHash);
-    if (streams.getLength() > 0) {
+    if (streams.hasContent()) {
       streams.write(writer).writeBoolean(hasDecision);
     }
     return finishLayout(

@@ -44,9 +44,14 @@ record StoredStreams(byte[] sessions, byte[] outbox, boolean isDeleted, boolean 
     return sessions.length + outbox.length;
   }
 
+  /** Returns whether a checkpoint needs this part. */
+  boolean hasContent() {
+    return getLength() > 0 || isStopped;
+  }
+
   /** Returns the checkpoint that keeps only these streams, or null if there is nothing to keep. */
   @Nullable StoredState toDeletedState() {
-    return getLength() == 0
+    return !hasContent()
         ? null
         : new StoredState(new byte[0], new byte[0], new byte[0])
             .withStreams(new StoredStreams(sessions, outbox, true, isStopped));

@@ -3,8 +3,12 @@ package io.kinetra.testkit;
 import static io.kinetra.testkit.ScriptedCluster.CREDIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.Refusal;
+import io.kinetra.store.DurableContext;
 import io.kinetra.testkit.ScriptedCluster.Script;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** An exception takes back only the callback that throws it. */
 class DurableExceptionTest {
@@ -117,6 +121,33 @@ class DurableExceptionTest {
     actors.runSeconds(4);
 
     assertThat(actors.readBalance("a")).isOne();
+  }
+
+  @SimulationTest(seedCount = 2)
+  void repeatsADeliveryFailureThatThrowsWhileTheStopAwaitsItsWrite(SimulationRun run) {
+    startCluster(run);
+    AtomicInteger attemptCount = new AtomicInteger();
+    actors.deliveryFailureScript =
+        context ->
+            (attemptCount.getAndIncrement() == 0 ? CREDIT_AND_THROW : CREDIT).accept(context);
+    AtomicBoolean isRefusing = new AtomicBoolean();
+    long refusal =
+        actors.createMessage(
+            context -> {
+              isRefusing.set(true);
+              actors.takeReply().refuse(Refusal.NOT_FOUND, "");
+            });
+    actors.ask("a", context -> context.tellDurably(actors.kind.getRef("b"), refusal));
+    actors.cluster.runUntil("the refusal", Duration.ofSeconds(5), isRefusing::get);
+
+    actors.store.failingSaveName = "a";
+    actors.tell("a", context -> CREDIT.andThen(DurableContext::stop).accept(context));
+    actors.cluster.runUntil("the exception", Duration.ofSeconds(5), () -> attemptCount.get() > 0);
+    actors.store.failingSaveName = null;
+    actors.runSeconds(10);
+
+    assertThat(actors.readBalance("a")).isEqualTo(2);
+    assertThat(actors.deadLetters).hasSize(1);
   }
 
   @SimulationTest(seedCount = 2)

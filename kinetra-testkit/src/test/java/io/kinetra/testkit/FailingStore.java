@@ -11,6 +11,10 @@ final class FailingStore implements CheckpointStore {
   boolean isDown;
   boolean isReadOnly;
   boolean isSaveFailing;
+
+  /** The name of an actor whose saves fail, or null. */
+  String failingSaveName;
+
   long clockErrorMillis;
   long storeId;
   int transferCount;
@@ -43,7 +47,8 @@ final class FailingStore implements CheckpointStore {
   @Override
   public boolean save(Write write) throws IOException {
     saveCount++;
-    if (isSaveFailing && !write.writer().kind().startsWith("kinetra.")) {
+    if ((isSaveFailing || write.writer().name().equals(failingSaveName))
+        && !write.writer().kind().startsWith("kinetra.")) {
       throw new IOException("the store refuses saves");
     }
     return getWritableRows().save(write);

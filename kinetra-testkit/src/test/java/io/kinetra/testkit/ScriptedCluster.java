@@ -7,6 +7,7 @@ import io.kinetra.api.Application;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
@@ -14,6 +15,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.sim.ClusterBuilder;
 import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.DeliveryFailure;
 import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
@@ -51,6 +53,8 @@ final class ScriptedCluster {
   Script startScript = context -> {};
   Script reminderScript = context -> {};
   Script stopScript = context -> {};
+  Script deliveryFailureScript = context -> {};
+  private Reply<Long> runningReply;
   ActorKind<Long, Long> kind;
   SimulatedCluster cluster;
 
@@ -63,8 +67,17 @@ final class ScriptedCluster {
     @Override
     public void onMessage(
         DurableContext<long[], Long, Long> context, Long index, Reply<Long> reply) {
+      runningReply = reply;
       scripts.get(index.intValue()).accept(context);
-      reply.send(context.getState()[0]);
+      if (runningReply != null) {
+        reply.send(context.getState()[0]);
+      }
+    }
+
+    @Override
+    public void onDeliveryFailure(
+        DurableContext<long[], Long, Long> context, DeliveryFailure failure) {
+      deliveryFailureScript.accept(context);
     }
 
     @Override
@@ -108,6 +121,19 @@ final class ScriptedCluster {
   long createMessage(Script script) {
     scripts.add(script);
     return scripts.size() - 1;
+  }
+
+  /** Returns the reply of the running script's message, which then gets no automatic answer. */
+  Reply<Long> takeReply() {
+    Reply<Long> reply = runningReply;
+    runningReply = null;
+    return reply;
+  }
+
+  /** Starts {@code name} on {@code node}, and waits for its restore. */
+  void createOn(int node, String name) {
+    cluster.create(node, kind.getRef(name), Placement.LOCAL);
+    assertThat(findHost(name)).isEqualTo(node);
   }
 
   /** Sends all {@code messages} at the same instant. */

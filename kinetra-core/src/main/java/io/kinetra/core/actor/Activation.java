@@ -45,6 +45,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     int unmovableSubscriptionCount;
 
     @Nullable OpenReplies openReplies;
+    @Nullable RetryTimers retryTimers;
 
     /** The undecided inputs with a timer that is due before their deadline. */
     int timerWaitCount;
@@ -267,6 +268,12 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   }
 
   @Override
+  public boolean tryScheduleRetry(long delayNanos, Runnable attempt, Runnable abortTask) {
+    RetryTimers.scheduleRetry(this, this, delayNanos, attempt, abortTask);
+    return true;
+  }
+
+  @Override
   public <T extends ActorLocal> T getLocal(Class<T> type, Supplier<T> factory) {
     checkAccess();
     for (ActorLocal local : getExtras().locals) {
@@ -336,7 +343,13 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   }
 
   private boolean hasHoldOrCaller(int ignoredHoldCount) {
-    return (extras != null && extras.holdCount > ignoredHoldCount) || hasWaitingCaller();
+    return (extras != null && extras.holdCount > ignoredHoldCount)
+        || hasWaitingCaller()
+        || isAwaitingRetry();
+  }
+
+  boolean isAwaitingRetry() {
+    return extras != null && extras.retryTimers != null && !extras.retryTimers.isEmpty();
   }
 
   /**

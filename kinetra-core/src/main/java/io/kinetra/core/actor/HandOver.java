@@ -134,6 +134,7 @@ public final class HandOver extends Input {
     unreleasedCalls.clear();
 
     refusedCalls.remove(input);
+    abortRetriesIfLast(activation);
 
     boolean mustStay =
         request.urgency() == Urgency.OPTIONAL && activation.hasUnmovableSubscription();
@@ -160,11 +161,24 @@ public final class HandOver extends Input {
     return !isBetweenAttempts;
   }
 
+  /** No later attempt follows a final one, and the callees stop with the cluster. */
+  private void abortRetriesIfLast(Activation<?, ?> activation) {
+    RetryTimers timers = activation.getExtras().retryTimers;
+    if (timers != null
+        && !isFinished
+        && (request.urgency() == Urgency.FINAL
+            || request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITH_CLUSTER)) {
+      timers.abortAll();
+    }
+  }
+
   private static String describeActivity(Activation<?, ?> activation) {
     if (activation.hasWaitingCaller()) {
       return "callers waited for its replies";
     } else if (!activation.isOwingReply()) {
       return AWAITING_OUTCOMES;
+    } else if (activation.isAwaitingRetry()) {
+      return "it awaited the next attempt of a retry";
     }
     return activation.mayNeedTimers()
         ? "it held back its move"

@@ -333,10 +333,13 @@ abstract class Scope implements ActorSystem, CallbackBinder {
     }
   }
 
+  /** Returns whether a successor would begin the calls of the running callback again. */
+  final boolean isRestartable() {
+    return equals(executor.startingScope) || equals(executor.restartableScope);
+  }
+
   private void emitCall(Call<?> call, @Nullable Refusal refusal) {
-    call.isRestartable =
-        (equals(executor.startingScope) || equals(executor.restartableScope))
-            && !call.isStoreCall();
+    call.isRestartable = isRestartable() && !call.isStoreCall();
     if (refusal != null) {
       call.setOutcome(new Outcome.Refused<>(refusal));
     } else if (isCallRefused(call)) {

@@ -34,4 +34,13 @@ public interface CallbackBinder {
 
   /** Returns a task that continues the running trace, if there is one. */
   Runnable bindToTrace(Runnable task);
+
+  /**
+   * Runs {@code attempt} after {@code delayNanos}, and keeps the actor from moving or passivating
+   * until then. A drain that cannot wait runs {@code abortTask} instead. Returns false, and runs
+   * neither, if this is no actor's context.
+   */
+  default boolean tryScheduleRetry(long delayNanos, Runnable attempt, Runnable abortTask) {
+    return false;
+  }
 }

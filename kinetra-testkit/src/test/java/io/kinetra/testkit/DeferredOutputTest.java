@@ -1,0 +1,118 @@
+package io.kinetra.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Placement;
+import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.DurableContext;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An output of a later callback waits for the key or the session that has caused it. */
+class DeferredOutputTest {
+  private static final int HOST = 2;
+
+  private final ScriptedCluster actors = new ScriptedCluster();
+  private int paymentCount;
+  private boolean isPaymentQueued;
+  private final ActorKind<Long, Long> bank =
+      ActorKind.<Long, Long>of(
+              "bank", Codecs.LONG, Codecs.LONG, () -> (context, amount, reply) -> paymentCount++)
+          .withActivationOnDemand();
+
+  private void start(boolean isReplicated) {
+    actors.definition = isReplicated ? actors.definition.withReplication() : actors.definition;
+    actors.overrides = builder -> builder.addKind(bank);
+    actors.startScript =
+        context ->
+            context.scheduleAtFixedRate(
+                Duration.ofMillis(20), (skippedCount, latenessNanos) -> payIfQueued(context));
+    actors.start(SimulatedCluster.builder(1, 5)).runFor(Duration.ofSeconds(3));
+    actors.cluster.create(0, bank.getRef("bank"), Placement.LOCAL);
+    actors.createOn(HOST, "order");
+    actors.runSeconds(1);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    actors.cluster.close();
+  }
+
+  private void payIfQueued(DurableContext<long[], Long, Long> context) {
+    if (isPaymentQueued && context.getSelf().getName().equals("order")) {
+      isPaymentQueued = false;
+      context.tell(bank.getRef("bank"), 1L);
+    }
+  }
+
+  private Outcome<Long> askOnce(long message) {
+    return actors.cluster.call(
+        0,
+        (system, callback) -> system.askOnce(actors.kind.getRef("order"), "k", message, callback));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,timer", "false,tick", "true,timer", "true,tick"})
+  void paysOnceForAKeyThroughACrash(boolean isReplicated, String deferral) {
+    start(isReplicated);
+    long order =
+        actors.createMessage(
+            context -> {
+              actors.takeReply();
+              if (deferral.equals("tick")) {
+                isPaymentQueued = true;
+              } else {
+                context.schedule(1_000_000, () -> context.tell(bank.getRef("bank"), 1L));
+              }
+            });
+    actors.cluster.execute(
+        0, system -> system.askOnce(actors.kind.getRef("order"), "k", order, unused -> {}));
+    actors.cluster.runUntil("the payment", Duration.ofSeconds(2), () -> paymentCount == 1);
+
+    actors.cluster.crash(HOST).runFor(Duration.ofSeconds(15));
+
+    assertThat(askOnce(order)).isInstanceOf(Outcome.Unknown.class);
+    assertThat(paymentCount).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsATickBehindAnAnsweredKeyOrADurableMessage(boolean isDurableMessage) {
+    start(false);
+    long order = actors.createMessage(context -> isPaymentQueued = true);
+    actors.store.failingSaveName = "order";
+
+    if (isDurableMessage) {
+      actors.ask("shop", context -> context.tellDurably(actors.kind.getRef("order"), order));
+    } else {
+      askOnce(order);
+    }
+    actors.runSeconds(3);
+    assertThat(paymentCount).isZero();
+
+    actors.store.failingSaveName = null;
+    actors.runSeconds(5);
+    assertThat(paymentCount).isOne();
+  }
+
+  @Test
+  void writesAKeyBeforeTheOutputOfTheStopCallback() {
+    start(false);
+    long order = actors.createMessage(context -> actors.takeReply());
+    askOnce(order);
+    actors.stopScript = context -> context.tell(bank.getRef("bank"), 1L);
+    int saveCount = actors.store.saveCount;
+
+    actors.cluster.leave(HOST);
+    actors.cluster.runUntil("the payment", Duration.ofSeconds(10), () -> paymentCount == 1);
+
+    assertThat(actors.store.saveCount).isGreaterThan(saveCount);
+  }
+}
