@@ -359,7 +359,7 @@ public final class DataLoop implements Loop {
             router.handleMessage(slot, type.readBody(message));
           }
           case COPY -> copies.handleCopy(slot, message);
-          case COPY_PART, COPY_ACK, DROP_COPY, COPIES_OPENED ->
+          case COPY_PART, COPY_ACK, DROP_COPY, COPIES_OPENED, DEMOTE_COPIES, COPIES_DEMOTED ->
               copies.handleMessage(slot, type.readBody(message));
           case UPDATE -> {
             inbound.flush();

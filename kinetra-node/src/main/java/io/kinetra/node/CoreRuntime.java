@@ -29,9 +29,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One member of a node: its two loops with their sockets, its directory and its recorder. */
 final class CoreRuntime {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KinetraNode.class);
   private static final long MAX_BLOCKED_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   final NodeIdentity identity;
@@ -202,8 +205,13 @@ final class CoreRuntime {
 
   /** Follows {@link #awaitStop} at the end of a drain. */
   void writeFinalStates() {
-    List<FinalState> states = data.listFinalStates();
-    if (states != null && dataDirectory != null) {
+    if (dataDirectory == null) {
+      return;
+    }
+    List<FinalState> states = data.listFinalStates(MAX_BLOCKED_NANOS);
+    if (states == null) {
+      LOGGER.error("Cannot keep the replicated states, because the data loop does not stop");
+    } else {
       dataDirectory.writeFinalStates(states);
     }
   }

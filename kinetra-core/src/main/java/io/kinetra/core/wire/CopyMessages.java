@@ -1,5 +1,6 @@
 package io.kinetra.core.wire;
 
+import static io.kinetra.core.codec.WireVersions.V7;
 import static io.kinetra.core.codec.WireVersions.V6;
 import static io.kinetra.core.wire.Encoded.Form.REST;
 
@@ -143,6 +144,14 @@ public final class CopyMessages {
           .writeBoolean(isDelayed);
     }
   }
+
+  /** Makes the receiver ask the store before it continues from any record of the stream. */
+  @Since(V7)
+  public record DemoteCopies(int streamId) implements DataMessage {}
+
+  /** Answers {@link DemoteCopies}. */
+  @Since(V7)
+  public record CopiesDemoted(int streamId) implements DataMessage {}
 
   /** Drops the copy of a retired name. It is not acknowledged. */
   @Since(V6)

@@ -65,7 +65,11 @@ public enum DataMessageType {
   RELEASE_MOVED(82, false, InheritanceMessages.ReleaseMoved.class),
   MOVED_RELEASED(83, false, InheritanceMessages.MovedReleased.class),
   STORE_CALL(86, false, StoreMessages.StoreCall.class),
-  STORE_RESULT(87, false, StoreMessages.StoreResult.class);
+  STORE_RESULT(87, false, StoreMessages.StoreResult.class),
+  DEMOTE_COPIES(88, false, CopyMessages.DemoteCopies.class),
+  COPIES_DEMOTED(89, false, CopyMessages.CopiesDemoted.class),
+  SUCCESSOR_QUERY(90, false, InheritanceMessages.SuccessorQuery.class),
+  COPY_SUPERSEDED(91, false, InheritanceMessages.CopySuperseded.class);
 
   private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[TypeCode.V6_FLAG];
   private static final Map<Class<?>, DataMessageType> BY_CLASS = new LinkedHashMap<>();

@@ -1,5 +1,6 @@
 package io.kinetra.core.wire;
 
+import static io.kinetra.core.codec.WireVersions.V7;
 import static io.kinetra.core.codec.WireVersions.V6;
 
 import io.kinetra.core.codec.ActorKey;
@@ -39,6 +40,20 @@ public final class InheritanceMessages {
   /** Neither the sender nor its heirs can start the activation with {@code token} any more. */
   @Since(V6)
   public record MovedReleased(ActorKey key, long token) implements DataMessage {}
+
+  /**
+   * Asks the owner of a name whether the sender may drop its copy.
+   *
+   * @param isProven whether the copy may still continue its actor without a loss
+   * @param isOverdue whether the name has had other owners for longer than a failed start takes
+   */
+  @Since(V7)
+  public record SuccessorQuery(Position position, boolean isProven, boolean isOverdue)
+      implements DataMessage {}
+
+  /** The only answer to {@code query}: a disk or a backup has that state or a newer one. */
+  @Since(V7)
+  public record CopySuperseded(SuccessorQuery query) implements DataMessage {}
 
   /** The steps of one name's takeover. */
   public enum Step {

@@ -50,6 +50,7 @@ class DataMessageTest {
   private static List<Golden> listInheritanceMessages() {
     MemberRef host = new MemberRef(1, 2);
     InheritanceMessages.Position position = new InheritanceMessages.Position(KEY, 3, 4);
+    var query = new InheritanceMessages.SuccessorQuery(position, true, false);
     return List.of(
         new Golden(new RegistryMessages.Reserve(KEY, 1, true, 2), true, "4c KEY 01 01 02"),
         new Golden(new RegistryMessages.Unreserve(KEY, 1), true, "4d KEY 01"),
@@ -63,6 +64,8 @@ class DataMessageTest {
             "4f 01 02 KEY 03 04 0107 025566"),
         new Golden(new InheritanceMessages.ReleaseMoved(KEY, 1), false, "52 KEY 01"),
         new Golden(new InheritanceMessages.MovedReleased(KEY, 1), false, "53 KEY 01"),
+        new Golden(query, false, "5a KEY 03 04 01 00"),
+        new Golden(new InheritanceMessages.CopySuperseded(query), false, "5b KEY 03 04 01 00"),
         new Golden(new InheritanceMessages.CopiesSent(host), true, "50 01 02"),
         new Golden(
             new InheritanceMessages.Takeover(host, KEY, InheritanceMessages.Step.RELEASED),
@@ -72,6 +75,8 @@ class DataMessageTest {
 
   private static List<Golden> listCopyMessages() {
     return List.of(
+        new Golden(new CopyMessages.DemoteCopies(1), false, "58 01"),
+        new Golden(new CopyMessages.CopiesDemoted(1), false, "59 01"),
         new Golden(new CopyMessages.OpenCopies(1, 2, 3), true, "46 01 02 03"),
         new Golden(
             new CopyMessages.CopiesOpened(1, CopyMessages.OpenResult.DRAINING, 2),

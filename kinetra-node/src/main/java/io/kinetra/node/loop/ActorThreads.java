@@ -412,6 +412,16 @@ final class ActorThreads implements ExecutorDriver {
     }
   }
 
+  /**
+   * Takes the loop from a thread that is in application code; returns false if none is. That thread
+   * never enters the loop again.
+   */
+  boolean tryRevokeLoop() {
+    long state = inlineState.get();
+    return (state & PHASE_MASK) == IN_HANDLER
+        && inlineState.compareAndSet(state, (state & ~PHASE_MASK) + ENDED);
+  }
+
   void shutDown() {
     noteActivity();
     workers.shutdownNow();

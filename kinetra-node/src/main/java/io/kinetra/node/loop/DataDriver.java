@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -72,6 +73,7 @@ public final class DataDriver {
   private final Map<Long, Cancellable> startedEffects = new HashMap<>();
 
   private long switchNanos;
+  private volatile boolean hasLoopEnded;
 
   public DataDriver(
       ChannelStack stack,
@@ -129,10 +131,19 @@ public final class DataDriver {
     loop.addFinalStates(states);
   }
 
-  /** Follows {@link #awaitStop}; returns null if the loop's thread has not ended. */
-  public @Nullable List<FinalState> listFinalStates() {
-    Thread thread = threads.getLoopThread();
-    return thread == null || thread.isAlive() ? null : loop.listFinalStates();
+  /**
+   * Follows {@link #awaitStop}. It does not wait for a handler, but for the loop's own code, which
+   * a starved machine can delay. Returns null if that has not ended after {@code timeoutNanos}.
+   */
+  public @Nullable List<FinalState> listFinalStates(long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    while (!hasLoopEnded && !threads.tryRevokeLoop()) {
+      if (System.nanoTime() - startNanos >= timeoutNanos) {
+        return null;
+      }
+      LockSupport.parkNanos(1_000_000);
+    }
+    return loop.listFinalStates();
   }
 
   /** Returns the loop's present thread, or null while it is being replaced. */
@@ -235,10 +246,12 @@ public final class DataDriver {
         loop.handleTakeover(threads.readNanos());
       }
       stack.run(loop);
+      hasLoopEnded = true;
       threads.loopThreads.stop();
     } catch (ThreadAbandonedError expected) {
       // Another thread drives the loop now.
     } catch (IOException | RuntimeException | Error failure) {
+      hasLoopEnded = true;
       threads.loopThreads.stop();
       owner.fail(failure); // The loop may have broken its invariants.
     }

@@ -5,114 +5,183 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.core.data.ledger.Remnant;
+import io.kinetra.core.data.ledger.Remnant.LastWrite;
+import io.kinetra.core.data.ledger.Remnant.Source;
+import io.kinetra.core.data.replica.ReplicaRecord;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.FileInputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The replicated states that a stopped node could not write to the store. Each entry is its length
- * (int32), its CRC-32C (int32), a format byte and the components of a {@link FinalState}.
+ * (int32), its CRC-32C (int32), a format byte and the components of a {@link FinalState}. Release
+ * 0.4.0 neither writes nor reads those after the state.
  */
 final class FinalStateFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final int FORMAT = 1;
 
   private final Path file;
+  private final Path unreadFile;
 
-  /** Whether {@link #read} has left out entries, which {@link #write} must not destroy. */
-  private boolean hasUnreadEntries;
+  /** The files of which {@link #read} has left out entries, which {@link #write} must keep. */
+  private final Set<Path> incompleteFiles = new HashSet<>();
 
   FinalStateFile(Path directory) {
     file = directory.resolve("final_states");
+    unreadFile = directory.resolve("final_states.unread");
   }
 
-  /** Returns the entries before any damaged one. The actors of the others are refused as lost. */
+  /** Returns every entry that can be read, also of a file that an earlier process could not. */
   List<FinalState> read() {
     List<FinalState> states = new ArrayList<>();
-    if (!Files.exists(file)) {
-      return states;
-    }
-    try (DataInputStream input =
-        new DataInputStream(new BufferedInputStream(new FileInputStream(file.toFile())))) {
-      for (long remaining = Files.size(file); remaining > 0; ) {
-        int length = input.readInt();
-        int checksum = input.readInt();
-        byte[] entry = input.readNBytes((int) Math.max(0, Math.min(length, remaining)));
-        if (entry.length != length || computeChecksum(entry, length) != checksum) {
-          throw new IOException("the entry with index=" + states.size() + " is damaged");
+    for (Path source : List.of(file, unreadFile)) {
+      try {
+        if (Files.exists(source)) {
+          readEntries(source, states);
         }
-        states.add(decodeEntry(new WireReader().wrap(entry)));
-        remaining -= 2L * Integer.BYTES + length;
+      } catch (IOException e) {
+        incompleteFiles.add(source);
+        LOGGER.warn("Cannot read all of {}: {}", source, e.toString());
       }
-    } catch (IOException | MalformedMessageException e) {
-      hasUnreadEntries = true;
-      LOGGER.warn("Cannot read all of {}: {}", file, e.toString());
     }
     return states;
   }
 
-  /** Replaces the file, or deletes it if there are no {@code states}. An unread one is renamed. */
+  /** Skips a damaged entry by its length, and throws at the end if there was one. */
+  private static void readEntries(Path source, List<FinalState> states) throws IOException {
+    int skippedCount = 0;
+    try (DataInputStream input =
+        new DataInputStream(new BufferedInputStream(new FileInputStream(source.toFile())))) {
+      for (long remaining = Files.size(source); remaining > 0; ) {
+        int length = input.readInt();
+        int checksum = input.readInt();
+        remaining -= 2L * Integer.BYTES + length;
+        if (length <= 0 || remaining < 0) {
+          throw new IOException("an entry has the invalid length=" + length);
+        }
+        FinalState state = tryDecodeEntry(input.readNBytes(length), checksum);
+        if (state == null) {
+          skippedCount++;
+        } else {
+          states.add(state);
+        }
+      }
+    }
+    if (skippedCount > 0) {
+      throw new IOException(skippedCount + " entries are damaged or have a later format");
+    }
+  }
+
+  /**
+   * Replaces the file, or deletes it if there are no {@code states}. An unread one is renamed. The
+   * proven states are on the disk before the others are written, because a supervisor may not wait.
+   */
   void write(List<FinalState> states) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.deleteIfExists(temporaryFile);
+    // An interrupted append must not lose what the replaced file had.
+    boolean canAppend = !Files.exists(file);
+    Map<Boolean, List<FinalState>> statesByIsAppended =
+        states.stream().collect(Collectors.partitioningBy(state -> canAppend && !state.isProven()));
     if (!states.isEmpty()) {
-      writeEntries(temporaryFile, states);
+      PrivateFiles.createFile(temporaryFile).close();
+      appendEntries(temporaryFile, Objects.requireNonNull(statesByIsAppended.get(false)));
     }
-    if (hasUnreadEntries && Files.exists(file)) {
-      Files.move(file, file.resolveSibling("final_states.unread"), StandardCopyOption.ATOMIC_MOVE);
+    if (incompleteFiles.remove(file) && Files.exists(file)) {
+      Files.move(file, unreadFile, StandardCopyOption.ATOMIC_MOVE);
+      incompleteFiles.add(unreadFile);
     }
-    hasUnreadEntries = false;
     if (states.isEmpty()) {
       Files.deleteIfExists(file);
     } else {
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      appendEntries(file, Objects.requireNonNull(statesByIsAppended.get(true)));
+    }
+    if (!incompleteFiles.contains(unreadFile)) {
+      Files.deleteIfExists(unreadFile);
     }
   }
 
-  private static void writeEntries(Path temporaryFile, List<FinalState> states) throws IOException {
-    try (DataOutputStream output =
-        new DataOutputStream(new BufferedOutputStream(PrivateFiles.createFile(temporaryFile)))) {
+  private static void appendEntries(Path target, List<FinalState> states) throws IOException {
+    try (FileOutputStream stream = new FileOutputStream(target.toFile(), /* append= */ true)) {
+      DataOutputStream output = new DataOutputStream(new BufferedOutputStream(stream, 1 << 16));
       WireWriter entry = new WireWriter();
       for (FinalState state : states) {
-        state.key().write(entry.clear().writeByte(FORMAT).writeLong(state.clusterId()));
-        entry.writeVarLong(state.token()).writeVarLong(state.sequence());
-        entry.writeBoolean(state.isProven()).writeBytes(state.state());
+        encodeEntry(state, entry.clear());
         output.writeInt(entry.getLength());
         output.writeInt(computeChecksum(entry.getBuffer(), entry.getLength()));
         output.write(entry.getBuffer(), 0, entry.getLength());
       }
+      output.flush();
+      stream.getFD().sync();
     }
-    try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-      channel.force(true);
+  }
+
+  private static void encodeEntry(FinalState state, WireWriter entry) {
+    Remnant remnant = state.remnant();
+    ReplicaRecord record = remnant.record();
+    remnant.key().write(entry.writeByte(FORMAT).writeLong(state.clusterId()));
+    entry.writeVarLong(record.token()).writeVarLong(record.sequence());
+    entry.writeBoolean(state.isProven()).writeBytes(record.state());
+    LastWrite last = remnant.lastWrite();
+    entry.writeBytes(record.metadata()).writeVarLong(state.epochNumber());
+    entry.writeBoolean(last != null);
+    if (last != null) {
+      entry.writeInt(last.claimId()).writeVarLong(last.writeNumber()).writeBytes(last.wakeUp());
+    }
+  }
+
+  private static @Nullable FinalState tryDecodeEntry(byte[] entry, int checksum) {
+    try {
+      return computeChecksum(entry, entry.length) == checksum && entry[0] == FORMAT
+          ? decodeEntry(new WireReader().wrap(entry))
+          : null;
+    } catch (MalformedMessageException e) {
+      return null;
     }
   }
 
   private static FinalState decodeEntry(WireReader entry) {
-    int format = entry.readUnsignedByte();
-    if (format != FORMAT) {
-      throw new MalformedMessageException("format=" + format + " must be " + FORMAT);
-    }
+    entry.skip(1);
+    long clusterId = entry.readLong();
+    ActorKey key = ActorKey.read(entry);
+    long token = entry.readVarLong();
+    long sequence = entry.readVarLong();
+    Source source = entry.readBoolean() ? Source.PROVEN : Source.DOUBTFUL;
+    byte[] state = entry.readBytes();
+    boolean hasMore = entry.getRemaining() > 0;
+    byte[] metadata =
+        hasMore ? entry.readBytes() : new CopyHeader(CopyHeader.Use.ASK_STORE, 0).encode();
+    long epochNumber = hasMore ? entry.readVarLong() : 0;
+    LastWrite last =
+        hasMore && entry.readBoolean()
+            ? new LastWrite(entry.readInt(), entry.readVarLong(), entry.readBytes())
+            : null;
+    ReplicaRecord record = new ReplicaRecord(token, sequence, metadata, state);
     return new FinalState(
-        entry.readLong(),
-        ActorKey.read(entry),
-        entry.readVarLong(),
-        entry.readVarLong(),
-        entry.readBoolean(),
-        entry.readBytes());
+        clusterId, epochNumber, new Remnant(key, record, source, /* isResumable= */ false, last));
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

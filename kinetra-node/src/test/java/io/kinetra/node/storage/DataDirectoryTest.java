@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.control.recovery.StoredState;
+import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.core.data.ledger.Remnant;
+import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.node.EmbeddedCluster;
@@ -44,17 +47,35 @@ class DataDirectoryTest {
     }
   }
 
+  private static FinalState createFinalState(String name, Remnant.Source source) {
+    byte[] metadata = new CopyHeader(CopyHeader.Use.CONTINUE, 7).encode();
+    return new FinalState(
+        1,
+        4,
+        new Remnant(
+            ActorKey.of("counter", name),
+            new ReplicaRecord(2, 3, metadata, new byte[8]),
+            source,
+            /* isResumable= */ false,
+            source == Remnant.Source.PROVEN ? new Remnant.LastWrite(5, 6, new byte[2]) : null));
+  }
+
   @Test
-  void keepsFinalStatesThatItCannotRead() throws IOException {
-    FinalState state = new FinalState(1, ActorKey.of("counter", "c0"), 2, 3, true, new byte[8]);
+  void readsTheFinalStatesAfterADamagedOneAndKeepsTheFile() throws IOException {
+    FinalState proven = createFinalState("c1", Remnant.Source.PROVEN);
+    FinalState doubtful = createFinalState("c2", Remnant.Source.DOUBTFUL);
     Path file = path.resolve("final_states");
     try (DataDirectory directory = new DataDirectory(path)) {
-      directory.writeFinalStates(List.of(state, state));
+      directory.writeFinalStates(
+          List.of(doubtful, createFinalState("c0", Remnant.Source.PROVEN), proven));
       byte[] content = Files.readAllBytes(file);
       content[10]++;
       Files.write(file, content);
 
-      directory.writeFinalStates(directory.readFinalStates(List.of()));
+      assertThat(directory.readFinalStates(List.of()))
+          .usingRecursiveComparison()
+          .isEqualTo(List.of(proven, doubtful));
+      directory.writeFinalStates(List.of());
 
       assertThat(file).doesNotExist();
       assertThat(path.resolve("final_states.unread")).hasBinaryContent(content);
@@ -62,8 +83,38 @@ class DataDirectoryTest {
   }
 
   @Test
+  void readsFinalStatesThatAnEarlierProcessCouldNot() throws IOException {
+    try (DataDirectory directory = new DataDirectory(path)) {
+      directory.writeFinalStates(List.of(createFinalState("c0", Remnant.Source.PROVEN)));
+      Files.move(path.resolve("final_states"), path.resolve("final_states.unread"));
+
+      assertThat(directory.readFinalStates(List.of())).hasSize(1);
+      directory.writeFinalStates(List.of());
+
+      assertThat(directory.readFinalStates(List.of())).isEmpty();
+    }
+  }
+
+  @Test
+  void readsTheFinalStatesOfRelease040() throws IOException {
+    Files.copy(Path.of("src/test/resources/final-states-0.4.0"), path.resolve("final_states"));
+    try (DataDirectory directory = new DataDirectory(path)) {
+      List<FinalState> states = directory.readFinalStates(List.of());
+
+      assertThat(states).extracting(FinalState::isProven).containsExactly(true, false);
+      assertThat(states.get(0).clusterId()).isEqualTo(1);
+      Remnant remnant = states.get(0).remnant();
+      assertThat(remnant.key()).isEqualTo(ActorKey.of("counter", "c0"));
+      assertThat(remnant.record())
+          .extracting(ReplicaRecord::token, ReplicaRecord::sequence, ReplicaRecord::state)
+          .containsExactly(2L, 3L, new byte[] {4, 5});
+      assertThat(remnant.hasState()).isTrue();
+    }
+  }
+
+  @Test
   void writesFinalStatesAfterADamagedFileWasRemoved() throws IOException {
-    FinalState state = new FinalState(1, ActorKey.of("counter", "c0"), 2, 3, true, new byte[8]);
+    FinalState state = createFinalState("c0", Remnant.Source.PROVEN);
     Path file = path.resolve("final_states");
     try (DataDirectory directory = new DataDirectory(path)) {
       Files.write(file, new byte[3]);

@@ -254,6 +254,7 @@ public final class ActorRuntime extends DataComponent {
 
       case INDEX_PAGE, NEWER_COPY, COPIES_SENT, TAKEOVER ->
           inheritances.handleMessage(slot, (InheritanceMessages.HeirMessage) message);
+      case SUCCESSOR_QUERY, COPY_SUPERSEDED -> inheritances.handleRetentionMessage(slot, message);
       case RELEASE_MOVED ->
           inheritances.moved.handleRelease((InheritanceMessages.ReleaseMoved) message);
       case MOVED_RELEASED ->

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.inheritance;
 
+import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
@@ -41,7 +42,7 @@ final class Inheritance extends DataComponent {
   private static final long RETRY_NANOS = 100_000_000;
 
   /** A claim counts as this many records of a step. */
-  private static final int CLAIM_WEIGHT = 4;
+  static final int CLAIM_WEIGHT = 4;
 
   private enum Phase {
     RESERVING,
@@ -166,8 +167,21 @@ final class Inheritance extends DataComponent {
   }
 
   private Reserve createReservation(ActorKey key, ReplicaRecord record) {
-    return new Reserve(
-        key, record.token(), isProven && CopyHeader.decode(record.metadata()).isSufficient());
+    return new Reserve(key, record.token(), isProven && isSufficient(record));
+  }
+
+  private boolean isSufficient(ReplicaRecord record) {
+    return !frozen.isDemoted() && CopyHeader.decode(record.metadata()).isSufficient();
+  }
+
+  /** The other heir must ask the store, unless it takes a record that lets it continue. */
+  Remnant toRemnant(ActorKey key, ReplicaRecord record) {
+    InheritedCopy copy = findCopy(key);
+    boolean isFinal =
+        copy != null
+            && copy.evidence != Evidence.DOUBTFUL
+            && (copy.role == Role.TAKING || !CopyHeader.decode(record.metadata()).isSufficient());
+    return new Remnant(key, record, isFinal ? Remnant.Source.PROVEN : Remnant.Source.DOUBTFUL);
   }
 
   private void replaceCopy(NewerCopy newer) {
@@ -202,7 +216,7 @@ final class Inheritance extends DataComponent {
       }
       if (isProven) {
         copy.evidence =
-            header.isSufficient() && !hasLostPeer ? Evidence.SUFFICIENT : Evidence.FINAL;
+            isSufficient(copy.record) && !hasLostPeer ? Evidence.SUFFICIENT : Evidence.FINAL;
       }
       boolean isTaker =
           !hasPeer() || header.prefersLowerHolder() == (cluster.getSelfSlot() < peerSlot);
@@ -250,7 +264,7 @@ final class Inheritance extends DataComponent {
     MovableActor local = owner.registrar.find(copy.key);
     Refusal refusal = owner.checkAdmission(copy.key, copy.isPassed || !hasPeer());
     if (local != null && local.getFencingToken() > copy.record.token()) {
-      discard(copy);
+      yieldName(copy);
     } else if (!owner.canHost(copy.key) && (copy.isPassed || !hasPeer())) {
       discard(copy); // Its host kept the row complete, because a holder lacked the kind.
     } else if (local == null && refusal == null) {
@@ -272,8 +286,16 @@ final class Inheritance extends DataComponent {
     if (winner != null && winner.fencingToken() < copy.record.token()) {
       time.scheduleAfter(RETRY_NANOS, () -> tryClaim(copy, /* hasWaited= */ false));
     } else {
-      discard(copy);
+      yieldName(copy);
     }
+  }
+
+  /** The later activation or reservation may lack the state, or have no copies yet. */
+  private void yieldName(InheritedCopy copy) {
+    if (phase == Phase.TAKING && copy.role == Role.TAKING) {
+      owner.retained.add(toRemnant(copy.key, copy.record));
+    }
+    discard(copy);
   }
 
   private void handleGrant(InheritedCopy copy, MovableActor actor) {
@@ -303,7 +325,6 @@ final class Inheritance extends DataComponent {
     listener.run();
   }
 
-  /** Ends a copy of which a later activation exists, or has left a copy of its own. */
   private void discard(InheritedCopy copy) {
     sendToPeer(new Takeover(host, copy.key, Step.RELEASE));
     drop(copy);

@@ -1,5 +1,12 @@
 package io.kinetra.core.data.inheritance;
 
+import io.kinetra.core.wire.DataMessage;
+import io.kinetra.core.wire.InheritanceMessages.CopySuperseded;
+import io.kinetra.core.wire.InheritanceMessages.SuccessorQuery;
+import java.util.function.Function;
+import java.util.function.Consumer;
+import io.kinetra.core.data.ledger.Remnant.Source;
+import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.ReplicaEffects;
@@ -46,13 +53,14 @@ public final class Inheritances extends DataComponent {
   final Reserver reserver;
   public final MovedCopies moved;
   public final TakeoverPacer pacer;
+  final RetainedCopies retained;
   private final ActorHost actorHost;
-  private final ReturnedCopies returned;
-  private final SurvivingCopies surviving;
-  private final FinalCopies finalCopies;
+  /** That of the recovery which began this generation. */
+  private @Nullable SurvivorProof proof;
 
   // What the ended generation has left, until the next one shows whether a recovery ended it.
   private View lastView = View.EMPTY;
+  private long lastClusterId;
   private int selfSlot;
   private List<Remnant> ownStates = new ArrayList<>(0);
   private final List<RemainingCopies> heldCopies = new ArrayList<>(0);
@@ -75,18 +83,13 @@ public final class Inheritances extends DataComponent {
     this.replicas = replicas;
     reserver = new Reserver(context, transfers);
     moved = new MovedCopies(context, this);
-    returned = new ReturnedCopies(context, this);
-    finalCopies = new FinalCopies(context, this, actorHost::isStoreResponsive);
-    surviving = new SurvivingCopies(context, this);
+    retained = new RetainedCopies(context, this, actorHost::isStoreResponsive);
+    replicas.setRemnantListener(retained::add);
   }
 
   /** Returns whether this node could leave without taking a state along. */
   public boolean isEmpty() {
-    return inheritancesByHost.isEmpty()
-        && returned.isEmpty()
-        && surviving.isEmpty()
-        && finalCopies.isEmpty()
-        && moved.isEmpty();
+    return inheritancesByHost.isEmpty() && retained.isEmpty() && moved.isEmpty();
   }
 
   public void handleView(ShardTable previous) {
@@ -99,15 +102,17 @@ public final class Inheritances extends DataComponent {
     }
     frozenCopies.forEach(this::startInheritance);
     frozenCopies.clear();
-    surviving.handleView();
+    if (proof != null) {
+      proof.handleView(cluster.getView());
+    }
     if (previous.getView().getMemberCount() == 0) {
       handleFirstView();
     }
     lastView = cluster.getView();
+    lastClusterId = cluster.getState().clusterId();
     selfSlot = cluster.getSelfSlot();
   }
 
-  /** After an eviction, other members have dealt with the copies that this one held. */
   private void handleFirstView() {
     boolean isRecovered =
         lastView.getWireVersion() >= WireVersions.V6
@@ -115,59 +120,98 @@ public final class Inheritances extends DataComponent {
             && lastView.getStoreEpoch().foundingId()
                 != cluster.getView().getStoreEpoch().foundingId();
     if (isRecovered) {
-      SurvivorProof proof = new SurvivorProof(lastView, cluster.getState(), time.getNowNanos());
-      surviving.addAll(proof, ownStates.stream());
-      for (RemainingCopies held : heldCopies) {
-        surviving.addAll(proof, streamRemnants(held.frozen(), held.isProvable().test(proof)));
-      }
+      retainSurvivingCopies();
     } else {
-      ownStates.forEach(state -> returned.add(state.key(), state.record()));
+      retainReturnedCopies();
     }
     ownStates = new ArrayList<>(0);
     heldCopies.clear();
-    returned.handleFirstView();
-    surviving.handleFirstView();
-    finalCopies.handleFirstView();
+    retained.handleFirstView();
+  }
+
+  /** The newest copy of each name continues if the {@link SurvivorProof} holds. */
+  private void retainSurvivingCopies() {
+    SurvivorProof newProof = new SurvivorProof(lastView, cluster.getState(), time.getNowNanos());
+    proof = newProof;
+    Function<Remnant, RetainedCopy> toCopy =
+        remnant -> {
+          RetainedCopy copy = new RetainedCopy(remnant);
+          copy.survivorProof = newProof;
+          return copy;
+        };
+    if (!ownStates.isEmpty()) {
+      retained.addAll(ownStates.stream().map(toCopy));
+    }
+    for (RemainingCopies held : heldCopies) {
+      retained.addAll(streamRemnants(held.frozen(), held.isProvable().test(newProof)).map(toCopy));
+    }
+  }
+
+  /**
+   * After an eviction, this node's own states continue unless heirs could take over, or the row
+   * tells of a successor. What it held for others matters only if they have failed too.
+   */
+  private void retainReturnedCopies() {
+    int removalViewNumber = cluster.getState().evictionViewNumber();
+    Function<Remnant, RetainedCopy> toCopy =
+        remnant -> {
+          RetainedCopy copy = new RetainedCopy(remnant);
+          copy.removalViewNumber = remnant.source() == Source.HOST ? removalViewNumber : 0;
+          return copy;
+        };
+    if (!ownStates.isEmpty()) {
+      retained.addAll(ownStates.stream().map(toCopy));
+    }
+    for (RemainingCopies held : heldCopies) {
+      retained.addDeferred(
+          streamRemnants(held.frozen(), /* isProvable= */ false)
+              .map(RetainedCopy::createWriteOnly));
+    }
   }
 
   /** Takes the states of this node's previous process, before the first view. */
   public void addFinalStates(List<FinalState> states) {
-    finalCopies.addAll(states);
+    if (!states.isEmpty()) {
+      // An unproven one is dropped without a load while its host's proven one awaits its turn.
+      retained.addAll(states.stream().filter(state -> !state.isProven()).map(RetainedCopy::new));
+      retained.addAll(states.stream().filter(FinalState::isProven).map(RetainedCopy::new));
+    }
   }
 
   /**
-   * Returns the states for this node's next process; the loop must run no more. Without a lease,
-   * nothing shows that any other member still has a record, so all of them count.
+   * Returns every state that the store may lack, for this node's next process: a stop keeps what a
+   * pause would. No input may follow.
    */
   public List<FinalState> listFinalStates(CopyTable table) {
-    Set<FinalState> states = new LinkedHashSet<>();
-    Stream.concat(finalCopies.streamStates(), replicas.streamFinalStates()).forEach(states::add);
-    if (!cluster.isLeased()) {
-      long clusterId = cluster.getState().clusterId();
-      BiConsumer<ActorKey, ReplicaRecord> collector =
-          (key, record) ->
-              Stream.ofNullable(FinalState.of(clusterId, key, record, /* isProven= */ false))
-                  .forEach(states::add);
-      table.forEachCopy(collector);
-      forEachRecord(collector);
+    List<FinalState> states = new ArrayList<>();
+    long epochNumber = lastView.getStoreEpoch().number();
+    Consumer<Remnant> collector =
+        remnant -> {
+          if (remnant.hasState() && lastView.getProfile(selfSlot).canHost(remnant.key().getKindId())) {
+            Remnant kept = remnant.isProven() ? remnant : remnant.withSource(Source.DOUBTFUL);
+            states.add(new FinalState(lastClusterId, epochNumber, kept));
+          }
+        };
+    replicas.streamRemnants().forEach(collector);
+    ownStates.forEach(collector);
+    moved.streamRemnants().forEach(collector);
+    for (RetainedCopy copy : retained.listAll()) {
+      if (copy.finalState != null) {
+        states.add(copy.finalState);
+      } else {
+        collector.accept(copy.remnant);
+      }
     }
-    return List.copyOf(states);
-  }
-
-  /** Visits the records that no activation has, of this generation and of the ended one. */
-  private void forEachRecord(BiConsumer<ActorKey, ReplicaRecord> visitor) {
-    ownStates.forEach(state -> visitor.accept(state.key(), state.record()));
-    moved.forEachRecord(visitor);
-    returned.forEachRecord(visitor);
-    surviving.forEachRecord(visitor);
-    List<FrozenCopies> sources = new ArrayList<>(frozenCopies);
-    heldCopies.forEach(held -> sources.add(held.frozen()));
-    inheritancesByHost.values().forEach(inheritance -> sources.add(inheritance.frozen));
-    for (FrozenCopies frozen : sources) {
-      frozen
-          .iterateKeys()
-          .forEachRemaining(key -> visitor.accept(key, Objects.requireNonNull(frozen.get(key))));
+    for (Inheritance inheritance : inheritancesByHost.values()) {
+      inheritance.frozen.forEachCopy(
+          (key, record) -> collector.accept(inheritance.toRemnant(key, record)));
     }
+    BiConsumer<ActorKey, ReplicaRecord> heldCollector =
+        (key, record) -> collector.accept(new Remnant(key, record, Source.DOUBTFUL));
+    frozenCopies.forEach(frozen -> frozen.forEachCopy(heldCollector));
+    heldCopies.forEach(held -> held.frozen().forEachCopy(heldCollector));
+    table.forEachCopy(heldCollector);
+    return states;
   }
 
   /** Reads {@code frozen} only as the stream is consumed. */
@@ -181,7 +225,7 @@ public final class Inheritances extends DataComponent {
               frozen.release(key);
               return isProvable
                   ? Remnant.ofHolder(key, record, isLowerHolder)
-                  : new Remnant(key, record, Remnant.Source.DOUBTFUL);
+                  : new Remnant(key, record, Source.DOUBTFUL);
             });
   }
 
@@ -214,24 +258,33 @@ public final class Inheritances extends DataComponent {
     for (FrozenCopies frozen : frozenCopies) {
       heldCopies.add(
           new RemainingCopies(
-              frozen, proof -> frozen.getCause() == FrozenCopies.Cause.GENERATION_ENDED));
+              frozen, unused -> frozen.getCause() == FrozenCopies.Cause.GENERATION_ENDED));
     }
     frozenCopies.clear();
-    moved.handleGenerationEnd(this::addOwnState);
-    surviving.handleGenerationEnd();
+    moved.handleGenerationEnd(ownStates::add);
+    if (proof != null) {
+      proof.invalidate();
+      proof = null;
+    }
+    retained.handleGenerationEnd();
     reserver.handleGenerationEnd();
   }
 
   /** Keeps the state of {@code actor}, whose generation has ended, for this node's return. */
   public void retainState(MovableActor actor) {
-    ReplicaRecord record = replicas.abandon(actor);
-    if (record != null) {
-      addOwnState(actor.getKey(), record);
+    Remnant remnant = replicas.abandon(actor);
+    if (remnant != null) {
+      ownStates.add(remnant);
     }
   }
 
-  private void addOwnState(ActorKey key, ReplicaRecord record) {
-    ownStates.add(new Remnant(key, record, Remnant.Source.HOST));
+  /** Handles a {@link SuccessorQuery} or its answer, from the member in {@code slot}. */
+  public void handleRetentionMessage(int slot, DataMessage message) {
+    if (message instanceof SuccessorQuery query) {
+      retained.handleQuery(slot, query);
+    } else {
+      retained.handleSuperseded((CopySuperseded) message);
+    }
   }
 
   /** Handles a message of the other heir, which is in {@code slot}. */

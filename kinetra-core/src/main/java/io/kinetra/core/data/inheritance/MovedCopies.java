@@ -1,5 +1,8 @@
 package io.kinetra.core.data.inheritance;
 
+import java.util.stream.Stream;
+import java.util.function.Consumer;
+import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.api.Cancellable;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
@@ -122,17 +125,19 @@ public final class MovedCopies extends DataComponent {
     owner.replicas.copies.write(copy.reservation.key(), record, copy);
   }
 
-  void forEachRecord(BiConsumer<ActorKey, ReplicaRecord> visitor) {
-    copiesByName.forEach((key, copy) -> visitor.accept(key, copy.record));
+  /** A successor confirms nothing without the row while this node has the state. */
+  Stream<Remnant> streamRemnants() {
+    return copiesByName.values().stream().map(MovedCopies::toRemnant);
+  }
+
+  private static Remnant toRemnant(MovedCopy copy) {
+    return new Remnant(copy.reservation.key(), copy.record, Remnant.Source.PROVEN);
   }
 
   /** Passes each state to {@code retainer}. */
-  void handleGenerationEnd(BiConsumer<ActorKey, ReplicaRecord> retainer) {
-    copiesByName.forEach(
-        (key, copy) -> {
-          copy.timer.cancel();
-          retainer.accept(key, copy.record);
-        });
+  void handleGenerationEnd(Consumer<Remnant> retainer) {
+    streamRemnants().forEach(retainer);
+    copiesByName.values().forEach(copy -> copy.timer.cancel());
     copiesByName.clear();
   }
 
@@ -156,7 +161,7 @@ public final class MovedCopies extends DataComponent {
     ActorKey key = copy.reservation.key();
     MovableActor local = owner.registrar.find(key);
     if (local != null && local.getFencingToken() > copy.record.token()) {
-      discard(copy);
+      yieldName(copy);
     } else if (copy.isReleased) {
       voidCopies(copy); // An activation that has come and gone here may have superseded the first.
       scheduleCheck(copy);
@@ -168,7 +173,7 @@ public final class MovedCopies extends DataComponent {
       owner.claim(
           copy.reservation,
           0,
-          new CopyClaim(actor -> restart(copy, actor), winner -> discard(copy)));
+          new CopyClaim(actor -> restart(copy, actor), winner -> yieldName(copy)));
     }
   }
 
@@ -176,6 +181,14 @@ public final class MovedCopies extends DataComponent {
     remove(copy);
     owner.replicas.startFromCopy(
         actor, new Origin(copy.record, Evidence.FINAL, /* isReturned= */ false, time::defer));
+  }
+
+  /** The later activation may have started without the state, or have no copies yet. */
+  private void yieldName(MovedCopy copy) {
+    if (!copy.isReleased && copy.equals(copiesByName.get(copy.reservation.key()))) {
+      owner.retained.add(toRemnant(copy));
+    }
+    discard(copy);
   }
 
   private void discard(MovedCopy copy) {

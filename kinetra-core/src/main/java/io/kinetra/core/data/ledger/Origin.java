@@ -1,5 +1,6 @@
 package io.kinetra.core.data.ledger;
 
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.actor.ReplicaEffects.Row;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import java.util.function.Consumer;
@@ -11,9 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param isReturned whether it is the own state of a removed host, which a complete row supersedes
  * @param releaser lets the other holder drop its copy, and runs its argument once that holder can
  *     no longer start the actor from it
+ * @param lastWrite see {@link Remnant#lastWrite}
  */
 public record Origin(
-    ReplicaRecord record, Evidence evidence, boolean isReturned, Consumer<Runnable> releaser) {
+    ReplicaRecord record, Evidence evidence, boolean isReturned, Consumer<Runnable> releaser,
+    Remnant.@Nullable LastWrite lastWrite) {
+  public Origin(
+      ReplicaRecord record, Evidence evidence, boolean isReturned, Consumer<Runnable> releaser) {
+    this(record, evidence, isReturned, releaser, null);
+  }
+
   /** What is known about the copy. */
   public enum Evidence {
     /** It has every confirmed change of its name. */
@@ -33,6 +41,13 @@ public record Origin(
     CopyHeader asking = new CopyHeader(CopyHeader.Use.ASK_STORE, header.groupHash());
     byte[] metadata = header.isSufficient() ? asking.encode() : record.metadata();
     return new ReplicaRecord(record.token(), record.sequence(), metadata, record.state());
+  }
+
+  /** Returns the copy of an activation that has not compared it with the row. */
+  Remnant toRemnant(ActorKey key) {
+    Remnant.Source source =
+        evidence == Evidence.FINAL ? Remnant.Source.PROVEN : Remnant.Source.DOUBTFUL;
+    return new Remnant(key, record, source, !isReturned, lastWrite);
   }
 
   /** An open row proves nothing, unless the copy is of the activation that it names or later. */

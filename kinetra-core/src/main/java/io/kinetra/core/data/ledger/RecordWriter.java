@@ -62,9 +62,16 @@ final class RecordWriter {
 
   /** Returns whether an heir may find a record that lets it continue without asking the store. */
   boolean canHeirsBypassStore() {
-    return sufficientSequence > 0
-        && copiedSequence <= sufficientSequence
-        && copies.canBeInherited();
+    return mayHoldersContinue() && copies.canBeInherited();
+  }
+
+  /** Returns whether any later activation must tell the row, if this one sends nothing more. */
+  boolean isProven() {
+    return !mayHoldersContinue() || copies.doHeirsAskStore();
+  }
+
+  private boolean mayHoldersContinue() {
+    return sufficientSequence > 0 && copiedSequence <= sufficientSequence;
   }
 
   /** {@code state} must be the current state. */

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.ledger;
 
+import io.kinetra.core.data.ledger.Remnant.Source;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.StopReason;
@@ -65,8 +66,8 @@ final class Replica implements RowClient.Listener, CopyListener {
   private @Nullable PendingDecision decision;
   private @Nullable Call<?> restoreCall;
 
-  /** A doubtful copy that is newer than the row, until the row has it. */
-  private @Nullable Row unsavedRemnant;
+  /** A doubtful copy that is newer than the row, or any copy if the load was fenced. */
+  private @Nullable Remnant unsavedRemnant;
 
   private byte[] state = NO_BYTES;
 
@@ -93,6 +94,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   /** From a failure until the store answers, the row stays open for a successor on this node. */
   private boolean isRestartable;
 
+  private boolean hasServed;
   private boolean isEnded;
   private boolean isFinished;
   private Runnable closeListener = () -> {};
@@ -184,21 +186,31 @@ final class Replica implements RowClient.Listener, CopyListener {
     closeListener = listener;
   }
 
-  /** Ends all work, because the name is lost. Returns the newest record, if it has any changes. */
-  @Nullable ReplicaRecord abandon() {
-    boolean hasChanges = hasUnstoredState();
+  /** Ends all work, because the name is lost, and returns {@link #findRemnant}. */
+  @Nullable Remnant abandon() {
+    Remnant remnant = findRemnant();
     setPhase(Phase.CLOSED);
-    return hasChanges ? createRecord() : null;
+    return remnant;
   }
 
-  /** Returns null if the row has the state. Heirs that continue unasked leave it unproven. */
-  @Nullable FinalState findFinalState(long clusterId) {
-    if (phase == Phase.LOADING && origin != null) {
-      return FinalState.of(clusterId, key, origin.record(), origin.evidence() == Evidence.FINAL);
+  /** Returns the newest state of this activation, in any phase, unless the row has it. */
+  @Nullable Remnant findRemnant() {
+    if (unsavedRemnant != null || !hasServed) {
+      return origin != null && unsavedRemnant == null ? origin.toRemnant(key) : unsavedRemnant;
+    } else if (isStoredCompletely()) {
+      return null;
     }
-    return hasUnstoredState()
-        ? FinalState.of(clusterId, key, createRecord(), !records.canHeirsBypassStore())
-        : null;
+    return new Remnant(
+        key,
+        createRecord(),
+        records.isProven() ? Source.PROVEN : Source.HOST,
+        /* isResumable= */ true,
+        mark == Mark.OPEN ? null : row.createLastWrite(completeWakeUp));
+  }
+
+  /** Returns whether the row or a backup has a state that supersedes all earlier activations. */
+  boolean hasConfirmedState() {
+    return confirmedSequence > 0;
   }
 
   /** Returns the record for a successor, or null if the state must pass through the store. */
@@ -230,10 +242,6 @@ final class Replica implements RowClient.Listener, CopyListener {
   private void handleRivalEnd() {
     hasRival = false;
     advance();
-  }
-
-  private boolean hasUnstoredState() {
-    return (phase == Phase.SERVING || phase == Phase.MOVING) && !isStoredCompletely();
   }
 
   private ReplicaRecord createRecord() {
@@ -302,7 +310,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     if (isEnded && origin == null && decision == null) {
       close();
     } else if (!row.isBusy()) {
-      row.loadRow(this::handleLoaded);
+      row.loadRow(origin, this::handleLoaded);
     }
   }
 
@@ -314,6 +322,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     state = stored.state();
     if (!loaded.isOwner()) {
       claimToken = loaded.claimToken();
+      unsavedRemnant = findRemnant();
       setPhase(Phase.FENCED);
     } else if (!stored.isOpen()) {
       mark = Mark.COMPLETE;
@@ -337,7 +346,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     }
     Row newer = origin.findNewerRow(stored);
     state = newer == null ? state : newer.state();
-    unsavedRemnant = origin.evidence() == Evidence.FINAL ? null : newer;
+    unsavedRemnant = origin.evidence() == Evidence.FINAL || newer == null ? null : findRemnant();
     setPhase(origin.evidence() == Evidence.FINAL ? Phase.SERVING : Phase.LOST);
   }
 
@@ -349,11 +358,16 @@ final class Replica implements RowClient.Listener, CopyListener {
         close();
       }
     } else if (!row.isBusy() && owner.writeBudget.tryAdmit(this)) {
+      ReplicaRecord record = unsavedRemnant.record();
       row.writeRow(
-          unsavedRemnant,
+          new Row(record.token(), record.sequence(), record.state()),
           NO_BYTES,
           isOwner -> {
-            unsavedRemnant = null;
+            if (isOwner) {
+              unsavedRemnant = null;
+            } else if (phase == Phase.LOST) {
+              setPhase(Phase.FENCED);
+            }
             advance();
           });
     }
@@ -543,6 +557,12 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private void close() {
+    Remnant remnant = findRemnant();
+    if (remnant != null && phase != Phase.FENCED) {
+      throw new IllegalStateException("name=" + key + " would drop its state in phase=" + phase);
+    } else if (remnant != null) {
+      owner.retain(remnant); // The claim may be that of an activation which lacks the state.
+    }
     setPhase(Phase.CLOSED);
     if (records.hasSent() || originToken != 0) {
       copies.retire(key, token);
@@ -554,6 +574,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   private void setPhase(Phase next) {
     updateIncompleteCount(-1);
     phase = next;
+    hasServed |= next == Phase.SERVING;
     updateIncompleteCount(1);
   }
 

@@ -54,6 +54,7 @@ public final class Replicas extends DataComponent {
   private final ShardedMap<Replica> replicasByName = new ShardedMap<>();
   private final ShardSweep sweep;
   private BiConsumer<ActorKey, ReplicaRecord> handOverListener = (key, record) -> {};
+  private Consumer<Remnant> remnantListener = remnant -> {};
   private boolean isStoreRequired;
   private boolean canBeInherited;
   private int withdrawalNumber;
@@ -158,6 +159,11 @@ public final class Replicas extends DataComponent {
     handOverListener = listener;
   }
 
+  /** Sets what keeps the state of an activation that the store has fenced. */
+  public void setRemnantListener(Consumer<Remnant> listener) {
+    remnantListener = listener;
+  }
+
   /**
    * Precedes the {@link #handleEnd} of an actor that moves. Returns the record for its successor,
    * or null if that must restore from the store.
@@ -189,6 +195,12 @@ public final class Replicas extends DataComponent {
     return replica != null && replica.isFinished();
   }
 
+  /** Returns whether the row or a backup has a state of {@code actor}. */
+  public boolean hasConfirmedState(MovableActor actor) {
+    Replica replica = find(actor);
+    return replica != null && replica.hasConfirmedState();
+  }
+
   public boolean hasReplica(MovableActor actor) {
     return find(actor) != null;
   }
@@ -212,7 +224,7 @@ public final class Replicas extends DataComponent {
   }
 
   /** Forgets {@code actor}, whose node was removed. Returns its record if the row may lack it. */
-  public @Nullable ReplicaRecord abandon(MovableActor actor) {
+  public @Nullable Remnant abandon(MovableActor actor) {
     Replica replica = find(actor);
     if (replica == null) {
       return null;
@@ -244,11 +256,11 @@ public final class Replicas extends DataComponent {
   }
 
   /** Returns what the store still lacks; it is only for a loop that runs no more. */
-  public Stream<FinalState> streamFinalStates() {
+  public Stream<Remnant> streamRemnants() {
     return Arrays.stream(replicasByName.listShards())
         .boxed()
         .flatMap(shard -> replicasByName.getShardEntries(shard).values().stream())
-        .map(replica -> replica.findFinalState(cluster.getState().clusterId()))
+        .map(Replica::findRemnant)
         .filter(Objects::nonNull);
   }
 
@@ -263,6 +275,10 @@ public final class Replicas extends DataComponent {
   void handOver(Replica replica, ReplicaRecord record) {
     remove(replica);
     handOverListener.accept(replica.key, record);
+  }
+
+  void retain(Remnant remnant) {
+    remnantListener.accept(remnant);
   }
 
   void remove(Replica replica) {

@@ -1,5 +1,7 @@
 package io.kinetra.core.data.ledger;
 
+import org.jspecify.annotations.Nullable;
+import io.kinetra.core.data.ledger.Origin.Evidence;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
@@ -21,7 +23,7 @@ final class RowClient {
   interface Listener {
     void onStoreFailure(String cause);
 
-    /** The pause after a failure is over. */
+    /** The pause after a failure is over, or the write that precedes a load. */
     void onStoreRetry();
   }
 
@@ -33,6 +35,7 @@ final class RowClient {
   private long writeCount;
   private long retryNanos = MIN_RETRY_NANOS;
   private boolean isBusy;
+  private boolean hasWrittenOrigin;
 
   RowClient(
       LoopTime time,
@@ -53,8 +56,30 @@ final class RowClient {
     return isBusy;
   }
 
-  void loadRow(Consumer<LoadedRow> callback) {
-    startEffect(ReplicaEffects.LOAD_ROW, claim, callback);
+  /**
+   * Loads the row. A complete row would supersede a proven {@code origin}, so the last write of that
+   * copy's activation comes first. The store rejects it after any later activation's claim.
+   */
+  void loadRow(@Nullable Origin origin, Consumer<LoadedRow> callback) {
+    Remnant.LastWrite last = origin == null ? null : origin.lastWrite();
+    if (origin == null || last == null || origin.evidence() != Evidence.FINAL || hasWrittenOrigin) {
+      startEffect(ReplicaEffects.LOAD_ROW, claim, callback);
+      return;
+    }
+    RowClaim originClaim =
+        new RowClaim(claim.kind(), claim.name(), origin.record().token(), last.claimId());
+    Row content = new Row(0, 0, origin.record().state());
+    startEffect(
+        ReplicaEffects.WRITE_ROW,
+        new RowWrite(originClaim, last.writeNumber(), content, last.wakeUp()),
+        isOwner -> {
+          hasWrittenOrigin = true;
+          listener.onStoreRetry();
+        });
+  }
+
+  Remnant.LastWrite createLastWrite(byte[] wakeUp) {
+    return new Remnant.LastWrite(claim.claimId(), writeCount + 1, wakeUp);
   }
 
   /** {@code callback} receives false if another activation holds the claim. */

@@ -289,6 +289,10 @@ public final class Directory extends DataComponent {
     }
     long rank = predecessor == null ? 0 : predecessor.rank();
     Entry winner = findWinner(key, existing, predecessor == null ? 0 : predecessor.token(), rank);
+    if (winner != null && proofView != 0 && !history.isCompleteSince(shard, proofView)) {
+      // A denial that names the winner counts as the proof.
+      return tryGrantOnProof(claim, shard, proofView, /* isRecorded= */ false);
+    }
     if (winner != null) {
       sendDeny(key, claim.entry(), claim.claimView(), winner);
       return true;

@@ -60,8 +60,12 @@ public final class Reserver extends DataComponent {
     if (reservations.isEmpty()) {
       reservationsByName.remove(key);
     }
-    if (reservations.stream().noneMatch(other -> other.token() == reservation.token())) {
+    // The primary would keep a higher rank for as long as any reservation with its token.
+    List<Reserve> remaining =
+        reservations.stream().filter(other -> other.token() == reservation.token()).toList();
+    if (remaining.stream().allMatch(other -> other.rank() < reservation.rank())) {
       sender.send(cluster.getPrimary(key), new Unreserve(key, reservation.token()));
+      remaining.forEach(this::send);
     }
   }
 

@@ -43,6 +43,8 @@ public final class Copies {
       case DROP_COPY -> getReceiver(slot).records.remove(((CopyMessages.DropCopy) message).key());
       case OPEN_COPIES -> table.handleOpen(slot, (CopyMessages.OpenCopies) message);
       case COPIES_OPENED -> sender.handleOpened(slot, (CopyMessages.CopiesOpened) message);
+      case DEMOTE_COPIES -> table.handleDemote(slot, (CopyMessages.DemoteCopies) message);
+      case COPIES_DEMOTED -> sender.handleDemoted(slot, (CopyMessages.CopiesDemoted) message);
       case CLOSE_COPIES -> table.handleClose(slot);
       default -> throw new IllegalArgumentException("type=" + message.type() + " is no copying");
     }

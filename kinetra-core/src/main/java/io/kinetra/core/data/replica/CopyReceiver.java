@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
 final class CopyReceiver extends DataComponent {
   final MemberRef host;
   final HeldCopies records;
-  private final int streamId;
+  final int streamId;
   private final LongPredicate hasCapacity;
   private final BooleanSupplier isDelayed;
   private int unackedCount;
 
   /** Whether a view has removed some member since the stream was opened. */
   boolean hasSeenRemoval;
+
+  /** See {@link CopyMessages.DemoteCopies}. */
+  boolean isDemoted;
 
   /** The record whose further pieces are expected, with its payload at full length. */
   private @Nullable Copy partial;

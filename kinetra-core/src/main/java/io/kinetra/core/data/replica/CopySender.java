@@ -29,6 +29,9 @@ public final class CopySender extends DataComponent {
   /** Null unless this node is a member under wire version 6, and has a replicated kind. */
   private @Nullable PairChanger changer;
 
+  /** The last result of {@link #doHeirsAskStore} in the generation that has ended. */
+  private boolean didHeirsAskStore = true;
+
   CopySender(DataContext context) {
     super(context);
     copies = new HostedCopies(context, this::handleSweepEnd);
@@ -149,6 +152,14 @@ public final class CopySender extends DataComponent {
     return changer != null && (getPair().isWholeIn(view) || changer.getJointPair().isWholeIn(view));
   }
 
+  /**
+   * Returns whether no heir of this generation, or of the one that has just ended, continues an
+   * actor without asking the store.
+   */
+  public boolean doHeirsAskStore() {
+    return changer == null ? didHeirsAskStore : changer.doHeirsAskStore();
+  }
+
   CopyStatus getStatus(int heldCount, long heldBytes) {
     View view = cluster.getView();
     List<CopyStream> streams = changer == null ? List.of() : changer.listPairStreams();
@@ -170,6 +181,7 @@ public final class CopySender extends DataComponent {
     if (!cluster.getState().isMember()) {
       copies.clear();
       if (changer != null) {
+        didHeirsAskStore = changer.doHeirsAskStore();
         changer.close();
         changer = null;
       }
@@ -183,6 +195,12 @@ public final class CopySender extends DataComponent {
   void handleOpened(int slot, CopyMessages.CopiesOpened answer) {
     if (changer != null) {
       changer.handleOpened(slot, answer);
+    }
+  }
+
+  void handleDemoted(int slot, CopyMessages.CopiesDemoted answer) {
+    if (changer != null) {
+      changer.handleDemoted(slot, answer);
     }
   }
 

@@ -42,6 +42,14 @@ final class CopyStream extends DataComponent {
   private record Remainder(
       CopyProgress progress, ReplicaRecord record, byte[] payload, int offset, boolean isWrite) {}
 
+  /** See {@link CopyMessages.DemoteCopies}; it only advances. */
+  enum Demotion {
+    NONE,
+    REQUESTED,
+    CONFIRMED
+  }
+
+  Demotion demotion = Demotion.NONE;
   final MemberRef holder;
   final int id;
 

@@ -62,12 +62,7 @@ public final class CopyTable extends DataComponent {
 
   /** Passes every copy to {@code visitor}; it is only for a loop that runs no more. */
   public void forEachCopy(BiConsumer<ActorKey, ReplicaRecord> visitor) {
-    for (CopyReceiver receiver : receivers.values()) {
-      HeldCopies records = receiver.records;
-      records
-          .iterateKeys()
-          .forEachRemaining(key -> visitor.accept(key, Objects.requireNonNull(records.get(key))));
-    }
+    receivers.values().forEach(receiver -> receiver.records.forEachCopy(visitor));
   }
 
   CopyBudget getBudget() {
@@ -94,6 +89,14 @@ public final class CopyTable extends DataComponent {
               isDelayed));
     }
     sender.send(slot, new CopyMessages.CopiesOpened(request.streamId(), result, receivers.size()));
+  }
+
+  void handleDemote(int slot, CopyMessages.DemoteCopies request) {
+    CopyReceiver receiver = receivers.get(slot);
+    if (receiver != null && receiver.streamId == request.streamId()) {
+      receiver.isDemoted = true;
+      sender.send(slot, new CopyMessages.CopiesDemoted(request.streamId()));
+    }
   }
 
   void handleClose(int slot) {
@@ -130,7 +133,7 @@ public final class CopyTable extends DataComponent {
                 ? Cause.GENERATION_ENDED_OUTSIDE_PAIR
                 : Cause.GENERATION_ENDED;
         Cause cause = cluster.getState().isMember() ? Cause.HOST_REMOVED : endCause;
-        listener.accept(new FrozenCopies(receiver.host, heirs, receiver.records, cause));
+        listener.accept(new FrozenCopies(receiver.host, heirs, receiver.records, cause, receiver.isDemoted));
       } else {
         handleClose(slot);
       }

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.replica;
 
+import java.util.function.BiConsumer;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.model.MemberRef;
 import java.util.Iterator;
@@ -28,12 +29,14 @@ public final class FrozenCopies {
   private final List<MemberRef> heirs;
   private final HeldCopies records;
   private final Cause cause;
+  private final boolean isDemoted;
 
-  FrozenCopies(MemberRef host, List<MemberRef> heirs, HeldCopies records, Cause cause) {
+  FrozenCopies(MemberRef host, List<MemberRef> heirs, HeldCopies records, Cause cause, boolean isDemoted) {
     this.host = host;
     this.heirs = heirs;
     this.records = records;
     this.cause = cause;
+    this.isDemoted = isDemoted;
   }
 
   public MemberRef getHost() {
@@ -47,6 +50,16 @@ public final class FrozenCopies {
 
   public Cause getCause() {
     return cause;
+  }
+
+  /** Returns whether the host relies on this heir to ask the store, whatever a header says. */
+  public boolean isDemoted() {
+    return isDemoted;
+  }
+
+  /** Passes every copy to {@code visitor}; it is only for a loop that runs no more. */
+  public void forEachCopy(BiConsumer<ActorKey, ReplicaRecord> visitor) {
+    records.forEachCopy(visitor);
   }
 
   public int getCount() {

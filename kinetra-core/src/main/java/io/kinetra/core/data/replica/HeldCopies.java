@@ -1,5 +1,7 @@
 package io.kinetra.core.data.replica;
 
+import java.util.function.BiConsumer;
+import java.util.Objects;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ShardedMap;
 import java.util.Iterator;
@@ -48,6 +50,10 @@ final class HeldCopies {
 
   Iterator<ActorKey> iterateKeys() {
     return records.iterateKeys();
+  }
+
+  void forEachCopy(BiConsumer<ActorKey, ReplicaRecord> visitor) {
+    iterateKeys().forEachRemaining(key -> visitor.accept(key, Objects.requireNonNull(get(key))));
   }
 
   void put(ActorKey key, ReplicaRecord record) {

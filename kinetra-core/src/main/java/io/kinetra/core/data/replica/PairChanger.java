@@ -1,5 +1,7 @@
 package io.kinetra.core.data.replica;
 
+import io.kinetra.core.data.replica.CopyStream.Demotion;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.api.Cancellable;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
@@ -169,7 +171,48 @@ final class PairChanger extends DataComponent {
     } else if (hasLostHolder) {
       updateQuorum();
     }
+    demoteStoppingHolders();
     advance();
+  }
+
+  /**
+   * Holders that must all stop cannot keep an actor running. Once they ask the store, this host's
+   * states are proven whenever it stops, without a record for each name.
+   */
+  private void demoteStoppingHolders() {
+    View view = cluster.getView();
+    List<CopyStream> pairStreams = listPairStreams();
+    if (view.getWireVersion() < WireVersions.V7
+        || !pairStreams.stream()
+            .map(stream -> stream.holder.slot())
+            .allMatch(slot -> view.isDraining(slot) && !view.isDrainCommanded(slot))) {
+      return;
+    }
+    for (CopyStream stream : pairStreams) {
+      if (stream.demotion == Demotion.NONE) {
+        stream.demotion = Demotion.REQUESTED;
+        sender.send(stream.holder.slot(), new CopyMessages.DemoteCopies(stream.id));
+      }
+    }
+  }
+
+  void handleDemoted(int slot, CopyMessages.CopiesDemoted answer) {
+    CopyStream stream = streams.find(slot);
+    if (stream != null && stream.id == answer.streamId()) {
+      stream.demotion = Demotion.CONFIRMED;
+    }
+  }
+
+  /** It reads no view, so it still holds at the end of the generation. */
+  boolean doHeirsAskStore() {
+    return doesPairAskStore(pair) && doesPairAskStore(getJointPair());
+  }
+
+  /** A removed holder has no stream, and makes the other's copies doubtful. */
+  private boolean doesPairAskStore(BackupPair heirs) {
+    List<CopyStream> heirStreams = streams.listStreams(heirs.holders());
+    return heirStreams.size() < heirs.holders().size()
+        || heirStreams.stream().allMatch(stream -> stream.demotion == Demotion.CONFIRMED);
   }
 
   void handleOpened(int slot, CopyMessages.CopiesOpened answer) {

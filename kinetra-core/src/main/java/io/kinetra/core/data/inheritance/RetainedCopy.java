@@ -1,0 +1,101 @@
+package io.kinetra.core.data.inheritance;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.ledger.CopyHeader;
+import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.core.data.ledger.Origin;
+import io.kinetra.core.data.ledger.Origin.Evidence;
+import io.kinetra.core.data.ledger.Remnant;
+import io.kinetra.core.data.ledger.Remnant.Source;
+import io.kinetra.core.data.replica.ReplicaRecord;
+import io.kinetra.core.wire.RegistryMessages.Reserve;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One remnant in {@link RetainedCopies}, and what can still prove it. */
+final class RetainedCopy {
+  static final long NEVER = Long.MAX_VALUE;
+
+  Remnant remnant;
+
+  /** The entry of the data directory from which it comes, if it does. */
+  final @Nullable FinalState finalState;
+
+  /** Present while the survivors of a recovery may prove it together. */
+  @Nullable SurvivorProof survivorProof;
+
+  /** The view that removed this node, while the primary's history may prove it; otherwise 0. */
+  int removalViewNumber;
+
+  /** Whether its activation only writes the row, without running the actor. */
+  boolean isWriteOnly;
+
+  /** Null outside the generation that has reserved it, and once it has been removed. */
+  @Nullable Reserve reservation;
+
+  /** Since when the name has had another owner or a higher reservation. */
+  long ownedNanos = NEVER;
+
+  long retryNanos;
+  boolean isClaiming;
+
+  RetainedCopy(Remnant remnant) {
+    this.remnant = remnant;
+    finalState = null;
+  }
+
+  RetainedCopy(FinalState finalState) {
+    this.finalState = finalState;
+    remnant = finalState.remnant();
+    isWriteOnly = true;
+  }
+
+  static RetainedCopy createWriteOnly(Remnant remnant) {
+    RetainedCopy copy = new RetainedCopy(remnant);
+    copy.isWriteOnly = true;
+    return copy;
+  }
+
+  ActorKey getKey() {
+    return remnant.key();
+  }
+
+  /**
+   * Survivors compete under the record's token. Any other copy ranks below an heir's reservation of
+   * the same activation.
+   */
+  Reserve createReservation() {
+    long token = remnant.record().token() - (survivorProof == null ? 1 : 0);
+    return new Reserve(getKey(), token, /* isTakeover= */ false, remnant.getRank());
+  }
+
+  /** Gives up the proofs that depend on other members, or on the present generation. */
+  void discardProofs() {
+    survivorProof = null;
+    removalViewNumber = 0;
+    remnant = remnant.isProven() ? remnant : remnant.withSource(Source.DOUBTFUL);
+  }
+
+  /** Follows the grant of the name, which a claim with {@link #removalViewNumber} gets on proof. */
+  Origin createOrigin(long nowNanos, Consumer<Runnable> releaser) {
+    boolean hasSurvived =
+        survivorProof != null
+            && remnant.source() != Source.DOUBTFUL
+            && survivorProof.getState(nowNanos) == SurvivorProof.State.VALID;
+    boolean isProven = remnant.isProven() || removalViewNumber != 0 || hasSurvived;
+    // An actor whose row is complete starts only if it was running, and has had no owner since.
+    boolean isResumed = hasSurvived && remnant.isResumable() && ownedNanos == NEVER;
+    ReplicaRecord record = remnant.record();
+    if (isWriteOnly) {
+      int groupHash = CopyHeader.decode(record.metadata()).groupHash();
+      byte[] metadata = new CopyHeader(CopyHeader.Use.FINISH, groupHash).encode();
+      record = new ReplicaRecord(record.token(), record.sequence(), metadata, record.state());
+    }
+    return new Origin(
+        record,
+        isProven ? Evidence.FINAL : Evidence.DOUBTFUL,
+        /* isReturned= */ !isResumed,
+        releaser,
+        remnant.lastWrite());
+  }
+}

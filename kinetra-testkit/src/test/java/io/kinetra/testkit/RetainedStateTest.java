@@ -1,0 +1,253 @@
+package io.kinetra.testkit;
+
+import static io.kinetra.testkit.ReplicatedCluster.READ;
+import static io.kinetra.testkit.ReplicatedCluster.REPLICATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.sim.SimulatedCluster;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A node keeps the newest state that it has through evictions, recoveries and stops. */
+class RetainedStateTest {
+  private final ReplicatedCluster counters = new ReplicatedCluster();
+  private final Map<Integer, List<FinalState>> statesByNode = new HashMap<>();
+  private SimulatedCluster cluster;
+  private List<String> names;
+
+  private void startCounters(SimulationRun run, int nodeCount) {
+    startCounters(run, nodeCount, 10 * nodeCount);
+  }
+
+  private void startCounters(SimulationRun run, int nodeCount, int nameCount) {
+    cluster = counters.start(run.buildCluster(nodeCount));
+    run.allowOutage(cluster);
+    names = counters.startCounters(nameCount);
+    counters.runSeconds(1);
+  }
+
+  private void replicateAll() {
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+  }
+
+  private void assertStates(long expected) {
+    assertThat(names).isNotEmpty();
+    names.forEach(name -> assertThat(counters.ask(name, READ)).as(name).isEqualTo(expected));
+  }
+
+  private int[] listHolders(int host) {
+    var state = cluster.getProcess(host).getClusterState();
+    return state.view().getPair(state.selfSlot()).holders().stream()
+        .mapToInt(holder -> cluster.findNode(state.view().getHostName(holder.slot())))
+        .toArray();
+  }
+
+  /** Ends the processes as their drivers do at the timeout of a forced drain. */
+  private void exitNodes(int... nodes) {
+    for (int node : nodes) {
+      if (cluster.isRunning(node)) {
+        statesByNode.put(node, cluster.getProcess(node).getDataLoop().listFinalStates());
+        cluster.crash(node);
+      }
+    }
+  }
+
+  private void stopNodes(int seconds, int... nodes) {
+    cluster.forceLeave(nodes);
+    counters.runSeconds(seconds);
+    exitNodes(nodes);
+  }
+
+  private void restartNodes(int... nodes) {
+    for (int node : nodes) {
+      List<FinalState> states = statesByNode.getOrDefault(node, List.of());
+      cluster.restart(node).getProcess(node).getDataLoop().addFinalStates(states);
+    }
+  }
+
+  /** The other holder takes the names over with doubtful copies, and waits for the store. */
+  private void evictHostBesideCrashedHolder() {
+    names = counters.listHostedNames(4);
+    int holder = listHolders(4)[0];
+    replicateAll();
+    cluster.crash(holder).isolate(4);
+    counters.runSeconds(12);
+    cluster.heal().restart(holder);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsAReturnedStateThroughAnOutageBeyondTheReclaimWindow(SimulationRun run) {
+    startCounters(run, 5);
+    counters.store.isDown = true;
+    evictHostBesideCrashedHolder();
+
+    counters.runSeconds(330);
+    counters.store.isDown = false;
+    counters.runSeconds(15);
+
+    assertStates(2);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsAReturnedStateWhileOnlySavesFail(SimulationRun run) {
+    startCounters(run, 5);
+    counters.store.isSaveFailing = true;
+    evictHostBesideCrashedHolder();
+
+    counters.runSeconds(40);
+    counters.store.isSaveFailing = false;
+    counters.runSeconds(15);
+
+    assertStates(2);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsAReturnedStateThroughAStop(SimulationRun run) {
+    startCounters(run, 5);
+    counters.store.isDown = true;
+    evictHostBesideCrashedHolder();
+    counters.runSeconds(6);
+
+    stopNodes(3, 0, 1, 2, 3, 4);
+    counters.store.isDown = false;
+    restartNodes(0, 1, 2, 3, 4);
+    counters.runSeconds(25);
+
+    assertStates(2);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void keepsTheSurvivingStatesThroughASecondRecovery(SimulationRun run) {
+    startCounters(run, 2);
+    counters.store.isDown = true;
+    replicateAll();
+
+    for (int round = 0; round < 2; round++) {
+      cluster.crash(0);
+      counters.runSeconds(10);
+      cluster.restart(0);
+      counters.runSeconds(20);
+    }
+    counters.store.isDown = false;
+    counters.runSeconds(15);
+
+    assertStates(2);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsADoubtfulCopyThroughAStopWhileSavesFail(SimulationRun run) {
+    startCounters(run, 5);
+    names = counters.listHostedNames(4);
+    int[] holders = listHolders(4);
+    replicateAll();
+    counters.store.isSaveFailing = true;
+    cluster.crash(4, holders[0]);
+    counters.runSeconds(12);
+    cluster.restart(4, holders[0]);
+    counters.runSeconds(8);
+
+    stopNodes(8, holders[1]);
+    counters.store.isSaveFailing = false;
+    restartNodes(holders[1]);
+    counters.runSeconds(20);
+
+    counters.acceptsLoss = true;
+    assertStates(2);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void offersTheCopiesOfAHolderThatWasEvicted(SimulationRun run) {
+    startCounters(run, 7);
+    names = counters.listHostedNames(6);
+    int[] holders = listHolders(6);
+    replicateAll();
+
+    cluster.crash(6, holders[1]).isolate(holders[0]);
+    counters.runSeconds(15);
+    cluster.heal();
+    counters.runSeconds(20);
+
+    counters.acceptsLoss = true;
+    assertStates(2);
+  }
+
+  @SimulationTest(seedCount = 1)
+  void provesTheStatesOfActorsThatStillRunAtTheTimeoutOfAFullStop(SimulationRun run) {
+    startCounters(run, 3, 6_000);
+    replicateAll();
+
+    cluster.forceLeave(0, 1, 2);
+    cluster.runUntil("the first stop", Duration.ofSeconds(5), () -> counters.stopCount > 0);
+    cluster.runFor(Duration.ofMillis(10));
+    assertThat(counters.stopCount).isLessThan(names.size());
+    exitNodes(0, 1, 2);
+    restartNodes(0, 1, 2);
+    counters.runSeconds(25);
+
+    assertStates(2);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void offersTheHoldersCopiesIfAHostsFinalStatesAreMissing(SimulationRun run) {
+    startCounters(run, 3);
+    counters.store.isDown = true;
+    replicateAll();
+
+    stopNodes(10, 0, 1, 2);
+    statesByNode.remove(2);
+    counters.store.isDown = false;
+    restartNodes(0, 1, 2);
+    counters.runSeconds(25);
+
+    counters.acceptsLoss = true;
+    assertStates(2);
+  }
+
+  private void stopOnlyHostWithUnsavedChanges(SimulationRun run) {
+    startCounters(run, 1);
+    counters.store.isDown = true;
+    names.forEach(name -> counters.ask(name, context -> context.setState(2L)));
+    stopNodes(20, 0);
+    counters.store.isDown = false;
+    restartNodes(0);
+    counters.runSeconds(20);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void writesAFinalStateIntoACompleteRow(SimulationRun run) {
+    stopOnlyHostWithUnsavedChanges(run);
+
+    assertStates(2);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void leavesACompleteRowOfALaterActivationUnchanged(SimulationRun run) {
+    stopOnlyHostWithUnsavedChanges(run);
+    names.forEach(name -> counters.ask(name, context -> context.persist(1L)));
+
+    cluster.crash(0);
+    restartNodes(0);
+    counters.runSeconds(20);
+
+    assertStates(1);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void continuesAfterTwoOfThreeHostsStopWithoutTheStore(SimulationRun run) {
+    startCounters(run, 3);
+    counters.store.isDown = true;
+    replicateAll();
+
+    stopNodes(30, 0, 1);
+    counters.runSeconds(10);
+    restartNodes(0, 1);
+    counters.runSeconds(20);
+    counters.store.isDown = false;
+    counters.runSeconds(15);
+
+    assertStates(2);
+  }
+}
