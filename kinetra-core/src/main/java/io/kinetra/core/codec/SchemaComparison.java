@@ -134,6 +134,12 @@ public final class SchemaComparison {
             default -> position < written.members().size() ? written.members().get(position) : null;
           };
       unknownMembers.remove(counterpart);
+      if (read.kind() == Kind.BYTES
+          && counterpart != null
+          && ProtobufSchema.losesPresence(counterpart, read, member)) {
+        nestedPaths.add(extendPath(path, member));
+        restrictions.add(extendPath(path, member) + " loses its presence if it is zero");
+      }
       members.add(
           member.withNodeIndex(
               mergeNodes(
@@ -145,6 +151,7 @@ public final class SchemaComparison {
     if (written.kind().compareTo(read.kind()) > 0) {
       restrictions.add(path + " may not fit in " + describe(read));
     }
+    unknownMembers.removeIf(ProtobufSchema::isDefault);
     for (Member member : unknownMembers) {
       if (read.kind() == Kind.CHOICE || ProtobufSchema.isConstant(member)) {
         restrictions.add(path + " may be " + member.name() + ", which the reader does not have");

@@ -1,6 +1,5 @@
 package io.kinetra.core.codec;
 
-import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
@@ -32,8 +31,6 @@ record WrappedFormat<T>(
     Class<T> type, boolean isProtobuf, Function<T, byte[]> encoder, Function<byte[], T> decoder)
     implements ValueFormat {
   private static final String PROTOBUF_MESSAGE_NAME = "com.google.protobuf.MessageLite";
-  private static final String DISCARDING_PARSER_NAME =
-      "com.google.protobuf.DiscardUnknownFieldsParser";
 
   /** {@code toString} omits the sign that {@code parse} needs for a year above 9999. */
   private static final DateTimeFormatter YEAR_MONTH =
@@ -84,42 +81,11 @@ record WrappedFormat<T>(
         bytes -> parser.apply(new String(bytes, StandardCharsets.UTF_8)));
   }
 
-  /**
-   * Reflection keeps the core free of the library, and works with the application's version of it.
-   */
   private static <T> WrappedFormat<T> ofProtobuf(Class<T> type)
       throws ReflectiveOperationException {
-    if (Stream.of(type.getMethods())
-        .noneMatch(method -> method.getName().equals("getDescriptor"))) {
-      throw new IllegalArgumentException(
-          type.getName()
-              + " is a lite message, which has no descriptor to check deploys with; use Codecs.of");
-    }
-    Method serializer = type.getMethod("toByteArray");
-    Method parserGetter = type.getMethod("parser");
-    Class<?> parserType = parserGetter.getReturnType();
-    // A kept field would be saved without its schema, and misread once its number is reused.
-    Object parser =
-        Class.forName(DISCARDING_PARSER_NAME, true, parserType.getClassLoader())
-            .getMethod("wrap", parserType)
-            .invoke(null, parserGetter.invoke(null));
-    Method parseMethod = parserType.getMethod("parseFrom", byte[].class);
+    ProtobufEncoding<T> encoding = new ProtobufEncoding<>(type);
     return new WrappedFormat<>(
-        type,
-        /* isProtobuf= */ true,
-        value -> (byte[]) invoke(serializer, value),
-        bytes -> type.cast(invoke(parseMethod, parser, (Object) bytes)));
-  }
-
-  private static Object invoke(Method method, @Nullable Object target, Object... arguments) {
-    try {
-      return method.invoke(target, arguments);
-    } catch (ReflectiveOperationException e) {
-      if (e.getCause() instanceof Error error) {
-        throw error;
-      }
-      throw new IllegalArgumentException(method.getName() + " failed: " + e.getCause(), e);
-    }
+        type, /* isProtobuf= */ true, encoding::encodeMessage, encoding::decodeMessage);
   }
 
   @Override
