@@ -1,12 +1,14 @@
 /*
  * The activations of one replicated name and its row in the store: starts, stops, takeovers, moves,
- * returning hosts and accepted losses. docs/internals/replication.md has the rules.
+ * returning hosts, refused copies and accepted losses. docs/internals/replication.md has the rules.
  *
  * It assumes what replication.pml proves: both heirs together have the last record that a holder
  * has acknowledged. An activation's index is its token. Any holder of a copy may fail or be late,
  * and the row write of a removed host may arrive at any time.
  *
  * Checked: each confirmed state has all earlier confirmed writes, unless a loss was announced.
+ * With PERSIST, which adds persists and refused copies: the store has had each persist of that state.
+ * With ACCEPTANCE, which adds the operator: a state that lacks a confirmed write has the loss's mark.
  */
 #ifndef TOKEN_COUNT
 #define TOKEN_COUNT 3
@@ -36,6 +38,15 @@ bool hasRival, needsCompleteRow, isEnded, hasSentContinue;
 byte rowClaim, rowToken, rowState; /* rowToken is 0 in a complete row. */
 byte confirmed, writeCount, i;
 
+/* The owner's persists, the state that its copies have confirmed, and that of its last output. */
+byte ownPersists, confirmableState, outputState;
+byte storedState, substitute;
+bool isRefused;
+byte persists, savedWrites, lostWrites;
+
+#define LOSS_MARK 128 /* What onStateLoss and the end of the sessions add to a state. */
+#define IS_SAVED(s) (((s) & ownPersists & ~storedState) == 0)
+
 #define OWNER all[token]
 #define IS_ACTIVE (phase == SERVING || phase == MOVING)
 #define IS_STORED (mark == COMPLETE && rowState == state && OWNER.writeMark == 0)
@@ -49,7 +60,18 @@ byte confirmed, writeCount, i;
 #else
 #define IS_ALONE (!hasRival)
 #endif
-#define CAN_COPIES_CONFIRM (phase == SERVING && IS_OPEN && IS_ALONE && !needsCompleteRow)
+#define CAN_COPIES_CONFIRM (phase == SERVING && IS_OPEN && IS_ALONE && !NEEDS_COMPLETE_ROW)
+#define NEEDS_COMPLETE_ROW (needsCompleteRow || isRefused)
+#ifdef MUTATE_CONTINUE_BEFORE_SAVE
+#define CAN_HEIRS_CONTINUE CAN_COPIES_CONFIRM
+#else
+#define CAN_HEIRS_CONTINUE (CAN_COPIES_CONFIRM && IS_SAVED(state))
+#endif
+#ifdef MUTATE_MOVE_BEFORE_SAVE
+#define CAN_MOVE CAN_COPIES_CONFIRM
+#else
+#define CAN_MOVE (CAN_COPIES_CONFIRM && IS_SAVED(state))
+#endif
 #define IS_COPIED (OWNER.heirsUse != 0 && OWNER.heirsState == state)
 #define IS_RESERVED(t) (t <= TOKEN_COUNT && all[t % (TOKEN_COUNT + 1)].inherited.evidence == SUFFICIENT)
 #ifdef MUTATE_NO_RESERVATION
@@ -61,7 +83,27 @@ byte confirmed, writeCount, i;
 
 inline close() {
   phase = CLOSED; state = 0; originToken = 0; mark = 0; evidence = 0;
-  hasRival = false; needsCompleteRow = false; isEnded = false; hasSentContinue = false
+  hasRival = false; needsCompleteRow = false; isEnded = false; hasSentContinue = false;
+  ownPersists = 0; confirmableState = 0; outputState = 0; storedState = 0; substitute = 0;
+  isRefused = false
+}
+
+inline confirm(s) {
+  assert((s & confirmed) == confirmed);
+  assert((s & persists & ~savedWrites) == 0);
+  assert((lostWrites & ~s) == 0 || (s & LOSS_MARK));
+  confirmed = s;
+#ifdef PERSIST
+  outputState = s; confirmableState = 0
+#endif
+}
+
+inline acceptLoss(lossMark) {
+  state = rowState; phase = SERVING;
+#ifdef ACCEPTANCE
+  lostWrites = lostWrites | (confirmed & ~state); state = state | lossMark;
+#endif
+  confirmed = confirmed & state
 }
 
 inline start(newEvidence, newState, origin) {
@@ -92,7 +134,12 @@ inline loadRow() {
   :: else ->
     if
     :: close() /* Refused as STATE_LOST. */
-    :: state = rowState; phase = SERVING; confirmed = confirmed & state /* Accepted. */
+    :: acceptLoss(LOSS_MARK)
+#if defined(MUTATE_OPERATOR_KEEPS_ROW)
+    :: acceptLoss(0); isEnded = true; needsCompleteRow = true
+#elif defined(ACCEPTANCE)
+    :: acceptLoss(LOSS_MARK); isEnded = true; needsCompleteRow = true /* By an operator. */
+#endif
     fi
   fi;
   evidence = 0
@@ -127,21 +174,43 @@ active proctype replicatedName() {
   :: atomic { IS_FREE -> start(0, 0, 0) }
   :: atomic { phase == LOADING -> loadRow() }
   :: atomic { phase == SERVING && !isEnded && writeCount < WRITE_COUNT ->
+#ifdef PERSIST
+      if
+      :: ownPersists = ownPersists | (1 << writeCount); persists = persists | ownPersists
+      :: true
+      fi;
+#endif
       state = state | (1 << writeCount); writeCount++ }
+#ifdef PERSIST
+  :: atomic { phase == SERVING && !isRefused && OWNER.heirsUse != 0 -> isRefused = true;
+#ifdef MUTATE_SUBSTITUTE_OUTPUT_STATE
+      substitute = (outputState == 0 -> OWNER.heirsState & confirmed : outputState) }
+#else
+      substitute = OWNER.heirsState }
+#endif
+  :: atomic { phase == SERVING && isRefused && IS_STORED -> isRefused = false; substitute = 0 }
+  /* The outputs of a copied state wait for its persists, even beyond a refusal. */
+  :: atomic { CAN_COPIES_CONFIRM && IS_COPIED -> confirmableState = state }
+  :: atomic { phase == SERVING && !isEnded && confirmableState != 0 && IS_SAVED(confirmableState) ->
+      confirm(confirmableState) }
+#endif
   :: atomic { phase == SERVING && !isEnded -> needsCompleteRow = !needsCompleteRow } /* No pair. */
   :: atomic { phase == SERVING && !isEnded -> isEnded = true; needsCompleteRow = true }
   :: atomic { IS_ACTIVE ->
-      hasSentContinue = CAN_COPIES_CONFIRM; OWNER.heirsState = state;
+      hasSentContinue = CAN_HEIRS_CONTINUE; OWNER.heirsState = (isRefused -> substitute : state);
       OWNER.heirsUse = (hasSentContinue -> CONTINUE : ASK_STORE) }
-  :: atomic { phase == SERVING && !isEnded && (IS_STORED || (CAN_COPIES_CONFIRM && IS_COPIED)) ->
-      assert((state & confirmed) == confirmed);
-      confirmed = state }
-  :: atomic { phase == SERVING && OWNER.writeMark == 0 && !needsCompleteRow && IS_COPIED ->
+  :: atomic { phase == SERVING && !isEnded &&
+      (IS_STORED || (CAN_COPIES_CONFIRM && IS_COPIED && IS_SAVED(state))) -> confirm(state) }
+#ifdef MUTATE_OPEN_AFTER_SUBSTITUTE
+  :: atomic { phase == SERVING && OWNER.writeMark == 0 && !NEEDS_COMPLETE_ROW && OWNER.heirsUse != 0 ->
+#else
+  :: atomic { phase == SERVING && OWNER.writeMark == 0 && !NEEDS_COMPLETE_ROW && IS_COPIED ->
+#endif
       mark = (mark == OPEN -> OPEN : UNKNOWN); OWNER.writeMark = OPEN; OWNER.writeState = state }
 #ifdef MUTATE_COMPLETE_UNDER_CONTINUE
-  :: atomic { phase == SERVING && OWNER.writeMark == 0 && needsCompleteRow ->
+  :: atomic { phase == SERVING && OWNER.writeMark == 0 && NEEDS_COMPLETE_ROW ->
 #else
-  :: atomic { phase == SERVING && OWNER.writeMark == 0 && needsCompleteRow && !hasSentContinue ->
+  :: atomic { phase == SERVING && OWNER.writeMark == 0 && NEEDS_COMPLETE_ROW && !hasSentContinue ->
 #endif
       mark = (mark == COMPLETE -> COMPLETE : UNKNOWN);
       OWNER.writeMark = COMPLETE; OWNER.writeState = state }
@@ -153,7 +222,7 @@ active proctype replicatedName() {
       fi;
       OWNER.heirsUse = 0; OWNER.heirsState = 0;
       close() }
-  :: atomic { CAN_COPIES_CONFIRM && token < TOKEN_COUNT -> phase = MOVING }
+  :: atomic { CAN_MOVE && token < TOKEN_COUNT -> phase = MOVING }
 #ifdef MUTATE_MOVE_UNDER_CONTINUE
   :: atomic { phase == MOVING ->
       OWNER.inherited.evidence = (hasSentContinue -> SUFFICIENT : FINAL);
@@ -171,10 +240,11 @@ active proctype replicatedName() {
       :: all[i].writeMark != 0 ->
         if
         :: rowClaim <= i ->
-          rowClaim = i; rowState = all[i].writeState;
+          rowClaim = i; rowState = all[i].writeState; savedWrites = savedWrites | (rowState & persists);
           rowToken = (all[i].writeMark == OPEN -> i : 0);
           if
-          :: i == token && phase == SERVING -> mark = all[i].writeMark; hasRival = false
+          :: i == token && phase == SERVING -> mark = all[i].writeMark; hasRival = false;
+            storedState = rowState & ownPersists
           :: else
           fi
         :: else

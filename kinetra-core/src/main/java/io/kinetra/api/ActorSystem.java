@@ -174,7 +174,8 @@ public interface ActorSystem {
   /**
    * Starts {@code call}, and again as {@code policy} says. The result is refused only if every
    * attempt was. Each attempt continues the trace. An actor's move or passivation waits for the
-   * result as for that of one call, and a drain that cannot wait completes it with the last outcome.
+   * result as for that of one call, and a drain that cannot wait completes it with the last
+   * outcome.
    */
   default <T> AsyncResult<T> retry(RetryPolicy policy, Supplier<AsyncResult<T>> call) {
     return new RetriedCall<>(this, policy, call).startAttempt();

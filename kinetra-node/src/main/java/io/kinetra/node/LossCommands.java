@@ -14,6 +14,7 @@ import io.kinetra.core.actor.StateScan;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,47 +78,65 @@ public final class LossCommands {
             response.write(StatusJson.write(Map.of("results", decideLosses(argument)))));
   }
 
-  /** An open row is lost if no activation continues it, and no heir has reserved its name. */
+  /**
+   * An open row is lost if no activation continues it, and no heir has reserved its name. A due
+   * wake-up starts a lost name again and again, so an owner counts only once it has written the row.
+   */
   private Page listLost(String argument) throws IOException, InterruptedException {
     String[] parts = argument.split("\n", 2);
     ActorKind<?, ?> kind = getKind(parts[0]);
-    List<String> openNames = new ArrayList<>();
-    String lastName = readOpenNames(kind, parts[1], openNames);
-    List<CompletableFuture<Outcome<Owner>>> lookups =
-        openNames.stream().map(name -> node.lookup(kind.getRef(name))).toList();
-    List<String> lostNames = new ArrayList<>();
+    StateScan.OpenNames page = readOpenNames(kind, parts[1]);
+    Map<String, Long> tokensByName = new LinkedHashMap<>(page.tokensByName());
+    Set<String> lostNames = new HashSet<>();
+    List<String> pendingNames = List.copyOf(tokensByName.keySet());
     int unreachableCount = 0;
-    for (int index = 0; index < lookups.size(); index++) {
-      Outcome<Owner> outcome = AdminCommands.awaitResult(lookups.get(index));
-      if (outcome instanceof Outcome.Refused<Owner> refused
-          && (refused.reason() == Refusal.NOT_FOUND || refused.reason() == Refusal.STATE_LOST)) {
-        lostNames.add(openNames.get(index));
-      } else if (!(outcome instanceof Outcome.Ok)) {
-        unreachableCount++;
+    for (int round = 0; round < REFUSAL_POLL_COUNT && !pendingNames.isEmpty(); round++) {
+      if (round > 0) {
+        Thread.sleep(REFUSAL_POLL_MILLIS);
       }
-    }
-    if (!lostNames.isEmpty()) {
-      // An actor that has stopped meanwhile has completed its row. The page may end elsewhere now.
-      List<String> stillOpen = new ArrayList<>();
-      String endName = readOpenNames(kind, parts[1], stillOpen);
-      if (endName.equals(lastName)) {
-        lostNames.retainAll(Set.copyOf(stillOpen));
+      List<CompletableFuture<Outcome<Owner>>> lookups =
+          pendingNames.stream().map(name -> node.lookup(kind.getRef(name))).toList();
+      List<String> startingNames = new ArrayList<>();
+      for (int index = 0; index < lookups.size(); index++) {
+        String name = pendingNames.get(index);
+        Outcome<Owner> outcome = AdminCommands.awaitResult(lookups.get(index));
+        if (outcome instanceof Outcome.Refused<Owner> refused
+            && (refused.reason() == Refusal.NOT_FOUND || refused.reason() == Refusal.STATE_LOST)) {
+          lostNames.add(name);
+        } else if (!(outcome instanceof Outcome.Ok<Owner> ok)) {
+          unreachableCount++;
+        } else if (ok.value().fencingToken() > tokensByName.getOrDefault(name, 0L)) {
+          startingNames.add(name);
+        }
       }
+      if (!lostNames.isEmpty() || !startingNames.isEmpty()) {
+        updateOpenNames(tokensByName, page, readOpenNames(kind, parts[1]));
+      }
+      pendingNames = startingNames.stream().filter(tokensByName::containsKey).toList();
     }
-    return new Page(lastName, lostNames, unreachableCount);
+    return new Page(
+        page.lastName(),
+        tokensByName.keySet().stream().filter(lostNames::contains).toList(),
+        unreachableCount + pendingNames.size());
   }
 
-  /** Adds one page to {@code names}, and returns the last name that was read. */
-  private String readOpenNames(ActorKind<?, ?> kind, String afterName, List<String> names)
+  /** An actor that has stopped meanwhile has completed its row. The page may end elsewhere now. */
+  private static void updateOpenNames(
+      Map<String, Long> tokensByName, StateScan.OpenNames first, StateScan.OpenNames latest) {
+    if (latest.lastName().equals(first.lastName())) {
+      tokensByName.keySet().retainAll(latest.tokensByName().keySet());
+    }
+    tokensByName.replaceAll(latest.tokensByName()::getOrDefault);
+  }
+
+  private StateScan.OpenNames readOpenNames(ActorKind<?, ?> kind, String afterName)
       throws IOException {
     StateScan scan = catalog.fencedStores.findStateScan();
     if (scan == null) {
       throw new IOException("this kind of checkpoint store cannot be searched");
     }
     try {
-      StateScan.OpenNames page = scan.listOpenNames(kind.name(), afterName);
-      names.addAll(page.names());
-      return page.lastName();
+      return scan.listOpenNames(kind.name(), afterName);
     } catch (Exception e) {
       throw new IOException("the checkpoint store failed: " + e.getMessage(), e);
     }

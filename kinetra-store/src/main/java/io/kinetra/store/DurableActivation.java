@@ -11,6 +11,7 @@ import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.NumberedInput;
 import io.kinetra.core.actor.ReplicaEffects.Restored;
+import io.kinetra.core.actor.ReplicaEffects.StoreWait;
 import io.kinetra.core.actor.ReplicaEffects.Verdict;
 import io.kinetra.core.actor.SelfDescribingActor;
 import io.kinetra.core.actor.SessionKeeper;
@@ -248,7 +249,7 @@ final class DurableActivation<S, M, R>
         } else {
           session.load(
               StoredState.getSchema(definition.stateCodec()),
-              (bytes, rewriter) -> complete(bytes, rewriter, /* isLost= */ false),
+              (bytes, rewriter) -> complete(bytes, rewriter, Verdict.PROVEN),
               onFailure);
         }
         return;
@@ -280,7 +281,7 @@ final class DurableActivation<S, M, R>
         context.stop();
       } else {
         complete(
-            ReplicaRows.toNullable(replica.state()), rewriter, replica.verdict() == Verdict.LOST);
+            ReplicaRows.toNullable(replica.state()), rewriter, replica.verdict());
       }
     }
 
@@ -291,7 +292,16 @@ final class DurableActivation<S, M, R>
       context.schedule(LOSS_REFUSAL_NANOS, context::stop);
     }
 
-    private void complete(byte @Nullable [] bytes, StateRewriter rewriter, boolean isLost) {
+    /** The node completes the row. All actors of an operator's command would not fit on it. */
+    private void saveAndStop(DurableState<S> state) {
+      StateWriter.EncodedVersion version =
+          new StateWriter.EncodedVersion(state.getVersion(), state.encode(), null);
+      ReplicaSession.write(context, version, StoreWait.PERSIST, false, failure -> {});
+      context.stop();
+    }
+
+    private void complete(byte @Nullable [] bytes, StateRewriter rewriter, Verdict verdict) {
+      boolean isLost = verdict != Verdict.PROVEN;
       context.getLocal(StoreClaim.class, StoreClaim::new).startLoadCount = 0;
       holdTimer.cancel();
       inputGate.setClosed(false);
@@ -300,13 +310,19 @@ final class DurableActivation<S, M, R>
         DurableActor<S, M, R> actor = createActor();
         Optional<S> accepted =
             isLost ? actor.onStateLoss(context.getSelf(), state.getValue()) : Optional.empty();
-        if (isLost && accepted.isEmpty()) {
+        if (verdict == Verdict.LOST && accepted.isEmpty()) {
           refuseAsLost();
           return;
         }
         if (isLost) {
           // The outputs of later inputs may have left, so none of those may be repeated.
           state.endClientSessions();
+        }
+        if (verdict == Verdict.ACCEPTED) {
+          rewriter.checkRewritable();
+          accepted.ifPresent(state::setValue);
+          saveAndStop(state);
+          return;
         }
         restored = new RestoredActor<>(context, definition, state, actor);
         accepted.ifPresent(restored::replicate);

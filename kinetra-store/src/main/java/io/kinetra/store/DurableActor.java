@@ -20,7 +20,8 @@ public interface DurableActor<S, M, R> {
    * Runs before {@link #onStart} if a replicated actor has lost too many of its copies. {@code
    * newestState} is the newest that is left, and may lack confirmed changes. The result is the
    * state to continue with. If it is empty, the name is refused as {@code STATE_LOST}, and a later
-   * message asks again.
+   * message asks again. It also runs when an operator accepts the loss; an empty result then keeps
+   * {@code newestState}.
    */
   default Optional<S> onStateLoss(ActorRef<M, R> self, S newestState) {
     return Optional.empty();

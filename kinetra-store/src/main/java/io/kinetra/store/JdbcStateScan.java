@@ -10,7 +10,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** One page of a {@link StateScan}. */
@@ -66,9 +68,12 @@ final class JdbcStateScan {
   static StateScan.OpenNames listOpenNames(Connection connection, String kind, String afterName)
       throws SQLException {
     List<NamedRow> page = readPage(connection, kind, getSuccessor(afterName), MAX_ROW_COUNT);
+    Map<String, Long> tokensByName = new LinkedHashMap<>();
+    page.stream()
+        .filter(next -> next.row().isOpen())
+        .forEach(next -> tokensByName.put(next.name(), next.row().token()));
     return new StateScan.OpenNames(
-        page.isEmpty() ? "" : page.get(page.size() - 1).name(),
-        page.stream().filter(next -> next.row().isOpen()).map(NamedRow::name).toList());
+        page.isEmpty() ? "" : page.get(page.size() - 1).name(), tokensByName);
   }
 
   static StoredNames listStoredNames(

@@ -16,7 +16,10 @@ import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
+import io.kinetra.core.actor.ReplicaEffects.WrittenRow;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -43,19 +46,25 @@ final class ReplicaRows {
     };
   }
 
-  static BatchEffectHandler<RowWrite, Boolean> createWriter(
+  static BatchEffectHandler<RowWrite, WrittenRow> createWriter(
       CheckpointStore store, boolean hasWakeUps) {
-    return writes ->
-        store.saveAll(
-            writes.stream()
-                .map(
-                    write ->
-                        new Write(
-                            toWriter(write.claim()),
-                            write.writeNumber(),
-                            encodeRow(write.row()),
-                            hasWakeUps ? selectWakeUp(write) : null))
-                .toList());
+    return rowWrites -> {
+      List<RowWakeUp> wakeUps = rowWrites.stream().map(RowWakeUp::derive).toList();
+      List<Write> writes = new ArrayList<>(rowWrites.size());
+      for (RowWrite write : rowWrites) {
+        WakeUp wakeUp = hasWakeUps ? wakeUps.get(writes.size()).wakeUp() : null;
+        writes.add(
+            new Write(
+                toWriter(write.claim()), write.writeNumber(), encodeRow(write.row()), wakeUp));
+      }
+      try {
+        return createResults(store.saveAll(writes), wakeUps);
+      } catch (PartialBatchException partial) {
+        throw new PartialBatchException(
+            createResults(partial.getResults(), wakeUps),
+            (Exception) Objects.requireNonNull(partial.getCause()));
+      }
+    };
   }
 
   static Row decodeRow(byte @Nullable [] bytes) {
@@ -128,19 +137,14 @@ final class ReplicaRows {
         .toList();
   }
 
-  /**
-   * While a row is open, its actor runs and fires its reminders by itself. Its outbox must continue
-   * even if all copies are lost.
-   */
-  private static WakeUp selectWakeUp(RowWrite write) {
-    Row row = write.row();
-    StoredState state = StoredState.fromBytes(row.state());
-    return WakeUps.limitTime(
-        write.wakeUp().length > 0
-            ? Codecs.fromBytes(WAKE_UP_CODEC, write.wakeUp())
-            : WakeUps.createForStoppedActor(
-                new Reminders(row.isOpen() ? NO_BYTES : state.reminders())),
-        Outbox.readWakeMillis(state.streams().outbox()));
+  private static List<WrittenRow> createResults(List<?> results, List<RowWakeUp> wakeUps) {
+    return IntStream.range(0, results.size())
+        .mapToObj(
+            index ->
+                results.get(index) instanceof Boolean isOwner
+                    ? new WrittenRow(isOwner, wakeUps.get(index).refreshDelayMillis())
+                    : null)
+        .toList();
   }
 
   private static Writer toWriter(RowClaim claim) {

@@ -27,12 +27,10 @@ final class ReplicaSession {
       BiConsumer<Restored, StateRewriter> onRestored,
       Consumer<String> onFailure) {
     CheckpointSession session = CheckpointSession.of(context);
-    WakeUp wakeUp =
-        WakeUps.create(context, new Reminders(ReplicaRows.NO_BYTES), definition.isRestarted());
     context.runEffect(
         ReplicaEffects.RESTORE,
         new ReplicaEffects.Restore(
-            session.getClaimId(), session.getWriteCount(), encodeWakeUp(wakeUp)),
+            session.getClaimId(), session.getWriteCount()),
         outcome -> {
           if (!(outcome instanceof Outcome.Ok<Restored> ok)) {
             onFailure.accept(CheckpointSession.describeFailure(outcome));

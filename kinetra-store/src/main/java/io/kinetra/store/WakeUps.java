@@ -43,9 +43,9 @@ final class WakeUps {
     return createWithLead(system, reminders, false, 0);
   }
 
-  static WakeUp createForStoppedActor(Reminders reminders) {
-    long dueMillis = getDueMillis(reminders, LEAD_MILLIS);
-    return new WakeUp(dueMillis, dueMillis, "");
+  /** Returns when a stopped actor must start for {@code reminders}. */
+  static long getDueMillis(Reminders reminders) {
+    return getDueMillis(reminders, LEAD_MILLIS);
   }
 
   /** Returns {@code wakeUp}, but due at {@code maxMillis} at the latest. */

@@ -30,6 +30,11 @@ class LoggedActor<M, R> implements Actor<M, R> {
     }
 
     @Override
+    public boolean isRestarted() {
+      return ApplicationCatalog.isRestarted(kind);
+    }
+
+    @Override
     public void configure(ApplicationBuilder builder) {
       if (kind.factory() instanceof Application parts) {
         new LoggedApplication(parts, node, log).configure(builder);

@@ -21,6 +21,9 @@ class FullHolderTest {
         }
       };
 
+  private static final ReplicatedCluster.Script SHRINK =
+      context -> context.getReminders().keySet().forEach(context::cancelReminder);
+
   private final ReplicatedCluster counters = new ReplicatedCluster();
 
   @Test
@@ -42,6 +45,52 @@ class FullHolderTest {
       assertThat(counters.listHostedNames(2)).containsExactly("c0");
       assertThat(counters.ask("c1", ReplicatedCluster.READ)).isOne();
     }
+  }
+
+  @Test
+  void needsNoStoreOnceARefusedStateFitsAgain() {
+    try (SimulatedCluster cluster = startRefusedCounter()) {
+      assertThat(getUncopiedCount(cluster)).isOne();
+
+      counters.ask("c", SHRINK);
+      counters.runSeconds(3);
+      assertThat(getUncopiedCount(cluster)).isZero();
+      counters.store.isDown = true;
+
+      assertThat(counters.ask("c", ReplicatedCluster.REPLICATE)).isEqualTo(2);
+      cluster.crash(2);
+      counters.runSeconds(8);
+      assertThat(counters.ask("c", ReplicatedCluster.REPLICATE)).isEqualTo(3);
+      counters.store.isDown = false;
+    }
+  }
+
+  /** The holders have acknowledged a later sequence than the row's, but only with the name. */
+  @Test
+  void keepsTheRowCompleteUntilAHolderHasTheOfferedState() {
+    try (SimulatedCluster cluster = startRefusedCounter()) {
+      counters.ask("c", SHRINK);
+      cluster.inject(
+          new FaultEffect.BlockedPort(Channel.DATA, Selection.ofNodes(2), Selection.ofNodes(0, 1)));
+      cluster.runFor(Duration.ofMillis(1_500)).crash(2).heal();
+      counters.runSeconds(10);
+
+      assertThat(counters.ask("c", ReplicatedCluster.READ)).isOne();
+    }
+  }
+
+  private SimulatedCluster startRefusedCounter() {
+    SimulatedCluster cluster =
+        counters.start(
+            SimulatedCluster.builder(1, 3).setConfig("replication.max_copy_size", "1KiB"));
+    cluster.create(2, counters.kind.getRef("c"), Placement.LOCAL);
+    counters.ask("c", ReplicatedCluster.REPLICATE);
+    counters.ask("c", GROW);
+    return cluster.runFor(Duration.ofMillis(5_500));
+  }
+
+  private static int getUncopiedCount(SimulatedCluster cluster) {
+    return cluster.getProcess(2).getDataLoop().getCopies().getStatus().uncopiedCount();
   }
 
   @Test

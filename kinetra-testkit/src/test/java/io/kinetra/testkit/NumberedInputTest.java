@@ -18,6 +18,7 @@ import io.kinetra.core.actor.NodeScope;
 import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.data.stream.InputSender;
+import io.kinetra.core.actor.ReplicaEffects.LossDecision;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
@@ -373,6 +374,20 @@ class NumberedInputTest {
     new Connection(1, 1, first.sessionId, 1, 5)
         .send("a", "b", "c/")
         .expectEvents("1 APPLIED", "2 APPLIED", "3 EXPIRED");
+  }
+
+  @Test
+  void repeatsNoInputAfterAnOperatorHasAcceptedALoss() {
+    Connection first = start(Mode.REPLICATED);
+    first.send("=a").expectEvents("1 APPLIED");
+    first.send("b").expectEvents("2 APPLIED");
+    cluster.crash(0, 1, 2, 3, 4).restart(0, 1, 2, 3, 4).runFor(Duration.ofSeconds(30));
+
+    ReplicatedCluster.decideLoss(cluster, new LossDecision("log", "a", true));
+
+    new Connection(1, 1, first.sessionId, 2, 3).send("b").expectEvents("ended before 3");
+    assertThat(handledWords).containsExactly("b");
+    assertThat(readLog()).isEqualTo("=a");
   }
 
   @Test

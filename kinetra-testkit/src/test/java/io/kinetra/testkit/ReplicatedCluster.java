@@ -9,6 +9,9 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.ReplicaEffects;
+import io.kinetra.core.actor.ReplicaEffects.DecisionResult;
+import io.kinetra.core.actor.ReplicaEffects.LossDecision;
 import io.kinetra.sim.ClusterBuilder;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.DurableActor;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A cluster of replicated counters, in which each message runs a test's script. */
@@ -51,6 +55,7 @@ final class ReplicatedCluster {
   Script startScript = READ;
   Script stopScript = READ;
   boolean acceptsLoss;
+  UnaryOperator<Long> lossRepair = UnaryOperator.identity();
 
   /** Whether the kind is replicated on the processes that start from now on. */
   boolean isReplicated = true;
@@ -68,7 +73,7 @@ final class ReplicatedCluster {
       if (acceptsLoss) {
         acceptedStates.put(self.getName(), newestState);
       }
-      return acceptsLoss ? Optional.of(newestState) : Optional.empty();
+      return acceptsLoss ? Optional.of(lossRepair.apply(newestState)) : Optional.empty();
     }
 
     @Override
@@ -145,6 +150,19 @@ final class ReplicatedCluster {
     Outcome<Long> outcome = tryAsk(name, script);
     assertThat(outcome).as(name).isInstanceOf(Outcome.Ok.class);
     return ((Outcome.Ok<Long>) outcome).value();
+  }
+
+  /** Applies an operator's decision on node 1. */
+  DecisionResult decideLoss(String name, boolean isAccepted) {
+    return decideLoss(cluster, new LossDecision(kind.name(), name, isAccepted));
+  }
+
+  static DecisionResult decideLoss(SimulatedCluster cluster, LossDecision decision) {
+    Outcome<DecisionResult> outcome =
+        cluster.call(
+            1,
+            (system, callback) -> system.runEffect(ReplicaEffects.DECIDE_LOSS, decision, callback));
+    return ((Outcome.Ok<DecisionResult>) outcome).value();
   }
 
   void runSeconds(int seconds) {

@@ -155,27 +155,35 @@ class ReplicationTest {
     assertThat(cluster.lookup(0, counters.kind.getRef("c0")))
         .isEqualTo(new Outcome.Refused<>(Refusal.STATE_LOST));
 
-    assertThat(decideLoss("c0", true)).isEqualTo(DecisionResult.APPLIED);
-    assertThat(decideLoss("c1", false)).isEqualTo(DecisionResult.APPLIED);
-    assertThat(decideLoss("c2", false)).isEqualTo(DecisionResult.NOT_LOST);
+    assertThat(counters.decideLoss("c0", true)).isEqualTo(DecisionResult.APPLIED);
+    assertThat(counters.decideLoss("c1", false)).isEqualTo(DecisionResult.APPLIED);
+    assertThat(counters.decideLoss("c2", false)).isEqualTo(DecisionResult.NOT_LOST);
 
     assertThat(counters.ask("c0", REPLICATE)).isEqualTo(3);
     assertThat(counters.ask("c1", READ)).isZero();
     assertThat(counters.ask("c2", READ)).isEqualTo(1);
-    assertThat(decideLoss("c0", false)).isEqualTo(DecisionResult.TAKEN);
+    assertThat(counters.decideLoss("c0", false)).isEqualTo(DecisionResult.TAKEN);
     assertThat(counters.ask("c0", READ)).isEqualTo(3);
   }
 
-  private DecisionResult decideLoss(String name, boolean isAccepted) {
-    Outcome<DecisionResult> outcome =
-        cluster.call(
-            1,
-            (system, callback) ->
-                system.runEffect(
-                    ReplicaEffects.DECIDE_LOSS,
-                    new LossDecision("counter", name, isAccepted),
-                    callback));
-    return ((Outcome.Ok<DecisionResult>) outcome).value();
+  @SimulationTest(seedCount = 3)
+  void runsTheLossCallbackForAnOperatorsAcceptance(SimulationRun run) {
+    run.allowApplicationFailures();
+    startCounters(run, 3, 1);
+    counters.ask("c0", PERSIST);
+    cluster.crash(0, 1, 2).restart(0, 1, 2);
+    counters.runSeconds(20);
+    counters.hostsByName.clear();
+    counters.acceptsLoss = true;
+
+    counters.lossRepair = state -> state / 0;
+    assertThat(counters.decideLoss("c0", true)).isEqualTo(DecisionResult.TAKEN);
+    counters.lossRepair = state -> state + 100;
+    assertThat(counters.decideLoss("c0", true)).isEqualTo(DecisionResult.APPLIED);
+    counters.acceptsLoss = false;
+
+    assertThat(counters.hostsByName).as("starts without a message").isEmpty();
+    assertThat(counters.ask("c0", READ)).isEqualTo(102);
   }
 
   @SimulationTest(seedCount = 5)

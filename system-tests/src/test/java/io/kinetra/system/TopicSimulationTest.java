@@ -6,6 +6,9 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.core.actor.ReplicaEffects;
+import io.kinetra.core.actor.ReplicaEffects.DecisionResult;
+import io.kinetra.core.actor.ReplicaEffects.LossDecision;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.events.Cursor;
 import io.kinetra.events.EventPage;
@@ -232,6 +235,30 @@ class TopicSimulationTest {
     assertThat(readAfter(cluster, STORED, "a", storedCursor))
         .matches(page -> !page.isGap() && page.entries().size() == 1);
     assertThat(readAfter(cluster, REPLICATED, "a", replicatedCursor))
+        .matches(
+            page ->
+                page.isGap() || page.entries().stream().anyMatch(entry -> entry.event() == null));
+  }
+
+  @SimulationTest(seedCount = 2)
+  void showsALossThatAnOperatorHasAcceptedAsAGap(SimulationRun run) {
+    SimulatedCluster cluster = startCluster(run).runFor(Duration.ofSeconds(5));
+    Cursor cursor = appendEvent(cluster, REPLICATED, "a");
+    cluster.runFor(IDLE_TIMEOUT.plusSeconds(5)); // The row gets the first event.
+    appendEvent(cluster, REPLICATED, "a");
+    cluster.runFor(Duration.ofSeconds(1));
+    appendEvent(cluster, REPLICATED, "a");
+    cluster.crash(0, 1, 2).restart(0, 1, 2).runFor(Duration.ofSeconds(20));
+
+    LossDecision decision = new LossDecision("replicated", "a", true);
+    Outcome<DecisionResult> result =
+        cluster.call(
+            0,
+            (system, callback) -> system.runEffect(ReplicaEffects.DECIDE_LOSS, decision, callback));
+    appendEvent(cluster, REPLICATED, "a");
+
+    assertThat(((Outcome.Ok<DecisionResult>) result).value()).isEqualTo(DecisionResult.APPLIED);
+    assertThat(readAfter(cluster, REPLICATED, "a", cursor))
         .matches(
             page ->
                 page.isGap() || page.entries().stream().anyMatch(entry -> entry.event() == null));

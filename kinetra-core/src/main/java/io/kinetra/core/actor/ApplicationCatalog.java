@@ -386,6 +386,10 @@ public final class ApplicationCatalog {
     return kind.factory() instanceof ReplicaEffects.Factory factory && factory.isReplicated();
   }
 
+  public static boolean isRestarted(ActorKind<?, ?> kind) {
+    return kind.factory() instanceof ReplicaEffects.Factory factory && factory.isRestarted();
+  }
+
   public List<String> listReplicatedKindNames() {
     return getKinds().stream()
         .filter(ApplicationCatalog::isReplicated)

@@ -17,6 +17,9 @@ public final class ReplicaEffects {
   /** Implemented by the factory of a kind that may be replicated. */
   public interface Factory {
     boolean isReplicated();
+
+    /** Returns whether its actors start again without a message, until they call {@code stop}. */
+    boolean isRestarted();
   }
 
   /**
@@ -24,9 +27,8 @@ public final class ReplicaEffects {
    *
    * @param claimId that of the activation's earlier writes to the store
    * @param writeCount the number of those writes
-   * @param wakeUp the name's wake-up while its row is open
    */
-  public record Restore(int claimId, long writeCount, byte[] wakeUp) {}
+  public record Restore(int claimId, long writeCount) {}
 
   /** What an activation may do with its restored state. */
   public enum Verdict {
@@ -37,7 +39,9 @@ public final class ReplicaEffects {
     /** The previous activation had stopped by itself, and only its last write was outstanding. */
     FINISHED,
     /** The activation with {@link Restored#claimToken} has claimed the row. */
-    FENCED
+    FENCED,
+    /** As {@link #LOST}, but an operator has accepted the state. Its one change ends the loss. */
+    ACCEPTED
   }
 
   /** The answer to a {@link Restore}. */
@@ -59,7 +63,7 @@ public final class ReplicaEffects {
    * activation has claimed the row.
    *
    * @param isUrgent whether a reply waits for the result
-   * @param wakeUp the name's wake-up once its row is complete
+   * @param wakeUp the name's wake-up as the actor sees it
    * @param stateEnd the rest of {@code state}, which spares the sender a copy. Decoding joins the
    *     two
    */
@@ -131,8 +135,27 @@ public final class ReplicaEffects {
    */
   public record LoadedRow(boolean isOwner, long claimToken, Row row, byte[] deletedState) {}
 
-  /** Without a {@code wakeUp}, that of a complete row follows from its reminders. */
-  public record RowWrite(RowClaim claim, long writeNumber, Row row, byte[] wakeUp) {}
+  /**
+   * What a row's wake-up depends on, besides the row.
+   *
+   * @param requestedWakeUp that of the activation's last {@link Change}
+   * @param restartHost this node, or empty if the kind does not restart or the actor has stopped
+   * @param isRunning whether the activation runs the actor, which then fires its own reminders
+   */
+  public record WakeUpFacts(
+      byte[] requestedWakeUp, String restartHost, boolean isRunning, long wallMillis) {}
+
+  /** Replaces a row and its wake-up. */
+  public record RowWrite(RowClaim claim, long writeNumber, Row row, WakeUpFacts facts) {}
+
+  /**
+   * The result of a {@link RowWrite}.
+   *
+   * @param isOwner false if another activation holds the claim
+   * @param refreshDelayMillis the time after which a newer state must replace the open row, whose
+   *     wake-up would otherwise stay due; 0 if it need not
+   */
+  public record WrittenRow(boolean isOwner, long refreshDelayMillis) {}
 
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(15);
   private static final int STORE_CONCURRENCY = 2;
@@ -165,12 +188,12 @@ public final class ReplicaEffects {
           STORE_CONCURRENCY,
           STORE_TIMEOUT);
 
-  /** Claims a row, and replaces it. The result is false if another activation holds the claim. */
-  public static final Effect<RowWrite, Boolean> WRITE_ROW =
+  /** Claims a row, and replaces it. */
+  public static final Effect<RowWrite, WrittenRow> WRITE_ROW =
       new Effect<>(
           Call.STORE_EFFECT_PREFIX + "write_row",
           Codecs.forType(RowWrite.class),
-          Codecs.BOOLEAN,
+          Codecs.forType(WrittenRow.class),
           STORE_CONCURRENCY,
           STORE_TIMEOUT);
 

@@ -21,8 +21,12 @@ public interface StateScan {
   Page scanStates(String kind, String afterName, byte[] schema, DiscardDecision decision)
       throws Exception;
 
-  /** The open rows among a few consecutive names; {@code lastName} is as in a {@link Page}. */
-  record OpenNames(String lastName, List<String> names) {}
+  /**
+   * The open rows among a few consecutive names; {@code lastName} is as in a {@link Page}.
+   *
+   * @param tokensByName for each row in order, the token of the activation whose state it has
+   */
+  record OpenNames(String lastName, Map<String, Long> tokensByName) {}
 
   /** Finds the replicated actors of {@code kind} after {@code afterName} that run or are lost. */
   OpenNames listOpenNames(String kind, String afterName) throws Exception;

@@ -1,7 +1,7 @@
 package io.kinetra.core.wire;
 
-import static io.kinetra.core.codec.WireVersions.V7;
 import static io.kinetra.core.codec.WireVersions.V6;
+import static io.kinetra.core.codec.WireVersions.V7;
 import static io.kinetra.core.wire.Encoded.Form.REST;
 
 import io.kinetra.core.codec.ActorKey;

@@ -134,7 +134,14 @@ public final class ActorRuntime extends DataComponent {
     streamWatermarks = new StreamWatermarks(context);
 
     kinds = new HostedKinds(cluster, catalog, this);
-    replicas = new Replicas(context, copies.sender, effects::start, environment.nodeAddress());
+    replicas =
+        new Replicas(
+            context,
+            copies.sender,
+            effects::start,
+            environment.nodeAddress(),
+            catalog,
+            this::getWallOffsetNanos);
     TakeoverPacer pacer = new TakeoverPacer(driver.getMaxHeapBytes(), driver::tryStartHeapCheck);
     inheritances = new Inheritances(context, kinds, registrar, replicas, transfers, pacer);
     connectCopies(copies);
@@ -173,6 +180,10 @@ public final class ActorRuntime extends DataComponent {
     leaseTerms = new LeaseTerms(context, this);
     evacuator = new DelayEvacuator(context, this, copies.sender);
     connectRouter();
+  }
+
+  private long getWallOffsetNanos() {
+    return turnFiller.getWallOffsetNanos();
   }
 
   private void connectCopies(Copies copies) {

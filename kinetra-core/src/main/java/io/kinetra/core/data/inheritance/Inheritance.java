@@ -1,6 +1,5 @@
 package io.kinetra.core.data.inheritance;
 
-import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
@@ -12,6 +11,7 @@ import io.kinetra.core.data.inheritance.InheritedCopy.Role;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.Origin;
 import io.kinetra.core.data.ledger.Origin.Evidence;
+import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.replica.FrozenCopies;
 import io.kinetra.core.data.replica.ReplicaRecord;

@@ -1,12 +1,5 @@
 package io.kinetra.core.data.inheritance;
 
-import io.kinetra.core.wire.DataMessage;
-import io.kinetra.core.wire.InheritanceMessages.CopySuperseded;
-import io.kinetra.core.wire.InheritanceMessages.SuccessorQuery;
-import java.util.function.Function;
-import java.util.function.Consumer;
-import io.kinetra.core.data.ledger.Remnant.Source;
-import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.ReplicaEffects;
@@ -16,6 +9,8 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.core.data.ledger.Remnant;
+import io.kinetra.core.data.ledger.Remnant.Source;
 import io.kinetra.core.data.ledger.Replicas;
 import io.kinetra.core.data.migration.ActorHost;
 import io.kinetra.core.data.migration.MovableActor;
@@ -28,20 +23,23 @@ import io.kinetra.core.data.replica.FrozenCopies;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.model.MemberRef;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.DataMessage;
+import io.kinetra.core.wire.InheritanceMessages.CopySuperseded;
 import io.kinetra.core.wire.InheritanceMessages.HeirMessage;
 import io.kinetra.core.wire.InheritanceMessages.Step;
+import io.kinetra.core.wire.InheritanceMessages.SuccessorQuery;
 import io.kinetra.core.wire.InheritanceMessages.Takeover;
 import io.kinetra.core.wire.Predecessor;
 import io.kinetra.core.wire.RegistryMessages.Reserve;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.Spliterators;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +53,7 @@ public final class Inheritances extends DataComponent {
   public final TakeoverPacer pacer;
   final RetainedCopies retained;
   private final ActorHost actorHost;
+
   /** That of the recovery which began this generation. */
   private @Nullable SurvivorProof proof;
 
@@ -187,7 +186,8 @@ public final class Inheritances extends DataComponent {
     long epochNumber = lastView.getStoreEpoch().number();
     Consumer<Remnant> collector =
         remnant -> {
-          if (remnant.hasState() && lastView.getProfile(selfSlot).canHost(remnant.key().getKindId())) {
+          if (remnant.hasState()
+              && lastView.getProfile(selfSlot).canHost(remnant.key().getKindId())) {
             Remnant kept = remnant.isProven() ? remnant : remnant.withSource(Source.DOUBTFUL);
             states.add(new FinalState(lastClusterId, epochNumber, kept));
           }

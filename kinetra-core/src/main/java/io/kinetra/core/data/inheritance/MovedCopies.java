@@ -1,8 +1,5 @@
 package io.kinetra.core.data.inheritance;
 
-import java.util.stream.Stream;
-import java.util.function.Consumer;
-import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.api.Cancellable;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
@@ -10,6 +7,7 @@ import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.Origin;
 import io.kinetra.core.data.ledger.Origin.Evidence;
+import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.replica.CopyListener;
 import io.kinetra.core.data.replica.CopyRefusal;
@@ -21,7 +19,8 @@ import io.kinetra.core.wire.Predecessor;
 import io.kinetra.core.wire.RegistryMessages.Reserve;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.kinetra.core.data.inheritance;
 
-import java.util.function.Function;
 import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireVersions;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Spliterators;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -387,7 +387,10 @@ final class RetainedCopies extends DataComponent {
 
   private void start(RetainedCopy copy, MovableActor actor) {
     remove(copy);
-    owner.replicas.startFromCopy(actor, copy.createOrigin(time.getNowNanos(), time::defer));
+    owner.replicas.startFromCopy(
+        actor,
+        copy.createOrigin(
+            time.getNowNanos(), owner.replicas.isRestarted(actor.getKindName()), time::defer));
     if (copy.isWriteOnly) {
       writers.add(actor);
     }

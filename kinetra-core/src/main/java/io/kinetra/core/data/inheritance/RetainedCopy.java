@@ -77,7 +77,7 @@ final class RetainedCopy {
   }
 
   /** Follows the grant of the name, which a claim with {@link #removalViewNumber} gets on proof. */
-  Origin createOrigin(long nowNanos, Consumer<Runnable> releaser) {
+  Origin createOrigin(long nowNanos, boolean isRestartedKind, Consumer<Runnable> releaser) {
     boolean hasSurvived =
         survivorProof != null
             && remnant.source() != Source.DOUBTFUL
@@ -86,7 +86,7 @@ final class RetainedCopy {
     // An actor whose row is complete starts only if it was running, and has had no owner since.
     boolean isResumed = hasSurvived && remnant.isResumable() && ownedNanos == NEVER;
     ReplicaRecord record = remnant.record();
-    if (isWriteOnly) {
+    if (isWriteOnly && !isRestartedKind) { // For such a kind, FINISH would remove the restart.
       int groupHash = CopyHeader.decode(record.metadata()).groupHash();
       byte[] metadata = new CopyHeader(CopyHeader.Use.FINISH, groupHash).encode();
       record = new ReplicaRecord(record.token(), record.sequence(), metadata, record.state());
@@ -96,6 +96,7 @@ final class RetainedCopy {
         isProven ? Evidence.FINAL : Evidence.DOUBTFUL,
         /* isReturned= */ !isResumed,
         releaser,
-        remnant.lastWrite());
+        remnant.lastWrite(),
+        isWriteOnly);
   }
 }

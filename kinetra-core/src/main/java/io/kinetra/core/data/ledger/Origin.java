@@ -1,7 +1,7 @@
 package io.kinetra.core.data.ledger;
 
-import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.actor.ReplicaEffects.Row;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param releaser lets the other holder drop its copy, and runs its argument once that holder can
  *     no longer start the actor from it
  * @param lastWrite see {@link Remnant#lastWrite}
+ * @param isWriteOnly whether the activation only writes the row, without running the actor
  */
 public record Origin(
-    ReplicaRecord record, Evidence evidence, boolean isReturned, Consumer<Runnable> releaser,
-    Remnant.@Nullable LastWrite lastWrite) {
+    ReplicaRecord record,
+    Evidence evidence,
+    boolean isReturned,
+    Consumer<Runnable> releaser,
+    Remnant.@Nullable LastWrite lastWrite,
+    boolean isWriteOnly) {
   public Origin(
       ReplicaRecord record, Evidence evidence, boolean isReturned, Consumer<Runnable> releaser) {
-    this(record, evidence, isReturned, releaser, null);
+    this(record, evidence, isReturned, releaser, null, /* isWriteOnly= */ false);
   }
 
   /** What is known about the copy. */

@@ -1,7 +1,9 @@
 package io.kinetra.core.data.ledger;
 
+import io.kinetra.api.Cancellable;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.replica.CopyListener;
+import io.kinetra.core.data.replica.CopyRefusal;
 import io.kinetra.core.data.replica.CopySender;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import org.jspecify.annotations.Nullable;
@@ -11,44 +13,60 @@ import org.jspecify.annotations.Nullable;
  * the same state, and the newest record has every change that was confirmed while the row is open.
  *
  * <p>Once the holders have refused a state, each further header comes with a <i>substitute</i>: the
- * newest state that they have acknowledged, or none if the row is complete.
+ * newest state that they have acknowledged, or none if the row is complete. The state is then
+ * offered again, at the pace of {@link OfferPacer}.
  */
-final class RecordWriter {
+final class RecordWriter implements CopyListener {
   private static final byte[] NO_BYTES = {};
 
+  private final Replicas owner;
   private final CopySender copies;
   private final ActorKey key;
   private final long token;
-  private final CopyListener listener;
+  private final Runnable listener;
   private @Nullable CopyHeader sentHeader;
   private byte[] sentMetadata = NO_BYTES;
 
   /** It always names the current state. Each change of the state or the header has a new one. */
   private long lastSequence = 1;
 
+  private long firstChangeSequence = Long.MAX_VALUE;
+  private byte[] changedState = NO_BYTES;
   private long sentSequence;
   private long sufficientSequence;
   private long copiedSequence;
+  private long substituteSequence;
   private boolean isRefused;
+  private boolean isClosed;
+  private @Nullable Cancellable offerTimer;
 
   /** The newest acknowledged record at the refusal, until the row is complete. */
   private @Nullable ReplicaRecord substitute;
 
-  RecordWriter(CopySender copies, ActorKey key, long token, CopyListener listener) {
-    this.copies = copies;
+  /** {@code listener} runs after each answer of the holders, and when a refusal ends. */
+  RecordWriter(Replicas owner, ActorKey key, long token, Runnable listener) {
+    this.owner = owner;
+    copies = owner.copies;
     this.key = key;
     this.token = token;
     this.listener = listener;
   }
 
-  /** Returns the sequence of a new state. */
-  long allocateSequence() {
-    return ++lastSequence;
+  /** Returns the sequence of {@code state}, which becomes the current state. */
+  long allocateSequence(byte[] state) {
+    changedState = state;
+    firstChangeSequence = Math.min(firstChangeSequence, ++lastSequence);
+    return lastSequence;
   }
 
   /** Returns the sequence of the newest record that the holders have acknowledged, or 0. */
   long getCopiedSequence() {
     return copiedSequence;
+  }
+
+  /** Returns whether the holders have the state of {@code sequence} or a later one. */
+  boolean hasCopied(long sequence) {
+    return copiedSequence >= sequence && copiedSequence > substituteSequence;
   }
 
   boolean hasSent() {
@@ -79,17 +97,68 @@ final class RecordWriter {
     return new ReplicaRecord(token, lastSequence, header.encode(), state);
   }
 
-  void handleConfirmation(long sequence) {
-    copiedSequence = Math.max(copiedSequence, sequence);
+  @Override
+  public void onConfirmed(ActorKey confirmedKey, long confirmedToken, long sequence) {
+    if (confirmedToken == token) {
+      copiedSequence = Math.max(copiedSequence, sequence);
+      listener.run();
+    }
   }
 
-  void handleRefusal() {
-    if (!isRefused) {
+  @Override
+  public void onRefused(ActorKey refusedKey, ReplicaRecord record, CopyRefusal refusal) {
+    if (record.token() == token && !isRefused && !isClosed) {
       isRefused = true;
+      copies.addOmittedCount(1);
       ReplicaRecord acknowledged = copies.findConfirmed(key);
       substitute = acknowledged != null && acknowledged.token() == token ? acknowledged : null;
       sentHeader = null; // The refused record may have had the header that the heirs must get.
     }
+    listener.run();
+  }
+
+  /** The state from before the first change may be shared with the copy that it came from. */
+  @Override
+  @SuppressWarnings("ReferenceEquality") // It matters whether an array is still in use.
+  public void onReplaced(ReplicaRecord record) {
+    if (record.token() == token
+        && record.sequence() >= firstChangeSequence
+        && record.sequence() > substituteSequence
+        && !isRefused
+        && !isClosed
+        && record.state() != changedState) {
+      owner.stateArrays.add(record.state());
+    }
+  }
+
+  /**
+   * Ends the refusal after a delay, so that the next record offers the state. The row must be
+   * complete, and stay so until {@link #hasCopied}.
+   */
+  void scheduleOffer(int stateLength) {
+    if (offerTimer == null && stateLength <= ReplicaRecord.MAX_STATE_LENGTH) {
+      offerTimer =
+          owner.offerPacer.scheduleOffer(
+              stateLength,
+              () -> {
+                endRefusal();
+                listener.run();
+              });
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    endRefusal();
+  }
+
+  private void endRefusal() {
+    if (offerTimer != null) {
+      offerTimer.cancel();
+      offerTimer = null;
+    }
+    copies.addOmittedCount(isRefused ? -1 : 0);
+    isRefused = false;
   }
 
   /** Throws if heirs would get a substitute that is older than {@code confirmedSequence}. */
@@ -124,7 +193,7 @@ final class RecordWriter {
   /** The record gets a sequence of its own, between two that name the current state. */
   private void writeSubstitute(CopyHeader header, byte[] state, boolean isUrgent) {
     if (trySetHeader(header)) {
-      lastSequence++;
+      substituteSequence = ++lastSequence;
       send(header, state, isUrgent);
       lastSequence++;
     }
@@ -144,6 +213,6 @@ final class RecordWriter {
     sentSequence = lastSequence;
     sufficientSequence = header.isSufficient() ? sentSequence : sufficientSequence;
     ReplicaRecord record = new ReplicaRecord(token, sentSequence, sentMetadata, state);
-    copies.write(key, record, listener, isUrgent);
+    copies.write(key, record, this, isUrgent);
   }
 }

@@ -1,6 +1,5 @@
 package io.kinetra.core.data.ledger;
 
-import io.kinetra.core.data.ledger.Remnant.Source;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.StopReason;
@@ -17,8 +16,7 @@ import io.kinetra.core.actor.ReplicaEffects.Verdict;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ledger.CopyHeader.Use;
 import io.kinetra.core.data.ledger.Origin.Evidence;
-import io.kinetra.core.data.replica.CopyListener;
-import io.kinetra.core.data.replica.CopyRefusal;
+import io.kinetra.core.data.ledger.Remnant.Source;
 import io.kinetra.core.data.replica.CopySender;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Transitions: LOADING to SERVING or LOST; LOST to SERVING on the first change; SERVING to
  * MOVING; LOADING or SERVING to FENCED; any to CLOSED, once the activation has ended.
  */
-final class Replica implements RowClient.Listener, CopyListener {
+final class Replica implements RowClient.Listener {
   private static final byte[] NO_BYTES = {};
   private static final byte[] FALSE = {0};
 
@@ -52,9 +50,10 @@ final class Replica implements RowClient.Listener, CopyListener {
 
   private final Replicas owner;
   private final CopySender copies;
-  private final RecordWriter records;
   private final RowClient row;
+  private final WakeUpTracker wakeUps;
   private final PendingChanges changes = new PendingChanges();
+  final RecordWriter records;
   final ActorKey key;
   final long token;
 
@@ -71,15 +70,12 @@ final class Replica implements RowClient.Listener, CopyListener {
 
   private byte[] state = NO_BYTES;
 
-  private byte[] openWakeUp = NO_BYTES;
-  private byte[] completeWakeUp = NO_BYTES;
   private long version;
   private boolean isUrgent;
   private int groupHash;
 
   // Sequences of this activation's records.
   private long stateSequence = 1;
-  private long firstChangeSequence = Long.MAX_VALUE;
   private long storedSequence;
   private long requiredStoreSequence;
   private long persistedSequence;
@@ -105,13 +101,17 @@ final class Replica implements RowClient.Listener, CopyListener {
     this.origin = origin;
     token = claim.token();
     copies = owner.copies;
-    records = new RecordWriter(copies, key, token, this);
+    records = new RecordWriter(owner, key, token, this::advance);
+    wakeUps = new WakeUpTracker(owner, owner.isRestarted(claim.kind()));
     row = owner.createRowClient(claim, writeCount, this);
     groupHash = key.hashCode();
     if (origin != null) {
       CopyHeader header = CopyHeader.decode(origin.record().metadata());
       groupHash = header.groupHash();
-      isFinished = header.use() == Use.FINISH;
+      isFinished = header.use() == Use.FINISH || origin.isWriteOnly();
+      if (header.use() == Use.FINISH) {
+        wakeUps.markStopped();
+      }
       originToken = origin.record().token();
       hasRival = true;
       if (origin.evidence() == Evidence.SUFFICIENT) {
@@ -137,9 +137,8 @@ final class Replica implements RowClient.Listener, CopyListener {
     return phase == Phase.LOST;
   }
 
-  void handleRestore(Call<?> call, byte[] wakeUp) {
+  void handleRestore(Call<?> call) {
     restoreCall = call;
-    openWakeUp = wakeUp;
     advance();
   }
 
@@ -148,9 +147,8 @@ final class Replica implements RowClient.Listener, CopyListener {
       version = change.version();
       state = change.state();
       isUrgent = change.isUrgent();
-      completeWakeUp = change.wakeUp();
-      stateSequence = records.allocateSequence();
-      firstChangeSequence = Math.min(firstChangeSequence, stateSequence);
+      wakeUps.setRequestedWakeUp(change.wakeUp());
+      stateSequence = records.allocateSequence(state);
       unsavedRemnant = null;
       setPhase(Phase.SERVING);
     }
@@ -177,6 +175,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     isRestartable = reason == StopReason.FAILED && canSuccessorBypassStore();
     isEnded = true;
     isFinished |= reason == StopReason.FINISHED || reason == StopReason.FAILED;
+    wakeUps.handleEnd(reason);
     changes.clear();
     restoreCall = null;
     advance();
@@ -205,7 +204,7 @@ final class Replica implements RowClient.Listener, CopyListener {
         createRecord(),
         records.isProven() ? Source.PROVEN : Source.HOST,
         /* isResumable= */ true,
-        mark == Mark.OPEN ? null : row.createLastWrite(completeWakeUp));
+        mark == Mark.OPEN ? null : row.createLastWrite(wakeUps.getRequestedWakeUp()));
   }
 
   /** Returns whether the row or a backup has a state that supersedes all earlier activations. */
@@ -248,35 +247,6 @@ final class Replica implements RowClient.Listener, CopyListener {
     return records.createRecord(createHeader(), state);
   }
 
-  @Override
-  public void onConfirmed(ActorKey confirmedKey, long confirmedToken, long sequence) {
-    if (confirmedToken == token) {
-      records.handleConfirmation(sequence);
-      advance();
-    }
-  }
-
-  @Override
-  public void onRefused(ActorKey refusedKey, ReplicaRecord record, CopyRefusal refusal) {
-    if (record.token() == token) {
-      records.handleRefusal();
-    }
-    advance();
-  }
-
-  /** The state from before the first change may be shared with the copy that it came from. */
-  @Override
-  @SuppressWarnings("ReferenceEquality") // It matters whether an array is still in use.
-  public void onReplaced(ReplicaRecord record) {
-    byte[] array = record.state();
-    if (record.token() == token
-        && record.sequence() >= firstChangeSequence
-        && !records.isRefused()
-        && array != state) {
-      owner.stateArrays.add(array);
-    }
-  }
-
   /** The actor repeats its calls, and meanwhile names {@code cause} to its callers. */
   @Override
   public void onStoreFailure(String cause) {
@@ -310,7 +280,7 @@ final class Replica implements RowClient.Listener, CopyListener {
     if (isEnded && origin == null && decision == null) {
       close();
     } else if (!row.isBusy()) {
-      row.loadRow(origin, this::handleLoaded);
+      row.loadRow(origin, wakeUps, this::handleLoaded);
     }
   }
 
@@ -330,8 +300,11 @@ final class Replica implements RowClient.Listener, CopyListener {
       isFinished |= origin != null && (origin.isReturned() || state.length == 0);
       setPhase(Phase.SERVING);
       reportDecision(DecisionResult.NOT_LOST);
+    } else if (decision != null && decision.isAccepted()) {
+      setPhase(Phase.LOST); // The activation accepts the state, as after any other loss.
     } else if (decision != null) {
-      state = decision.isAccepted() ? state : loaded.deletedState();
+      state = loaded.deletedState();
+      wakeUps.markStopped();
       setPhase(Phase.SERVING);
     } else {
       compareWithOrigin(stored);
@@ -352,7 +325,8 @@ final class Replica implements RowClient.Listener, CopyListener {
 
   private void advanceLoss() {
     releaseOrigin();
-    answerRestore(isFinished ? Verdict.FINISHED : Verdict.LOST);
+    Verdict verdict = isFinished ? Verdict.FINISHED : Verdict.LOST;
+    answerRestore(decision == null ? verdict : Verdict.ACCEPTED);
     if (unsavedRemnant == null) {
       if (isEnded) {
         close();
@@ -361,9 +335,9 @@ final class Replica implements RowClient.Listener, CopyListener {
       ReplicaRecord record = unsavedRemnant.record();
       row.writeRow(
           new Row(record.token(), record.sequence(), record.state()),
-          NO_BYTES,
-          isOwner -> {
-            if (isOwner) {
+          wakeUps.createFacts(/* isRunning= */ false),
+          written -> {
+            if (written.isOwner()) {
               unsavedRemnant = null;
             } else if (phase == Phase.LOST) {
               setPhase(Phase.FENCED);
@@ -479,13 +453,16 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private CopyHeader createHeader() {
-    Use use = isFinished ? Use.FINISH : Use.ASK_STORE;
+    Use use = isFinished && !wakeUps.needsRestart() ? Use.FINISH : Use.ASK_STORE;
     return new CopyHeader(canSuccessorBypassStore() ? Use.CONTINUE : use, groupHash);
   }
 
   private void sendCopy() {
     if (records.isRefused() && mark == Mark.COMPLETE) {
       records.writeName(new CopyHeader(isFinished ? Use.DISCARD : Use.IN_STORE, groupHash));
+      if (!isEnded && !isFinished && !copies.isStoreRequired(key.getKindId())) {
+        records.scheduleOffer(state.length);
+      }
     } else {
       records.write(createHeader(), state, isUrgent);
     }
@@ -501,12 +478,12 @@ final class Replica implements RowClient.Listener, CopyListener {
       boolean mayStayOpen =
           mark == Mark.OPEN && !needsCompleteRowItself() && copies.isAwaitingFirstPair();
       if (!isStoredCompletely() && !records.canHeirsBypassStore() && !mayStayOpen) {
-        writeRow(Mark.COMPLETE, new Row(0, 0, state), completeWakeUp);
+        writeRow(Mark.COMPLETE, new Row(0, 0, state));
       }
     } else if (mark == Mark.OPEN
         ? isRowOutdated() && records.getCopiedSequence() > 0
-        : records.getCopiedSequence() >= Math.max(1, storedSequence)) {
-      writeRow(Mark.OPEN, new Row(token, stateSequence, state), openWakeUp);
+        : records.hasCopied(storedSequence)) {
+      writeRow(Mark.OPEN, new Row(token, stateSequence, state));
     }
   }
 
@@ -515,10 +492,11 @@ final class Replica implements RowClient.Listener, CopyListener {
     return storedSequence < requiredStoreSequence
         || isRestartable
         || isProbingStore()
+        || (wakeUps.isRefreshDue() && storedSequence < stateSequence)
         || storedEpochNumber != owner.storeEpochNumber;
   }
 
-  private void writeRow(Mark newMark, Row content, byte[] wakeUp) {
+  private void writeRow(Mark newMark, Row content) {
     if (!owner.writeBudget.tryAdmit(this)) {
       return;
     }
@@ -530,16 +508,17 @@ final class Replica implements RowClient.Listener, CopyListener {
     }
     row.writeRow(
         content,
-        wakeUp,
-        isOwner -> {
+        wakeUps.createFacts(/* isRunning= */ !isEnded && !isFinished),
+        written -> {
           if (phase != Phase.SERVING) {
             return; // After a move, the successor's own write finds any other claim.
-          } else if (isOwner) {
+          } else if (written.isOwner()) {
             storedSequence = sequence;
             storedEpochNumber = epochNumber;
             probedWithdrawalNumber = withdrawalNumber;
             isRestartable = false;
             hasRival = false; // A rival asks the row, which now tells of this activation.
+            wakeUps.scheduleRefresh(isEnded ? 0 : written.refreshDelayMillis(), this::advance);
             setMark(newMark);
           } else {
             setPhase(Phase.FENCED);
@@ -557,6 +536,7 @@ final class Replica implements RowClient.Listener, CopyListener {
   }
 
   private void close() {
+    reportDecision(DecisionResult.TAKEN);
     Remnant remnant = findRemnant();
     if (remnant != null && phase != Phase.FENCED) {
       throw new IllegalStateException("name=" + key + " would drop its state in phase=" + phase);
@@ -574,6 +554,9 @@ final class Replica implements RowClient.Listener, CopyListener {
   private void setPhase(Phase next) {
     updateIncompleteCount(-1);
     phase = next;
+    if (next == Phase.CLOSED) {
+      records.close();
+    }
     hasServed |= next == Phase.SERVING;
     updateIncompleteCount(1);
   }

@@ -1,5 +1,7 @@
 package io.kinetra.core.data.ledger;
 
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Cancellable;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.StopReason;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +47,11 @@ public final class Replicas extends DataComponent {
 
   public final CopySender copies;
   private final Consumer<Call<?>> effectStarter;
-  private final String nodeAddress;
+  private final LongSupplier wallOffsetNanos;
+  private final List<String> restartedKindNames;
+  final String nodeAddress;
   final RowWriteBudget writeBudget;
+  final OfferPacer offerPacer = new OfferPacer(time);
 
   /** The result of each confirmed change. */
   final Outcome<?> confirmation;
@@ -68,11 +74,22 @@ public final class Replicas extends DataComponent {
   final Int2IntOpenHashMap incompleteCounts = new Int2IntOpenHashMap(0);
 
   public Replicas(
-      DataContext context, CopySender copies, Consumer<Call<?>> effectStarter, String nodeAddress) {
+      DataContext context,
+      CopySender copies,
+      Consumer<Call<?>> effectStarter,
+      String nodeAddress,
+      ApplicationCatalog catalog,
+      LongSupplier wallOffsetNanos) {
     super(context);
     this.copies = copies;
     this.effectStarter = effectStarter;
     this.nodeAddress = nodeAddress;
+    this.wallOffsetNanos = wallOffsetNanos;
+    restartedKindNames =
+        catalog.getKinds().stream()
+            .filter(ApplicationCatalog::isRestarted)
+            .map(ActorKind::name)
+            .toList();
     confirmation = createResult(new byte[] {1});
     writeBudget =
         new RowWriteBudget(
@@ -109,7 +126,7 @@ public final class Replicas extends DataComponent {
   public void startFromCopy(MovableActor actor, Origin origin) {
     Replica replica = add(actor, getOwnClaimId(), 0, origin);
     if (origin.evidence() == Origin.Evidence.FINAL) {
-      copies.write(replica.key, origin.createInterimRecord(), replica);
+      copies.write(replica.key, origin.createInterimRecord(), replica.records);
     }
     replica.advance();
   }
@@ -134,7 +151,7 @@ public final class Replicas extends DataComponent {
       Restore restore = Codecs.fromBytes(ReplicaEffects.RESTORE.inputCodec(), call.takePayload());
       replica =
           replica != null ? replica : add(actor, restore.claimId(), restore.writeCount(), null);
-      replica.handleRestore(call, restore.wakeUp());
+      replica.handleRestore(call);
     } else if (replica != null) {
       replica.handleChange(call, Change.read(call.readPayload(), stateArrays::take));
     }
@@ -266,6 +283,19 @@ public final class Replicas extends DataComponent {
 
   RowClient createRowClient(RowClaim claim, long writeCount, RowClient.Listener listener) {
     return new RowClient(time, effectStarter, claim, writeCount, writeBudget, listener);
+  }
+
+  /** Returns whether actors of the kind start again without a message. */
+  public boolean isRestarted(String kindName) {
+    return restartedKindNames.contains(kindName);
+  }
+
+  long getWallMillis() {
+    return Math.floorDiv(time.getNowNanos() + wallOffsetNanos.getAsLong(), 1_000_000L);
+  }
+
+  Cancellable scheduleAfter(long delayNanos, Runnable task) {
+    return time.scheduleAfter(delayNanos, task);
   }
 
   public Outcome<?> createResult(byte[] encodedValue) {

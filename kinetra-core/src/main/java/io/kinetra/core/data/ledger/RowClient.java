@@ -1,7 +1,5 @@
 package io.kinetra.core.data.ledger;
 
-import org.jspecify.annotations.Nullable;
-import io.kinetra.core.data.ledger.Origin.Evidence;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
@@ -11,8 +9,12 @@ import io.kinetra.core.actor.ReplicaEffects.LoadedRow;
 import io.kinetra.core.actor.ReplicaEffects.Row;
 import io.kinetra.core.actor.ReplicaEffects.RowClaim;
 import io.kinetra.core.actor.ReplicaEffects.RowWrite;
+import io.kinetra.core.actor.ReplicaEffects.WakeUpFacts;
+import io.kinetra.core.actor.ReplicaEffects.WrittenRow;
 import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.ledger.Origin.Evidence;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One activation's operations on its row. One runs at a time, and a pause follows a failure. */
 final class RowClient {
@@ -57,10 +59,10 @@ final class RowClient {
   }
 
   /**
-   * Loads the row. A complete row would supersede a proven {@code origin}, so the last write of that
-   * copy's activation comes first. The store rejects it after any later activation's claim.
+   * Loads the row. A complete row would supersede a proven {@code origin}, so the last write of
+   * that copy's activation comes first. The store rejects it after any later activation's claim.
    */
-  void loadRow(@Nullable Origin origin, Consumer<LoadedRow> callback) {
+  void loadRow(@Nullable Origin origin, WakeUpTracker wakeUps, Consumer<LoadedRow> callback) {
     Remnant.LastWrite last = origin == null ? null : origin.lastWrite();
     if (origin == null || last == null || origin.evidence() != Evidence.FINAL || hasWrittenOrigin) {
       startEffect(ReplicaEffects.LOAD_ROW, claim, callback);
@@ -71,8 +73,8 @@ final class RowClient {
     Row content = new Row(0, 0, origin.record().state());
     startEffect(
         ReplicaEffects.WRITE_ROW,
-        new RowWrite(originClaim, last.writeNumber(), content, last.wakeUp()),
-        isOwner -> {
+        new RowWrite(originClaim, last.writeNumber(), content, wakeUps.createFacts(last)),
+        written -> {
           hasWrittenOrigin = true;
           listener.onStoreRetry();
         });
@@ -82,9 +84,8 @@ final class RowClient {
     return new Remnant.LastWrite(claim.claimId(), writeCount + 1, wakeUp);
   }
 
-  /** {@code callback} receives false if another activation holds the claim. */
-  void writeRow(Row row, byte[] wakeUp, Consumer<Boolean> callback) {
-    startEffect(ReplicaEffects.WRITE_ROW, new RowWrite(claim, ++writeCount, row, wakeUp), callback);
+  void writeRow(Row row, WakeUpFacts facts, Consumer<WrittenRow> callback) {
+    startEffect(ReplicaEffects.WRITE_ROW, new RowWrite(claim, ++writeCount, row, facts), callback);
   }
 
   private <I, O> void startEffect(Effect<I, O> effect, I input, Consumer<O> callback) {

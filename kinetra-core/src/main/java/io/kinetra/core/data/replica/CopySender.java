@@ -24,6 +24,7 @@ public final class CopySender extends DataComponent {
   private final HostedCopies copies;
   private List<String> kindNames = List.of();
   long urgentCount;
+  private int omittedCount;
   private BooleanSupplier isStoreComplete = () -> false;
 
   /** Null unless this node is a member under wire version 6, and has a replicated kind. */
@@ -83,6 +84,11 @@ public final class CopySender extends DataComponent {
    */
   public void retire(ActorKey key, long token) {
     copies.retire(key, token);
+  }
+
+  /** Counts, for the status, the names whose records omit their state after a refusal. */
+  public void addOmittedCount(int delta) {
+    omittedCount += delta;
   }
 
   /** Returns the newest record of {@code key} whose confirmation was reported, or null. */
@@ -170,7 +176,9 @@ public final class CopySender extends DataComponent {
             .min(Comparator.naturalOrder())
             .orElse(AckLevel.STORE),
         copies.getCount(),
-        getPair().isWholeIn(view) ? refusedCount : copies.getCount(),
+        getPair().isWholeIn(view)
+            ? Math.min(copies.getCount(), refusedCount + omittedCount)
+            : copies.getCount(),
         streams.size(),
         changer == null ? 0 : changer.getSentByteCount(),
         heldCount,

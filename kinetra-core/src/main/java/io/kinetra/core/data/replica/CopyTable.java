@@ -12,7 +12,6 @@ import io.kinetra.core.wire.CopyMessages.OpenResult;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -133,7 +132,8 @@ public final class CopyTable extends DataComponent {
                 ? Cause.GENERATION_ENDED_OUTSIDE_PAIR
                 : Cause.GENERATION_ENDED;
         Cause cause = cluster.getState().isMember() ? Cause.HOST_REMOVED : endCause;
-        listener.accept(new FrozenCopies(receiver.host, heirs, receiver.records, cause, receiver.isDemoted));
+        listener.accept(
+            new FrozenCopies(receiver.host, heirs, receiver.records, cause, receiver.isDemoted));
       } else {
         handleClose(slot);
       }

@@ -1,10 +1,10 @@
 package io.kinetra.core.data.replica;
 
-import java.util.function.BiConsumer;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.model.MemberRef;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,8 @@ public final class FrozenCopies {
   private final Cause cause;
   private final boolean isDemoted;
 
-  FrozenCopies(MemberRef host, List<MemberRef> heirs, HeldCopies records, Cause cause, boolean isDemoted) {
+  FrozenCopies(
+      MemberRef host, List<MemberRef> heirs, HeldCopies records, Cause cause, boolean isDemoted) {
     this.host = host;
     this.heirs = heirs;
     this.records = records;

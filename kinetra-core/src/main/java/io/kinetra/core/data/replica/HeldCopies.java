@@ -1,10 +1,10 @@
 package io.kinetra.core.data.replica;
 
-import java.util.function.BiConsumer;
-import java.util.Objects;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ShardedMap;
 import java.util.Iterator;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One host's records on a holder, charged to its budget. */

@@ -1,11 +1,11 @@
 package io.kinetra.core.data.replica;
 
-import io.kinetra.core.data.replica.CopyStream.Demotion;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.api.Cancellable;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.replica.CopyStream.Demotion;
 import io.kinetra.core.model.BackupPair;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.MemberRef;
