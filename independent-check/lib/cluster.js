@@ -225,6 +225,7 @@ export class Cluster {
       data_directory: dataDirectory,
       app: APPLICATION_JAR,
       "gateway.bind": this.gateways[node],
+      "config.gateway.development_mode": true,
       "config.gateway.player_request_rate": 10_000,
       ...(this.schedule.forcesRouters && { "config.link.router_threshold": 0 }),
       ...(this.schedule.coreCount && { "config.node.cores": this.schedule.coreCount }),

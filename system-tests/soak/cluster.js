@@ -65,6 +65,7 @@ export class Cluster {
     const { output, maxPause } = this.#options;
     const settings = [
       `gateway.public_url=${node.url}`,
+      "config.gateway.development_mode=true",
       ...(this.coreCount > 1 ? [`config.node.cores=${this.coreCount}`] : []),
       ...(maxPause ? [`config.cluster.max_pause=${maxPause}`] : []),
     ];

@@ -58,6 +58,7 @@ export function startExtraNode(port, ...extraOptions) {
     `--config=${directory}/cluster/node.yaml`,
     `--bind=127.0.0.1:${port}`,
     `--gateway-bind=127.0.0.1:${port + 2}`,
+    "--set=config.gateway.development_mode=true",
     `--data-directory=${directory}/node-${port}`,
     `--machine=extra-${port}`,
     ...extraOptions,

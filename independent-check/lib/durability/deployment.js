@@ -156,6 +156,7 @@ export class Deployment {
       data_directory: this.getDisk(node),
       app: this.applicationJar,
       "gateway.bind": this.getGateway(node),
+      "config.gateway.development_mode": true,
       ...(!this.hasNextWireVersion && { "config.wire.max_version": 4 }),
     };
     const variables = { KINETRA_STORE_URL: this.storeUrl, CHECK_VERSION: `${this.version}` };

@@ -141,12 +141,31 @@ public final class Gateway implements Closeable {
     }
 
     /**
+     * Throws what {@link #start} would throw for a node with a cluster key of its own. A reverse
+     * proxy need not reveal itself, so such a node serves clients without tokens only on request.
+     */
+    public void validateForKeyedNode() {
+      if ((bindAddress != null || monitoringAddress == null)
+          && tokenKeyFile == null
+          && issuerKeys == null
+          && !config.get(GatewayConfig.DEVELOPMENT_MODE)
+          && !config.get(GatewayConfig.ALLOW_ANONYMOUS_ADMIN)) {
+        throw new IllegalArgumentException(
+            "a gateway on a node with a cluster key needs gateway.token_key_file or gateway.token_jwks_url,"
+                + " or every client can act as any player; for local development set config.gateway.development_mode=true");
+      }
+    }
+
+    /**
      * Binds the port and serves clients through {@code node}.
      *
      * @throws IllegalArgumentException if the settings are unsafe or a key file is invalid
      */
     public Gateway start(KinetraNode node) throws IOException {
       validate();
+      if (!node.getStatus().keys().equals(KeyRing.LOOPBACK.getFingerprints())) {
+        validateForKeyedNode();
+      }
       HostPort clientAddress =
           bindAddress == null && monitoringAddress == null ? DEFAULT_ADDRESS : bindAddress;
       KeyFileWatcher tokenKeys = tokenKeyFile == null ? null : new KeyFileWatcher(tokenKeyFile);

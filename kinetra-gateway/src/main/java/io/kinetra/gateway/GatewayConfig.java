@@ -107,7 +107,7 @@ public final class GatewayConfig {
       ConfigKey.ofBoolean(
           "gateway.development_mode",
           false,
-          "Without tokens, clients see exceptions, and one that names no player may create actors and see their hosts."
+          "Allows a gateway without tokens, whose clients can act as any player and see exceptions."
               + " `cluster up` and a node without a key file imply it.");
 
   public static final List<ConfigKey<?>> KEYS =
@@ -146,7 +146,6 @@ public final class GatewayConfig {
         config.get(AUTHORIZATION_INTERVAL),
         config.get(PRESENCE_INTERVAL),
         config.get(NodeConfig.KEY_RELOAD_INTERVAL),
-        config.get(ALLOW_ANONYMOUS_ADMIN),
-        config.get(DEVELOPMENT_MODE));
+        config.get(ALLOW_ANONYMOUS_ADMIN));
   }
 }

@@ -271,18 +271,48 @@ class SecurityTest {
   }
 
   @Test
-  void givesAnonymousClientsOfAKeyedNodeNoAdministrativeRights() throws Exception {
-    TestGateway gateway = new TestGateway(node, Gateway.builder());
-    gateway.createRoom("a");
+  void servesClientsOfAKeyedNodeWithoutTokensOnlyInDevelopmentMode() throws Exception {
+    assertThatThrownBy(() -> new TestGateway(node, Gateway.builder()))
+        .hasMessageContaining("gateway.token_key_file");
+    Gateway.Builder monitor = Gateway.builder();
+    new TestGateway(node, monitor, monitor::bindMonitoring).close();
+
+    TestGateway gateway = startWithoutTokens();
     for (String operation : List.of("drain", "recover", "init")) {
       assertThat(gateway.send("POST /v1/admin/" + operation, "").status()).isEqualTo(403);
     }
-    assertThat(gateway.send("PUT /v1/actors/room/b", "").status()).isEqualTo(403);
-    assertThat(gateway.send("GET /v1/actors/room/a", "").body())
-        .contains("ok")
-        .doesNotContain("host");
     assertThat(gateway.send("GET /metrics", "").status()).isEqualTo(200);
     assertThat(gateway.send("GET /health/ready", "").status()).isEqualTo(200);
+  }
+
+  private TestGateway startWithoutTokens() throws IOException {
+    Config config = Config.DEFAULT.with(GatewayConfig.DEVELOPMENT_MODE, "true");
+    return new TestGateway(node, Gateway.builder().config(config));
+  }
+
+  @Test
+  void refusesForwardedRequestsOnlyWithoutTokens() throws Exception {
+    List<String> headers =
+        List.of("Forwarded", "Via", "X-Real-IP", "X-Forwarded-For", "x-forwarded-proto");
+    TestGateway gateway = startWithoutTokens();
+    gateway.createRoom("a");
+    for (String header : headers) {
+      for (String requestLine :
+          List.of("POST /v1/actors/room/a/name", "GET /v1/websocket", "GET /v2/websocket")) {
+        TestGateway.Response response = gateway.send(requestLine, "", header, "203.0.113.7");
+        assertThat(response.status()).as("%s with %s", requestLine, header).isEqualTo(403);
+        assertThat(response.body()).contains("gateway.token_key_file");
+      }
+    }
+    gateway.close();
+
+    gateway = new TestGateway(node, builder);
+    String authorization = "Bearer " + issueToken(Caller.Role.PLAYER, FAR_FUTURE);
+    assertThat(
+            gateway
+                .send("POST /v1/actors/room/a/name", "", "Authorization", authorization, "Via", "a")
+                .status())
+        .isEqualTo(200);
   }
 
   @Test

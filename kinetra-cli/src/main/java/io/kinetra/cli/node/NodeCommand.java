@@ -242,6 +242,9 @@ public final class NodeCommand implements Callable<Integer> {
           "gateway.tls_certificate_file and gateway.tls_key_file must be set together");
     }
     certificateFile.ifPresent(file -> builder.tls(file, tlsKeyFile.orElseThrow()));
+    if (settings.findPath(Setting.KEY_FILE).isPresent()) {
+      builder.validateForKeyedNode();
+    }
     return builder;
   }
 

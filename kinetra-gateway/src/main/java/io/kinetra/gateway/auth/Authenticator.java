@@ -1,5 +1,6 @@
 package io.kinetra.gateway.auth;
 
+import java.util.Map;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kinetra.gateway.protocol.Reason;
@@ -21,13 +22,14 @@ public final class Authenticator {
       Pattern.compile(
           "(https?://)?(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d{1,5})?",
           Pattern.CASE_INSENSITIVE);
+  private static final Pattern PROXY_HEADER =
+      Pattern.compile("forwarded|via|x-real-ip|x-forwarded-.*", Pattern.CASE_INSENSITIVE);
   private static final Caller LOCAL_ADMIN =
       new Caller("local", Caller.Role.ADMIN, Set.of(), Set.of(), Instant.MAX);
 
   private final @Nullable Supplier<KeyRing> tokenKeys;
   private final @Nullable IssuerKeys issuerKeys;
   private final Caller anonymousCaller;
-  private final boolean isDevelopmentMode;
   private final Cache<String, Credential> verifiedTokens =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_TOKEN_BYTES)
@@ -35,16 +37,13 @@ public final class Authenticator {
           .executor(Runnable::run)
           .build();
 
-  /** Creates an authenticator; the two flags matter only without token keys. */
+  /** Creates an authenticator; {@code isAnonymousAdmin} matters only without token keys. */
   public Authenticator(
       @Nullable Supplier<KeyRing> tokenKeys,
       @Nullable IssuerKeys issuerKeys,
-      boolean isAnonymousAdmin,
-      boolean isDevelopmentMode) {
+      boolean isAnonymousAdmin) {
     this.tokenKeys = tokenKeys;
     this.issuerKeys = issuerKeys;
-    this.isDevelopmentMode =
-        tokenKeys == null && issuerKeys == null && (isDevelopmentMode || isAnonymousAdmin);
     anonymousCaller = isAnonymousAdmin ? LOCAL_ADMIN : createLocalPlayer(LOCAL_ADMIN.id());
   }
 
@@ -71,13 +70,13 @@ public final class Authenticator {
    * Returns whether {@code caller} may read exceptions: an administrator, or anyone in development.
    */
   public boolean canSeeCauses(Caller caller) {
-    return caller.role() == Caller.Role.ADMIN || isDevelopmentMode;
+    return caller.role() == Caller.Role.ADMIN || !requiresTokens();
   }
 
   /** Returns whether {@code caller} may create the actors that it reaches, and see their hosts. */
   public boolean canManageActors(Caller caller) {
     return caller.role() == Caller.Role.ADMIN
-        || (isDevelopmentMode && caller.id().equals(anonymousCaller.id()));
+        || (!requiresTokens() && caller.id().equals(anonymousCaller.id()));
   }
 
   /** Returns whether {@code caller} is a player who has given an id. */
@@ -122,6 +121,21 @@ public final class Authenticator {
       throw new RefusedException(
           Reason.FORBIDDEN,
           "without gateway.token_key_file, the Host and Origin headers must name loopback");
+    }
+  }
+
+  /** Refuses forwarded requests without tokens. A reverse proxy makes a remote client look local. */
+  public void checkHeaderNames(Iterable<Map.Entry<String, String>> headers) {
+    if (requiresTokens()) {
+      return;
+    }
+    for (Map.Entry<String, String> header : headers) {
+      if (PROXY_HEADER.matcher(header.getKey()).matches()) {
+        throw new RefusedException(
+            Reason.FORBIDDEN,
+            "without gateway.token_key_file, a request must not come through a proxy; it has the header "
+                + header.getKey());
+      }
     }
   }
 

@@ -70,9 +70,6 @@ public final class GatewayServer {
     KeyFileWatcher tokenKeys = endpoints.tokenKeys();
     IssuerKeys issuerKeys = endpoints.issuerKeys();
     sslContext = tlsFiles == null ? null : tlsFiles.loadContext();
-    boolean isDevelopmentMode =
-        limits.isDevelopmentMode()
-            || node.getStatus().keys().equals(KeyRing.LOOPBACK.getFingerprints());
     ioGroup =
         IoThreadGroups.createGroup(
             endpoints.clientAddress() == null
@@ -87,7 +84,7 @@ public final class GatewayServer {
             routes,
             limits,
             new Authenticator(
-                tokenKeys, issuerKeys, limits.allowsAnonymousAdmin(), isDevelopmentMode));
+                tokenKeys, issuerKeys, limits.allowsAnonymousAdmin()));
     if (endpoints.clientAddress() != null) {
       stopFeeds = gateway.startFeeds();
       bindPort(endpoints.clientAddress(), /* isMonitoringPort= */ false);

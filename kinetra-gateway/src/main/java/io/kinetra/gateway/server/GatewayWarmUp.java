@@ -54,7 +54,7 @@ public final class GatewayWarmUp {
       Caller caller =
           new Caller(
               "a", Caller.Role.PLAYER, Set.of("a"), Set.of(), Instant.now().plusSeconds(3_600));
-      new Authenticator(() -> keys, null, false, false)
+      new Authenticator(() -> keys, null, /* isAnonymousAdmin= */ false)
           .authenticate(Tokens.issueToken(keys, caller), "");
     }
     exchangeFrame(tls);

@@ -213,6 +213,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
           "the limit is " + gateway.limits.maxConnectionCount() + " connections");
     }
     if (!isMonitoringPort) {
+      gateway.authenticator.checkHeaderNames(request.headers());
       gateway.authenticator.checkAuthority(target.authority());
       gateway.authenticator.checkAuthority(request.headers().get(HttpHeaderNames.ORIGIN));
     } else if (request.headers().contains(HttpHeaderNames.ORIGIN)) {

@@ -16,5 +16,4 @@ public record Limits(
     long authorizationIntervalNanos,
     long presenceIntervalNanos,
     long keyReloadIntervalNanos,
-    boolean allowsAnonymousAdmin,
-    boolean isDevelopmentMode) {}
+    boolean allowsAnonymousAdmin) {}
