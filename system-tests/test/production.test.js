@@ -1,4 +1,5 @@
 // The example game over TLS, with tokens and PostgreSQL.
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Postgres } from "../../independent-check/lib/postgres.js";
 import {
@@ -25,6 +26,13 @@ await runShell(`./kinetra key generate ${directory}/token.key &&
 /** @param {string} options */
 const issueToken = (options) =>
   runShell(`./kinetra token ${options} --key-file ${directory}/token.key`);
+
+test("issues the token of a name beyond ASCII in the locale C, and refuses undecodable bytes", async () => {
+  const command = `LC_ALL=C ./kinetra token --kind match --key-file ${directory}/token.key`;
+  const [, claims = ""] = (await runShell(`${command} 日本`)).split(".");
+  assert.equal(JSON.parse(Buffer.from(claims, "base64url").toString()).sub, "日本");
+  await assert.rejects(runShell(`${command} "$(printf '\\351')"`), /cannot decode/);
+});
 
 test("explains a missing, wrong, expired or insufficient token", async () => {
   const errorsByQuery = {

@@ -49,6 +49,8 @@ import picocli.CommandLine.Option;
       TokenCommand.class
     })
 public final class KinetraCommand {
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -79,6 +81,16 @@ public final class KinetraCommand {
   /** Runs one command line and returns its exit status. */
   public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
     try {
+      for (String argument : arguments) {
+        // Different names would otherwise become equal.
+        if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+          err.println(
+              "kinetra: argument='"
+                  + argument
+                  + "' has bytes that the locale cannot decode; pass UTF-8 in a UTF-8 locale");
+          return ExitStatus.BAD_INPUT;
+        }
+      }
       CommandLine root = new CommandLine(new KinetraCommand());
       ServiceLoader.load(ExtraCommand.class, KinetraCommand.class.getClassLoader())
           .forEach(root::addSubcommand);

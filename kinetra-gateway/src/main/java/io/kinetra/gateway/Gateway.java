@@ -96,7 +96,11 @@ public final class Gateway implements Closeable {
      * @throws IllegalArgumentException if {@code jwksUrl} is neither HTTPS nor on loopback
      */
     public Builder tokenIssuer(String issuer, URI jwksUrl) {
-      issuerKeys = new IssuerKeys(jwksUrl, issuer);
+      return setIssuerKeys(new IssuerKeys(jwksUrl, issuer, System::nanoTime));
+    }
+
+    Builder setIssuerKeys(IssuerKeys keys) {
+      issuerKeys = keys;
       return this;
     }
 

@@ -13,25 +13,34 @@ import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyOperation;
+import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.sun.net.httpserver.HttpServer;
 import io.kinetra.core.config.Config;
+import io.kinetra.gateway.auth.IssuerKeys;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.node.security.KeyRing;
+import io.kinetra.protocol.ClientFrame;
 import io.kinetra.protocol.GatewayFrame;
 import io.kinetra.protocol.Status;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +57,9 @@ class IssuerTokenTest {
   private final AtomicInteger fetchCount = new AtomicInteger();
   private final EmbeddedCluster cluster = new EmbeddedCluster(1, new TestApplication());
   private final KinetraNode node = cluster.startAll(builder -> builder).get(0);
+  private final AtomicLong nanoClock = new AtomicLong();
+  private final URI url;
+  private final IssuerKeys issuerKeys;
   private final Gateway.Builder builder;
 
   /** Null while the provider fails. */
@@ -66,11 +78,9 @@ class IssuerTokenTest {
           exchange.close();
         });
     provider.start();
-    builder =
-        Gateway.builder()
-            .tokenIssuer(
-                ISSUER, URI.create("http://localhost:" + provider.getAddress().getPort() + "/keys"))
-            .config(Config.DEFAULT.with(NodeConfig.KEY_RELOAD_INTERVAL, "10ms"));
+    url = URI.create("http://localhost:" + provider.getAddress().getPort() + "/keys");
+    issuerKeys = new IssuerKeys(url, ISSUER, nanoClock::get);
+    builder = Gateway.builder().setIssuerKeys(issuerKeys);
   }
 
   /** Each set begins with an incomplete key, which must not spoil the others. */
@@ -163,21 +173,145 @@ class IssuerTokenTest {
     TestGateway gateway = startGateway();
     String oldToken = signWithCurve(curveKey);
     assertThat(getStatus(gateway, CALL, oldToken)).isEqualTo(503);
+    assertThat(gateway.send("GET /health/ready", "").body()).contains("gateway.token_jwks_url");
     publishedKeys = List.of(curveKey);
+    nanoClock.addAndGet(TimeUnit.SECONDS.toNanos(2));
     waitUntil(() -> getStatus(gateway, CALL, oldToken) == 200);
+    assertThat(gateway.send("GET /health/ready", "").status()).isEqualTo(200);
     TestBinarySocket socket = TestBinarySocket.open(gateway, oldToken, 0);
 
     publishedKeys = null;
     int countBeforeOutage = fetchCount.get();
-    waitUntil(() -> fetchCount.get() > countBeforeOutage + 2);
+    for (int seconds : List.of(300, 30, 30)) {
+      advanceClock(seconds);
+    }
+    assertThat(fetchCount).hasValue(countBeforeOutage + 3);
     assertThat(getStatus(gateway, CALL, oldToken)).isEqualTo(200);
 
     ECKey nextKey = new ECKeyGenerator(Curve.P_256).keyID("next").generate();
     publishedKeys = List.of(nextKey);
     String nextToken = signWithCurve(nextKey);
-    waitUntil(() -> getStatus(gateway, CALL, nextToken) == 200);
+    advanceClock(30);
+    assertThat(getStatus(gateway, CALL, nextToken)).isEqualTo(200);
     assertThat(getStatus(gateway, CALL, oldToken)).isEqualTo(401);
     socket.expectGoodbye(Status.UNAUTHENTICATED, GatewayFrame.Action.RECONNECT_WITH_NEW_TOKEN);
+    socket.abort();
+  }
+
+  private void advanceClock(int seconds) {
+    nanoClock.addAndGet(TimeUnit.SECONDS.toNanos(seconds));
+    issuerKeys.reloadIfDue();
+  }
+
+  @Test
+  void fetchesOnItsOwnClockWhateverTheIntervalOfKeyFiles() throws Exception {
+    builder.config(Config.DEFAULT.with(NodeConfig.KEY_RELOAD_INTERVAL, "1h"));
+    TestGateway gateway = startGateway();
+    String token = signWithCurve(curveKey);
+    publishedKeys = List.of(rsaKey);
+
+    for (int second = 1; second < 300; second++) {
+      advanceClock(1);
+    }
+    assertThat(getStatus(gateway, CALL, token)).isEqualTo(200);
+    nanoClock.addAndGet(TimeUnit.SECONDS.toNanos(1));
+
+    waitUntil(() -> getStatus(gateway, CALL, token) == 401);
+    assertThat(fetchCount).hasValue(2);
+  }
+
+  @Test
+  void ignoresAShortKeyWhoseModulusIsPadded() throws Exception {
+    RSAKey shortKey = new RSAKeyGenerator(1_024, /* allowWeakKeys= */ true).generate();
+    byte[] modulus = ByteBuffer.allocate(256).put(128, shortKey.getModulus().decode()).array();
+    publishedKeys =
+        List.of(
+            new RSAKey.Builder(Base64URL.encode(modulus), shortKey.getPublicExponent())
+                .keyID("rsa")
+                .build());
+    String token = createClaims("rsa").sign(Algorithm.RSA256(null, shortKey.toRSAPrivateKey()));
+
+    assertThat(getStatus(startGateway(), CALL, token)).isEqualTo(401);
+  }
+
+  @Test
+  void ignoresKeysThatArePublishedForAnotherUse() throws Exception {
+    publishedKeys =
+        List.of(
+            new RSAKey.Builder(rsaKey).keyOperations(Set.of(KeyOperation.ENCRYPT)).build(),
+            new ECKey.Builder(curveKey).keyUse(new KeyUse("tls")).build());
+    TestGateway gateway = startGateway();
+
+    assertThat(getStatus(gateway, CALL, signWithRsa(createClaims("rsa")))).isEqualTo(401);
+    assertThat(getStatus(gateway, CALL, signWithCurve(curveKey))).isEqualTo(401);
+  }
+
+  @Test
+  void acceptsEachKeyOfASharedIdAndATokenWithoutAnId() throws Exception {
+    ECKey first = new ECKey.Builder(curveKey).keyID("rsa").build();
+    ECKey second = new ECKeyGenerator(Curve.P_256).keyID("rsa").generate();
+    publishedKeys = List.of(rsaKey, first, second);
+    TestGateway gateway = startGateway();
+
+    for (String token :
+        List.of(
+            signWithRsa(createClaims("rsa")),
+            signWithCurve(first),
+            signWithCurve(second),
+            signWithRsa(createClaims(null)))) {
+      assertThat(getStatus(gateway, CALL, token)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void keepsTheTokensOfAKeyWhoseMetadataChanges() throws Exception {
+    TestGateway gateway = startGateway();
+    String token = signWithCurve(curveKey);
+    assertThat(getStatus(gateway, CALL, token)).isEqualTo(200);
+
+    publishedKeys = List.of(new ECKey.Builder(curveKey).keyUse(KeyUse.SIGNATURE).build());
+    advanceClock(300);
+
+    assertThat(getStatus(gateway, CALL, token)).isEqualTo(200);
+  }
+
+  @Test
+  void keepsAConnectionWhoseNewTokenWaitsForItsKey() throws Exception {
+    TestBinarySocket socket = TestBinarySocket.open(startGateway(), signWithCurve(curveKey), 0);
+    ECKey nextKey = new ECKeyGenerator(Curve.P_256).keyID("next").generate();
+    publishedKeys = List.of(curveKey, nextKey);
+
+    socket.send(
+        new ClientFrame.Token(
+            createClaims("next")
+                .withClaim("kinds", List.of("broken"))
+                .sign(Algorithm.ECDSA256(null, nextKey.toECPrivateKey()))));
+    assertThat(socket.call("room/a", "name", "").status()).isEqualTo(Status.OK);
+    advanceClock(30);
+
+    waitUntil(() -> socket.call("room/a", "name", "").status() == Status.FORBIDDEN);
+    socket.abort();
+  }
+
+  @Test
+  void answersAPendingCallWhenARenewalLacksTheIssuersKeys(@TempDir Path directory)
+      throws Exception {
+    KeyRing ownKeys = KeyRing.generate();
+    ownKeys.write(directory.resolve("token.key"));
+    builder.tokenKeyFile(directory.resolve("token.key"));
+    publishedKeys = null;
+    String ownToken = createClaims("").sign(Algorithm.HMAC256(ownKeys.getPrimary().format()));
+    TestBinarySocket socket = TestBinarySocket.open(startGateway(), ownToken, 0);
+
+    socket.send(
+        new ClientFrame.Request(1, ClientFrame.Operation.CALL, "room/a", "delay", new byte[0]),
+        new ClientFrame.Token(signWithCurve(curveKey)));
+
+    assertThat(
+            socket.takeFrame(
+                frame ->
+                    frame instanceof GatewayFrame.Result || frame instanceof GatewayFrame.Goodbye))
+        .isInstanceOf(GatewayFrame.Result.class);
     socket.abort();
   }
 

@@ -1,12 +1,12 @@
 package io.kinetra.gateway.auth;
 
-import java.util.Map;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.node.security.KeyRing;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -86,6 +86,25 @@ public final class Authenticator {
 
   /** Throws a {@link RefusedException} unless the caller is known; an absent argument is empty. */
   public Credential authenticate(String token, String claimedPlayer) {
+    Credential credential = findCredential(token, claimedPlayer);
+    if (credential != null) {
+      return credential;
+    }
+    throw isAwaitingIssuerKeys()
+        ? new RefusedException(
+            Reason.UNAVAILABLE, "this gateway has not fetched the keys of the token's issuer")
+        : new RefusedException(
+            Reason.UNAUTHENTICATED,
+            "invalid token: no usable key that its issuer has published has its kid and signature");
+  }
+
+  /** Returns whether no fetch of the issuer's keys has succeeded yet. */
+  public boolean isAwaitingIssuerKeys() {
+    return issuerKeys != null && !issuerKeys.hasFetchedKeys();
+  }
+
+  /** Like {@link #authenticate}, but returns null if a later fetch may bring the token's key. */
+  public @Nullable Credential findCredential(String token, String claimedPlayer) {
     if (!requiresTokens()) {
       return new Credential(
           claimedPlayer.isEmpty() ? anonymousCaller : createLocalPlayer(claimedPlayer), () -> true);
@@ -98,6 +117,9 @@ public final class Authenticator {
     Credential credential = verifiedTokens.getIfPresent(token);
     if (credential == null) {
       credential = Tokens.verifyToken(tokenKeys, issuerKeys, token);
+      if (credential == null) {
+        return null;
+      }
       verifiedTokens.put(token, credential);
     }
     credential.checkValidity();
@@ -124,7 +146,9 @@ public final class Authenticator {
     }
   }
 
-  /** Refuses forwarded requests without tokens. A reverse proxy makes a remote client look local. */
+  /**
+   * Refuses forwarded requests without tokens. A reverse proxy makes a remote client look local.
+   */
   public void checkHeaderNames(Iterable<Map.Entry<String, String>> headers) {
     if (requiresTokens()) {
       return;

@@ -5,18 +5,25 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.KeyOperation;
 import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
-import io.kinetra.gateway.protocol.Reason;
-import io.kinetra.gateway.protocol.RefusedException;
 import java.io.IOException;
 import java.net.URI;
+import java.security.PublicKey;
+import java.security.interfaces.ECPublicKey;
+import java.security.interfaces.RSAPublicKey;
 import java.text.ParseException;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -29,27 +36,41 @@ public final class IssuerKeys {
   private static final int MAX_SET_BYTES = 256 << 10;
   private static final int MIN_RSA_BITS = 2_048;
 
-  // In calls of reloadIfDue, which are 2 s apart by default.
-  private static final int PERIODIC_FETCH_CALLS = 150;
-  private static final int REQUESTED_FETCH_CALLS = 15;
+  /** How often {@link #reloadIfDue} should run. */
+  public static final long CHECK_INTERVAL_MILLIS = 250;
 
-  /** A key, and the one algorithm that it verifies. */
-  record Key(JWK source, Algorithm algorithm) {}
+  private static final long PERIODIC_FETCH_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  /** With the check's interval and a usual fetch, a new key works within the documented 30 s. */
+  private static final long REQUESTED_FETCH_NANOS = TimeUnit.SECONDS.toNanos(25);
+
+  private static final long FIRST_FETCH_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /**
+   * A key, and the one algorithm that it verifies.
+   *
+   * @param id empty for a key without one
+   * @param encoding identifies the public key, whatever other members its entry has
+   */
+  record Key(String id, String encoding, Algorithm algorithm) {}
+
+  private record KeySet(List<Key> keys, Set<String> encodings) {}
 
   private final URI url;
   private final String issuer;
+  private final LongSupplier nanoClock;
 
-  /** By key id, which is empty for a key without one; null until a fetch has succeeded. */
-  private volatile @Nullable Map<String, Key> keysById;
+  /** Null until a fetch has succeeded. */
+  private volatile @Nullable KeySet keySet;
 
   private volatile boolean isFetchRequested;
-  private int callsSinceFetch = PERIODIC_FETCH_CALLS;
+  private long lastFetchNanos;
 
   /**
    * @throws IllegalArgumentException if {@code url} is neither HTTPS nor on loopback, or {@code
    *     issuer} is empty
    */
-  public IssuerKeys(URI url, String issuer) {
+  public IssuerKeys(URI url, String issuer, LongSupplier nanoClock) {
     boolean isLocal =
         "http".equalsIgnoreCase(url.getScheme())
             && Authenticator.isLoopback(String.valueOf(url.getRawAuthority()));
@@ -62,58 +83,62 @@ public final class IssuerKeys {
     }
     this.url = url;
     this.issuer = issuer;
+    this.nanoClock = nanoClock;
+    lastFetchNanos = nanoClock.getAsLong() - PERIODIC_FETCH_NANOS;
   }
 
   String getIssuer() {
     return issuer;
   }
 
-  /** Returns the key with {@code keyId}, or throws a refusal and asks for a fetch. */
-  Key getKey(String keyId) {
-    Map<String, Key> keys = keysById;
-    if (keys == null) {
-      throw new RefusedException(
-          Reason.UNAVAILABLE, "this gateway has not fetched the keys of the token's issuer");
-    }
-    Key key = keys.get(keyId);
-    if (key == null) {
-      isFetchRequested = true;
-      throw new RefusedException(
-          Reason.UNAUTHENTICATED,
-          "invalid token: its issuer has published no usable key with its kid");
-    }
-    return key;
-  }
-
-  boolean hasKey(Key key) {
-    Map<String, Key> keys = keysById;
-    Key current = keys == null ? null : keys.get(getKeyId(key.source()));
-    return current != null && (current == key || current.source().equals(key.source()));
+  public boolean hasFetchedKeys() {
+    return keySet != null;
   }
 
   /**
-   * Runs every {@code node.key_reload_interval}, and may block. A failed fetch keeps the earlier
-   * keys.
+   * Returns the keys that may have signed a token with this header. Several can share an id (RFC
+   * 7517, section 4.5), and a token need not name one (RFC 7515, section 4.1.4).
    */
+  List<Key> listKeys(@Nullable String keyId, @Nullable String algorithm) {
+    KeySet current = keySet;
+    return current == null
+        ? List.of()
+        : current.keys().stream()
+            .filter(key -> key.algorithm().getName().equals(algorithm))
+            .filter(key -> keyId == null || key.id().equals(keyId))
+            .toList();
+  }
+
+  boolean hasKey(Key key) {
+    KeySet current = keySet;
+    return current != null && current.encodings().contains(key.encoding());
+  }
+
+  /** Runs when no key has verified a token, as after a rotation. */
+  void requestFetch() {
+    isFetchRequested = true;
+  }
+
+  /** Fetches the set if that is due, and may then block. A failed fetch keeps the earlier keys. */
   public synchronized void reloadIfDue() {
-    if (++callsSinceFetch < (isFetchRequested ? REQUESTED_FETCH_CALLS : PERIODIC_FETCH_CALLS)
-        && keysById != null) {
+    long nowNanos = nanoClock.getAsLong();
+    long intervalNanos = isFetchRequested ? REQUESTED_FETCH_NANOS : PERIODIC_FETCH_NANOS;
+    if (nowNanos - lastFetchNanos < (keySet == null ? FIRST_FETCH_NANOS : intervalNanos)) {
       return;
     }
-    callsSinceFetch = 0;
+    lastFetchNanos = nowNanos;
     isFetchRequested = false;
     try {
-      Map<String, Key> keys = new HashMap<>();
       String text =
           new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_SET_BYTES)
               .retrieveResource(url.toURL())
               .getContent();
-      Map<String, Object>[] entries =
-          JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(text), "keys");
-      for (Map<String, Object> entry : Objects.requireNonNull(entries, "the member keys")) {
+      List<Object> entries = JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(text), "keys");
+      List<Key> keys = new ArrayList<>();
+      for (Object entry : Objects.requireNonNull(entries, "the member keys")) {
         addKey(keys, entry);
       }
-      keysById = Map.copyOf(keys);
+      keySet = new KeySet(List.copyOf(keys), Set.copyOf(keys.stream().map(Key::encoding).toList()));
     } catch (IOException | ParseException | RuntimeException e) {
       isFetchRequested = true;
       LoggerFactory.getLogger("io.kinetra.gateway")
@@ -122,35 +147,49 @@ public final class IssuerKeys {
   }
 
   /** RFC 7517, section 5: a key that is incomplete or not understood is ignored. */
-  private static void addKey(Map<String, Key> keys, Map<String, Object> entry) {
+  @SuppressWarnings("unchecked") // The names of a JSON object are strings.
+  private static void addKey(List<Key> keys, Object entry) {
     try {
-      JWK source = JWK.parse(entry);
-      Algorithm algorithm = findAlgorithm(source);
-      if (algorithm != null) {
-        keys.put(getKeyId(source), new Key(source, algorithm));
+      JWK source = JWK.parse((Map<String, Object>) entry);
+      Key key = findKey(source);
+      if (key != null && isForVerification(source, key.algorithm())) {
+        keys.add(key);
       }
-    } catch (ParseException | JOSEException e) {
+    } catch (ParseException | JOSEException | RuntimeException e) {
       LoggerFactory.getLogger("io.kinetra.gateway")
           .warn("Ignoring a key of gateway.token_jwks_url: {}", e.toString());
     }
   }
 
-  private static String getKeyId(JWK key) {
-    return Objects.requireNonNullElse(key.getKeyID(), "");
+  /** The key decides the algorithm, so that no token can choose another. */
+  private static @Nullable Key findKey(JWK source) throws JOSEException {
+    if (source instanceof RSAKey rsa) {
+      // RSAKey.size counts the modulus's leading zeros.
+      RSAPublicKey publicKey = rsa.toRSAPublicKey();
+      return publicKey.getModulus().bitLength() < MIN_RSA_BITS
+          ? null
+          : createKey(source, publicKey, Algorithm.RSA256(publicKey, null));
+    }
+    if (source instanceof ECKey curve && curve.getCurve().equals(Curve.P_256)) {
+      ECPublicKey publicKey = curve.toECPublicKey();
+      return createKey(source, publicKey, Algorithm.ECDSA256(publicKey, null));
+    }
+    return null;
   }
 
-  /** The key decides the algorithm, so that no token can choose another. */
-  private static @Nullable Algorithm findAlgorithm(JWK key) throws JOSEException {
-    Algorithm algorithm = null;
-    if (key instanceof RSAKey rsa && rsa.size() >= MIN_RSA_BITS) {
-      algorithm = Algorithm.RSA256(rsa.toRSAPublicKey(), null);
-    } else if (key instanceof ECKey curve && curve.getCurve().equals(Curve.P_256)) {
-      algorithm = Algorithm.ECDSA256(curve.toECPublicKey(), null);
-    }
-    boolean isForOtherAlgorithm =
-        algorithm != null
-            && key.getAlgorithm() != null
-            && !key.getAlgorithm().getName().equals(algorithm.getName());
-    return isForOtherAlgorithm || KeyUse.ENCRYPTION.equals(key.getKeyUse()) ? null : algorithm;
+  private static Key createKey(JWK source, PublicKey publicKey, Algorithm algorithm) {
+    return new Key(
+        Objects.requireNonNullElse(source.getKeyID(), ""),
+        HexFormat.of().formatHex(publicKey.getEncoded()),
+        algorithm);
+  }
+
+  /**
+   * RFC 7517, sections 4.2 to 4.4: each of use, key_ops and alg restricts a key if it is present.
+   */
+  private static boolean isForVerification(JWK key, Algorithm algorithm) {
+    return (key.getKeyUse() == null || key.getKeyUse().equals(KeyUse.SIGNATURE))
+        && (key.getKeyOperations() == null || key.getKeyOperations().contains(KeyOperation.VERIFY))
+        && (key.getAlgorithm() == null || key.getAlgorithm().getName().equals(algorithm.getName()));
   }
 }

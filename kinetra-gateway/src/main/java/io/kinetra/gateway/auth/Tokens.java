@@ -48,9 +48,9 @@ public final class Tokens {
 
   /**
    * Returns the credential of an unexpired token that one of the keys has signed, or throws a
-   * refusal.
+   * refusal. It returns null if the token may have a key that the issuer's next set will show.
    */
-  static Credential verifyToken(
+  static @Nullable Credential verifyToken(
       @Nullable Supplier<KeyRing> ownKeys, @Nullable IssuerKeys issuerKeys, String token) {
     if (token.length() > MAX_TOKEN_LENGTH) {
       throw new RefusedException(
@@ -92,8 +92,23 @@ public final class Tokens {
         || ring.keys().stream().anyMatch(other -> other.format().equals(key.format()));
   }
 
-  private static Credential verifyWithIssuer(IssuerKeys issuerKeys, DecodedJWT token) {
-    IssuerKeys.Key key = issuerKeys.getKey(Objects.requireNonNullElse(token.getKeyId(), ""));
+  private static @Nullable Credential verifyWithIssuer(IssuerKeys issuerKeys, DecodedJWT token) {
+    if (!"RS256".equals(token.getAlgorithm()) && !"ES256".equals(token.getAlgorithm())) {
+      throw new IllegalArgumentException("the issuer's tokens must have the alg RS256 or ES256");
+    }
+    for (IssuerKeys.Key key : issuerKeys.listKeys(token.getKeyId(), token.getAlgorithm())) {
+      try {
+        return verifyWithKey(issuerKeys, key, token);
+      } catch (SignatureVerificationException e) {
+        // Another key with this id may have signed it.
+      }
+    }
+    issuerKeys.requestFetch();
+    return null;
+  }
+
+  private static Credential verifyWithKey(
+      IssuerKeys issuerKeys, IssuerKeys.Key key, DecodedJWT token) {
     Caller caller =
         readCaller(
             requireClaims(key.algorithm())

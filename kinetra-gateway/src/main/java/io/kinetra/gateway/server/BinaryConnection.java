@@ -75,6 +75,9 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   /** When to ask for a new token; null once that is done, or without tokens. */
   private @Nullable Instant renewalTime;
 
+  /** A new token that waits for a fetch of its issuer's keys. */
+  private @Nullable String pendingToken;
+
   private @Nullable String nextTraceParent;
   private boolean hasLeft;
   private long lastReadNanos;
@@ -177,9 +180,8 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
         closed.handleClientClose();
       }
     } else if (frame instanceof ClientFrame.Token token) {
-      openSession.replaceToken(token.token());
-      scheduleRenewal(openSession.getCaller());
-      recheckAccess(actor -> true);
+      pendingToken = token.token();
+      applyPendingToken();
     } else if (frame instanceof ClientFrame.Leave) {
       hasLeft = true;
       leave();
@@ -259,6 +261,14 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
           () -> earlier.refuseConnection(new Result.Refused(Reason.SUPERSEDED)));
     }
     return earlier == next ? previous : next;
+  }
+
+  private void applyPendingToken() {
+    if (pendingToken != null && session != null && session.tryReplaceToken(pendingToken)) {
+      pendingToken = null;
+      scheduleRenewal(session.getCaller());
+      recheckAccess(actor -> true);
+    }
   }
 
   private void scheduleRenewal(Caller caller) {
@@ -482,6 +492,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   void runPeriodicTasks(long nowNanos) {
     controlFrameBudget = Math.min(CONTROL_FRAME_BURST, controlFrameBudget + CONTROL_FRAME_RATE);
     ignoredInputCount = 0;
+    gateway.failures.runUnlessRefused(null, this::applyPendingToken, this::refuseConnection);
     List.copyOf(channels.values()).forEach(ClientChannel::runPeriodicTasks);
     if (renewalTime != null && Instant.now().isAfter(renewalTime)) {
       renewalTime = null;
@@ -510,6 +521,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   public void refuseConnection(Result.Refused refusal) {
     if (!isClosing()) {
       gateway.metrics.countResult(refusal);
+      hasLeft = true; // Frames may have been skipped, so no later one is handled.
       sendClose(refusal);
     }
   }

@@ -134,13 +134,17 @@ final class ClientSession {
 
   /**
    * Takes the claims of {@code newToken} and ends the watches that they exclude, or throws a
-   * refusal.
+   * refusal. Returns false, and keeps the present token, while the issuer's keys lack the new
+   * one's.
    */
-  void replaceToken(String newToken) {
+  boolean tryReplaceToken(String newToken) {
     if (!gateway.authenticator.requiresTokens()) {
-      return;
+      return true;
     }
-    Credential renewed = gateway.authenticator.authenticate(newToken, "");
+    Credential renewed = gateway.authenticator.findCredential(newToken, "");
+    if (renewed == null) {
+      return false;
+    }
     Caller identity = renewed.getCaller();
     if (!identity.id().equals(caller.id()) || identity.role() != caller.role()) {
       throw new RefusedException(
@@ -155,6 +159,7 @@ final class ClientSession {
           () -> resolveTarget(target.actor()),
           refusal -> handleDecision(target.actor(), refusal));
     }
+    return true;
   }
 
   /** Ends the connection on the server's behalf. */

@@ -176,6 +176,9 @@ final class GatewayContext {
     if (hasStartedFeeds && revocations != null && !revocations.isReady()) {
       problems.add("the gateway has not read the bans yet");
     }
+    if (hasStartedFeeds && authenticator.isAwaitingIssuerKeys()) {
+      problems.add("the gateway has not fetched gateway.token_jwks_url yet");
+    }
     return problems;
   }
 

@@ -5,7 +5,6 @@ import io.kinetra.gateway.auth.IssuerKeys;
 import io.kinetra.gateway.route.RouteTable;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.security.KeyFileWatcher;
-import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.support.DaemonThreads;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -83,8 +82,7 @@ public final class GatewayServer {
             node,
             routes,
             limits,
-            new Authenticator(
-                tokenKeys, issuerKeys, limits.allowsAnonymousAdmin()));
+            new Authenticator(tokenKeys, issuerKeys, limits.allowsAnonymousAdmin()));
     if (endpoints.clientAddress() != null) {
       stopFeeds = gateway.startFeeds();
       bindPort(endpoints.clientAddress(), /* isMonitoringPort= */ false);
@@ -107,7 +105,7 @@ public final class GatewayServer {
       scheduleTask(workers, tokenKeys::reload, reloadMillis);
     }
     if (issuerKeys != null) {
-      scheduleTask(keyFetcher, issuerKeys::reloadIfDue, reloadMillis);
+      scheduleTask(keyFetcher, issuerKeys::reloadIfDue, IssuerKeys.CHECK_INTERVAL_MILLIS);
     }
     if (tlsFiles != null) {
       scheduleTask(workers, () -> reloadCertificate(tlsFiles), reloadMillis);

@@ -144,9 +144,17 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
     }
   }
 
+  /**
+   * A client takes {@code unavailable} as the refusal of its pending requests, so it waits for
+   * them.
+   */
   final void sendClose(Result.Refused cause) {
     Reason reason = cause.reason();
-    sendClose(CLOSE_CODE_BASE + reason.getHttpStatus(), reason.getWireName(), cause);
+    if (reason == Reason.UNAVAILABLE && session != null && session.hasPendingRequest()) {
+      leave();
+    } else {
+      sendClose(CLOSE_CODE_BASE + reason.getHttpStatus(), reason.getWireName(), cause);
+    }
   }
 
   final void sendClose(int code, String explanation, Result.@Nullable Refused cause) {
