@@ -292,10 +292,14 @@ class BeastPlatform final : public Platform {
   }
 
   std::int64_t GetMillis() override {
-#ifdef CLOCK_BOOTTIME
-    // Linux's steady clock stops while the device is suspended, which would extend lifetimes.
+#if defined(CLOCK_BOOTTIME) || defined(__APPLE__)
+    // The steady clock may stop while the device is suspended, which would extend lifetimes.
     timespec now{};
+#ifdef __APPLE__
+    clock_gettime(CLOCK_MONOTONIC, &now);  // Darwin's counts a suspension.
+#else
     clock_gettime(CLOCK_BOOTTIME, &now);
+#endif
     return std::int64_t{now.tv_sec} * 1'000 + now.tv_nsec / 1'000'000;
 #else
     const auto now = std::chrono::steady_clock::now().time_since_epoch();

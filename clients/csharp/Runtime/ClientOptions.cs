@@ -44,6 +44,9 @@ namespace Kinetra
         /// <summary>A monotonic clock in milliseconds from 0, which must also run while the game is paused.</summary>
         public Func<long> GetMillis { get; set; } = () => Clock.ElapsedMilliseconds;
 
+        /// <summary>A wall clock in milliseconds. Its forward steps count as suspensions of the device.</summary>
+        public Func<long> GetWallMillis { get; set; } = () => DateTimeOffset.UtcNow.ToUnixTimeMilliseconds();
+
         internal ClientOptions Copy() => (ClientOptions)MemberwiseClone();
     }
 }

@@ -23,16 +23,17 @@ namespace Kinetra
 
         private readonly CallbackQueue _callbacks = new CallbackQueue();
         private readonly ClientCore _core;
-        private readonly Func<long> _getMillis;
+        private readonly DeviceClock _clock;
         private bool _isDisposed;
 
         /// <summary>Creates a client, which begins to connect at its first <see cref="Pump"/>.</summary>
         /// <exception cref="ArgumentException">A URL, the player or a timeout is invalid.</exception>
         public KinetraClient(ClientOptions options)
         {
-            _getMillis = options.GetMillis;
+            _clock = new DeviceClock(options);
             _core = new ClientCore(
                 options.Copy(),
+                _clock,
                 _callbacks.Defer<bool>(isConnected => ConnectionChanged?.Invoke(isConnected)),
                 _callbacks.Defer<Outcome>(ReportRefusal));
         }
@@ -95,7 +96,7 @@ namespace Kinetra
             {
                 throw new ArgumentOutOfRangeException(nameof(lifetime), lifetime, "must not be negative");
             }
-            long? expiryMillis = _getMillis() + (long?)lifetime?.TotalMilliseconds;
+            long? expiryMillis = _clock.GetMillis() + (long?)lifetime?.TotalMilliseconds;
             Action<Outcome> callback = _callbacks.Defer(onOutcome ?? ReportRefusal);
             _core.SendInput(actor, new Input(method, body.Bytes.ToArray(), expectsReply, expiryMillis, callback));
         }

@@ -31,6 +31,12 @@ export class Channels {
   #watchesByActor = new Map();
   /** @type {Map<string, InputChannel>} The least recently used one first. */
   #inputChannelsByActor = new Map();
+  #getSuspendedMillis;
+
+  /** @param {() => number} getSuspendedMillis That of the core's environment. */
+  constructor(getSuspendedMillis) {
+    this.#getSuspendedMillis = getSuspendedMillis;
+  }
 
   /**
    * Returns the function that cancels the watch.
@@ -228,7 +234,11 @@ export class Channels {
   /** @param {InputChannel} channel */
   #flush(channel) {
     if (this.#send !== undefined) {
-      channel.flush(this.#send, Math.min(this.#limits.maxBodySize, this.#limits.windowSize));
+      channel.flush(
+        this.#send,
+        Math.min(this.#limits.maxBodySize, this.#limits.windowSize),
+        this.#getSuspendedMillis(),
+      );
     }
   }
 }

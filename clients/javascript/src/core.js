@@ -31,6 +31,8 @@ import { Requests } from "./requests.js";
  *
  * @typedef {object} Environment
  * @property {() => number} getMillis A monotonic clock, in whole milliseconds from 0.
+ * @property {() => number} getSuspendedMillis The part of `getMillis` that was inferred from the
+ *   wall clock. The times in frames omit it, so that a false step can only expire inputs early.
  * @property {() => number} getRandom From 0 to below 1.
  * @property {(requestId: number) => void} requestToken Leads to `handleToken`, or to `handleTokenFailure`.
  * @property {(url: string) => void} openSocket Leads to `handleOpen`, `handleMessage` and `handleClose`.
@@ -79,7 +81,7 @@ export class ClientCore {
   #gateways;
   #requests;
   #stream;
-  #channels = new Channels();
+  #channels;
   #resultParts = new Parts();
   /** @type {"WAITING" | "AWAITING_TOKEN" | "CONNECTING" | "READY" | "LEAVING" | "STOPPED"} */
   #state = "WAITING";
@@ -107,6 +109,7 @@ export class ClientCore {
     this.#environment = environment;
     this.#gateways = new GatewayList(options.urls);
     this.#requests = new Requests(options.requestTimeoutMillis);
+    this.#channels = new Channels(environment.getSuspendedMillis);
     this.#stream = new Uint8Array(STREAM_SIZE).map(() => environment.getRandom() * 256);
     const refusal = checkNames(options.player);
     if (refusal !== undefined) {
@@ -349,14 +352,15 @@ export class ClientCore {
 
   /** @param {number} pingId */
   #handlePing(pingId) {
-    const clientMillis = this.#environment.getMillis();
+    const suspendedMillis = this.#environment.getSuspendedMillis();
+    const nowMillis = this.#environment.getMillis();
     const send = this.#environment.sendMessage;
-    send(encodePong({ pingId, clientMillis }));
+    send(encodePong({ pingId, clientMillis: nowMillis - suspendedMillis }));
     if (this.#state === "CONNECTING" && this.#welcome !== undefined) {
       this.#state = "READY";
       this.#failureCount = 0;
       this.#channels.resume(send, this.#welcome);
-      this.#requests.resume(send, this.#welcome.maxBodySize, clientMillis);
+      this.#requests.resume(send, this.#welcome.maxBodySize, nowMillis);
       this.#environment.onConnectionChange(true);
     }
   }

@@ -1,3 +1,4 @@
+import { DeviceClock } from "./clock.js";
 import { ClientCore } from "./core.js";
 import { NO_BYTES } from "./frames.js";
 import { parseJson, stringifyJson } from "./json.js";
@@ -41,6 +42,7 @@ const DECODER = new TextDecoder();
 export class KinetraClient {
   #options;
   #core;
+  #clock = new DeviceClock();
   #isClosed = false;
   /** @type {Socket | undefined} */
   #socket;
@@ -61,7 +63,8 @@ export class KinetraClient {
         silenceTimeoutMillis: options.silenceTimeoutMillis,
       },
       {
-        getMillis,
+        getMillis: () => this.#clock.getMillis(),
+        getSuspendedMillis: () => this.#clock.getSuspendedMillis(),
         getRandom: Math.random,
         requestToken: (requestId) => queueMicrotask(() => this.#fetchToken(requestId)),
         openSocket: (url) => this.#openSocket(WebSocket, url),
@@ -134,7 +137,9 @@ export class KinetraClient {
       throw new RangeError(`lifetimeMillis=${lifetimeMillis} must be from 0 to below 2^31`);
     }
     const expiryMillis =
-      lifetimeMillis === undefined ? undefined : getMillis() + Math.floor(lifetimeMillis);
+      lifetimeMillis === undefined
+        ? undefined
+        : this.#clock.getMillis() + Math.floor(lifetimeMillis);
     return sendBody(body, format, (bytes, onOutcome) =>
       this.#core.sendInput(actor, {
         method,
@@ -298,7 +303,10 @@ export class KinetraClient {
     if (this.#core.nextPollMillis < this.#pollMillis) {
       this.#pollMillis = this.#core.nextPollMillis;
       clearTimeout(this.#pollTimer);
-      this.#pollTimer = setTimeout(() => this.#poll(), Math.max(1, this.#pollMillis - getMillis()));
+      this.#pollTimer = setTimeout(
+        () => this.#poll(),
+        Math.max(1, this.#pollMillis - this.#clock.getMillis()),
+      );
     }
   }
 
@@ -364,10 +372,6 @@ export class KinetraClient {
       socket?.addEventListener("close", () => clearTimeout(timer));
     }
   }
-}
-
-function getMillis() {
-  return Math.floor(performance.now());
 }
 
 /**

@@ -68,8 +68,9 @@ export class InputChannel {
    *
    * @param {(frame: Uint8Array) => void} send
    * @param {number} maxBodySize
+   * @param {number} suspendedMillis The time that the clock of `PONG` has omitted.
    */
-  flush(send, maxBodySize) {
+  flush(send, maxBodySize, suspendedMillis) {
     const { channel, actor } = this;
     const firstUnconfirmed = this.#firstUnconfirmed;
     if (this.state === "CLOSED" && !this.isIdle) {
@@ -85,7 +86,11 @@ export class InputChannel {
       for (const input of this.#unconfirmed.slice(this.#sentCount)) {
         const confirmedDistance = this.#sentCount++;
         const sequence = firstUnconfirmed + confirmedDistance;
-        send(encodeInput({ channel, sequence, confirmedDistance, ...input }));
+        const expiryMillis =
+          input.expiryMillis === undefined
+            ? undefined
+            : Math.max(0, input.expiryMillis - suspendedMillis);
+        send(encodeInput({ channel, sequence, confirmedDistance, ...input, expiryMillis }));
       }
     }
   }

@@ -78,6 +78,25 @@ test("sends a traceparent just before its call", async (context) => {
   );
 });
 
+test("counts a suspension in a lifetime, and sends no time of the wall clock", async (context) => {
+  const { client, frames, send } = await startFixture(context);
+  const waitingInput = client.sendInput("match/b", "move", 1, { lifetimeMillis: 60_000 });
+  void client.sendInput(ACTOR, "move", 1, { lifetimeMillis: 60_000 });
+
+  const getWallMillis = Date.now;
+  context.mock.method(Date, "now", () => getWallMillis() + 600_000);
+  void client.sendInput(ACTOR, "move", 2, { lifetimeMillis: 60_000 });
+  send({ type: "PING" }, { type: "SESSION", channel: 2, session: "01" });
+
+  const [pong, before, after] = frames.slice(-3);
+  const pongMillis = Number(pong?.client_millis);
+  assert.ok(pongMillis <= performance.now());
+  assert.ok(Number(before?.expiry_millis) < pongMillis);
+  assert.ok(Number(after?.expiry_millis) > pongMillis);
+  assert.ok(Number(after?.expiry_millis) <= pongMillis + 60_000);
+  assert.equal(/** @type {any} */ (await waitingInput).reason, "expired");
+});
+
 test("lets JSON.stringify write an outcome", async (context) => {
   const { client, send } = await startFixture(context);
   const call = client.call(ACTOR, "show");

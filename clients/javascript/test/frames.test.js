@@ -174,6 +174,7 @@ test("ends each message once, whatever the gateway sends", () => {
       },
       {
         getMillis: () => nowMillis,
+        getSuspendedMillis: () => 0,
         getRandom: () => 0,
         requestToken: (id) => events.push(() => core.handleToken(id, "")),
         openSocket: () => events.push(() => core.handleMessage(greeting)),

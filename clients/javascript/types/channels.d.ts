@@ -5,6 +5,8 @@ import type { Limits, Refused, TopicListener, WatchListener } from "./types.js";
 /** A client's watches, subscriptions and numbered inputs, which outlive its connections. */
 export declare class Channels {
     #private;
+    /** @param {() => number} getSuspendedMillis That of the core's environment. */
+    constructor(getSuspendedMillis: () => number);
     /**
      * Returns the function that cancels the watch.
      *

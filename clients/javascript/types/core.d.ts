@@ -8,6 +8,11 @@ export type Environment = {
      */
     getMillis: () => number;
     /**
+     * The part of `getMillis` that was inferred from the
+     * wall clock. The times in frames omit it, so that a false step can only expire inputs early.
+     */
+    getSuspendedMillis: () => number;
+    /**
      * From 0 to below 1.
      */
     getRandom: () => number;

@@ -48,8 +48,9 @@ export declare class InputChannel {
      *
      * @param {(frame: Uint8Array) => void} send
      * @param {number} maxBodySize
+     * @param {number} suspendedMillis The time that the clock of `PONG` has omitted.
      */
-    flush(send: (frame: Uint8Array) => void, maxBodySize: number): void;
+    flush(send: (frame: Uint8Array) => void, maxBodySize: number, suspendedMillis: number): void;
     /** @param {number} nowMillis */
     refuseExpired(nowMillis: number): void;
     /** @param {GatewayFrame} frame */

@@ -63,8 +63,9 @@ class Platform {
   /// Begins to open a socket, which is never null and reports a failure as kClosed.
   virtual std::unique_ptr<Socket> OpenSocket(const Endpoint& endpoint) = 0;
 
-  /// Reads a monotonic clock in [0, 2^52), which must also run while the game is paused. It must
-  /// not be the cached time of a frame, or inputs could be applied after their expiry.
+  /// Reads a monotonic clock in [0, 2^52), which must also run while the game is paused or the
+  /// device is suspended. It must not be the cached time of a frame, or inputs could be applied
+  /// after their expiry.
   virtual std::int64_t GetMillis() = 0;
 
   /// Returns bytes that differ for each client in each process, such as a new GUID.

@@ -19,6 +19,9 @@ namespace Kinetra.Tests
             AddMessage(Convert.FromHexString(Greeting));
         }
 
+        /// <summary>The client's messages, in hexadecimal.</summary>
+        public List<string> SentMessages { get; } = new List<string>();
+
         public void AddMessage(byte[] message) => _events.Enqueue((SocketEvent.Message, message));
 
         public SocketEvent Receive(out Body body)
@@ -28,9 +31,7 @@ namespace Kinetra.Tests
             return next.Type;
         }
 
-        public void Send(byte[] message)
-        {
-        }
+        public void Send(byte[] message) => SentMessages.Add(Convert.ToHexString(message));
 
         public Task CloseAsync(TimeSpan linger) => Task.CompletedTask;
     }
@@ -44,6 +45,7 @@ namespace Kinetra.Tests
             {
                 OpenSocket = _ => Socket = new FakeSocket(),
                 GetMillis = () => NowMillis,
+                GetWallMillis = () => NowMillis + WallLeadMillis,
             });
             Client.Pump();
             Client.Pump();
@@ -53,6 +55,7 @@ namespace Kinetra.Tests
         public KinetraClient Client { get; }
         public FakeSocket Socket { get; private set; } = new FakeSocket();
         public long NowMillis { get; set; }
+        public long WallLeadMillis { get; set; }
 
         public void Dispose() => Client.Dispose();
     }

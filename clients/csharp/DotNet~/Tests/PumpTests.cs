@@ -26,6 +26,25 @@ namespace Kinetra.Tests
             AssertEqual(1, callbackCount, "callbacks after Pump");
         }
 
+        public static void CountsASuspensionInALifetimeAndSendsNoTimeOfTheWallClock()
+        {
+            using var fixture = new Fixture();
+            Status? waitingStatus = null;
+            TimeSpan lifetime = TimeSpan.FromMilliseconds(100);
+            fixture.Client.SendInput("match/a", "m", lifetime: lifetime);
+            fixture.Client.SendInput("match/b", "m", lifetime: lifetime, onOutcome: outcome => waitingStatus = outcome.Status);
+
+            fixture.WallLeadMillis += 20_000;
+            fixture.Client.SendInput("match/a", "m", lifetime: lifetime);
+            fixture.Socket.SentMessages.Clear();
+            fixture.Socket.AddMessage(Convert.FromHexString("430107" + "4803010101")); // PING and SESSION
+            fixture.Client.Pump();
+
+            // PONG at 0 ms, and two INPUTs that expire at 0 and at 100 ms.
+            AssertEqual("03020700 07070101000200016D 07070102010264016D", string.Join(" ", fixture.Socket.SentMessages), "frames");
+            AssertEqual(Status.Expired, waitingStatus, "the status of the waiting input");
+        }
+
         public static void ContinuesAfterACallbackThrows()
         {
             using var fixture = new Fixture();

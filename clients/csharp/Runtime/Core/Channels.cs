@@ -15,6 +15,7 @@ namespace Kinetra.Core
         private readonly Dictionary<long, Channel> _channelsByNumber = new Dictionary<long, Channel>();
         private readonly Dictionary<string, WatchChannel> _watchesByActor = new Dictionary<string, WatchChannel>();
         private readonly Dictionary<string, InputChannel> _inputChannelsByActor = new Dictionary<string, InputChannel>();
+        private readonly DeviceClock _clock;
 
         /// <summary>Set while a gateway reads frames.</summary>
         private ISocket? _socket;
@@ -23,6 +24,8 @@ namespace Kinetra.Core
         private long _useCount;
         private int _inputCount;
         private long _inputSize;
+
+        public Channels(DeviceClock clock) => _clock = clock;
 
         private long MaxBodySize => _limits?.MaxBodySize ?? long.MaxValue;
 
@@ -213,7 +216,7 @@ namespace Kinetra.Core
         {
             if (_socket != null)
             {
-                channel.Flush(_socket, Math.Min(MaxBodySize, WindowSize));
+                channel.Flush(_socket, Math.Min(MaxBodySize, WindowSize), _clock.GetSuspendedMillis());
             }
         }
     }

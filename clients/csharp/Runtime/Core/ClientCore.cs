@@ -31,12 +31,13 @@ namespace Kinetra.Core
         private const long DefaultSilenceTimeoutMillis = 3_000;
 
         private readonly ClientOptions _options;
+        private readonly DeviceClock _clock;
         private readonly Action<bool> _onConnectionChanged;
         private readonly Action<Outcome> _onRefused;
         private readonly long _requestTimeoutMillis;
         private readonly GatewayList _gateways;
         private readonly Requests _requests;
-        private readonly Channels _channels = new Channels();
+        private readonly Channels _channels;
         private readonly Parts _resultParts = new Parts();
         private readonly byte[] _stream = Guid.NewGuid().ToByteArray();
         private readonly Random _random = new Random(Guid.NewGuid().GetHashCode());
@@ -58,7 +59,7 @@ namespace Kinetra.Core
         private long _lastPollMillis;
         private Outcome _stopRefusal = new Outcome(Status.Unavailable, "the client was closed");
 
-        public ClientCore(ClientOptions options, Action<bool> onConnectionChanged, Action<Outcome> onRefused)
+        public ClientCore(ClientOptions options, DeviceClock clock, Action<bool> onConnectionChanged, Action<Outcome> onRefused)
         {
             if (Outcomes.CheckName(options.Player) is Outcome refusal)
             {
@@ -71,9 +72,10 @@ namespace Kinetra.Core
                     throw new ArgumentException($"timeout={timeout} must be positive, and at most a day", nameof(options));
                 }
             }
-            (_options, _onConnectionChanged, _onRefused) = (options, onConnectionChanged, onRefused);
+            (_options, _clock, _onConnectionChanged, _onRefused) = (options, clock, onConnectionChanged, onRefused);
             _requestTimeoutMillis = (long)options.RequestTimeout.TotalMilliseconds;
             _gateways = new GatewayList(options.Urls);
+            _channels = new Channels(clock);
             _requests = new Requests(_requestTimeoutMillis);
         }
 
@@ -101,7 +103,7 @@ namespace Kinetra.Core
                 request.OnOutcome(_stopRefusal);
                 return;
             }
-            _requests.Add(request, _options.GetMillis());
+            _requests.Add(request, _clock.GetMillis());
         }
 
         public void SendInput(string actor, Input input)
@@ -138,7 +140,7 @@ namespace Kinetra.Core
 
         public bool TryMoveTo(string url)
         {
-            long nowMillis = _options.GetMillis();
+            long nowMillis = _clock.GetMillis();
             if (_state != State.Ready || !_gateways.TryPrefer(url, nowMillis))
             {
                 return false;
@@ -170,7 +172,7 @@ namespace Kinetra.Core
         /// <summary>Handles the socket's events, and only then the timeouts, which those may prevent.</summary>
         public void Poll()
         {
-            long nowMillis = _options.GetMillis();
+            long nowMillis = _clock.GetMillis();
             // A long time between two polls is a pause of the game, for which the gateway is not blamed.
             _silenceMillis += Math.Min(nowMillis - _lastPollMillis, GetSilenceTimeoutMillis() / PingsPerSilenceTimeout);
             _lastPollMillis = nowMillis;
@@ -280,8 +282,9 @@ namespace Kinetra.Core
 
         private void HandlePing(long pingId, ISocket socket, WelcomeFrame welcome)
         {
-            long nowMillis = _options.GetMillis();
-            socket.Send(ClientFrames.EncodePong(pingId, nowMillis));
+            long suspendedMillis = _clock.GetSuspendedMillis();
+            long nowMillis = _clock.GetMillis();
+            socket.Send(ClientFrames.EncodePong(pingId, nowMillis - suspendedMillis));
             if (_state == State.Connecting)
             {
                 _state = State.Ready;
@@ -348,7 +351,7 @@ namespace Kinetra.Core
         private void RequestToken()
         {
             async Task<string> FetchTokenAsync() => await _options.FetchToken().ConfigureAwait(false) ?? "";
-            _deadlineMillis = _options.GetMillis() + (_requestTimeoutMillis * (1 + _failureCount));
+            _deadlineMillis = _clock.GetMillis() + (_requestTimeoutMillis * (1 + _failureCount));
             _tokenTask = FetchTokenAsync();
             PollToken();
         }
@@ -386,7 +389,7 @@ namespace Kinetra.Core
             }
             else if (_state == State.Ready)
             {
-                _deadlineMillis = _options.GetMillis() + _renewalDelayMillis;
+                _deadlineMillis = _clock.GetMillis() + _renewalDelayMillis;
                 _renewalDelayMillis = Math.Min(2 * _renewalDelayMillis, MaxRenewalDelayMillis);
             }
         }
@@ -418,7 +421,7 @@ namespace Kinetra.Core
         /// <summary>The delay doubles once every gateway has been tried, and jitter spreads the clients.</summary>
         private void ScheduleReconnect(long minDelayMillis)
         {
-            long nowMillis = _options.GetMillis();
+            long nowMillis = _clock.GetMillis();
             int roundCount = _failureCount++ / _gateways.Count;
             double backoffMillis = Math.Min(MaxReconnectDelayMillis, MinReconnectDelayMillis * Math.Pow(2, roundCount));
             _gateways.SelectNext(nowMillis);

@@ -65,7 +65,7 @@ namespace Kinetra.Core
         public void Add(Input input) => _waiting.Add(input);
 
         /// <summary>Sends what this connection has not had yet.</summary>
-        public void Flush(ISocket socket, long maxBodySize)
+        public void Flush(ISocket socket, long maxBodySize, long suspendedMillis)
         {
             if (_state == State.Closed && !IsIdle)
             {
@@ -82,8 +82,9 @@ namespace Kinetra.Core
                 for (; _sentCount < _unconfirmed.Count; _sentCount++)
                 {
                     Input input = _unconfirmed[_sentCount];
+                    long? expiryMillis = input.ExpiryMillis is long millis ? Math.Max(0, millis - suspendedMillis) : (long?)null;
                     socket.Send(ClientFrames.EncodeInput(
-                        Number, _firstUnconfirmed + _sentCount, _sentCount, input.ExpectsReply, input.ExpiryMillis, input.Method, input.Body));
+                        Number, _firstUnconfirmed + _sentCount, _sentCount, input.ExpectsReply, expiryMillis, input.Method, input.Body));
                 }
             }
         }

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A client's watches, subscriptions and numbered inputs, which outlive its connections. */
@@ -27,11 +28,18 @@ final class Channels {
   /** Set while a gateway reads frames. */
   private @Nullable Socket socket;
 
+  private final LongSupplier suspendedMillis;
+
   private GatewayFrame.Welcome limits = INITIAL_LIMITS;
   private @Nullable RawOutcome stopRefusal;
   private long nextNumber = 1;
   private int inputCount;
   private long inputSize;
+
+  /** See {@link ClientCore.Environment#getSuspendedMillis}. */
+  Channels(LongSupplier suspendedMillis) {
+    this.suspendedMillis = suspendedMillis;
+  }
 
   /** Opens the channel that {@code factory} makes for a number, and returns that number. */
   long addReceiver(LongFunction<ReceiverChannel> factory) {
@@ -197,7 +205,8 @@ final class Channels {
 
   private void flushInputs(InputChannel channel) {
     if (socket != null) {
-      channel.flushInputs(socket, Math.min(limits.maxBodySize(), limits.windowSize()));
+      channel.flushInputs(
+          socket, Math.min(limits.maxBodySize(), limits.windowSize()), suspendedMillis.getAsLong());
     }
   }
 

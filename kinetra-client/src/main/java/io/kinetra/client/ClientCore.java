@@ -51,6 +51,12 @@ final class ClientCore {
     /** Returns a monotonic time from 0. */
     long getMillis();
 
+    /**
+     * Returns the part of {@link #getMillis} that was inferred from the wall clock. The times in
+     * frames omit it, so that a false step can only expire inputs early.
+     */
+    long getSuspendedMillis();
+
     Socket openSocket(URI url);
 
     /** Begins a request for a token, which the core cancels if it takes too long. */
@@ -73,7 +79,7 @@ final class ClientCore {
   private final RandomGenerator random;
   private final GatewayList gateways;
   private final Requests requests;
-  private final Channels channels = new Channels();
+  private final Channels channels;
   private final Parts resultParts = new Parts();
   private final byte[] stream = new byte[STREAM_LENGTH];
   private State state = State.WAITING;
@@ -101,6 +107,7 @@ final class ClientCore {
     this.random = random;
     gateways = new GatewayList(options.urls());
     requests = new Requests(options.requestTimeoutMillis());
+    channels = new Channels(environment::getSuspendedMillis);
     random.nextBytes(stream);
   }
 
@@ -249,8 +256,9 @@ final class ClientCore {
   }
 
   private void handlePing(Socket source, GatewayFrame.Ping ping, GatewayFrame.Welcome limits) {
+    long suspendedMillis = environment.getSuspendedMillis();
     long nowMillis = environment.getMillis();
-    sendFrame(new ClientFrame.Pong(ping.pingId(), nowMillis));
+    sendFrame(new ClientFrame.Pong(ping.pingId(), nowMillis - suspendedMillis));
     if (state == State.CONNECTING) {
       failureCount = 0;
       channels.resume(source, limits);

@@ -33,6 +33,10 @@ final class ClientRuntime implements ClientCore.Environment, JdkSocket.Events {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final long startNanos = System.nanoTime();
+  private final DeviceClock clock =
+      new DeviceClock(
+          () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+          System::currentTimeMillis);
   private final ClientCore.Options options;
   private final HttpClient httpClient;
   private final Callable<String> tokenSupplier;
@@ -113,7 +117,12 @@ final class ClientRuntime implements ClientCore.Environment, JdkSocket.Events {
 
   @Override
   public long getMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    return clock.getMillis();
+  }
+
+  @Override
+  public long getSuspendedMillis() {
+    return clock.getSuspendedMillis();
   }
 
   @Override

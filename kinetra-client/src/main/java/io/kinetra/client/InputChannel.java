@@ -72,7 +72,7 @@ final class InputChannel extends Channel {
   }
 
   /** Sends what this connection has not had yet. */
-  void flushInputs(Socket socket, long maxBodySize) {
+  void flushInputs(Socket socket, long maxBodySize, long suspendedMillis) {
     if (state == State.CLOSED && !isIdle()) {
       boolean hasSession = session.length > 0;
       long firstUnsent = firstUnconfirmed + (hasSession ? unconfirmed.size() : 0);
@@ -88,12 +88,12 @@ final class InputChannel extends Channel {
       hasRepeated = true;
       int distance = 0;
       for (Input input : unconfirmed) {
-        sendInput(socket, input, distance++);
+        sendInput(socket, input, distance++, suspendedMillis);
       }
     }
     refuseWaiting(input -> Outcomes.checkBodySize(input.body(), maxBodySize));
     while (!waiting.isEmpty()) {
-      sendInput(socket, waiting.element(), unconfirmed.size());
+      sendInput(socket, waiting.element(), unconfirmed.size(), suspendedMillis);
       unconfirmed.add(waiting.remove());
     }
   }
@@ -149,14 +149,16 @@ final class InputChannel extends Channel {
     }
   }
 
-  private void sendInput(Socket socket, Input input, int distance) {
+  private void sendInput(Socket socket, Input input, int distance, long suspendedMillis) {
     socket.sendFrame(
         new ClientFrame.Input(
             number,
             firstUnconfirmed + distance,
             distance,
             input.isReplyExpected(),
-            input.expiryMillis(),
+            input.expiryMillis() == ClientFrame.Input.NO_EXPIRY
+                ? ClientFrame.Input.NO_EXPIRY
+                : Math.max(0, input.expiryMillis() - suspendedMillis),
             input.method(),
             input.body()));
   }

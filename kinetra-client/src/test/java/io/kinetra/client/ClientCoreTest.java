@@ -25,14 +25,19 @@ class ClientCoreTest implements ClientCore.Environment, ClientListener {
   private ClientCore core = createCore("https://a.example");
   private FakeSocket socket = new FakeSocket();
   private long nowMillis;
+  private long wallLeadMillis;
+  private final DeviceClock clock =
+      new DeviceClock(() -> nowMillis, () -> nowMillis + wallLeadMillis);
 
   private static final class FakeSocket implements Socket {
+    final List<ClientFrame> frames = new ArrayList<>();
     long queuedSize;
     boolean isAborted;
 
     @Override
     public void sendFrame(ClientFrame frame) {
       assertThat(isAborted).isFalse();
+      frames.add(frame);
       queuedSize += FrameOutput.encodeFrames(frame).length;
     }
 
@@ -49,7 +54,12 @@ class ClientCoreTest implements ClientCore.Environment, ClientListener {
 
   @Override
   public long getMillis() {
-    return nowMillis;
+    return clock.getMillis();
+  }
+
+  @Override
+  public long getSuspendedMillis() {
+    return clock.getSuspendedMillis();
   }
 
   @Override
@@ -107,6 +117,38 @@ class ClientCoreTest implements ClientCore.Environment, ClientListener {
 
     advanceTime(3_100, false);
     assertThat(core.isConnected()).isFalse();
+  }
+
+  @Test
+  void countsASuspensionInALifetimeAndSendsNoTimeOfTheWallClock() {
+    nowMillis = 100_000;
+    acceptConnection();
+    sendExpiringInput("match/a");
+    sendExpiringInput("match/b");
+
+    wallLeadMillis += 20_000;
+    sendExpiringInput("match/a");
+    socket.frames.clear();
+    core.handleMessage(
+        socket,
+        FrameOutput.encodeFrames(
+            new GatewayFrame.Ping(7), new GatewayFrame.Session(1, new byte[8])));
+    core.poll(false);
+
+    assertThat(socket.frames.remove(0)).isEqualTo(new ClientFrame.Pong(7, nowMillis));
+    assertThat(socket.frames)
+        .extracting(frame -> ((ClientFrame.Input) frame).expiryMillis() - nowMillis)
+        .containsExactly(-19_000L, 1_000L);
+    assertThat(outcomesByMessage.get(1))
+        .extracting(RawOutcome::status)
+        .containsExactly(Status.EXPIRED);
+  }
+
+  private void sendExpiringInput(String actor) {
+    core.getChannels()
+        .addInput(
+            actor,
+            new InputChannel.Input("m", new byte[0], false, getMillis() + 1_000, addMessage()));
   }
 
   @Test
