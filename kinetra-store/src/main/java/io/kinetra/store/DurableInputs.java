@@ -29,6 +29,9 @@ final class DurableInputs<M, R> implements NumberedInput.Host<M, R> {
   private final BiConsumer<M, Reply<R>> handler;
   private final ArrayDeque<Acknowledgement> waitingAcks = new ArrayDeque<>(0);
 
+  /** Those of durable messages, for which a copy is not enough. */
+  private final ArrayDeque<Acknowledgement> storeAcks = new ArrayDeque<>(0);
+
   DurableInputs(
       StateContext<?, M, R> context,
       DurableState<?> state,
@@ -71,6 +74,7 @@ final class DurableInputs<M, R> implements NumberedInput.Host<M, R> {
     long version = state.getVersion();
     context.inputVersion = version;
     handler.accept(message, reply);
+    context.isStateSet = false; // If an exception takes this input back, its sender repeats it.
     return state.getVersion() != version;
   }
 
@@ -96,21 +100,37 @@ final class DurableInputs<M, R> implements NumberedInput.Host<M, R> {
       return;
     }
     writer.requestVersion(version, isUrgent);
-    waitingAcks.add(new Acknowledgement(version, sender));
-    if (waitingAcks.size() > MAX_WAITING_COUNT) {
-      waitingAcks.remove();
+    addAck(waitingAcks, new Acknowledgement(version, sender));
+  }
+
+  @Override
+  public void sendWhenStored(Runnable sender) {
+    markChanged();
+    writer.requestStore(state.getVersion());
+    addAck(storeAcks, new Acknowledgement(state.getVersion(), sender));
+  }
+
+  private static void addAck(ArrayDeque<Acknowledgement> acks, Acknowledgement ack) {
+    acks.add(ack);
+    if (acks.size() > MAX_WAITING_COUNT) {
+      acks.remove();
     }
   }
 
   void releaseAcks() {
-    while (!waitingAcks.isEmpty()
-        && waitingAcks.element().version() <= writer.getDurableVersion()) {
-      waitingAcks.remove().sender().run();
+    releaseAcks(waitingAcks, writer.getDurableVersion());
+    releaseAcks(storeAcks, writer.getStoredVersion());
+  }
+
+  private static void releaseAcks(ArrayDeque<Acknowledgement> acks, long maxVersion) {
+    while (!acks.isEmpty() && acks.element().version() <= maxVersion) {
+      acks.remove().sender().run();
     }
   }
 
   /** After an exception, only the successor can tell which inputs were written. */
   void discardAcks() {
     waitingAcks.clear();
+    storeAcks.clear();
   }
 }

@@ -134,15 +134,15 @@ final class OutboxSender {
     stream.addMessage(
         payload,
         StoredValues.getSchema(target.kind().messageCodec()),
-        markChanged(),
+        persistChange(),
         Tracing.getTrace(activation));
     armSweep();
   }
 
   /** Sends what the writes since the last call have released. */
   void sendSavedMessages() {
-    if (checkedVersion != writer.getDurableVersion()) {
-      checkedVersion = writer.getDurableVersion();
+    if (checkedVersion != writer.getStoredVersion()) {
+      checkedVersion = writer.getStoredVersion();
       state.getOutbox().getStreams().forEach(this::sendNext);
     }
   }
@@ -193,7 +193,7 @@ final class OutboxSender {
     }
   }
 
-  /** Returns the new version, whose write waits for the store. */
+  /** Returns the new version. */
   private long markChanged() {
     long nowMillis = activation.getWallTime().toEpochMilli();
     if (state.getOutbox().needsRenewal(nowMillis)) {
@@ -202,19 +202,25 @@ final class OutboxSender {
     } else {
       state.markStreamsChanged();
     }
-    writer.markPersisted();
     return state.getVersion();
+  }
+
+  /** Like {@link #markChanged}, and makes the running callback's outputs wait for the store. */
+  private long persistChange() {
+    long version = markChanged();
+    writer.markPersisted();
+    return version;
   }
 
   /** Like {@link #markChanged}, and requests a write for which no output waits. */
   private long saveChange() {
     long version = markChanged();
-    writer.requestVersion(version, true);
+    writer.requestStore(version);
     return version;
   }
 
   private void sendNext(OutboxStream stream) {
-    long savedVersion = writer.getDurableVersion();
+    long savedVersion = writer.getStoredVersion();
     if (isEnded || stream.isWaiting || stream.barrierVersion > savedVersion) {
       return;
     }
@@ -330,7 +336,7 @@ final class OutboxSender {
     stream.isWaiting = true;
     while (isInDoubt
         && !stream.messages.isEmpty()
-        && stream.messages.element().version() <= writer.getDurableVersion()) {
+        && stream.messages.element().version() <= writer.getStoredVersion()) {
       failFirstMessage(stream, outcome);
     }
   }
@@ -342,7 +348,7 @@ final class OutboxSender {
   private void failFirstMessage(OutboxStream stream, InputOutcome outcome) {
     OutboxStream.Message message = stream.removeFirstMessage();
     stream.isWaiting = true;
-    stream.barrierVersion = markChanged();
+    stream.barrierVersion = persistChange();
     Outcome<?> failure = InputAck.toFailure(outcome);
     Refusal reason =
         failure instanceof Outcome.Refused<?> refused ? refused.reason() : Refusal.UNAVAILABLE;
@@ -433,8 +439,7 @@ final class OutboxSender {
     if (!state.hasOutbox()) {
       state.getOutbox().wakeMillis = 0;
       state.markWakeUpChanged();
-      writer.markPersisted();
-      writer.requestVersion(state.getVersion(), true);
+      writer.requestStore(state.getVersion());
     }
   }
 

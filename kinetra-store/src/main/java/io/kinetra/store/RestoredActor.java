@@ -133,6 +133,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
           ActorFields.restoreFields(actor, reader.readBytes());
           getOutboxSender().resumeFromSnapshot();
           isPersistRequested = false;
+          isStateSet = true;
         });
   }
 
@@ -198,7 +199,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
           } catch (ThreadAbandonedError nodeFailure) {
             throw nodeFailure;
           } catch (Throwable failure) {
-            if (writer.hasPendingVersion()) {
+            if (writer.hasUnsavedCallback()) {
               // The runtime gets the exception only later.
               reply.fail(FailureText.describe(failure));
             }
@@ -305,6 +306,10 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
 
   private void writeChanges() {
     requirePersistedVersion();
+    if (isStateSet) {
+      isStateSet = false;
+      writer.keepCurrentVersion();
+    }
     gate.sealOutputs(writer.getRequiredVersion());
     writer.flush();
     updateGates();
@@ -321,10 +326,10 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     } catch (ThreadAbandonedError nodeFailure) {
       throw nodeFailure;
     } catch (Throwable failure) {
+      writer.freeze();
       if (!writer.hasPendingVersion()) {
         throw failure;
       }
-      writer.freeze();
       claim.reportDeferredFailure(context, failure);
       inputs.discardAcks();
       gate.discardUnsealedOutputs("the callback threw " + failure.getClass().getName());

@@ -23,6 +23,9 @@ abstract class StateContext<S, M, R> extends GatedContext<M, R>
   boolean isPersistRequested;
   boolean isDeleteRequested;
 
+  /** Whether the running callback has a {@code setState} that nobody would repeat. */
+  boolean isStateSet;
+
   /** Whether the application has called {@code stop}, which a passivation does not. */
   boolean isStopCalled;
 
@@ -83,6 +86,7 @@ abstract class StateContext<S, M, R> extends GatedContext<M, R>
     beginChange();
     session.checkRewritable();
     state.setValue(value);
+    isStateSet = true;
   }
 
   @Override

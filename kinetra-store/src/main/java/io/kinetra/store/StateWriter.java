@@ -5,6 +5,7 @@ import io.kinetra.api.Cancellable;
 import io.kinetra.core.actor.ReplicaEffects.StoreWait;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.Tracing;
+import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.WakeUp;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes versions of a {@link DurableState} durable. One write is in flight, and the next one takes
  * all changes made meanwhile. The actor does not move while a required version is not durable.
+ *
+ * <p>A replicated actor's version is durable once it is copied, unless it has a {@code persist}. A
+ * write for which only a stream waits, and a copy behind a {@code persist}, run beside the others.
  */
 final class StateWriter {
   static final String NO_ANSWER = "the checkpoint store does not answer";
@@ -50,6 +54,9 @@ final class StateWriter {
   /** The required version until it is durable. A later callback may change the value, and throw. */
   private @Nullable EncodedVersion pending;
 
+  /** What the latest callback with a {@code setState} has left, unless a later write has that. */
+  private @Nullable EncodedVersion completed;
+
   private @Nullable WriteSpans spans;
   private String failure = NO_ANSWER;
   private long requiredVersion;
@@ -57,6 +64,18 @@ final class StateWriter {
 
   /** The latest version for which a replicated actor's copy is not enough. */
   private long persistedVersion;
+
+  /** The same, without the running callback. */
+  private long requiredPersistedVersion;
+
+  /** The latest version that the store is known to have. */
+  private long storedVersion;
+
+  /** The latest version of a replicated actor that a stream needs in the store. */
+  private long streamVersion;
+
+  /** The latest version that a replicated actor has passed to its node. */
+  private long sentVersion;
 
   /** The latest version that confirms an input or advances the outbox. No output waits for it. */
   private long requestedVersion;
@@ -66,7 +85,9 @@ final class StateWriter {
 
   private long waitStartNanos;
   private long retryNanos = Checkpoints.MIN_RETRY_NANOS;
+  private long streamRetryNanos = Checkpoints.MIN_RETRY_NANOS;
   private boolean isBusy;
+  private boolean isSavingStreams;
   private boolean isOverdue;
   private boolean isTimerArmed;
   private boolean isCopyTimerArmed;
@@ -104,6 +125,10 @@ final class StateWriter {
     return durableVersion;
   }
 
+  long getStoredVersion() {
+    return storedVersion;
+  }
+
   /** Returns the store's fault if a required version has waited too long, or else null. */
   @Nullable String findOverdueCause() {
     if (!isOverdue) {
@@ -120,12 +145,39 @@ final class StateWriter {
     return pending != null;
   }
 
+  /** Returns whether an exception of the running callback would have to wait for a write. */
+  boolean hasUnsavedCallback() {
+    return pending != null || completed != null;
+  }
+
   /** Makes the current version one that is written until it is durable; throws if none can be. */
   void requireCurrentVersion() {
+    if (isFrozen) {
+      throw new IllegalStateException("the state of a callback that has thrown must not be saved");
+    }
     if (state.getVersion() > Math.max(requiredVersion, durableVersion)) {
       setPending(encodeCurrentVersion());
     }
     requiredVersion = state.getVersion();
+    requiredPersistedVersion = persistedVersion;
+    setCompleted(null);
+  }
+
+  /**
+   * Encodes the current version without a write, because a later callback may change the value in
+   * place, and throw.
+   */
+  void keepCurrentVersion() {
+    if (state.getVersion() > Math.max(requiredVersion, durableVersion)) {
+      setCompleted(new EncodedVersion(state.getVersion(), state.encode(), findWakeUp()));
+    }
+  }
+
+  private void setCompleted(@Nullable EncodedVersion next) {
+    if (completed != null) {
+      DurableState.recycle(completed.state());
+    }
+    completed = next;
   }
 
   /**
@@ -135,6 +187,23 @@ final class StateWriter {
   void requestVersion(long version, boolean isUrgent) {
     requestedVersion = Math.max(requestedVersion, version);
     urgentVersion = isUrgent ? Math.max(urgentVersion, version) : urgentVersion;
+  }
+
+  /** Lets the next flush write {@code version} to the store, for which no output or copy waits. */
+  void requestStore(long version) {
+    if (isReplicated) {
+      streamVersion = Math.max(streamVersion, version);
+    } else {
+      requestVersion(version, true);
+    }
+  }
+
+  /** Makes the next required version wait for all of {@link #requestStore}. */
+  void persistStreams() {
+    if (streamVersion > storedVersion) {
+      state.markStreamsChanged();
+      markPersisted();
+    }
   }
 
   /** Makes a replicated actor's next required version wait for the store too. */
@@ -160,11 +229,34 @@ final class StateWriter {
     return isBackgroundSave ? StoreWait.BACKGROUND : StoreWait.NONE;
   }
 
-  /** Excludes the changes since the required version from all further writes. */
+  /** Requires what the completed callbacks have left, and excludes all else from further writes. */
   void freeze() {
+    if (completed != null && isWritable(completed)) {
+      setPending(completed);
+      requiredVersion = completed.version();
+    }
+    completed = null;
     isFrozen = true;
+    persistedVersion = requiredPersistedVersion;
     urgentVersion = 0;
+    streamVersion = 0;
     backgroundCallbacks = List.of();
+  }
+
+  /** Returns false for a state that is too large, or that this release must not rewrite. */
+  private boolean isWritable(EncodedVersion encoded) {
+    try {
+      checkWritable(encoded.state(), encoded.wakeUp());
+      return true;
+    } catch (IllegalArgumentException | IncompatibleSchemaException e) {
+      return false;
+    }
+  }
+
+  private void checkWritable(@Nullable StoredState encoded, @Nullable WakeUp wakeUp) {
+    if (encoded != null) {
+      session.checkWritable(encoded, wakeUp);
+    }
   }
 
   boolean isSaved() {
@@ -224,6 +316,10 @@ final class StateWriter {
     if (isReplicated && !backgroundCallbacks.isEmpty()) {
       startBackgroundSave();
     }
+    // The write of a persist takes the streams along.
+    if (streamVersion > storedVersion && !isSavingStreams && !needsStore()) {
+      saveStreams();
+    }
     if (!isBusy
         && (isRequired || urgentVersion > durableVersion || !backgroundCallbacks.isEmpty())) {
       startWrite();
@@ -237,12 +333,57 @@ final class StateWriter {
     EncodedVersion encoded = encodeCurrentVersion();
     List<CheckpointSession.WriteCallback> callbacks = backgroundCallbacks;
     backgroundCallbacks = List.of();
-    ReplicaSession.write(
-        context,
+    sendToNode(
         encoded,
         selectStoreWait(/* isBackgroundSave= */ true),
         /* isUrgent= */ false,
         cause -> callbacks.forEach(callback -> callback.complete(cause)));
+  }
+
+  private void saveStreams() {
+    long version = state.getVersion();
+    isSavingStreams = true;
+    sendInBackground(
+        StoreWait.BACKGROUND,
+        cause -> {
+          if (cause == null) {
+            storedVersion = Math.max(storedVersion, version);
+            streamRetryNanos = Checkpoints.MIN_RETRY_NANOS;
+            listener.run();
+            resumeStreamSaves();
+          } else {
+            context.runAsStart(
+                () -> context.schedule(streamRetryNanos, (StoreClaim.Task) this::resumeStreamSaves));
+            streamRetryNanos = Math.min(2 * streamRetryNanos, Checkpoints.MAX_RETRY_NANOS);
+          }
+        });
+  }
+
+  private void resumeStreamSaves() {
+    isSavingStreams = false;
+    guard.accept(this::flush);
+  }
+
+  /** Sends the current version in a call for which no move waits, since a successor repeats it. */
+  private void sendInBackground(StoreWait storeWait, CheckpointSession.WriteCallback callback) {
+    sendToNode(
+        encodeCurrentVersion(),
+        storeWait,
+        gate.hasReply(),
+        cause -> {
+          claim.backgroundCallCount--;
+          callback.complete(cause);
+        });
+    claim.backgroundCallCount++;
+  }
+
+  private void sendToNode(
+      EncodedVersion encoded,
+      StoreWait storeWait,
+      boolean isUrgent,
+      CheckpointSession.WriteCallback callback) {
+    sentVersion = Math.max(sentVersion, encoded.version());
+    ReplicaSession.write(context, encoded, storeWait, isUrgent, callback);
     recycleUnlessPending(encoded);
   }
 
@@ -258,6 +399,10 @@ final class StateWriter {
     isCopyTimerArmed = false;
     if (!isBusy && !isSaved()) {
       startWrite();
+    } else if (isReplicated && !isFrozen && needsStore() && state.getVersion() > sentVersion) {
+      // The write in flight may wait for the store. This one makes no version durable.
+      sendInBackground(
+          persistedVersion > sentVersion ? StoreWait.PERSIST : StoreWait.NONE, cause -> {});
     }
   }
 
@@ -268,15 +413,17 @@ final class StateWriter {
     isBusy = true;
     List<CheckpointSession.WriteCallback> callbacks = backgroundCallbacks;
     backgroundCallbacks = List.of();
+    StoreWait storeWait = selectStoreWait(!callbacks.isEmpty());
     CheckpointSession.WriteCallback completion =
         cause -> {
+          if (cause == null && (!isReplicated || storeWait != StoreWait.NONE)) {
+            storedVersion = Math.max(storedVersion, version);
+          }
           handleResult(version, cause);
           callbacks.forEach(callback -> callback.complete(cause));
         };
     if (isReplicated) {
-      ReplicaSession.write(
-          context, encoded, selectStoreWait(!callbacks.isEmpty()), gate.hasReply(), completion);
-      recycleUnlessPending(encoded);
+      sendToNode(encoded, storeWait, gate.hasReply(), completion);
     } else {
       session.write(encoded.state(), encoded.wakeUp(), completion);
     }
@@ -298,9 +445,20 @@ final class StateWriter {
   }
 
   private EncodedVersion encodeCurrentVersion() {
-    if (pending != null && isFrozen) {
-      return pending;
+    if (isFrozen) {
+      return Objects.requireNonNull(pending, "a frozen writer has no version to write");
     }
+    WakeUp wakeUp = findWakeUp();
+    if (pending != null && pending.version() == state.getVersion()) {
+      return new EncodedVersion(pending.version(), pending.state(), wakeUp);
+    }
+    StoredState encoded = state.encode();
+    checkWritable(encoded, wakeUp);
+    return new EncodedVersion(state.getVersion(), encoded, wakeUp);
+  }
+
+  /** Returns null if a write need not change the wake-up. */
+  private @Nullable WakeUp findWakeUp() {
     // An unchanged wake-up is repeated, because a rollback of the store may have taken it back.
     boolean needsWakeUp =
         state.getWakeUpVersion() > durableVersion
@@ -308,20 +466,16 @@ final class StateWriter {
             || (state.hasOutbox()
                 && state.getOutbox().needsRenewal(context.getWallTime().toEpochMilli()))
             || state.reminders.findEarliest() != null;
-    WakeUp wakeUp = needsWakeUp ? wakeUpSource.get() : null;
-    if (pending != null && pending.version() == state.getVersion()) {
-      return new EncodedVersion(pending.version(), pending.state(), wakeUp);
-    }
-    StoredState encoded = state.encode();
-    if (encoded != null) {
-      session.checkWritable(encoded, wakeUp);
-    }
-    return new EncodedVersion(state.getVersion(), encoded, wakeUp);
+    return needsWakeUp ? wakeUpSource.get() : null;
   }
 
   /** Returns whether no write is in flight or waits for a retry. */
   boolean isIdle() {
-    return !isBusy && migrationHold == null && requestedVersion <= durableVersion;
+    return !isBusy
+        && !isSavingStreams
+        && migrationHold == null
+        && requestedVersion <= durableVersion
+        && streamVersion <= storedVersion;
   }
 
   /** Requires {@link #isIdle}. */
@@ -343,6 +497,9 @@ final class StateWriter {
       armTimer();
     }
     persistedVersion = 0;
+    requiredPersistedVersion = 0;
+    storedVersion = durableVersion;
+    streamVersion = 0;
     if ((flags & COPY_TIMER_FLAG) != 0) {
       armCopyTimer();
     }
@@ -358,6 +515,9 @@ final class StateWriter {
     durableVersion = Math.max(durableVersion, version);
     if (spans != null) {
       spans.endWaits(durableVersion, null);
+    }
+    if (completed != null && completed.version() <= durableVersion) {
+      setCompleted(null);
     }
     if (version >= requiredVersion) {
       setPending(null);

@@ -170,6 +170,7 @@ final class StopSequence<S, M, R> {
    */
   private void finishStop() {
     runStopCallback(StopReason.FINISHED);
+    writer.persistStreams(); // A sender whose acknowledgement is dropped would start it again.
     flushBefore(
         state.hasOutbox()
             ? () -> owner.getOutboxSender().finishBefore(() -> flushBefore(context::stop))

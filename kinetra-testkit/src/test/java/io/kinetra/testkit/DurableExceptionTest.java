@@ -151,6 +151,28 @@ class DurableExceptionTest {
   }
 
   @SimulationTest(seedCount = 2)
+  void keepsAnUnsavedStateThatTheFailingCallbackHasChangedInPlace(SimulationRun run) {
+    startCluster(run);
+
+    actors.tell("a", context -> context.setState(new long[] {7}), CREDIT_AND_THROW, CREDIT);
+
+    assertBalanceAfterOneFailure(8);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void keepsTheUnsavedStateOfAReplicatedActorDuringAnOutage(SimulationRun run) {
+    actors.definition = actors.definition.withReplication();
+    startCluster(run);
+    actors.ask("a", CREDIT);
+    actors.runSeconds(5);
+    actors.store.isDown = true;
+
+    actors.tell("a", context -> context.setState(new long[] {7}), CREDIT_AND_THROW);
+
+    assertBalanceAfterOneFailure(7);
+  }
+
+  @SimulationTest(seedCount = 2)
   void failsOneStartIfOnStartThrowsAnError(SimulationRun run) {
     startCluster(run);
     actors.startScript =

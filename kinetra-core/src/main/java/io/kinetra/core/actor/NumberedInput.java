@@ -24,9 +24,7 @@ public final class NumberedInput<M, R> implements Reply<R> {
     /** Precedes each change of the sessions that an acknowledgement depends on. */
     void markChanged();
 
-    /**
-     * Makes the write of the changes so far wait for the store, even if the actor is replicated.
-     */
+    /** Makes the outputs so far wait for the store, even if the actor is replicated. */
     void requireStore();
 
     /** Returns false if the handler is known to have left the state unchanged. */
@@ -48,6 +46,11 @@ public final class NumberedInput<M, R> implements Reply<R> {
      * @param isUrgent whether somebody waits for it
      */
     void sendWhenSaved(Runnable sender, boolean isUrgent);
+
+    /** Runs {@code sender} after a new write to the store, even if the actor is replicated. */
+    default void sendWhenStored(Runnable sender) {
+      sendWhenSaved(sender, true);
+    }
   }
 
   /** The sessions of an actor that is not durable end with its state, so nothing waits. */
@@ -386,7 +389,11 @@ public final class NumberedInput<M, R> implements Reply<R> {
     InputWork outer = host.swapWork(header.origin() == InputHeader.Origin.KEY ? null : work);
     try {
       hasEffect = host.runHandler(message, this);
-      hasEffect |= host.holdOutputs() && !isFromActor();
+      boolean hasOutput = host.holdOutputs();
+      if (hasOutput && isFromActor()) {
+        host.requireStore();
+      }
+      hasEffect |= hasOutput && !isFromActor();
       // Confirming it would lose what a later callback was to do. Repeating it until then could
       // apply it twice.
       if (isFromActor() && !hasEffect && !isAnswered) {
@@ -418,12 +425,11 @@ public final class NumberedInput<M, R> implements Reply<R> {
     if (isFromActor()) {
       // The sender forgets the message, so no loss of copies may take it back. That holds for a
       // repeat too, whose first write may have reached only a copy.
-      host.markChanged();
-      host.requireStore();
+      host.sendWhenStored(() -> sendAck(type, 0, sent));
+    } else {
+      host.sendWhenSaved(
+          () -> sendAck(type, 0, sent), header.isReplyExpected() || header.isProbe());
     }
-    host.sendWhenSaved(
-        () -> sendAck(type, 0, sent),
-        header.isReplyExpected() || header.isProbe() || isFromActor());
   }
 
   private void sendAck(InputAck.Type type, long sessionId, InputOutcome sent) {
