@@ -32,6 +32,9 @@ final class ProtobufSchema {
   /** No JSON name begins like this, so release 0.4.0 matches no field with a default value. */
   private static final String DEFAULT_PREFIX = "= ";
 
+  /** The name of member 0 in a map's entry, which always has its key and value. */
+  private static final String MAP_ENTRY = DEFAULT_PREFIX + "entry";
+
   private static final String ZERO = "0";
 
   private final ToIntFunction<Node> nodeAdder;
@@ -81,11 +84,11 @@ final class ProtobufSchema {
     boolean isMapEntry =
         (Boolean) getProperty(getProperty(descriptor, "getOptions"), "getMapEntry");
     List<Member> defaults = new ArrayList<>();
-    defaults.add(new Member("", 0 + DEFAULT_VALUE, addType(null, false), false));
+    defaults.add(
+        new Member(isMapEntry ? MAP_ENTRY : "", 0 + DEFAULT_VALUE, addType(null, false), false));
     for (Object field : (List<?>) getProperty(descriptor, "getFields")) {
       Member member = createField(field, isMapEntry);
       members.add(member);
-      // A map's entry always has its key and value.
       String value = isMapEntry || !hasDefault(member) ? ZERO : formatDefault(field);
       if (!value.equals(ZERO)) {
         defaults.add(
@@ -222,7 +225,10 @@ final class ProtobufSchema {
 
   /** Returns whether a rewrite as {@code ownField} unsets {@code field} if that is set to zero. */
   static boolean losesPresence(Member field, Node own, Member ownField) {
-    return field.isNullable() && !ownField.isNullable() && recordsDefaults(own);
+    return field.isNullable()
+        && !ownField.isNullable()
+        && recordsDefaults(own)
+        && own.members().stream().noneMatch(member -> member.name().equals(MAP_ENTRY));
   }
 
   /** Returns whether {@code member} is a default value instead of a field or a constant. */
@@ -367,10 +373,14 @@ final class ProtobufSchema {
 
     private @Nullable String findDefaultMessageConflict(Member field, Member ownField) {
       List<UnsetConflict> conflicts = getUnsetConflicts(field, ownField);
-      return conflicts.isEmpty()
-          ? findDefaultConflict(
-              writtenSchema.getNode(field), ownSchema.getNode(ownField), field.name())
-          : conflicts.get(0).description();
+      if (!conflicts.isEmpty()) {
+        return conflicts.get(0).description();
+      }
+      Node written = writtenSchema.getNode(field);
+      // Release 0.4.0 has opened its states whatever the type of an unset message was.
+      return recordsDefaults(written)
+          ? findConflict(written, ownSchema.getNode(ownField), field.name())
+          : null;
     }
 
     private @Nullable String findDefaultConstantConflict(
