@@ -18,7 +18,8 @@ only callbacks, and needed no change.
 So a composed result is refused only if none of its calls was handled, and `replyTo` never refuses. A loop written as a recursive `thenCompose` completes through as many results as it had
 steps; `complete` follows them without recursion.
 
-The wait of `retry` is an ordinary timer. Holding moves during it was rejected, because a polling loop would then fail each drain.
+The wait of `retry` is an ordinary timer. Holding moves during it was rejected, because a polling loop would then fail each drain. That lost results, and
+[was reversed](bug-k23-drain-drops-retry.md).
 
 ## Figures
 

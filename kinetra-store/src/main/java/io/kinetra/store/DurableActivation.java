@@ -280,8 +280,7 @@ final class DurableActivation<S, M, R>
       if (replica.verdict() == Verdict.FINISHED) {
         context.stop();
       } else {
-        complete(
-            ReplicaRows.toNullable(replica.state()), rewriter, replica.verdict());
+        complete(ReplicaRows.toNullable(replica.state()), rewriter, replica.verdict());
       }
     }
 

@@ -9,7 +9,8 @@ import java.util.Optional;
 
 /**
  * An actor whose state is restored before its first callback; see {@link DurableKind}. A callback
- * that throws writes and sends nothing, and the next activation restores the last durable state.
+ * that throws writes and sends nothing, and the next activation restores what the earlier ones
+ * left.
  *
  * @param <S> the state type
  * @param <M> the message type

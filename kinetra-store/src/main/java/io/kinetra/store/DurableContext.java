@@ -10,7 +10,8 @@ import java.util.function.Consumer;
 /**
  * The context of a {@link DurableActor}. Its outputs (replies, messages, updates, creations,
  * effects and {@link #stop}) leave in order, after their callback has returned and everything
- * persisted until then is durable. So {@link #tell} always returns true.
+ * persisted until then is durable, as is each earlier input, keyed call and durable message. So
+ * {@link #tell} always returns true.
  */
 public interface DurableContext<S, M, R> extends ActorContext<M, R> {
   /** Returns the latest state, which may not be durable yet. */
@@ -32,7 +33,8 @@ public interface DurableContext<S, M, R> extends ActorContext<M, R> {
 
   /**
    * Replaces the state in memory only, and holds nothing. The next write includes it, as do a move,
-   * a passivation and {@link #stop}; a crash loses it. A replicated actor copies it within 0.5 s.
+   * a passivation, {@link #stop} and the exception of a later callback, for which it is encoded
+   * when this callback ends; a crash loses it. A replicated actor copies it within 0.5 s.
    */
   void setState(S state);
 

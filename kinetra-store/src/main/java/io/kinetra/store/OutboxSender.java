@@ -71,7 +71,12 @@ final class OutboxSender {
   /** Set while the actor's stop waits for the outbox. */
   private @Nullable Runnable stopTask;
 
-  OutboxSender(ActorContext<?, ?> context, DurableState<?> state, StateWriter writer, OutputGate gate, Host host) {
+  OutboxSender(
+      ActorContext<?, ?> context,
+      DurableState<?> state,
+      StateWriter writer,
+      OutputGate gate,
+      Host host) {
     activation = (Activation<?, ?>) context;
     this.state = state;
     this.writer = writer;
@@ -353,7 +358,8 @@ final class OutboxSender {
     Refusal reason =
         failure instanceof Outcome.Refused<?> refused ? refused.reason() : Refusal.UNAVAILABLE;
     gate.addOutput(
-        () -> activation.dropMessage(stream.target, message.payload(), reason, outcome.getMessage()),
+        () ->
+            activation.dropMessage(stream.target, message.payload(), reason, outcome.getMessage()),
         null,
         message.payload().length);
     host.handleDeliveryFailure(

@@ -9,6 +9,7 @@ import io.kinetra.core.actor.ReplicaEffects.LoadedRow;
 import io.kinetra.core.actor.ReplicaEffects.Row;
 import io.kinetra.core.actor.ReplicaEffects.RowClaim;
 import io.kinetra.core.actor.ReplicaEffects.RowWrite;
+import io.kinetra.core.actor.ReplicaEffects.WrittenRow;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -16,11 +17,10 @@ import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
-import io.kinetra.core.actor.ReplicaEffects.WrittenRow;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

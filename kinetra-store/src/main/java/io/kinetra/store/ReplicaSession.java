@@ -29,8 +29,7 @@ final class ReplicaSession {
     CheckpointSession session = CheckpointSession.of(context);
     context.runEffect(
         ReplicaEffects.RESTORE,
-        new ReplicaEffects.Restore(
-            session.getClaimId(), session.getWriteCount()),
+        new ReplicaEffects.Restore(session.getClaimId(), session.getWriteCount()),
         outcome -> {
           if (!(outcome instanceof Outcome.Ok<Restored> ok)) {
             onFailure.accept(CheckpointSession.describeFailure(outcome));

@@ -31,7 +31,9 @@ record RowWakeUp(WakeUp wakeUp, long refreshDelayMillis) {
       dueMillis = Math.min(reminders.getEarliestMillis(), requested.dueMillis());
     }
     long refreshDelayMillis = 0;
-    if (write.row().isOpen() && facts.isRunning() && reminders.getEarliestMillis() != WakeUp.NEVER) {
+    if (write.row().isOpen()
+        && facts.isRunning()
+        && reminders.getEarliestMillis() != WakeUp.NEVER) {
       // The actor fires the reminder without writing its row, so the node replaces that afterwards.
       long firedMillis = reminders.getEarliestMillis() + WakeUps.POLL_INTERVAL_MILLIS;
       refreshDelayMillis =

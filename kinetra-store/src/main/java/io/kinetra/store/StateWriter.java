@@ -353,7 +353,8 @@ final class StateWriter {
             resumeStreamSaves();
           } else {
             context.runAsStart(
-                () -> context.schedule(streamRetryNanos, (StoreClaim.Task) this::resumeStreamSaves));
+                () ->
+                    context.schedule(streamRetryNanos, (StoreClaim.Task) this::resumeStreamSaves));
             streamRetryNanos = Math.min(2 * streamRetryNanos, Checkpoints.MAX_RETRY_NANOS);
           }
         });

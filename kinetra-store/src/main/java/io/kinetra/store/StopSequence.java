@@ -78,7 +78,8 @@ final class StopSequence<S, M, R> {
         isPlanned(reason) && !owner.isEnding() ? writer.takeBackgroundCallbacks() : List.of();
     try {
       // The move has overtaken the actor's own stop, which the successor must finish.
-      boolean isStopMoved = reason == StopReason.MIGRATED && state.isStopped() && !owner.isFailing();
+      boolean isStopMoved =
+          reason == StopReason.MIGRATED && state.isStopped() && !owner.isFailing();
       if (isStopMoved) {
         state.setStopState(StopState.DORMANT);
       }

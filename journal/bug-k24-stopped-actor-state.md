@@ -1,0 +1,19 @@
+# An actor that had stopped with an open stream was mishandled (K24)
+
+**Found by** an independent, model-run test.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A drain restarted 4 of 97 finished matches with a blank state | The close of the last stream removed the stored flag, while the activation ran for another second | A dormant activation keeps the flag until its own last write |
+| A moved actor got no `onStart` | A read cleared the flag without a new version | Each transition that the checkpoint shows is a version. A replicated actor copies it before its next output |
+| A replaced reminder fired, and removed its replacement | The reminder was chosen before `onStart` ran | It is checked again afterwards |
+
+`StopState` is now the one stored state, and lists its transitions. Reading for the same mistake found two more: a failover in that second restarted a replicated actor,
+and so did a forced move that overtook `deleteState` and `stop()` while the store failed.
+
+**Rejected.** Stopping a dormant actor as soon as its last stream closes. Its remaining second answers a repeated close, which would otherwise start it with `onStart`.
+
+**Test.** `StoppedActorTest`.
+
+**Cost.** One more write when a stopped actor's last stream closes. If a durable actor's node ends in the second before it, a row with only the flag stays until the name is used again.
+The format is unchanged: 0.4.0 reads the flag beside empty streams.
