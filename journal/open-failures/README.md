@@ -27,7 +27,6 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 74000004621 | S7 | A host's round trip of 900 ms passes its trials, as a healthy one's must. With 3% loss and requests of two datagrams, its links then answer too late. 41 of 60 seeds fail |
 | `drain-of-separated-cores`, `drain-of-cores-after-stall` | S6 | A commanded drain fails with "another core cannot drain": in the first, one core is cut off from its process; in the second, the store has just stalled. Shrunk, not traced |
 | `stopped-cores-stay-live` | P5 | Under `available`, a process stops behind 3 s of delay, and another still lists one of its cores as live 30 s later. Shrunk, not traced |
-| `repeated-key-before-save` | S12 | [A repeat is answered from a copy](../bug-repeat-answered-before-save.md) |
 | `move-into-full-stop` | S6 | A replicated actor moves while the store stalls and all other members drain. Its successor waits for the store, and is shut down before it has restored. After the restart it has its last tick, so nothing is lost |
 | `split-views-under-jitter` | S7 | The faults of search seed 62000002801, under `available`. Drains, a second partition and a crash leave six connected nodes without a common view, at 380 ms of jitter. In the traced run, five found their own views 8 to 10 s after the crash, and the last merges after 13.7 s; a name is still unanswered at 15 s. 2 of 300 seeds fail, and 23 of 300 on 0.2.0 |
 
@@ -54,7 +53,7 @@ Each row has 2,000 seeds, and lists the last five digits of those that failed. T
 | 41000006000 | `small` | 8943f8d9 | 06389 (S2) |
 | 41000008000 | `replicated-inputs` | c5b9f91f | 08169 (P4) |
 | 41000010000 | `replicated` | 84b153d7 | 11172 (S6), 11391 (S7), 11931 (S9) |
-| 41000012000 | `transfers` | 88704f0b | 13822 (`repeated-key-before-save`). Another 42 were [false reports of P5](../bug-refusing-wallet-hides-coins.md), and pass on ca4732d8 |
+| 41000012000 | `transfers` | 88704f0b | 13822 ([fixed](../bug-k04-output-before-save.md)). Another 42 were [false reports of P5](../bug-refusing-wallet-hides-coins.md), and pass on ca4732d8 |
 | 41000014000 | `small` | ca4732d8 | 15886 (S10) |
 | 41000016000 | `replicated` | 10da7369 | 16086 (P5), 16830 (S7), 17324 (S2); 16415 (P3), in which all disks are rolled back together |
 | 41000018000 | `small` | 10da7369 | 18764 (S7), 19917 (P5) |

@@ -134,14 +134,7 @@ public final class ActorRuntime extends DataComponent {
     streamWatermarks = new StreamWatermarks(context);
 
     kinds = new HostedKinds(cluster, catalog, this);
-    replicas =
-        new Replicas(
-            context,
-            copies.sender,
-            effects::start,
-            environment.nodeAddress(),
-            catalog,
-            this::getWallOffsetNanos);
+    replicas = createReplicas(copies, environment.nodeAddress());
     TakeoverPacer pacer = new TakeoverPacer(driver.getMaxHeapBytes(), driver::tryStartHeapCheck);
     inheritances = new Inheritances(context, kinds, registrar, replicas, transfers, pacer);
     connectCopies(copies);
@@ -180,6 +173,11 @@ public final class ActorRuntime extends DataComponent {
     leaseTerms = new LeaseTerms(context, this);
     evacuator = new DelayEvacuator(context, this, copies.sender);
     connectRouter();
+  }
+
+  private Replicas createReplicas(Copies copies, String nodeAddress) {
+    return new Replicas(
+        context, copies.sender, effects::start, nodeAddress, catalog, this::getWallOffsetNanos);
   }
 
   private long getWallOffsetNanos() {

@@ -1,4 +1,4 @@
-# S12: node=0 name=workload-wallet-1: the state has lost the DEBIT of coin=158
+# A successor answered a repeated key from its copy, although the store lacked the payment.
 version: 1
 name: transfers
 seed: 41000013822
