@@ -225,6 +225,8 @@ inline exchangeIndexes(h, n) {
 
 #define IS_HEIR(h, n) (n < NODE_COUNT && IS_MEMBER(n) && (HAS(viewPair[h], n) || viewPair[h] == BIT(STORE)))
 #define IS_KEEPING(h) ((inheritance[h] == EXCHANGED || inheritance[h] == TAKEN) && IS_MEMBER(keeper[h]))
+#define HAS_ONE_HOLDER(h) ((knownPair[h] & (removed | BIT(STORE))) == 0 && (knownPair[h] & (knownPair[h] - 1)) == 0)
+#define HAS_SPARE_MEMBER(h) ((removed | knownPair[h] | BIT(h)) != BIT(NODE_COUNT) - 1)
 #define IS_DECIDED(h) (isRequested[h] && viewPair[h] == nextPair[h])
 
 #define MAY_ARRIVE(h) (IS_SENT(h) && IS_MEMBER(RECIPIENT(current[h])) && TOKEN(current[h]) == lastToken)
@@ -300,8 +302,14 @@ end:
   :: d_step { /* The heirs drop the state and keep its token. */
        inheritance[h] == TAKEN && MAY_DROP(h) -> inheritance[h] = CLOSED; taker[h] = 0; keeper[h] = 0
      }
-  :: d_step { /* Repair the pair. */
-       IS_MEMBER(h) && current[h] != 0 && nextPair[h] == 0 && (knownPair[h] & removed) != 0 -> beginChange(h, 0)
+  :: d_step { /* Repair the pair. A remaining holder first becomes the pair by itself. */
+       IS_MEMBER(h) && current[h] != 0 && nextPair[h] == 0 && (knownPair[h] & removed) != 0 ->
+       beginChange(h, 0);
+       nextPair[h] = ((knownPair[h] & ~removed) != 0 -> knownPair[h] & ~removed : nextPair[h])
+     }
+  :: d_step { /* Add a second holder. */
+       IS_MEMBER(h) && current[h] != 0 && nextPair[h] == 0 && HAS_ONE_HOLDER(h) && HAS_SPARE_MEMBER(h) ->
+       beginChange(h, 0)
      }
 #ifdef STORE_FALLBACK
   :: d_step { /* Withdraw the backups, since none answers. */

@@ -69,10 +69,14 @@ final class CopyingHost implements CopyListener {
 
   /** Changes a twentieth of each of the first {@code nameCount} states, or creates them. */
   void write(int nameCount, int stateLength) {
+    writeRange(0, nameCount, stateLength);
+  }
+
+  void writeRange(int firstIndex, int nameCount, int stateLength) {
     process.execute(
         system -> {
           for (int index = 0; index < nameCount && isCurrent(); index++) {
-            writeNext(getKey(index), stateLength);
+            writeNext(getKey(firstIndex + index), stateLength);
           }
         });
   }

@@ -170,13 +170,15 @@ public final class CopySender extends DataComponent {
     View view = cluster.getView();
     List<CopyStream> streams = changer == null ? List.of() : changer.listPairStreams();
     int refusedCount = streams.stream().mapToInt(CopyStream::getRefusedCount).max().orElse(0);
+    boolean isAddingHolder =
+        changer != null && changer.getJointPair().holders().size() > getPair().holders().size();
     return new CopyStatus(
         streams.stream()
             .map(stream -> AckLevel.between(view, cluster.getSelfSlot(), stream.holder.slot()))
             .min(Comparator.naturalOrder())
             .orElse(AckLevel.STORE),
         copies.getCount(),
-        getPair().isWholeIn(view)
+        getPair().isWholeIn(view) && !isAddingHolder
             ? Math.min(copies.getCount(), refusedCount + omittedCount)
             : copies.getCount(),
         streams.size(),

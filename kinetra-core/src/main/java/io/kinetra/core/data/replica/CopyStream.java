@@ -19,13 +19,8 @@ final class CopyStream extends DataComponent {
   /** Other messages can pass between the pieces of a large record. */
   private static final int MAX_PIECE_LENGTH = 16 << 10;
 
-  private static final long MAX_WRITE_WINDOW_BYTES = 512 << 10;
-
-  /** A request waits behind at most this many bytes of repairs, and one piece. */
-  private static final long REPAIR_WINDOW_BYTES = 32 << 10;
-
-  /** The writes that may pass the next repair. */
-  private static final int MAX_WRITE_STREAK_LENGTH = 16;
+  /** Writes and repairs each have a window of at most this size, so neither starves the other. */
+  private static final long MAX_WINDOW_BYTES = 512 << 10;
 
   /** OPENING to OPEN when the holder accepts; either to CLOSED. */
   enum State {
@@ -36,7 +31,12 @@ final class CopyStream extends DataComponent {
 
   /** A message in flight; {@code isLast} if it ends {@code record}. */
   private record Piece(
-      CopyProgress progress, ReplicaRecord record, int length, boolean isLast, long sentNanos) {}
+      CopyProgress progress,
+      ReplicaRecord record,
+      int length,
+      boolean isLast,
+      boolean isWrite,
+      long sentNanos) {}
 
   /** A record of which the pieces from {@code offset} on remain to be sent. */
   private record Remainder(
@@ -58,13 +58,18 @@ final class CopyStream extends DataComponent {
 
   private final DeltaCache deltas;
   private final long writeWindowBytes;
+  private final RepairWindow repairWindow;
   private final AckDelayMeter delays;
   private final ArrayDeque<CopyProgress> writes = new ArrayDeque<>();
   private final ArrayDeque<CopyProgress> repairs = new ArrayDeque<>();
   private final ArrayDeque<Piece> inFlight = new ArrayDeque<>();
   private State state = State.OPENING;
   private @Nullable Remainder remainder;
-  private long inFlightBytes;
+  private long inFlightWriteBytes;
+
+  /** Whether the latest record was a write in several pieces, during which no repair can start. */
+  private boolean isAfterLongWrite;
+
   private long waitStartNanos;
 
   /**
@@ -77,7 +82,6 @@ final class CopyStream extends DataComponent {
   private long sentByteCount;
   private int barrierCount;
   private int refusedCount;
-  private int writeStreakLength;
 
   CopyStream(
       DataContext context,
@@ -92,7 +96,8 @@ final class CopyStream extends DataComponent {
     this.index = index;
     this.deltas = deltas;
     this.delays = delays;
-    writeWindowBytes = Math.min(MAX_WRITE_WINDOW_BYTES, config.get(LinkConfig.PEER_QUEUE) / 4);
+    writeWindowBytes = Math.min(MAX_WINDOW_BYTES, config.get(LinkConfig.PEER_QUEUE) / 4);
+    repairWindow = new RepairWindow(writeWindowBytes);
     waitStartNanos = time.getNowNanos();
   }
 
@@ -157,6 +162,7 @@ final class CopyStream extends DataComponent {
     }
     if (progress.phase == Phase.IDLE) {
       progress.phase = Phase.REPAIR_QUEUED;
+      repairWindow.addRecord(copy.newest, /* isFirst= */ repairs.isEmpty());
       repairs.add(progress);
       sendQueued();
     }
@@ -185,8 +191,12 @@ final class CopyStream extends DataComponent {
     if (piece == null) {
       throw new MalformedMessageException("holder=" + holder + " acknowledged an unsent piece");
     }
-    inFlightBytes -= piece.length();
     waitStartNanos = time.getNowNanos();
+    if (piece.isWrite()) {
+      inFlightWriteBytes -= piece.length();
+    } else {
+      repairWindow.handleAck(piece.length(), waitStartNanos - piece.sentNanos());
+    }
     ackedSentNanos = piece.sentNanos();
     delays.addAck(waitStartNanos, piece.sentNanos());
     if (!piece.isLast()) {
@@ -208,33 +218,32 @@ final class CopyStream extends DataComponent {
     return progress.copy;
   }
 
-  /** Sends pieces until the window is full. */
+  /** Sends pieces until the windows are full. */
   void sendQueued() {
     while (state == State.OPEN) {
-      boolean hasWrite = !writes.isEmpty() || (remainder != null && remainder.isWrite());
-      if (inFlightBytes
-          >= Math.min(writeWindowBytes, hasWrite ? Long.MAX_VALUE : REPAIR_WINDOW_BYTES)) {
-        return;
-      }
+      boolean hasWriteCapacity = inFlightWriteBytes < writeWindowBytes;
+      boolean canWrite = hasWriteCapacity && !writes.isEmpty();
       if (remainder != null) {
+        // The pieces of a record are consecutive, so a write hastens the repair that it waits for.
+        if (remainder.isWrite() ? !hasWriteCapacity : !canWrite && !repairWindow.hasCapacity()) {
+          return;
+        }
         sendPart(remainder);
-      } else if (hasWrite && (repairs.isEmpty() || !isRepairDue())) {
+      } else if (canWrite && !(isAfterLongWrite && canRepair())) {
         sendRecord(writes.remove(), /* isWrite= */ true);
-      } else if (repairs.isEmpty()) {
-        return;
-      } else {
+      } else if (canRepair()) {
         CopyProgress progress = repairs.remove();
         if (progress.phase == Phase.REPAIR_QUEUED) {
           sendRecord(progress, /* isWrite= */ false);
         }
+      } else {
+        return;
       }
     }
   }
 
-  /** Writes that fill the window would otherwise keep the idle names without a copy. */
-  private boolean isRepairDue() {
-    writeStreakLength = (writeStreakLength + 1) % (MAX_WRITE_STREAK_LENGTH + 1);
-    return writeStreakLength == 0;
+  private boolean canRepair() {
+    return !repairs.isEmpty() && repairWindow.hasCapacity();
   }
 
   private void sendRecord(CopyProgress progress, boolean isWrite) {
@@ -272,8 +281,15 @@ final class CopyStream extends DataComponent {
     boolean isLast = rest.offset() == rest.payload().length;
     remainder = isLast ? null : rest;
     waitStartNanos = inFlight.isEmpty() ? time.getNowNanos() : waitStartNanos;
-    inFlight.add(new Piece(rest.progress(), rest.record(), length, isLast, time.getNowNanos()));
-    inFlightBytes += length;
+    inFlight.add(
+        new Piece(
+            rest.progress(), rest.record(), length, isLast, rest.isWrite(), time.getNowNanos()));
+    isAfterLongWrite = rest.isWrite() && rest.offset() > MAX_PIECE_LENGTH;
+    if (rest.isWrite()) {
+      inFlightWriteBytes += length;
+    } else {
+      repairWindow.addPiece(length);
+    }
     sentByteCount += length;
   }
 }

@@ -91,6 +91,9 @@ final class PairPlanner extends DataComponent {
     }
     improvementNanos = NEVER;
     reviewNanos = nowNanos + RETRY_NANOS;
+    if (hasRecords && !kept.isEmpty() && !pair.isWholeIn(cluster.getView())) {
+      return kept; // It needs no copying, and its heir keeps the states if this host fails next.
+    }
     List<MemberRef> holders = getSelector().complete(kept, this::isAvailable);
     return holders.size() == kept.size() && shouldStay(pair, kept, hasRecords)
         ? pair.holders()
