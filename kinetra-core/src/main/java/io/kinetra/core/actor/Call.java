@@ -70,6 +70,9 @@ public final class Call<T> extends Input implements Output {
   /** The activation that made the call, or null for the node. */
   public @Nullable ActivationRecord caller;
 
+  /** The replicated activation on whose row the node makes this call. */
+  public @Nullable ActivationRecord rowOwner;
+
   public @Nullable Consumer<Call<?>> listener;
 
   /**

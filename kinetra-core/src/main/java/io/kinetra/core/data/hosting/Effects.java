@@ -84,7 +84,7 @@ public final class Effects extends DataComponent {
       name = effect.name();
       isAsync = catalog.isAsyncEffect(name);
       isBatched = catalog.isBatchEffect(name);
-      isRestore = name.equals(STORE_LOAD_PREFIX);
+      isRestore = name.equals(STORE_LOAD_PREFIX) || name.equals(ReplicaEffects.LOAD_ROW.name());
       returnsStates = name.startsWith(STORE_LOAD_PREFIX) || name.equals(Call.TRANSFER_EFFECT_NAME);
       isOwn = !name.startsWith(Call.STORE_EFFECT_PREFIX);
       maxBatchCount = returnsStates || isOwn ? 1 : MAX_BATCH_COUNT;
@@ -155,7 +155,19 @@ public final class Effects extends DataComponent {
 
     /** Returns whether the result needs memory that the admission of its actor did not count. */
     boolean isFirstRestore() {
-      return queue.isRestore && call.caller instanceof HostedActor actor && !actor.hasRestored;
+      HostedActor actor = findRestoredActor();
+      return actor != null && !actor.hasRestored;
+    }
+
+    /** The row of an ended actor is loaded only to be completed, which frees memory. */
+    private @Nullable HostedActor findRestoredActor() {
+      if (!queue.isRestore) {
+        return null;
+      }
+      if (call.rowOwner instanceof HostedActor actor) {
+        return actor.isEnded() ? null : actor;
+      }
+      return call.caller instanceof HostedActor actor ? actor : null;
     }
 
     /** Fails a first restore while the heap is low. The actor repeats it. */
@@ -163,7 +175,7 @@ public final class Effects extends DataComponent {
       boolean isRejected = isHeapLow && isFirstRestore();
       if (isRejected) {
         finishCall(new Outcome.Unknown<>(HEAP_LOW_CAUSE, true));
-        rejectedRestoreListener.accept((HostedActor) Objects.requireNonNull(call.caller));
+        rejectedRestoreListener.accept(Objects.requireNonNull(findRestoredActor()));
       }
       return isRejected;
     }
@@ -174,9 +186,8 @@ public final class Effects extends DataComponent {
         pendingCount--;
         queue.pendingCount--;
         queue.failedCount += outcome instanceof Outcome.Ok ? 0 : 1;
-        if (queue.isRestore
-            && outcome instanceof Outcome.Ok
-            && call.caller instanceof HostedActor actor) {
+        HostedActor actor = findRestoredActor();
+        if (actor != null && outcome instanceof Outcome.Ok) {
           actor.hasRestored = true;
         }
         call.finish(outcome);
@@ -226,7 +237,7 @@ public final class Effects extends DataComponent {
     for (Effect<?, ?> effect : catalog.getEffects()) {
       EffectQueue queue = new EffectQueue(effect, catalog, threadCount);
       queues.put(effect.name(), queue);
-      if (queue.isRestore || effect.equals(ReplicaEffects.LOAD_ROW)) {
+      if (queue.isRestore) {
         queue.pacer =
             new RestorePacer(
                 context,
@@ -259,7 +270,7 @@ public final class Effects extends DataComponent {
     this.isHeapLow = isHeapLow;
     if (isAwaitingHeapCheck) {
       isAwaitingHeapCheck = false;
-      startWaiting(Objects.requireNonNull(queues.get(STORE_LOAD_PREFIX)));
+      queues.values().stream().filter(queue -> queue.isRestore).forEach(this::startWaiting);
     }
   }
 

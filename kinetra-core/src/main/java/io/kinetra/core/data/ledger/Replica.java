@@ -17,6 +17,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ledger.CopyHeader.Use;
 import io.kinetra.core.data.ledger.Origin.Evidence;
 import io.kinetra.core.data.ledger.Remnant.Source;
+import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.replica.CopySender;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import org.jspecify.annotations.Nullable;
@@ -95,15 +96,20 @@ final class Replica implements RowClient.Listener {
   private boolean isFinished;
   private Runnable closeListener = () -> {};
 
-  Replica(Replicas owner, ActorKey key, RowClaim claim, long writeCount, @Nullable Origin origin) {
+  Replica(
+      Replicas owner,
+      MovableActor actor,
+      RowClaim claim,
+      long writeCount,
+      @Nullable Origin origin) {
     this.owner = owner;
-    this.key = key;
+    key = actor.getKey();
     this.origin = origin;
     token = claim.token();
     copies = owner.copies;
     records = new RecordWriter(owner, key, token, this::advance);
     wakeUps = new WakeUpTracker(owner, owner.isRestarted(claim.kind()));
-    row = owner.createRowClient(claim, writeCount, this);
+    row = owner.createRowClient(actor, claim, writeCount, this);
     groupHash = key.hashCode();
     if (origin != null) {
       CopyHeader header = CopyHeader.decode(origin.record().metadata());

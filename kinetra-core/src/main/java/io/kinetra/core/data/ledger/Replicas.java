@@ -5,6 +5,7 @@ import io.kinetra.api.Cancellable;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.ActivationRecord;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.ReplicaEffects;
@@ -124,6 +125,7 @@ public final class Replicas extends DataComponent {
 
   /** Begins the replica of {@code actor}, which has just been granted its name. */
   public void startFromCopy(MovableActor actor, Origin origin) {
+    actor.hasRestored |= origin.record().state().length > 0;
     Replica replica = add(actor, getOwnClaimId(), 0, origin);
     if (origin.evidence() == Origin.Evidence.FINAL) {
       copies.write(replica.key, origin.createInterimRecord(), replica.records);
@@ -281,8 +283,14 @@ public final class Replicas extends DataComponent {
         .filter(Objects::nonNull);
   }
 
-  RowClient createRowClient(RowClaim claim, long writeCount, RowClient.Listener listener) {
-    return new RowClient(time, effectStarter, claim, writeCount, writeBudget, listener);
+  RowClient createRowClient(
+      MovableActor actor, RowClaim claim, long writeCount, RowClient.Listener listener) {
+    Consumer<Call<?>> starter =
+        call -> {
+          call.rowOwner = (ActivationRecord) actor;
+          effectStarter.accept(call);
+        };
+    return new RowClient(time, starter, claim, writeCount, writeBudget, listener);
   }
 
   /** Returns whether actors of the kind start again without a message. */
@@ -328,7 +336,7 @@ public final class Replicas extends DataComponent {
     ActorKey key = actor.getKey();
     RowClaim claim =
         new RowClaim(actor.getKindName(), key.getName(), actor.getFencingToken(), claimId);
-    Replica replica = new Replica(this, key, claim, writeCount, origin);
+    Replica replica = new Replica(this, actor, claim, writeCount, origin);
     replicasByName.put(key, replica);
     return replica;
   }
