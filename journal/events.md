@@ -70,4 +70,4 @@ With 19,000 followers of 500 friends, each took 14 KB more heap, and no measurab
 and delayed ticks by up to 737 ms instead of 163 ms. That is one run, before the digest was reused.
 
 **A gateway that registers while the store is down** must still start, so its entry is saved in the background. That write was not repeated, and after any later crash of the host the reply did not wait for this
-gateway. It is now repeated each second (`RevocationOutageTest`). A crash during the outage remains open: the successor would have to learn the gateways from the view, which an actor cannot read.
+gateway. It is now repeated each second (`RevocationOutageTest`). A crash during the outage was [fixed later](bug-k37-revocations-block-or-miss-bans.md).

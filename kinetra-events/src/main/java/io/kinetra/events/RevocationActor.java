@@ -1,5 +1,8 @@
 package io.kinetra.events;
 
+import io.kinetra.api.StartReason;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.kinetra.api.Cancellable;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
@@ -23,11 +26,17 @@ import java.util.Queue;
  * is cut off can still write to the store, so a saved revocation may have reached no gateway.
  */
 final class RevocationActor implements DurableActor<Entries, Command, Entries> {
-  /** In characters, of which each takes up to three bytes of a checkpoint. */
-  private static final int MAX_SIZE = 1 << 20;
+  // In characters, of which each takes up to three bytes of a checkpoint's 4 MiB. Bans and the
+  // entries that are kept only briefly have a limit each, so that neither displaces the other.
+  private static final int MAX_BAN_SIZE = 768 << 10;
+  private static final int MAX_BRIEF_SIZE = 512 << 10;
 
-  /** Bans leave the rest to the revocations that are kept only briefly. */
-  private static final int MAX_SIZE_FOR_BAN = MAX_SIZE / 4 * 3;
+  /** Beyond this, the revoked grants that all gateways have confirmed are dropped. */
+  private static final int COMPACTION_SIZE = 32 << 10;
+
+  /** The margin covers clock drift, and the time until a gateway has closed its sessions. */
+  private static final Duration START_DELAY =
+      Revocations.UNSAVED_REGISTRATION_LEASE.plusMillis(500);
 
   /** A reply that is owed delays a move of this actor. */
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
@@ -39,7 +48,30 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
 
   private final Map<GatewayId, Long> confirmedVersions = new LinkedHashMap<>();
   private final Queue<PendingReply> pendingReplies = new ArrayDeque<>();
+  private final Set<GatewayId> savedGateways = new LinkedHashSet<>();
   private Cancellable saveTimer = () -> {};
+
+  /** False while a gateway that only an earlier activation knew may still serve players. */
+  private boolean knowsAllGateways;
+
+  @Override
+  public void onStart(DurableContext<Entries, Command, Entries> context, StartReason reason) {
+    Entries state = context.getState();
+    if (reason == StartReason.MIGRATED) {
+      saveGateways(context);
+    } else {
+      savedGateways.addAll(state.gateways());
+    }
+    knowsAllGateways = state.version() == 0 && state.gateways().isEmpty();
+    if (!knowsAllGateways) {
+      context.schedule(
+          START_DELAY,
+          () -> {
+            knowsAllGateways = true;
+            sendConfirmedReplies(context.getState());
+          });
+    }
+  }
 
   @Override
   public void onMessage(
@@ -64,9 +96,16 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
     Entry added = new Entry(state.version() + 1, context.getWallTime(), revocation);
     List<Entry> entries = new ArrayList<>(state.entries());
     entries.removeIf(entry -> isObsolete(entry, added));
+    if (sumSizes(entries, /* isBan= */ false) > COMPACTION_SIZE) {
+      // A later connection has no grants.
+      long confirmedVersion = getConfirmedVersion(state);
+      entries.removeIf(
+          entry ->
+              entry.revocation() instanceof Revocations.RevokeGrant
+                  && entry.version() <= confirmedVersion);
+    }
     entries.add(added);
-    boolean isBan = added.getBanEnd().isAfter(added.time());
-    if (entries.stream().mapToInt(Entry::getSize).sum() > (isBan ? MAX_SIZE_FOR_BAN : MAX_SIZE)) {
+    if (sumSizes(entries, added.isBan()) > (added.isBan() ? MAX_BAN_SIZE : MAX_BRIEF_SIZE)) {
       reply.refuse(Refusal.OVERLOADED, "the list is full with entry count=" + entries.size());
       return;
     }
@@ -77,6 +116,20 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
       pendingReplies.add(new PendingReply(added.version(), reply, timer));
       sendConfirmedReplies(context.getState());
     }
+  }
+
+  private static int sumSizes(List<Entry> entries, boolean isBan) {
+    return entries.stream().filter(entry -> entry.isBan() == isBan).mapToInt(Entry::getSize).sum();
+  }
+
+  /** Returns the highest version that every gateway which serves players has applied. */
+  private long getConfirmedVersion(Entries state) {
+    return knowsAllGateways
+        ? state.gateways().stream()
+            .mapToLong(gateway -> confirmedVersions.getOrDefault(gateway, 0L))
+            .min()
+            .orElse(state.version())
+        : 0;
   }
 
   /** A lifted ban goes at once, because it would outlast the entry that lifts it. */
@@ -101,9 +154,16 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
       }
       gateways.removeAll(confirm.endedGateways());
       confirm.endedGateways().forEach(confirmedVersions::remove);
-      state = new Entries(state.version(), state.entries(), gateways);
-      // A gateway must be able to start while the store is down, which also stops revocations.
-      context.setState(state);
+      if (state.version() == 0) {
+        // So the initial state shows that no gateway has an unsaved registration.
+        state = new Entries(1, state.entries(), gateways);
+        context.persist(state);
+        context.publish(new Entries(1, List.of(), List.of()));
+      } else {
+        state = new Entries(state.version(), state.entries(), gateways);
+        // A gateway must be able to start while the store is down, which also stops revocations.
+        context.setState(state);
+      }
       saveGateways(context);
     }
     sendConfirmedReplies(state);
@@ -112,20 +172,26 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
         isNew ? state.gateways() : listLaggingGateways(state, state.version());
     int firstIndex =
         context.getRandom().nextInt(Math.max(1, suspects.size() - MAX_NAMED_GATEWAY_COUNT + 1));
-    reply.send(
-        new Entries(
-            state.version(),
-            List.of(),
-            suspects.stream().skip(firstIndex).limit(MAX_NAMED_GATEWAY_COUNT).toList()));
+    List<GatewayId> namedGateways =
+        new ArrayList<>(suspects.stream().skip(firstIndex).limit(MAX_NAMED_GATEWAY_COUNT).toList());
+    namedGateways.remove(confirm.gateway());
+    if (!savedGateways.contains(confirm.gateway())) {
+      namedGateways.add(confirm.gateway());
+    }
+    reply.send(new Entries(state.version(), List.of(), namedGateways));
   }
 
   /** A successor waits only for the gateways in the store, so a failed write is repeated. */
   private void saveGateways(DurableContext<Entries, Command, Entries> context) {
+    List<GatewayId> gateways = context.getState().gateways();
     context.saveInBackground(
         failure -> {
           if (failure.isPresent()) {
             saveTimer.cancel();
             saveTimer = context.schedule(SAVE_RETRY_DELAY, () -> saveGateways(context));
+          } else {
+            savedGateways.addAll(gateways);
+            savedGateways.retainAll(new LinkedHashSet<>(context.getState().gateways()));
           }
         });
   }
@@ -137,8 +203,8 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
   }
 
   private void sendConfirmedReplies(Entries state) {
-    while (!pendingReplies.isEmpty()
-        && listLaggingGateways(state, pendingReplies.element().version()).isEmpty()) {
+    long confirmedVersion = getConfirmedVersion(state);
+    while (!pendingReplies.isEmpty() && pendingReplies.element().version() <= confirmedVersion) {
       PendingReply pending = pendingReplies.remove();
       pending.timer().cancel();
       pending.reply().send(new Entries(pending.version(), List.of(), List.of()));

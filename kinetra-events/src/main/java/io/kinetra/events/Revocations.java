@@ -36,6 +36,13 @@ public final class Revocations {
   /** How long an entry outlasts its ban, for clients that resume and gateways that lag. */
   public static final Duration MIN_RETENTION = Duration.ofMinutes(2);
 
+  /**
+   * While the store lacks a gateway's registration, a crash of the actor would lose it. So the
+   * gateway serves players only for this long after sending a {@link Confirm} that was answered, and
+   * a new activation answers no revocation before that has passed.
+   */
+  public static final Duration UNSAVED_REGISTRATION_LEASE = Duration.ofSeconds(1);
+
   private static final int ENTRY_OVERHEAD = 32;
 
   /** Shows a node's gateway that it must follow the revocations. */
@@ -110,7 +117,8 @@ public final class Revocations {
 
   /**
    * A gateway's report that it has applied {@code version}. The first one makes later revocations
-   * wait for it. The reply names some gateways that may have ended.
+   * wait for it. The reply names some other gateways that may have ended, and this one while its
+   * registration is unsaved.
    *
    * @param endedGateways those that can no longer serve a player
    */
@@ -127,6 +135,10 @@ public final class Revocations {
       return revocation instanceof Disconnect disconnect
           ? time.plus(disconnect.banDuration())
           : time;
+    }
+
+    boolean isBan() {
+      return getBanEnd().isAfter(time);
     }
 
     int getSize() {

@@ -149,6 +149,21 @@ class RevocationTest implements GatewayApplication {
   }
 
   @Test
+  void disconnectsAJsonClientThatIsBetweenTwoGateways() throws Exception {
+    TestWebSocket socket = first.openWebSocket();
+    String hello = "'op':'hello','player':'ann'";
+    long ticket = socket.request(hello).path("value").path("ticket").asLong();
+    socket.abort();
+
+    revoke(new Revocations.Disconnect("ann", "logged in elsewhere", Duration.ZERO));
+
+    assertThat(first.openWebSocket().request(hello + ",'ticket':" + ticket).path("reason").asText())
+        .isEqualTo("forbidden");
+    long newTicket = first.openWebSocket().request(hello).path("value").path("ticket").asLong();
+    first.openWebSocket("'player':'ann','ticket':" + newTicket);
+  }
+
+  @Test
   void letsAClientResumeThatBeganAfterTheDisconnection() throws Exception {
     TestGateway second = startGateway(1, CONFIG);
     revoke(new Revocations.Disconnect("ann", "", Duration.ZERO));

@@ -2,20 +2,35 @@ package io.kinetra.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
 import io.kinetra.events.Revocations;
+import io.kinetra.events.follow.RevocationFollower;
+import io.kinetra.events.follow.StateFollower;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.InMemoryCheckpointStore;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A gateway registers while the store is down, and then does not confirm a revocation. */
+/** Revocations beside an outage of the store, and beside many others. */
 class RevocationOutageTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Revocations.Revocation REVOCATION = new Revocations.RevokeGrant("ann", "");
+
+  private final List<Revocations.Revocation> appliedRevocations = new ArrayList<>();
   private final InMemoryCheckpointStore rows = new InMemoryCheckpointStore();
+  private RevocationFollower follower;
   private boolean isStoreDown;
+  private boolean isMuted;
+  private boolean isAnswered;
 
   private final CheckpointStore store =
       new CheckpointStore() {
@@ -45,33 +60,151 @@ class RevocationOutageTest {
 
   @Test
   void waitsForTheGatewayIfTheHostCrashesAfterTheOutage() {
-    assertThat(revokeAfterCrash(Duration.ofSeconds(10))).isInstanceOf(Outcome.Unknown.class);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the successor restores a list without the gateway",
-      withExceptions = AssertionError.class)
-  void waitsForTheGatewayIfTheHostCrashesDuringTheOutage() {
-    assertThat(revokeAfterCrash(Duration.ZERO)).isInstanceOf(Outcome.Unknown.class);
-  }
-
-  private Outcome<?> revokeAfterCrash(Duration delayAfterOutage) {
-    try (SimulatedCluster cluster =
-        SimulatedCluster.builder(1, 3)
-            .addApplication(store)
-            .addApplication(Revocations::configure)
-            .start()) {
-      Outcome<?> read = cluster.ask(0, Revocations.REF, new Revocations.Read(false));
-      int host = cluster.findNode(((Outcome.Ok<?>) read).host());
+    try (SimulatedCluster cluster = startCluster()) {
+      int host = findHost(cluster);
       int caller = (host + 1) % 3;
       isStoreDown = true;
       Revocations.GatewayId gateway = new Revocations.GatewayId("10.0.0.9:7400", 1, 1);
       cluster.ask(caller, Revocations.REF, new Revocations.Confirm(gateway, 0, List.of()));
       cluster.runFor(Duration.ofSeconds(60));
       isStoreDown = false;
-      cluster.runFor(delayAfterOutage).crash(host).runFor(Duration.ofSeconds(10));
-      return cluster.ask(caller, Revocations.REF, new Revocations.RevokeGrant("player", ""));
+      cluster.runFor(Duration.ofSeconds(10)).crash(host).runFor(Duration.ofSeconds(10));
+
+      for (int attempt = 0; attempt < 3; attempt++) {
+        assertThat(cluster.ask(caller, Revocations.REF, REVOCATION))
+            .isInstanceOf(Outcome.Unknown.class);
+      }
     }
+  }
+
+  /** The successor restores a list without the gateway, whose requests do not reach it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsTheGatewayBeforeAnAnswerIfTheHostEndsDuringTheOutage(boolean isKill) {
+    try (SimulatedCluster cluster = startCluster()) {
+      int host = findHost(cluster);
+      int node = (host + 1) % 3;
+      isStoreDown = true;
+      startFollower(cluster, node);
+      cluster.addInvariant("the gateway serves", () -> isMuted || isAnswered || isServing());
+      cluster.runFor(Duration.ofSeconds(60));
+
+      isMuted = true;
+      if (isKill) {
+        cluster.kill(host);
+      } else {
+        cluster.crash(host);
+      }
+      isStoreDown = false;
+      long deadlineNanos = cluster.getNowNanos() + TIMEOUT.toNanos();
+      while (!isAnswered && cluster.getNowNanos() < deadlineNanos) {
+        cluster.runFor(Duration.ofMillis(10)); // A refusal takes no time.
+        isAnswered = cluster.ask(node, Revocations.REF, REVOCATION) instanceof Outcome.Ok;
+      }
+      assertThat(isAnswered).isTrue();
+      assertThat(isServing()).isFalse();
+
+      isMuted = false;
+      cluster.runUntil("the gateway serves again", TIMEOUT, this::isServing);
+      assertThat(appliedRevocations).contains(REVOCATION);
+    }
+  }
+
+  @Test
+  void keepsAGatewayWithASavedRegistrationServingWithoutTheActor() {
+    try (SimulatedCluster cluster = startCluster()) {
+      int host = findHost(cluster);
+      startFollower(cluster, (host + 1) % 3);
+      cluster.runFor(Duration.ofSeconds(1)).addInvariant("the gateway serves", this::isServing);
+
+      isStoreDown = true;
+      isMuted = true;
+      cluster.crash(host).runFor(Duration.ofSeconds(60));
+    }
+  }
+
+  @Test
+  void acceptsABanBehindAnyNumberOfOtherRevocations() {
+    try (SimulatedCluster cluster = startCluster()) {
+      startFollower(cluster, 0);
+      String padding = "x".repeat(500);
+      for (int index = 0; index < 1_200; index++) {
+        Revocations.Command grant = new Revocations.RevokeGrant(index + padding, "a/" + padding);
+        assertThat(cluster.ask(0, Revocations.REF, grant)).isInstanceOf(Outcome.Ok.class);
+      }
+      Outcome<?> outcome;
+      int index = 0;
+      do {
+        outcome =
+            cluster.ask(
+                0,
+                Revocations.REF,
+                new Revocations.Disconnect(index++ + padding, padding, Duration.ZERO));
+      } while (outcome instanceof Outcome.Ok);
+
+      Revocations.Disconnect ban = new Revocations.Disconnect(padding, padding, Duration.ofDays(1));
+      assertThat(cluster.ask(0, Revocations.REF, ban)).isInstanceOf(Outcome.Ok.class);
+      assertThat(appliedRevocations).contains(ban);
+    }
+  }
+
+  private SimulatedCluster startCluster() {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(1, 3)
+            .addApplication(store)
+            .addApplication(Revocations::configure)
+            .start();
+    assertThat(cluster.ask(0, Revocations.REF, new Revocations.LiftBan("first")))
+        .isInstanceOf(Outcome.Ok.class);
+    return cluster;
+  }
+
+  private static int findHost(SimulatedCluster cluster) {
+    return cluster.findNode(((Outcome.Ok<?>) cluster.lookup(0, Revocations.REF)).host());
+  }
+
+  private boolean isServing() {
+    return follower != null && follower.isCurrent();
+  }
+
+  private void startFollower(SimulatedCluster cluster, int node) {
+    StateFollower.Listener<Revocations.Entries> listener =
+        new StateFollower.Listener<>() {
+          @Override
+          public void replaceState(Revocations.Entries state) {
+            applyChange(state);
+          }
+
+          @Override
+          public void applyChange(Revocations.Entries change) {
+            change.entries().forEach(entry -> appliedRevocations.add(entry.revocation()));
+          }
+        };
+    cluster.execute(
+        node,
+        system ->
+            follower =
+                new RevocationFollower(
+                    wrapSystem(system), cluster.getProcess(node)::getClusterState, listener));
+    cluster.runUntil("the gateway serves", TIMEOUT, this::isServing);
+  }
+
+  /** Returns a system whose requests are refused while {@link #isMuted}. */
+  @SuppressWarnings("unchecked") // The last argument of ask is the handler of its outcome.
+  private ActorSystem wrapSystem(ActorSystem system) {
+    return (ActorSystem)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ActorSystem.class},
+            (proxy, method, arguments) -> {
+              if (!isMuted || !method.getName().equals("ask")) {
+                return method.invoke(system, arguments);
+              }
+              var handler = (Consumer<Outcome<?>>) arguments[arguments.length - 1];
+              system.schedule(
+                  Duration.ofMillis(10),
+                  () -> handler.accept(new Outcome.Refused<>(Refusal.OVERLOADED)));
+              return null;
+            });
   }
 }

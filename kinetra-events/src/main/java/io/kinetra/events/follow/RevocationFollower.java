@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class RevocationFollower implements Cancellable {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
   private static final long NO_VERSION = -1;
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
 
   private final ActorSystem system;
   private final Supplier<ClusterState> clusterState;
@@ -45,6 +46,9 @@ public final class RevocationFollower implements Cancellable {
   /** The generation in which this copy has had every answered revocation, or 0. */
   private volatile int currentGeneration;
 
+  /** The end of the {@link Revocations#UNSAVED_REGISTRATION_LEASE}, while that applies. */
+  private volatile long leaseEndNanos = NO_DEADLINE;
+
   /** Begins to follow; {@code system} is that of a task on the node of {@code clusterState}. */
   public RevocationFollower(
       ActorSystem system,
@@ -65,6 +69,7 @@ public final class RevocationFollower implements Cancellable {
         system.scheduleAtFixedRate(
             RETRY_INTERVAL,
             (skippedCount, latenessNanos) -> {
+              forgetLapsedRegistration();
               isConfirmationDue |= !suspects.isEmpty() || !isCurrent();
               sendConfirmation();
             });
@@ -74,6 +79,21 @@ public final class RevocationFollower implements Cancellable {
   public boolean isCurrent() {
     int generation = currentGeneration;
     return generation != 0 && generation == clusterState.get().generation();
+  }
+
+  /**
+   * Returns whether the actor may have lost this gateway's registration, which {@link #isCurrent}
+   * shows only some time later. Any thread may call it.
+   */
+  public boolean hasLapsed(long nowNanos) {
+    return nowNanos >= leaseEndNanos;
+  }
+
+  private void forgetLapsedRegistration() {
+    if (hasLapsed(system.getNanoTime())) {
+      currentGeneration = 0;
+      registeredId = null;
+    }
   }
 
   /** Stops following, and tells the actor not to wait for this gateway. */
@@ -101,6 +121,7 @@ public final class RevocationFollower implements Cancellable {
     List<GatewayId> endedGateways = isCancelled ? List.of(id) : listEndedGateways();
     isConfirmationDue = false;
     isAsking = true;
+    long sendNanos = system.getNanoTime();
     system.ask(
         Revocations.REF,
         new Revocations.Confirm(id, appliedVersion, endedGateways),
@@ -111,12 +132,18 @@ public final class RevocationFollower implements Cancellable {
           } else if (endedGateways.contains(id)) {
             retryTimer.cancel();
           } else {
-            handleReply(id, ok.value());
+            handleReply(id, ok.value(), sendNanos);
           }
         });
   }
 
-  private void handleReply(GatewayId id, Entries reply) {
+  private void handleReply(GatewayId id, Entries reply, long sendNanos) {
+    forgetLapsedRegistration();
+    boolean wasSaved = id.equals(registeredId) && leaseEndNanos == NO_DEADLINE;
+    leaseEndNanos =
+        wasSaved || !reply.gateways().contains(id)
+            ? NO_DEADLINE
+            : sendNanos + Revocations.UNSAVED_REGISTRATION_LEASE.toNanos();
     if (!id.equals(registeredId)) {
       registeredId = id;
       registeredVersion = reply.version();
@@ -129,7 +156,7 @@ public final class RevocationFollower implements Cancellable {
 
   /** The revocations up to {@link #registeredVersion} have not waited for this gateway. */
   private void updateCurrentGeneration() {
-    if (registeredId != null && appliedVersion >= registeredVersion && !isCancelled) {
+    if (registeredId != null && appliedVersion >= registeredVersion && !isCancelled && !hasLapsed(system.getNanoTime())) {
       currentGeneration = registeredId.generation();
     }
   }

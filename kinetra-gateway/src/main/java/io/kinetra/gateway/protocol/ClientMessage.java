@@ -27,11 +27,13 @@ public final class ClientMessage {
           "accept_parts",
           "count_tells",
           "stream",
-          "epoch");
+          "epoch",
+          "ticket");
 
   private int seenFields;
   private long id = NO_ID;
   private int epoch;
+  private long ticket;
   private String stream = "";
   private String operation = "";
   private String actor = "";
@@ -78,6 +80,7 @@ public final class ClientMessage {
       case "id" -> id = readNonNegative(parser);
       case "stream" -> stream = readStream(parser);
       case "epoch" -> epoch = readEpoch(parser);
+      case "ticket" -> ticket = readNonNegative(parser);
       case "op" -> operation = readText(parser);
       case "actor" -> actor = readText(parser);
       case "method" -> method = readText(parser);
@@ -143,6 +146,10 @@ public final class ClientMessage {
   }
 
   /** Returns the number of the connection within its stream. */
+  public long getTicket() {
+    return ticket;
+  }
+
   public int getEpoch() {
     return epoch;
   }

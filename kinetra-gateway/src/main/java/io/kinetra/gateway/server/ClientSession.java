@@ -125,6 +125,9 @@ final class ClientSession {
   /** Counts a request against the caller's rate, or throws a refusal. */
   void admitRequest() {
     admission.run();
+    if (isPlayer && !gateway.canServePlayers()) {
+      throw RevocationFeed.createNotReadyRefusal();
+    }
   }
 
   /** Throws a refusal if the token has expired, or its key has been retired. */
@@ -165,6 +168,16 @@ final class ClientSession {
   /** Ends the connection on the server's behalf. */
   void disconnect(Result.Refused refusal) {
     output.refuseConnection(refusal);
+  }
+
+  /** Ends the connection without waiting for results, because a revocation may not wait either. */
+  void handleUnknownRevocations() {
+    if (!gateway.canServePlayers()) {
+      disconnect(
+          new Result.Refused(
+              hasPendingRequest() ? Reason.INTERNAL_ERROR : Reason.UNAVAILABLE,
+              "this gateway may lack a ban; try another gateway"));
+    }
   }
 
   /** Suspends the access to {@code actor}, or to all if that is empty, until its hook decides. */

@@ -165,6 +165,11 @@ final class GatewayContext {
         : 0;
   }
 
+  /** Returns false while a revocation could be answered without this gateway. */
+  boolean canServePlayers() {
+    return revocations == null || revocations.isReady();
+  }
+
   /** Returns a number that rises with each revocation of this grant, and rarely of another. */
   long countRevokedGrants(Caller caller, Target<?, ?> target) {
     return revocations == null ? 0 : revocations.countRevokedGrants(caller.id(), target.actor());
@@ -173,7 +178,7 @@ final class GatewayContext {
   /** Returns why this gateway should get no clients, although its node is ready. */
   List<String> findProblems() {
     List<String> problems = new ArrayList<>(node.findServiceProblems());
-    if (hasStartedFeeds && revocations != null && !revocations.isReady()) {
+    if (hasStartedFeeds && !canServePlayers()) {
       problems.add("the gateway has not read the bans yet");
     }
     if (hasStartedFeeds && authenticator.isAwaitingIssuerKeys()) {

@@ -182,6 +182,8 @@ public final class GatewayServer {
   private void checkReadiness() {
     if (!gateway.node.isReady()) {
       forEachConnection(Connection::handleNodeUnavailable);
+    } else if (!gateway.canServePlayers() && !gateway.isClosing) {
+      gateway.playerSessions.forAllSessions(ClientSession::handleUnknownRevocations);
     }
   }
 

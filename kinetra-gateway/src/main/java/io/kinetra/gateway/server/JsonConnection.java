@@ -107,7 +107,7 @@ final class JsonConnection extends WebSocketConnection<JsonWriter> implements Wa
                 hello.getPlayer(),
                 hello.getStream(),
                 hello.getEpoch(),
-                RevocationFeed.NO_CONNECTION));
+                hello.getTicket() == 0 ? RevocationFeed.NO_CONNECTION : hello.getTicket()));
     List<String> otherUrls = gateway.otherGateways.chooseUrls();
     namedGatewayUrls = hello.watchesGateways() ? otherUrls : null;
     Map<String, Object> value = new TreeMap<>();
@@ -115,6 +115,9 @@ final class JsonConnection extends WebSocketConnection<JsonWriter> implements Wa
     gateway.node.getGatewayUrls().findOwn().ifPresent(url -> value.put("gateway", url));
     value.put("max_request_size", gateway.limits.maxRequestSize());
     value.put("other_gateways", otherUrls);
+    if (session.getRevocationVersion() > 0) {
+      value.put("ticket", session.getRevocationVersion());
+    }
     sendResult(hello.getId(), new Result.Ok(value, 0));
     writer.setUsesParts(hello.acceptsParts());
     reportsTellCount = hello.countsTells();

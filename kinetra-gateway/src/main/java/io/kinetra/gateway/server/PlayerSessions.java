@@ -56,6 +56,10 @@ final class PlayerSessions {
     }
   }
 
+  void forAllSessions(Consumer<ClientSession> action) {
+    sessionsByPlayer.keySet().forEach(player -> forEachSession(player, action));
+  }
+
   /** Runs {@code action} on the I/O thread of each session of {@code player}. */
   void forEachSession(String player, Consumer<ClientSession> action) {
     for (ClientSession session : sessionsByPlayer.getOrDefault(player, List.of())) {

@@ -59,7 +59,7 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
 
   boolean isReady() {
     RevocationFollower started = follower;
-    return started != null && started.isCurrent();
+    return started != null && started.isCurrent() && !started.hasLapsed(node.getNanoTime());
   }
 
   /**
@@ -68,8 +68,7 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
    */
   long checkPlayer(String player, long admittedVersion) {
     if (!isReady()) {
-      throw new RefusedException(
-          Reason.UNAVAILABLE, "this gateway has not read the bans yet; try another gateway");
+      throw createNotReadyRefusal();
     }
     long version = appliedVersion; // It is written after the map.
     Disconnections found = disconnectionsByPlayer.get(player);
@@ -80,6 +79,11 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
       throw new RefusedException(Reason.FORBIDDEN, getMessage(found.latest()));
     }
     return version;
+  }
+
+  static RefusedException createNotReadyRefusal() {
+    return new RefusedException(
+        Reason.UNAVAILABLE, "this gateway has not read the bans yet; try another gateway");
   }
 
   /** See {@link GatewayContext#countRevokedGrants}. */

@@ -37,6 +37,8 @@ export class KinetraClient {
   #fence = new Fence();
   /** @type {Connection | undefined} */
   #connection;
+  /** @type {number | undefined} That of the last hello's result. */
+  #ticket;
   /** @type {Connection | undefined} The same connection, once the gateway has accepted its hello. */
   #readyConnection;
   /**
@@ -332,6 +334,7 @@ export class KinetraClient {
         player,
         accept_parts: true,
         count_tells: true,
+        ticket: this.#ticket,
         watch_gateways: this.#options.discoversGateways,
         token: typeof token === "function" ? await this.#fetchToken(token) : token,
       };
@@ -383,6 +386,7 @@ export class KinetraClient {
       const hello = /** @type {import("./types.js").Hello | undefined} */ (outcome.value);
       const otherUrls = this.#options.discoversGateways ? hello?.other_gateways : [];
       this.#gateways.handleHello(hello?.gateway);
+      this.#ticket = hello?.ticket;
       this.#gateways.addNamedUrls(otherUrls ?? []);
       connection.handleClock(0);
       this.#readyConnection = connection;
