@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A state visits another release, which runs or refuses it, and must return unchanged. */
 class HandWrittenStateTest {
@@ -57,6 +58,9 @@ class HandWrittenStateTest {
     /** Like {@link #CACHED} and {@link #DEFERRED}, so that no move calls a codec. */
     OPAQUE,
 
+    /** Like {@link #OPAQUE}, and the moved bytes are compressed. */
+    OPAQUE_COMPRESSED,
+
     /** Like {@link #OPAQUE}, without {@code Codecs.toBytes} and {@code fromBytes}. */
     UNTYPED,
     /** Like {@link #UNTYPED}, where no node sees a codec. */
@@ -69,13 +73,17 @@ class HandWrittenStateTest {
       return this == CACHED
           || this == CACHED_PREFIXED
           || this == OPAQUE
+          || this == OPAQUE_COMPRESSED
           || this == UNTYPED
           || this == HAND_WRITTEN
           || this == DECLARED;
     }
 
     boolean isCompressed() {
-      return this == COMPRESSED || this == DEFERRED_COMPRESSED || this == HELD_COMPRESSED;
+      return this == COMPRESSED
+          || this == DEFERRED_COMPRESSED
+          || this == HELD_COMPRESSED
+          || this == OPAQUE_COMPRESSED;
     }
   }
 
@@ -130,6 +138,10 @@ class HandWrittenStateTest {
       }
       if (command.equals("fill")) {
         state = type.cast(WALLET);
+      } else if (command.equals("encode another")) {
+        Codecs.toBytes(Codecs.forType(Wallet.class), new Wallet(1, 2));
+        reply.send("");
+        return;
       }
       if (encoding == Encoding.UNTYPED) {
         WireWriter writer = new WireWriter();
@@ -169,6 +181,7 @@ class HandWrittenStateTest {
           && encoding != Encoding.INITIALIZED
           && encoding != Encoding.DECLARED
           && encoding != Encoding.OPAQUE
+          && encoding != Encoding.OPAQUE_COMPRESSED
           && encoding != Encoding.UNTYPED
           && encoding != Encoding.HAND_WRITTEN
           && encoding != Encoding.HELD_COMPRESSED
@@ -213,19 +226,50 @@ class HandWrittenStateTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"OPAQUE", "UNTYPED", "HAND_WRITTEN", "DECLARED", "HELD_COMPRESSED"})
+      names = {
+        "OPAQUE",
+        "OPAQUE_COMPRESSED",
+        "UNTYPED",
+        "HAND_WRITTEN",
+        "DECLARED",
+        "HELD_COMPRESSED"
+      })
   void doesNotMisreadAState(Encoding encoding) {
     assertStateSurvives(ReorderedWallet.class, encoding, "would misread");
   }
 
   /** The other release still has the sender's class, so only its handler shows the conflict. */
   @ParameterizedTest
-  @CsvSource({"OPAQUE, 4", "OPAQUE, 6", "UNTYPED, 4", "UNTYPED, 6"})
+  @CsvSource({
+    "OPAQUE, 4",
+    "OPAQUE, 6",
+    "UNTYPED, 4",
+    "UNTYPED, 6",
+    "OPAQUE_COMPRESSED, 4",
+    "OPAQUE_COMPRESSED, 7"
+  })
   void holdsBytesThatAHandlerIsAboutToMisread(Encoding encoding, String wireVersion) {
     maxWireVersion = wireVersion;
     ActorKind<String, String> kind = createKind(Wallet.class, encoding);
     Arrays.fill(kindsByNode, kind);
     startCluster(kind);
+    assertHandlerHoldsState(encoding);
+  }
+
+  /** A sender records only the latest value of each type. */
+  @Test
+  @ExpectedToFail("K32: an earlier value in transformed bytes is not recognized")
+  void holdsAnEarlierCompressedValueThatAHandlerIsAboutToMisread() {
+    maxWireVersion = "7";
+    ActorKind<String, String> kind = createKind(Wallet.class, Encoding.OPAQUE_COMPRESSED);
+    Arrays.fill(kindsByNode, kind);
+    startCluster(kind);
+    askWallet(0, "encode another");
+    assertHandlerHoldsState(Encoding.OPAQUE_COMPRESSED);
+  }
+
+  private void assertHandlerHoldsState(Encoding encoding) {
+    ActorKind<String, String> kind = createKind(Wallet.class, encoding);
     kindsByNode[1] = createKind(ReorderedWallet.class, encoding);
     cluster.leave(1).runFor(STEP_DURATION).restart(1).runFor(STEP_DURATION);
     cluster.leave(0).runFor(STEP_DURATION);
