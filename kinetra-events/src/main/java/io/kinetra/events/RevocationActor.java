@@ -1,11 +1,9 @@
 package io.kinetra.events;
 
-import io.kinetra.api.StartReason;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.kinetra.api.Cancellable;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
+import io.kinetra.api.StartReason;
 import io.kinetra.events.Revocations.Command;
 import io.kinetra.events.Revocations.Confirm;
 import io.kinetra.events.Revocations.Entries;
@@ -17,9 +15,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Keeps the {@link Revocations}, and answers each once all gateways have confirmed it. A host that

@@ -38,8 +38,8 @@ public final class Revocations {
 
   /**
    * While the store lacks a gateway's registration, a crash of the actor would lose it. So the
-   * gateway serves players only for this long after sending a {@link Confirm} that was answered, and
-   * a new activation answers no revocation before that has passed.
+   * gateway serves players only for this long after sending a {@link Confirm} that was answered,
+   * and a new activation answers no revocation before that has passed.
    */
   public static final Duration UNSAVED_REGISTRATION_LEASE = Duration.ofSeconds(1);
 

@@ -156,7 +156,10 @@ public final class RevocationFollower implements Cancellable {
 
   /** The revocations up to {@link #registeredVersion} have not waited for this gateway. */
   private void updateCurrentGeneration() {
-    if (registeredId != null && appliedVersion >= registeredVersion && !isCancelled && !hasLapsed(system.getNanoTime())) {
+    if (registeredId != null
+        && appliedVersion >= registeredVersion
+        && !isCancelled
+        && !hasLapsed(system.getNanoTime())) {
       currentGeneration = registeredId.generation();
     }
   }
