@@ -2,6 +2,7 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.Cancellable;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
@@ -14,6 +15,7 @@ import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.StoredValues;
 import io.kinetra.core.codec.StreamStamp;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,9 @@ final class OutboxSender {
     /** Runs {@code step} as a callback, even while the actor is stopping, unless it has failed. */
     void runDeliveryStep(Runnable step);
 
+    /** Makes the running step's changes ones that an exception must save first. */
+    void requireWrite();
+
     void handleDeliveryFailure(DeliveryFailure failure);
   }
 
@@ -55,6 +60,12 @@ final class OutboxSender {
   /** The actor's own messages wait meanwhile, so this is well below their limit in a mailbox. */
   private static final long STOP_TIMEOUT_MILLIS = 400;
 
+  /** How long the messages that have started the actor wait for its restored streams. */
+  private static final long START_TIMEOUT_MILLIS = 200;
+
+  /** At most one activation in each such interval of the wall clock can fail on its own outbox. */
+  private static final long FAILURE_INTERVAL_MILLIS = 1_000;
+
   private static final byte[] NO_PAYLOAD = {};
 
   private final Activation<?, ?> activation;
@@ -66,7 +77,18 @@ final class OutboxSender {
   private long checkedVersion = -1;
   private boolean isSweepArmed;
   private boolean isEnded;
-  private List<OutboxStream> delayedStreams = List.of();
+  private boolean isReportingFailure;
+
+  /** Holds the actor's messages during the first round of the restored streams. */
+  private @Nullable Cancellable startHold;
+
+  /** Whether that round has confirmed a message. */
+  private boolean hasProgress;
+
+  /** Whether the restored messages may not yet run one of this actor's own callbacks. */
+  private boolean areCallbacksDelayed;
+
+  private final List<OutboxStream> delayedStreams = new ArrayList<>(0);
 
   /** Set while the actor's stop waits for the outbox. */
   private @Nullable Runnable stopTask;
@@ -91,16 +113,68 @@ final class OutboxSender {
    */
   void resumeStreams(boolean isReplicated, StartReason reason) {
     if (reason == StartReason.ON_DEMAND) {
-      // If the outbox has failed the previous activation, not every message may repeat that.
-      delayedStreams = List.copyOf(state.getOutbox().getStreams());
-      delayedStreams.forEach(stream -> stream.isWaiting = true);
-      scheduleStep(MIN_FAILURE_BACKOFF_MILLIS, this::startDelayedStreams);
+      resumeAfterFailure();
     }
     if (isReplicated) {
       long version = saveChange();
       state.getOutbox().getStreams().forEach(stream -> stream.barrierVersion = version);
     }
     armSweep();
+  }
+
+  /**
+   * The previous activation may have failed. If a message caused that, the next may too, so the
+   * streams go first. If the outbox did, not every message may repeat that. The wall clock ends
+   * that delay, so that it also ends for an actor whose activations are all shorter.
+   */
+  private void resumeAfterFailure() {
+    areCallbacksDelayed = true;
+    long nowMillis = activation.getWallTime().toEpochMilli();
+    scheduleStep(
+        FAILURE_INTERVAL_MILLIS - Math.floorMod(nowMillis, FAILURE_INTERVAL_MILLIS),
+        this::startDelayedStreams);
+    for (OutboxStream stream : state.getOutbox().getStreams()) {
+      stream.isProbing = true;
+      if (stream.target.key().equals(activation.getKey())) {
+        stream.isWaiting = true;
+        delayedStreams.add(stream);
+      }
+    }
+    if (isSending()) {
+      startHold = activation.holdMessages();
+      activation.runAsStart(
+          () ->
+              activation.schedule(
+                  TimeUnit.MILLISECONDS.toNanos(START_TIMEOUT_MILLIS),
+                  (StoreClaim.Task) this::handleStartTimeout));
+    }
+  }
+
+  private boolean isSending() {
+    return state.getOutbox().getStreams().stream()
+        .anyMatch(stream -> !stream.messages.isEmpty() && !stream.isWaiting);
+  }
+
+  private void handleStartTimeout() {
+    if (startHold != null) {
+      runStep(this::finishFirstRound);
+      releaseMessages(); // Also if the actor has failed, and takes no step.
+    }
+  }
+
+  private void finishFirstRound() {
+    if (hasProgress) {
+      state.markStreamsChanged();
+      host.requireWrite();
+    }
+    releaseMessages();
+  }
+
+  private void releaseMessages() {
+    if (startHold != null) {
+      startHold.cancel();
+      startHold = null;
+    }
   }
 
   /** Returns whether the sweep's timer is all that a snapshot of the outbox lacks. */
@@ -123,7 +197,7 @@ final class OutboxSender {
   }
 
   /** The caller must require the write of this change. */
-  <T> void addMessage(ActorRef<T, ?> target, T message) {
+  <T> void addMessage(ActorRef<T, ?> target, T message, boolean isInDurableMessage) {
     if (target.pinnedToken() != 0) {
       throw new IllegalArgumentException("target=" + target + " must not be pinned");
     }
@@ -135,7 +209,7 @@ final class OutboxSender {
               target.kind().name(), target.getName(), activation.getRandom().nextLong());
       state.getOutbox().addStream(stream);
     }
-    stream.checkRoom();
+    stream.checkRoom(isInDurableMessage || isReportingFailure);
     stream.addMessage(
         payload,
         StoredValues.getSchema(target.kind().messageCodec()),
@@ -167,8 +241,9 @@ final class OutboxSender {
   }
 
   private void startDelayedStreams() {
-    List<OutboxStream> streams = delayedStreams;
-    delayedStreams = List.of();
+    areCallbacksDelayed = false;
+    List<OutboxStream> streams = List.copyOf(delayedStreams);
+    delayedStreams.clear();
     streams.forEach(this::startRound);
   }
 
@@ -295,6 +370,9 @@ final class OutboxSender {
     if (stream.messages.isEmpty()) {
       continueStop();
     }
+    if (startHold != null && (stream.isWaiting || stream.messages.isEmpty()) && !isSending()) {
+      finishFirstRound();
+    }
   }
 
   private void handleAck(OutboxStream stream, InputHeader header, InputAck ack) {
@@ -327,16 +405,31 @@ final class OutboxSender {
     stream.retryCount = 0;
     stream.failureCount = 0;
     while (stream.getFirstSequence() <= sequence) {
-      if (stream.getFirstSequence() == sequence && outcome.type() != InputOutcome.Type.APPLIED) {
-        failFirstMessage(stream, outcome);
-      } else {
+      if (stream.getFirstSequence() < sequence || outcome.type() == InputOutcome.Type.APPLIED) {
         stream.removeFirstMessage();
+        hasProgress = true;
+      } else if (tryDelayCallback(stream)) {
+        return;
+      } else {
+        failFirstMessage(stream, outcome);
       }
     }
   }
 
+  /** Returns true if a later round must ask for the outcome of the first message again. */
+  private boolean tryDelayCallback(OutboxStream stream) {
+    boolean isDelayed =
+        areCallbacksDelayed && !stream.messages.isEmpty() && stream.messages.element().isRestored();
+    stream.isWaiting |= isDelayed;
+    stream.isCallbackDelayed |= isDelayed;
+    return isDelayed;
+  }
+
   private void handleSessionEnd(OutboxStream stream, InputOutcome outcome) {
     boolean isInDoubt = stream.sessionId != 0 && outcome.type() == InputOutcome.Type.UNKNOWN;
+    if (isInDoubt && tryDelayCallback(stream)) {
+      return;
+    }
     stream.sessionId = 0;
     stream.isWaiting = true;
     while (isInDoubt
@@ -362,6 +455,7 @@ final class OutboxSender {
             activation.dropMessage(stream.target, message.payload(), reason, outcome.getMessage()),
         null,
         message.payload().length);
+    isReportingFailure = true;
     host.handleDeliveryFailure(
         new DeliveryFailure(
             stream.target.kind().name(),
@@ -369,9 +463,14 @@ final class OutboxSender {
             message.payload(),
             message.schema(),
             failure));
+    isReportingFailure = false;
   }
 
   private void scheduleRound(OutboxStream stream) {
+    if (stream.isCallbackDelayed && areCallbacksDelayed) {
+      delayedStreams.add(stream);
+      return;
+    }
     long delayMillis;
     if (stream.failure == null) {
       delayMillis = computeBackoff(stream.retryCount++, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);

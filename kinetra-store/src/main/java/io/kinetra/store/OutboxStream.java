@@ -68,6 +68,9 @@ final class OutboxStream {
   /** Whether the round has ended. The next begins after the pending transmissions and a backoff. */
   boolean isWaiting;
 
+  /** Whether it has ignored an outcome, because {@code onDeliveryFailure} could not run yet. */
+  boolean isCallbackDelayed;
+
   /** Whether only one message is sent at a time, so that a failure is known to be its own. */
   boolean isProbing;
 
@@ -100,8 +103,13 @@ final class OutboxStream {
     return nextSequence - messages.size();
   }
 
-  void checkRoom() {
-    if (messages.size() >= MAX_MESSAGE_COUNT || byteCount >= MAX_BYTE_COUNT) {
+  /**
+   * A callback that consumes a durable message has twice the limits. Only it makes room in another
+   * outbox, so two full ones would otherwise wait for each other.
+   */
+  void checkRoom(boolean isConsumingMessage) {
+    int factor = isConsumingMessage ? 2 : 1;
+    if (messages.size() >= factor * MAX_MESSAGE_COUNT || byteCount >= factor * MAX_BYTE_COUNT) {
       throw new IllegalStateException(
           "target="
               + target
@@ -110,9 +118,9 @@ final class OutboxStream {
               + " undelivered messages of "
               + byteCount
               + " bytes; the limits are "
-              + MAX_MESSAGE_COUNT
+              + factor * MAX_MESSAGE_COUNT
               + " and "
-              + MAX_BYTE_COUNT);
+              + factor * MAX_BYTE_COUNT);
     }
   }
 

@@ -31,6 +31,8 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     FAILING
   }
 
+  private static final String STOPPED_AT_START = "the actor has stopped in onStart";
+
   private record HeldMessage<M, R>(M message, Reply<R> reply) {}
 
   final DurableKind.Definition<S, M, R> definition;
@@ -47,6 +49,12 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
 
   /** Whether the actor had stopped, and runs only for its streams, without {@code onStart}. */
   private boolean isDormant;
+
+  /** The version before an {@code onStart} on demand, during its callback; or else -1. */
+  private long demandStartVersion = -1;
+
+  /** Whether such an {@code onStart} has only stopped, so that the waiting messages are refused. */
+  private boolean isRefusingMessages;
 
   /** The message that ended the dormancy, while {@code onStart} holds messages. */
   private @Nullable HeldMessage<M, R> heldMessage;
@@ -104,6 +112,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     // A failover follows no message, so only the copy can tell that the actor runs again.
     isPersistRequested |= state.isStopped() && definition.isReplicated();
     state.setStopState(StopState.RUNNING);
+    demandStartVersion = reason == StartReason.ON_DEMAND ? state.getVersion() : -1;
     actor.onStart(this, reason);
   }
 
@@ -179,6 +188,10 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
   }
 
   void handleMessage(M message, Reply<R> reply) {
+    if (isRefusingMessages) {
+      reply.refuse(Refusal.START_FAILED, STOPPED_AT_START);
+      return;
+    }
     String overdueCause = findOverdueCause();
     if (overdueCause != null) {
       reply.refuse(Refusal.UNAVAILABLE, overdueCause);
@@ -217,11 +230,15 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
       }
     }
     String overdueCause = findOverdueCause();
-    if (overdueCause == null) {
+    if (overdueCause != null) {
+      input.refuseTransmission(Refusal.UNAVAILABLE, overdueCause);
+    } else if (!isRefusingMessages) {
       recordActivity();
       runCallback(() -> inputs.handleInput(input));
+    } else if (input.needsActor(state.getSessions())) {
+      input.refuseTransmission(Refusal.START_FAILED, STOPPED_AT_START);
     } else {
-      input.refuseTransmission(Refusal.UNAVAILABLE, overdueCause);
+      runDeliveryStep(() -> inputs.handleInput(input));
     }
   }
 
@@ -293,8 +310,13 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
       if (reminderTimer != null) {
         reminderTimer.runStartReminders();
       }
-      getStopSequence().addStopOutput();
+      if (state.getVersion() == demandStartVersion) {
+        stopAfterRefusals();
+      } else {
+        getStopSequence().addStopOutput();
+      }
     }
+    demandStartVersion = -1;
     writeChanges();
     if (armedWakeUpVersion != state.getWakeUpVersion()) {
       armedWakeUpVersion = state.getWakeUpVersion();
@@ -302,6 +324,17 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
         getReminderTimer().armTimer();
       }
     }
+  }
+
+  /** Each successor would stop in the same way, and pass the waiting messages to the next. */
+  private void stopAfterRefusals() {
+    isRefusingMessages = true;
+    Runnable stop =
+        () -> {
+          isRefusingMessages = false;
+          getStopSequence().addStopOutput();
+        };
+    context.schedule(0, (StoreClaim.Task) () -> runDeliveryStep(stop));
   }
 
   private void writeChanges() {
@@ -410,7 +443,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     } else if (isFailing()) {
       inputGate.closeUntilFailure(writer::getFailure);
     } else {
-      inputGate.setClosed(isEnding() || gate.isBacklogged() || claimChecks.isPending());
+      inputGate.setClosed((isEnding() && !isRefusingMessages) || gate.isBacklogged() || claimChecks.isPending());
     }
     HeldMessage<M, R> released = heldMessage;
     if (released != null && !isDormant && !isHoldingMessages()) {

@@ -123,7 +123,12 @@ abstract class StateContext<S, M, R> extends GatedContext<M, R>
   public <T> void tellDurably(ActorRef<T, ?> target, T message) {
     beginChange();
     requireWakeUps("tellDurably");
-    getOutboxSender().addMessage(target, message);
+    getOutboxSender().addMessage(target, message, inputWork != null && inputWork.isOfDurableMessage());
+    isPersistRequested = true;
+  }
+
+  @Override
+  public void requireWrite() {
     isPersistRequested = true;
   }
 

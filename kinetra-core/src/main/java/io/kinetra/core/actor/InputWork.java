@@ -110,6 +110,10 @@ public final class InputWork {
     }
   }
 
+  public boolean isOfDurableMessage() {
+    return input.isFromActor();
+  }
+
   boolean isOf(Scope scope) {
     return input.isOf(scope);
   }

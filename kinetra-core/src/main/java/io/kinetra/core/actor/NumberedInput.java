@@ -162,9 +162,15 @@ public final class NumberedInput<M, R> implements Reply<R> {
     }
   }
 
-  /** Returns false if this only maintains a sender's session, or repeats one of its messages. */
+  /** Returns false if this only maintains a sender's session, or repeats its message or a key. */
   public boolean needsActor(InputSessions sessions) {
-    return !isFromActor() || sessions.getSenders().isNextInput(streamId, header);
+    long nowSeconds = activation.getWallTime().getEpochSecond();
+    return switch (header.origin()) {
+      case CLIENT -> true;
+      case ACTOR -> sessions.getSenders().isNextInput(streamId, header);
+      case KEY ->
+          sessions.getTable(header.origin()).findSession(streamId, header, nowSeconds) == null;
+    };
   }
 
   long getRemainingNanos() {

@@ -1,0 +1,164 @@
+package io.kinetra.testkit;
+
+import static io.kinetra.testkit.ScriptedCluster.CREDIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
+import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.DurableContext;
+import io.kinetra.testkit.ScriptedCluster.Script;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A confirmed durable message is delivered or reported, whatever else its sender does. */
+class OutboxProgressTest {
+  private static final int OUTBOX_LIMIT = 1_024;
+  private static final Script THROW =
+      context -> {
+        throw new IllegalStateException("planted");
+      };
+
+  private final ScriptedCluster actors = new ScriptedCluster();
+  private int callbackCount;
+
+  private void start(boolean isReplicated) {
+    actors.definition = isReplicated ? actors.definition.withReplication() : actors.definition;
+    actors.start(SimulatedCluster.builder(1, 3)).runFor(Duration.ofSeconds(3));
+  }
+
+  @AfterEach
+  void closeCluster() {
+    actors.cluster.close();
+  }
+
+  private Script createSender(String receiver, Script script, int count) {
+    long message = actors.createMessage(script);
+    return context -> {
+      for (int index = 0; index < count; index++) {
+        context.tellDurably(actors.kind.getRef(receiver), message);
+      }
+    };
+  }
+
+  private void tellRepeatedly(String name, Script script, int intervalMillis, int seconds) {
+    for (int millis = 0; millis < 1_000 * seconds; millis += intervalMillis) {
+      actors.tell(name, script);
+      actors.cluster.runFor(Duration.ofMillis(intervalMillis));
+    }
+  }
+
+  private Script createRefusal() {
+    return context -> actors.takeReply().refuse(Refusal.NOT_FOUND, "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainsAFullOutboxAlthoughEveryMessageThrows(boolean isReplicated) {
+    start(isReplicated);
+    actors.tell("shop", createSender("ledger", CREDIT, OUTBOX_LIMIT), THROW);
+
+    tellRepeatedly("shop", THROW, 2, 2);
+
+    assertThat(actors.readBalance("ledger")).isEqualTo(OUTBOX_LIMIT);
+  }
+
+  @Test
+  void refundsAlthoughOtherMessagesThrowOften() {
+    start(false);
+    actors.deliveryFailureScript = context -> callbackCount++;
+    actors.tell("shop", createSender("ann", createRefusal(), 1), THROW);
+
+    tellRepeatedly("shop", THROW, 70, 5);
+
+    assertThat(callbackCount).isOne();
+  }
+
+  @Test
+  void deliversToOtherReceiversWhileARefundThrows() {
+    start(false);
+    actors.deliveryFailureScript =
+        context -> {
+          callbackCount++;
+          THROW.accept(context);
+        };
+    actors.tell("shop", createSender("ann", createRefusal(), 1));
+    actors.runSeconds(1);
+
+    tellRepeatedly("shop", createSender("ledger", CREDIT, 10), 100, 5);
+    actors.runSeconds(1);
+
+    assertThat(actors.readBalance("ledger")).isEqualTo(500);
+    assertThat(callbackCount).isBetween(2, 10);
+  }
+
+  @Test
+  void limitsTheRestartsThatAFailingMessageToItselfCauses() {
+    start(false);
+    actors.startScript = context -> callbackCount++;
+    actors.tell("shop", createSender("shop", THROW, 10));
+
+    tellRepeatedly("shop", context -> {}, 10, 5);
+
+    assertThat(callbackCount).isLessThan(15);
+  }
+
+  @Test
+  void answersTheMessagesOfTwoFullOutboxes() {
+    start(false);
+    actors.readBalance("ann");
+    actors.readBalance("bob");
+
+    actors.tell("ann", createSender("bob", createSender("ann", CREDIT, 1), OUTBOX_LIMIT));
+    actors.tell("bob", createSender("ann", createSender("bob", CREDIT, 1), OUTBOX_LIMIT));
+    actors.runSeconds(10);
+
+    assertThat(actors.readBalance("ann")).isEqualTo(OUTBOX_LIMIT);
+    assertThat(actors.readBalance("bob")).isEqualTo(OUTBOX_LIMIT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backsOffAndReportsAReceiverThatStopsInItsStart(boolean isReplicated) {
+    start(isReplicated);
+    actors.startScript =
+        context -> {
+          if (context.getSelf().getName().equals("match")) {
+            callbackCount++;
+            context.stop();
+          }
+        };
+
+    actors.ask("ann", createSender("match", CREDIT, 1));
+    actors.runSeconds(30);
+
+    assertThat(callbackCount).isLessThan(10);
+    assertThat(actors.cluster.getEvents().getApplicationFailures().toString())
+        .contains("has failed a durable message", "has stopped in onStart");
+    actors.startScript = context -> {};
+    actors.runSeconds(40);
+    assertThat(actors.readBalance("match")).isOne();
+  }
+
+  @Test
+  void repeatsTheOutcomeOfTheKeyThatHasFinishedAnActor() {
+    start(false);
+    long finish = actors.createMessage(CREDIT.andThen(DurableContext::stop)::accept);
+    assertThat(askOnce("k", finish)).isInstanceOf(Outcome.Ok.class);
+    actors.startScript = DurableContext::stop;
+
+    assertThat(askOnce("k", finish)).isInstanceOf(Outcome.Ok.class);
+    assertThat(askOnce("other", finish)).isEqualTo(new Outcome.Refused<>(Refusal.START_FAILED));
+    assertThat(actors.tryAsk("match", CREDIT))
+        .isEqualTo(new Outcome.Refused<>(Refusal.START_FAILED));
+  }
+
+  private Outcome<Long> askOnce(String key, long message) {
+    return actors.cluster.call(
+        0,
+        (system, callback) -> system.askOnce(actors.kind.getRef("match"), key, message, callback));
+  }
+}
