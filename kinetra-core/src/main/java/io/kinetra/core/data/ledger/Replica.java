@@ -524,7 +524,7 @@ final class Replica implements RowClient.Listener {
             probedWithdrawalNumber = withdrawalNumber;
             isRestartable = false;
             hasRival = false; // A rival asks the row, which now tells of this activation.
-            wakeUps.scheduleRefresh(isEnded ? 0 : written.refreshDelayMillis(), this::advance);
+            wakeUps.scheduleRefresh(written.refreshDelayMillis(), this::advance);
             setMark(newMark);
           } else {
             setPhase(Phase.FENCED);
@@ -562,6 +562,7 @@ final class Replica implements RowClient.Listener {
     phase = next;
     if (next == Phase.CLOSED) {
       records.close();
+      wakeUps.close();
     }
     hasServed |= next == Phase.SERVING;
     updateIncompleteCount(1);

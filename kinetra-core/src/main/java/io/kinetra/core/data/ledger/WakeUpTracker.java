@@ -50,6 +50,9 @@ final class WakeUpTracker {
   /** An activation that ends before its restore is FINISHED too, but has requested no wake-up. */
   void handleEnd(StopReason reason) {
     isStopped |= reason == StopReason.FINISHED && requestedWakeUp.length > 0;
+  }
+
+  void close() {
     refreshTimer.cancel();
   }
 
