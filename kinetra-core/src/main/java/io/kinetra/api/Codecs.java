@@ -61,8 +61,8 @@ public final class Codecs {
    * <p>Two releases understand each other if components are only appended: a reader skips those it
    * does not know and fills missing ones with zero, null or an empty collection. Subtypes and enum
    * constants are identified by their simple names, so they may be added and reordered. A Protobuf
-   * message needs its descriptor. It may gain fields, and each must keep its number, type and JSON
-   * name.
+   * message needs its descriptor. It may gain fields, and each must keep its number, type, JSON
+   * name and default value. It may nest 100 deep, and its unknown fields are not encoded.
    *
    * @throws IllegalArgumentException naming the first component of an unsupported type
    */
