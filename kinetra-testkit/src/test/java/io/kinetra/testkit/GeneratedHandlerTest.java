@@ -1,0 +1,163 @@
+package io.kinetra.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Placement;
+import io.kinetra.api.RetryPolicy;
+import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.testkit.GeneratedHandlers.Action;
+import io.kinetra.testkit.GeneratedHandlers.Attempt;
+import io.kinetra.testkit.GeneratedHandlers.Program;
+import io.kinetra.testkit.GeneratedHandlers.Trigger;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs {@link GeneratedHandlers} beside failing saves, and either drains or crashes. The seed's
+ * remainder by 4 selects between those, and whether the kind is replicated.
+ */
+class GeneratedHandlerTest {
+  private static final int NODE_COUNT = 4;
+  private static final int REQUEST_COUNT = 300;
+
+  private final FailingStore store = new FailingStore();
+  private final BitSet savedIds = new BitSet();
+  private GeneratedHandlers handlers;
+  private SimulatedCluster cluster;
+  private RandomGenerator random;
+  private boolean hasCrashes;
+
+  @SimulationTest(seedCount = 24)
+  void takesEachEffectOnceAndNoneOfACallbackThatThrows(SimulationRun run) {
+    random = run.getRandom();
+    boolean isReplicated = run.getSeed() % 2 == 0;
+    hasCrashes = run.getSeed() % 4 >= 2;
+    handlers = new GeneratedHandlers(random, isReplicated, hasCrashes);
+    run.allowApplicationFailures();
+    cluster = run.startCluster(NODE_COUNT, store, handlers).runFor(Duration.ofSeconds(5));
+    cluster.create(0, handlers.observer.getRef("o"), Placement.LOCAL);
+
+    // Replication covers one crash in a minute.
+    int faultInterval = isReplicated && hasCrashes ? REQUEST_COUNT : REQUEST_COUNT / 3;
+    for (int index = 0; index < REQUEST_COUNT; index++) {
+      sendRequest();
+      if (index % faultInterval == faultInterval / 2) {
+        injectFault();
+      }
+    }
+    store.failingSaveName = null;
+    cluster.runFor(Duration.ofSeconds(15));
+    handlers.isQuiet = true;
+    cluster.runFor(Duration.ofSeconds(45));
+
+    assertThat(handlers.expectedMoves).doesNotContainValue(true);
+    readSavedIds();
+    assertThat(handlers.violations).isEmpty();
+    assertThat(savedIds.cardinality()).isGreaterThan(REQUEST_COUNT);
+    handlers.programs.forEach(this::checkProgram);
+  }
+
+  private String selectName() {
+    return "g" + random.nextInt(GeneratedHandlers.ACTOR_COUNT);
+  }
+
+  private void sendRequest() {
+    boolean isKeyed = random.nextBoolean();
+    long id = handlers.generateProgram(isKeyed ? Trigger.KEYED_CALL : Trigger.REQUEST, 0).id;
+    ActorRef<Long, long[]> target = handlers.kind.getRef(selectName());
+    cluster.execute(
+        0,
+        system -> {
+          if (isKeyed) {
+            system.retry(RetryPolicy.IDEMPOTENT, () -> system.askOnce(target, "k" + id, id));
+          } else {
+            system.ask(target, id);
+          }
+        });
+    if (random.nextInt(8) == 0) {
+      store.failingSaveName = random.nextBoolean() ? selectName() : null;
+    }
+    cluster.runFor(
+        Duration.ofNanos(random.nextInt(random.nextBoolean() ? 200_000_000 : 3_000_000)));
+  }
+
+  /** A crash follows the output of a timer or a tick, whose cause a repeat must not run again. */
+  private void injectFault() {
+    int node = 1 + random.nextInt(NODE_COUNT - 1);
+    if (hasCrashes) {
+      handlers.lastDeferredOutput = null;
+      while (handlers.lastDeferredOutput == null
+          || cluster.findNode(handlers.lastDeferredOutput.host) == 0) {
+        sendRequest();
+      }
+      node = cluster.findNode(handlers.lastDeferredOutput.host);
+      cluster.crash(node);
+    } else {
+      cluster.leave(node);
+      for (int count = 0; count < 20 && cluster.isRunning(node); count++) {
+        sendRequest();
+      }
+    }
+    store.failingSaveName = null;
+    int stoppedNode = node;
+    cluster.runUntil("the exit", Duration.ofSeconds(40), () -> !cluster.isRunning(stoppedNode));
+    cluster.runFor(Duration.ofSeconds(hasCrashes ? 8 : 1)).restart(node);
+    cluster.runUntilConverged(Duration.ofSeconds(60));
+  }
+
+  private void readSavedIds() {
+    addSavedIds(cluster.ask(0, handlers.archive.getRef("a"), new long[0]));
+    for (int index = 0; index < GeneratedHandlers.ACTOR_COUNT; index++) {
+      addSavedIds(cluster.ask(0, handlers.kind.getRef("g" + index), GeneratedHandlers.READ));
+    }
+  }
+
+  private void addSavedIds(Outcome<long[]> outcome) {
+    assertThat(outcome).isInstanceOf(Outcome.Ok.class);
+    savedIds.or(BitSet.valueOf(((Outcome.Ok<long[]>) outcome).value()));
+  }
+
+  private List<Attempt> listSavedAttempts(Program program) {
+    return program.attempts.stream().filter(attempt -> savedIds.get(attempt.id)).toList();
+  }
+
+  private void checkProgram(Program program) {
+    List<Attempt> saved = listSavedAttempts(program);
+    assertThat(saved).as("the saved attempts of %s", program).hasSizeLessThan(2);
+    // The outputs of a reminder that persists nothing may be repeated.
+    if (program.trigger != Trigger.REMINDER || program.hasAction(Action.PERSIST)) {
+      assertThat(program.attempts.stream().filter(attempt -> attempt.hasOutputLeft))
+          .as("the attempts of %s whose output has left", program)
+          .hasSizeLessThan(2);
+    }
+    program.attempts.forEach(this::checkAttempt);
+    for (GeneratedHandlers.Step step : program.steps) {
+      Trigger trigger = step.child() == null ? null : step.child().trigger;
+      if (trigger == Trigger.DURABLE_MESSAGE || trigger == Trigger.REFUSED_MESSAGE) {
+        assertThat(listSavedAttempts(step.child()))
+            .as("the saved attempts of %s, which %s sends", step.child(), program)
+            .hasSameSizeAs(saved);
+      }
+    }
+  }
+
+  private void checkAttempt(Attempt attempt) {
+    Program program = attempt.program;
+    boolean isSaved = savedIds.get(attempt.id);
+    boolean isRepeatedBySender =
+        program.trigger == Trigger.KEYED_CALL || program.trigger == Trigger.DURABLE_MESSAGE;
+    if (!attempt.isComplete) {
+      assertThat(isSaved || attempt.hasOutputLeft)
+          .as("an effect of the failed %s", program)
+          .isFalse();
+    } else if (!hasCrashes && !isRepeatedBySender) {
+      assertThat(isSaved).as("whether %s is saved without a crash", program).isTrue();
+    } else if (attempt.hasOutputLeft && (isRepeatedBySender || program.hasAction(Action.PERSIST))) {
+      assertThat(isSaved).as("whether %s is saved before its output", program).isTrue();
+    }
+  }
+}
