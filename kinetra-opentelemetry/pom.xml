@@ -22,4 +22,20 @@
     <dependency><groupId>io.opentelemetry</groupId><artifactId>opentelemetry-exporter-otlp</artifactId><version>${opentelemetry.version}</version><scope>test</scope></dependency>
     <dependency><groupId>io.opentelemetry.proto</groupId><artifactId>opentelemetry-proto</artifactId><version>1.11.0-alpha</version><scope>test</scope></dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Puts this jar where `./kinetra package` finds it, off the command's class path. -->
+    <profile>
+      <id>launcher</id>
+      <activation><property><name>launcher.directory</name></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <configuration><outputDirectory>${launcher.directory}/opentelemetry</outputDirectory></configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -1,6 +1,7 @@
 package io.kinetra.node;
 
 import io.kinetra.api.Application;
+import io.kinetra.core.actor.FailureText;
 import java.io.IOException;
 import java.net.URL;
 import java.nio.file.Files;
@@ -9,11 +10,17 @@ import java.sql.Driver;
 import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Loads the {@link Application}s that the jars of {@code --app} declare as services. */
 public final class ApplicationLoader {
+  /** A chain of causes can be a cycle. */
+  private static final int MAX_CAUSE_COUNT = 10;
+
   private ApplicationLoader() {}
 
   /**
@@ -43,8 +50,7 @@ public final class ApplicationLoader {
       ServiceLoader.load(Driver.class, loader).forEach(registeredDriver -> {});
       ServiceLoader.load(Application.class, loader).forEach(applications::add);
     } catch (ServiceConfigurationError | LinkageError e) {
-      throw new IllegalArgumentException(
-          "app " + jars + ": " + e + (e.getCause() == null ? "" : ": " + e.getCause()), e);
+      throw new IllegalArgumentException("app " + jars + ": " + describeCauses(e), e);
     }
     if (applications.isEmpty()) {
       throw new IllegalArgumentException(
@@ -55,5 +61,21 @@ public final class ApplicationLoader {
               + Application.class.getName());
     }
     return applications;
+  }
+
+  /**
+   * Returns the chain of causes, and the line of the static initializer that has failed, if any.
+   */
+  private static String describeCauses(Throwable failure) {
+    List<Throwable> chain =
+        Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+            .limit(MAX_CAUSE_COUNT)
+            .toList();
+    return chain.stream().map(FailureText::describe).collect(Collectors.joining(": "))
+        + FailureText.listFrames(chain.get(chain.size() - 1)).stream()
+            .filter(frame -> frame.getMethodName().equals("<clinit>"))
+            .findFirst()
+            .map(frame -> " at " + frame)
+            .orElse("");
   }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kinetra.api.Application;
+import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.node.storage.FileTrees;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.io.IOException;
@@ -55,6 +56,22 @@ class ApplicationLoaderTest {
                 .run(null, null, null, "-cp", classPath, source.toString()))
         .isZero();
     declareService("Game");
+  }
+
+  /** An application whose static field cannot be initialized. */
+  public static final class BrokenGame implements Application {
+    static final int LIMIT = Integer.parseInt("many");
+
+    @Override
+    public void configure(ApplicationBuilder builder) {}
+  }
+
+  @Test
+  void namesTheCauseAndTheLineOfAFailingStaticField() throws IOException {
+    declareService(BrokenGame.class.getName());
+
+    assertThatThrownBy(() -> ApplicationLoader.loadApplications(List.of(directory)))
+        .hasMessageContainingAll("NumberFormatException", "many", "BrokenGame.<clinit>");
   }
 
   /** Writes the jar in place, as {@code cp} does. */

@@ -178,8 +178,7 @@ final class ActorCalls {
           if (gateway.countRevokedGrants(caller, target) == revocationCount) {
             callback.accept(refusal);
           } else {
-            failures.runUnlessRefused(
-                refusal, () -> authorize(caller, target, callback), callback::accept);
+            failures.runUnlessRefused(refusal, () -> authorize(caller, target, callback), callback);
           }
         };
     this.<Boolean>consultHook(

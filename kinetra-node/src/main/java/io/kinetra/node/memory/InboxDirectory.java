@@ -58,10 +58,15 @@ final class InboxDirectory {
   /** Creates the inbox of {@code address}, and removes those that ended processes have left. */
   Inbox createInbox(NodeAddress address) throws IOException {
     Path ownName = getFile(address).getFileName();
+    // A container restarts in another PID namespace, where process ids say nothing. But this node
+    // has bound the address, so its earlier owner in this network namespace has ended.
+    String addressSuffix = "-" + ownName.toString().substring(processNamespace.length());
     try (SecureDirectoryStream<Path> files = openDirectory()) {
       for (Path file : files) {
-        if (file.getFileName().toString().startsWith(processNamespace)) {
-          removeIfAbandoned(files, file.getFileName(), /* isReplaced= */ file.endsWith(ownName));
+        String name = file.getFileName().toString();
+        boolean isReplaced = name.endsWith(addressSuffix);
+        if (isReplaced || name.startsWith(processNamespace)) {
+          removeIfAbandoned(files, file.getFileName(), isReplaced);
         }
       }
       try (FileChannel channel = openFile(files, ownName, StandardOpenOption.CREATE_NEW)) {

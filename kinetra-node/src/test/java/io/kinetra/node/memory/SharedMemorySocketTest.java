@@ -235,6 +235,27 @@ class SharedMemorySocketTest {
         });
   }
 
+  @Test
+  void removesTheInboxThatItsAddressHadInAnotherPidNamespace() throws IOException {
+    Peer predecessor = createPeer(0);
+    Peer neighbor = createPeer(0);
+    Path directory = root.toFile().listFiles()[0].toPath();
+    for (Path file : FileTrees.listFiles(directory)) {
+      Files.move(file, directory.resolve(file.getFileName().toString().replaceFirst("\\d+", "1")));
+    }
+    peers.remove(predecessor);
+    predecessor.socket.close();
+
+    new Peer(predecessor.address, 0);
+
+    assertThat(FileTrees.listFiles(directory))
+        .hasSize(2)
+        .filteredOn(file -> file.getFileName().toString().startsWith("1-"))
+        .singleElement()
+        .asString()
+        .endsWith("-" + neighbor.address.port());
+  }
+
   private long countMappings(Peer peer) throws IOException {
     return Files.readAllLines(Path.of("/proc/self/maps")).stream()
         .filter(
