@@ -62,7 +62,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
   private final AtomicInteger acceptanceCount = new AtomicInteger();
 
   /** That of the last row that the node has not refused, or 0 after a takeover. */
-  private long acceptedNumber;
+  private volatile long acceptedNumber;
 
   /** Stands in for the view's epoch while that has none, as before wire version 6. */
   private StoreEpoch localEpoch = StoreEpoch.NONE;
@@ -182,6 +182,11 @@ final class EpochGuard implements StoreEpochLink.Guard {
   @Override
   public int getAcceptanceCount() {
     return acceptanceCount.get();
+  }
+
+  @Override
+  public long getAcceptedNumber() {
+    return acceptedNumber;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static io.kinetra.testkit.ReplicatedCluster.READ;
 import static io.kinetra.testkit.ReplicatedCluster.REPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.Outcome;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.sim.SimulatedCluster;
@@ -215,8 +216,7 @@ class FinalStateTest {
   }
 
   @SimulationTest(seedCount = 3)
-  void offersTheNewestStatesAfterAStopWithoutAQuorum(SimulationRun run) {
-    counters.acceptsLoss = true;
+  void reportsNoLossAfterAStopWithoutAQuorum(SimulationRun run) {
     cluster = counters.start(run.buildCluster(2));
     run.allowOutage(cluster);
 
@@ -225,18 +225,20 @@ class FinalStateTest {
     assertStates(2);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "only a running process counts as the survivor of a recovery",
-      withExceptions = AssertionError.class)
-  void reportsNoLossAfterAStopWithoutAQuorum() {
-    try (SimulatedCluster started = counters.start(SimulatedCluster.builder(1, 2))) {
-      cluster = started;
+  /** In between, that node has held newer copies, which a crash has lost. */
+  @SimulationTest(seedCount = 3)
+  void countsNoSecondReaderOfTheSameStatesAsASurvivor(SimulationRun run) {
+    cluster = counters.start(run.buildCluster(2));
+    run.allowOutage(cluster);
+    stopSurvivorWithoutQuorum();
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(3));
 
-      stopSurvivorWithoutQuorum();
+    cluster.crash(0, 1);
+    restartNodes(0, 1);
+    counters.runSeconds(20);
 
-      assertStates(2);
-    }
+    names.forEach(
+        name -> assertThat(counters.tryAsk(name, READ)).isInstanceOf(Outcome.Refused.class));
   }
 
   @Test

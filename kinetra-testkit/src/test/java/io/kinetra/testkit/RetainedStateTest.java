@@ -236,6 +236,23 @@ class RetainedStateTest {
   }
 
   @SimulationTest(seedCount = 3)
+  void continuesAfterADrainBesideTheCrashOfTheZoneWithTheQuorum(SimulationRun run) {
+    cluster = counters.start(run.buildCluster(4).setZoneCount(2));
+    run.allowOutage(cluster);
+    names = counters.startCounters(40);
+    counters.runSeconds(1);
+    replicateAll();
+
+    cluster.leave(2).runFor(Duration.ofMillis(2)).crash(0, 1);
+    counters.runSeconds(5);
+    cluster.restart(0, 1);
+    counters.runSeconds(25);
+
+    assertStates(2);
+    assertThat(cluster.isRunning(2)).isFalse();
+  }
+
+  @SimulationTest(seedCount = 3)
   void continuesAfterTwoOfThreeHostsStopWithoutTheStore(SimulationRun run) {
     startCounters(run, 3);
     counters.store.isDown = true;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
 import io.kinetra.core.config.Config;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
@@ -47,11 +48,26 @@ class ReplicatedStopTest {
           .toKind()
           .withParallelExecution();
 
+  private final CompletableFuture<String> blockedHost = new CompletableFuture<>();
+  private final CompletableFuture<Void> handlerRelease = new CompletableFuture<>();
+
+  private final ActorKind<Long, Long> blocker =
+      ActorKind.<Long, Long>of(
+              "blocker",
+              Codecs.LONG,
+              Codecs.LONG,
+              () ->
+                  (context, message, reply) -> {
+                    blockedHost.complete(context.getNodeAddress());
+                    handlerRelease.join();
+                  })
+          .withActivationOnDemand();
+
   @AutoClose private final PostgresServer database = new PostgresServer();
 
   @AutoClose
   private final EmbeddedCluster cluster =
-      new EmbeddedCluster(NODE_COUNT, 2, builder -> builder.addKind(MAXIMUM));
+      new EmbeddedCluster(NODE_COUNT, 2, builder -> builder.addKind(MAXIMUM).addKind(blocker));
 
   private final List<KinetraNode> nodes = new ArrayList<>();
   @TempDir private Path directory;
@@ -96,9 +112,8 @@ class ReplicatedStopTest {
     }
   }
 
-  @Test
-  void completesTheRowsFromTheDataDirectoriesOfAllFormerCores() throws Exception {
-    startNodes(2);
+  private void startActors(int coreCount) throws Exception {
+    startNodes(coreCount);
     nodes.get(0).initialize();
     waitUntil(
         () ->
@@ -107,6 +122,63 @@ class ReplicatedStopTest {
                     node -> node.isReady() && node.getStatus().members().size() == NODE_COUNT));
     waitForStates(1, 1);
     waitUntil(() -> database.queryNumber(OPEN_ROWS_SQL) == NAME_COUNT);
+  }
+
+  @Test
+  void writesTheFinalStatesWhileAHandlerKeepsTheLoop() throws Exception {
+    startActors(1);
+    try {
+      var unused = nodes.get(0).ask(blocker.getRef("b"), 0L);
+      String host = blockedHost.get();
+      KinetraNode node =
+          nodes.stream().filter(n -> n.getAddress().toString().equals(host)).findAny().get();
+
+      node.forceDrain().exceptionally(timeout -> null).join();
+
+      assertThat(directory.resolve("node-" + nodes.indexOf(node) + "/final_states")).exists();
+    } finally {
+      handlerRelease.complete(null);
+    }
+  }
+
+  @Test
+  void usesNoFinalStateOnARestoredDatabase() throws Exception {
+    startActors(1);
+    String backup = database.getDirectory().resolve("backup.dump").toString();
+    database.runClient("pg_dump", "--format=custom", "--table=kinetra_*", "--file=" + backup);
+    database.crash();
+    waitForStates(2, 2);
+    stopNodes();
+    database.start();
+    database.runClient("pg_restore", "--clean", "--if-exists", "--single-transaction", backup);
+    startNodes(1);
+
+    waitUntil(() -> tryAcceptStore(nodes.get(0)));
+
+    for (int index = 0; index < NAME_COUNT; index++) {
+      String name = "n" + index;
+      waitUntil(
+          () -> {
+            Outcome<Long> outcome = nodes.get(0).ask(MAXIMUM.getRef(name), 0L).get();
+            assertThat(outcome).as(name).isNotInstanceOf(Outcome.Ok.class);
+            return outcome instanceof Outcome.Refused<Long> refused
+                && refused.reason() == Refusal.STATE_LOST;
+          });
+    }
+  }
+
+  private static boolean tryAcceptStore(KinetraNode node) {
+    try {
+      node.acceptStore();
+      return true;
+    } catch (IOException notJoined) {
+      return false;
+    }
+  }
+
+  @Test
+  void completesTheRowsFromTheDataDirectoriesOfAllFormerCores() throws Exception {
+    startActors(2);
     database.crash();
     waitForStates(2, 2);
 

@@ -42,6 +42,9 @@ public final class StoreEpochLink {
      */
     int getAcceptanceCount();
 
+    /** Returns the latest epoch that began without the earlier ones' saves, or 0 if none is known. */
+    long getAcceptedNumber();
+
     /** Returns whether another cluster or recovery has the store now. */
     boolean isTakenOver();
 

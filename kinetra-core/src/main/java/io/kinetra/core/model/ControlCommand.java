@@ -101,6 +101,12 @@ public sealed interface ControlCommand {
   /** From the data loop: {@code generation} has ended, and left no suspended actor to reclaim. */
   record ReportNoActors(int generation) implements ControlCommand {}
 
+  /**
+   * From the data loop: it has all states and copies with which the member at {@code address}
+   * stopped in the view {@code viewNumber}.
+   */
+  record ReportFinalView(NodeAddress address, int viewNumber) implements ControlCommand {}
+
   /** From the data loop: how far its registry entries have reached their primaries. */
   record CompleteView(int generation, ViewCompletion completion) implements ControlCommand {}
 

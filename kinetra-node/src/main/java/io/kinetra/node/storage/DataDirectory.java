@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The locked directory of one node. It holds {@code lock}, {@code version}, {@code hint}, {@code
- * store_id} and {@code final_states}.
+ * store_id}, {@code final_states} and {@code final_view}.
  */
 public final class DataDirectory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
@@ -153,10 +153,10 @@ public final class DataDirectory implements Closeable {
    * @param unusedDirectories those of cores that no longer run, whose states this one adopts
    */
   public List<FinalState> readFinalStates(List<Path> unusedDirectories) {
-    List<FinalState> states = finalStateFile.read();
+    List<FinalState> states = finalStateFile.read(hintFile::syncDirectory);
     for (Path directory : unusedDirectories) {
       FinalStateFile file = new FinalStateFile(directory);
-      states.addAll(file.read());
+      file.read(new HintFile(directory)::syncDirectory).forEach(state -> states.add(state.withView(null)));
       adoptedFiles.add(file);
     }
     return states;
@@ -169,7 +169,7 @@ public final class DataDirectory implements Closeable {
       if (!states.isEmpty()) {
         hintFile.syncDirectory();
         LOGGER.warn(
-            "The checkpoint store lacks {} replicated states. Restart this node with its data"
+            "The checkpoint store may lack {} replicated states and copies. Restart this node with its data"
                 + " directory, which has them",
             states.size());
       }

@@ -1,5 +1,9 @@
 package io.kinetra.node.storage;
 
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.Optional;
+import io.kinetra.core.data.ledger.FinalView;
 import io.kinetra.config.PrivateFiles;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
@@ -36,14 +40,21 @@ import org.slf4j.LoggerFactory;
 /**
  * The replicated states that a stopped node could not write to the store. Each entry is its length
  * (int32), its CRC-32C (int32), a format byte and the components of a {@link FinalState}. Release
- * 0.4.0 neither writes nor reads those after the state.
+ * 0.4.0 neither writes nor reads those after the state. The file {@code final_view} has one such
+ * entry: the format byte, the number and the total length of the states, and their {@link FinalView}.
  */
 final class FinalStateFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final int FORMAT = 1;
+  private static final List<Source> SOURCES = List.of(Source.values());
+
+  interface DirectorySyncer {
+    void sync() throws IOException;
+  }
 
   private final Path file;
   private final Path unreadFile;
+  private final Path viewFile;
 
   /** The files of which {@link #read} has left out entries, which {@link #write} must keep. */
   private final Set<Path> incompleteFiles = new HashSet<>();
@@ -51,47 +62,63 @@ final class FinalStateFile {
   FinalStateFile(Path directory) {
     file = directory.resolve("final_states");
     unreadFile = directory.resolve("final_states.unread");
+    viewFile = directory.resolve("final_view");
   }
 
-  /** Returns every entry that can be read, also of a file that an earlier process could not. */
-  List<FinalState> read() {
-    List<FinalState> states = new ArrayList<>();
-    for (Path source : List.of(file, unreadFile)) {
-      try {
-        if (Files.exists(source)) {
-          readEntries(source, states);
-        }
-      } catch (IOException e) {
-        incompleteFiles.add(source);
-        LOGGER.warn("Cannot read all of {}: {}", source, e.toString());
+  /**
+   * Returns every entry that can be read, also of a file that an earlier process could not. It
+   * deletes the view, which {@code directorySyncer} must make durable.
+   */
+  List<FinalState> read(DirectorySyncer directorySyncer) {
+    List<FinalState> states = readEntries(file, FinalStateFile::decodeEntry);
+    // Release 0.4.0 may have replaced the states, with shorter entries.
+    int count = incompleteFiles.contains(file) ? -1 : states.size();
+    List<Optional<FinalView>> views =
+        readEntries(
+            viewFile,
+            entry ->
+                entry.readVarInt() == count && entry.readLong() == file.toFile().length()
+                    ? Optional.of(FinalView.read(entry))
+                    : Optional.empty());
+    try {
+      if (Files.deleteIfExists(viewFile)) {
+        directorySyncer.sync();
+        views.forEach(view -> states.replaceAll(state -> state.withView(view.orElse(null))));
       }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot delete {}, so the node does not use it: {}", viewFile, e.toString());
     }
+    states.addAll(readEntries(unreadFile, FinalStateFile::decodeEntry));
     return states;
   }
 
-  /** Skips a damaged entry by its length, and throws at the end if there was one. */
-  private static void readEntries(Path source, List<FinalState> states) throws IOException {
-    int skippedCount = 0;
+  /** Skips a damaged entry by its length. */
+  private <T> List<T> readEntries(Path source, Function<WireReader, T> decoder) {
+    List<T> entries = new ArrayList<>();
+    if (!Files.exists(source)) {
+      return entries;
+    }
+    int entryCount = 0;
     try (DataInputStream input =
         new DataInputStream(new BufferedInputStream(new FileInputStream(source.toFile())))) {
-      for (long remaining = Files.size(source); remaining > 0; ) {
+      for (long remaining = Files.size(source); remaining > 0; entryCount++) {
         int length = input.readInt();
         int checksum = input.readInt();
         remaining -= 2L * Integer.BYTES + length;
         if (length <= 0 || remaining < 0) {
           throw new IOException("an entry has the invalid length=" + length);
         }
-        FinalState state = tryDecodeEntry(input.readNBytes(length), checksum);
-        if (state == null) {
-          skippedCount++;
-        } else {
-          states.add(state);
-        }
+        tryDecode(input.readNBytes(length), checksum, decoder).ifPresent(entries::add);
       }
+      if (entries.size() < entryCount) {
+        throw new IOException(
+            (entryCount - entries.size()) + " entries are damaged or have a later format");
+      }
+    } catch (IOException e) {
+      incompleteFiles.add(source);
+      LOGGER.warn("Cannot read all of {}: {}", source, e.toString());
     }
-    if (skippedCount > 0) {
-      throw new IOException(skippedCount + " entries are damaged or have a later format");
-    }
+    return entries;
   }
 
   /**
@@ -101,13 +128,14 @@ final class FinalStateFile {
   void write(List<FinalState> states) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.deleteIfExists(temporaryFile);
+    Files.deleteIfExists(viewFile);
     // An interrupted append must not lose what the replaced file had.
     boolean canAppend = !Files.exists(file);
     Map<Boolean, List<FinalState>> statesByIsAppended =
         states.stream().collect(Collectors.partitioningBy(state -> canAppend && !state.isProven()));
     if (!states.isEmpty()) {
       PrivateFiles.createFile(temporaryFile).close();
-      appendEntries(temporaryFile, Objects.requireNonNull(statesByIsAppended.get(false)));
+      appendEntries(temporaryFile, Objects.requireNonNull(statesByIsAppended.get(false)), FinalStateFile::encodeEntry);
     }
     if (incompleteFiles.remove(file) && Files.exists(file)) {
       Files.move(file, unreadFile, StandardCopyOption.ATOMIC_MOVE);
@@ -117,19 +145,33 @@ final class FinalStateFile {
       Files.deleteIfExists(file);
     } else {
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      appendEntries(file, Objects.requireNonNull(statesByIsAppended.get(true)));
+      appendEntries(file, Objects.requireNonNull(statesByIsAppended.get(true)), FinalStateFile::encodeEntry);
+      writeView(states);
     }
     if (!incompleteFiles.contains(unreadFile)) {
       Files.deleteIfExists(unreadFile);
     }
   }
 
-  private static void appendEntries(Path target, List<FinalState> states) throws IOException {
+  private void writeView(List<FinalState> states) throws IOException {
+    FinalView view = states.get(0).view();
+    if (view != null && states.stream().allMatch(state -> state.view() != null)) {
+      long length = Files.size(file);
+      PrivateFiles.createFile(viewFile).close();
+      appendEntries(
+          viewFile,
+          List.of(view),
+          (value, entry) -> value.write(entry.writeVarLong(states.size()).writeLong(length)));
+    }
+  }
+
+  private static <T> void appendEntries(
+      Path target, List<T> values, BiConsumer<T, WireWriter> encoder) throws IOException {
     try (FileOutputStream stream = new FileOutputStream(target.toFile(), /* append= */ true)) {
       DataOutputStream output = new DataOutputStream(new BufferedOutputStream(stream, 1 << 16));
       WireWriter entry = new WireWriter();
-      for (FinalState state : states) {
-        encodeEntry(state, entry.clear());
+      for (T value : values) {
+        encoder.accept(value, entry.clear().writeByte(FORMAT));
         output.writeInt(entry.getLength());
         output.writeInt(computeChecksum(entry.getBuffer(), entry.getLength()));
         output.write(entry.getBuffer(), 0, entry.getLength());
@@ -142,29 +184,30 @@ final class FinalStateFile {
   private static void encodeEntry(FinalState state, WireWriter entry) {
     Remnant remnant = state.remnant();
     ReplicaRecord record = remnant.record();
-    remnant.key().write(entry.writeByte(FORMAT).writeLong(state.clusterId()));
+    remnant.key().write(entry.writeLong(state.clusterId()));
     entry.writeVarLong(record.token()).writeVarLong(record.sequence());
     entry.writeBoolean(state.isProven()).writeBytes(record.state());
     LastWrite last = remnant.lastWrite();
     entry.writeBytes(record.metadata()).writeVarLong(state.epochNumber());
-    entry.writeBoolean(last != null);
+    entry.writeByte(SOURCES.indexOf(remnant.source())).writeBoolean(last != null);
     if (last != null) {
       entry.writeInt(last.claimId()).writeVarLong(last.writeNumber()).writeBytes(last.wakeUp());
     }
   }
 
-  private static @Nullable FinalState tryDecodeEntry(byte[] entry, int checksum) {
+  private static <T> Optional<T> tryDecode(
+      byte[] entry, int checksum, Function<WireReader, T> decoder) {
+    WireReader reader = new WireReader().wrap(entry);
     try {
-      return computeChecksum(entry, entry.length) == checksum && entry[0] == FORMAT
-          ? decodeEntry(new WireReader().wrap(entry))
-          : null;
+      return computeChecksum(entry, entry.length) == checksum && reader.readUnsignedByte() == FORMAT
+          ? Optional.of(decoder.apply(reader))
+          : Optional.empty();
     } catch (MalformedMessageException e) {
-      return null;
+      return Optional.empty();
     }
   }
 
   private static FinalState decodeEntry(WireReader entry) {
-    entry.skip(1);
     long clusterId = entry.readLong();
     ActorKey key = ActorKey.read(entry);
     long token = entry.readVarLong();
@@ -175,13 +218,14 @@ final class FinalStateFile {
     byte[] metadata =
         hasMore ? entry.readBytes() : new CopyHeader(CopyHeader.Use.ASK_STORE, 0).encode();
     long epochNumber = hasMore ? entry.readVarLong() : 0;
+    source = hasMore ? entry.readChoice(SOURCES) : source;
     LastWrite last =
         hasMore && entry.readBoolean()
             ? new LastWrite(entry.readInt(), entry.readVarLong(), entry.readBytes())
             : null;
     ReplicaRecord record = new ReplicaRecord(token, sequence, metadata, state);
     return new FinalState(
-        clusterId, epochNumber, new Remnant(key, record, source, /* isResumable= */ false, last));
+        clusterId, epochNumber, null, new Remnant(key, record, source, /* isResumable= */ false, last));
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

@@ -1,5 +1,9 @@
 package io.kinetra.node.storage;
 
+import java.util.Arrays;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import io.kinetra.core.data.ledger.FinalView;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,6 +56,7 @@ class DataDirectoryTest {
     return new FinalState(
         1,
         4,
+        null,
         new Remnant(
             ActorKey.of("counter", name),
             new ReplicaRecord(2, 3, metadata, new byte[8]),
@@ -92,6 +97,25 @@ class DataDirectoryTest {
       directory.writeFinalStates(List.of());
 
       assertThat(directory.readFinalStates(List.of())).isEmpty();
+    }
+  }
+
+  @Test
+  void givesTheFinalViewOnlyToTheNextProcessAndOnlyWithAllStates() throws IOException {
+    FinalView view = new FinalView(View.EMPTY, NodeAddress.parse("127.0.0.1:1"));
+    FinalState state = createFinalState("c0", Remnant.Source.HOST).withView(view);
+    try (DataDirectory directory = new DataDirectory(path)) {
+      directory.writeFinalStates(List.of(state, state));
+      FinalState first = directory.readFinalStates(List.of()).get(0);
+      assertThat(first.view().address()).isEqualTo(view.address());
+      assertThat(first.remnant().source()).isEqualTo(Remnant.Source.HOST);
+      assertThat(directory.readFinalStates(List.of())).extracting(FinalState::view).containsOnlyNulls();
+
+      directory.writeFinalStates(List.of(state, state));
+      byte[] content = Files.readAllBytes(path.resolve("final_states"));
+      Files.write(path.resolve("final_states"), Arrays.copyOf(content, content.length / 2));
+
+      assertThat(directory.readFinalStates(List.of())).extracting(FinalState::view).containsOnlyNulls();
     }
   }
 

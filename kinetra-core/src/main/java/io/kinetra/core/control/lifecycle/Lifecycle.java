@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * The sequence of memberships of one process. Transitions: JOINING to MEMBER on an admission or a
  * founding; MEMBER to JOINING on a removal or a seal; and any state to LEFT, finally, once a
  * graceful stop needs no more views. A stopping process that is evicted with actors rejoins,
- * because only a member can move them.
+ * because only a member can move them. So does a sealed host, because the copies of all survivors
+ * are doubtful unless each of them joins.
  */
 final class Lifecycle implements RecoveryHost {
   private final ControlContext context;
@@ -51,6 +52,7 @@ final class Lifecycle implements RecoveryHost {
   private Intent drainIntent = Intent.DRAIN;
   private boolean hasLeft;
   private boolean isSealing;
+  private boolean isAwaitedSurvivor;
 
   /** False while other cores of this process may need this one, unless a view has let it leave. */
   private boolean isExitAllowed;
@@ -113,6 +115,7 @@ final class Lifecycle implements RecoveryHost {
     joiner = null;
     session = new MemberSession(nowNanos, context, memory, readiness, publisher, history);
     hostingGeneration = session.getGeneration();
+    isAwaitedSurvivor = false;
     if (isStopping) {
       session.setIntent(drainIntent);
     }
@@ -197,6 +200,11 @@ final class Lifecycle implements RecoveryHost {
 
   @Override
   public void restartJoining(long nowNanos) {
+    isAwaitedSurvivor |=
+        session != null
+            && !session.hasEnded()
+            && !context.identity().profile().kinds().isEmpty()
+            && memory.getStore().hasViewWithHolders();
     deactivate(nowNanos);
     if (!hasLeft) {
       joiner = new Joiner(nowNanos, context, memory, readiness);
@@ -267,12 +275,13 @@ final class Lifecycle implements RecoveryHost {
       Blocker.Reason reason = blocker.get().reason();
       if (reason == Blocker.Reason.WIRE_VERSION || reason == Blocker.Reason.CONFLICT) {
         hostingGeneration = 0;
+        isAwaitedSurvivor = false;
       }
     }
   }
 
   private boolean mayExit() {
-    return isStopping && hostingGeneration == 0 && isExitAllowed && !isSealing;
+    return isStopping && hostingGeneration == 0 && isExitAllowed && !isSealing && !isAwaitedSurvivor;
   }
 
   private void exitIfNonMember(long nowNanos) {

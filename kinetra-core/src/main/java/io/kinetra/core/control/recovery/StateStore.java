@@ -76,6 +76,7 @@ public final class StateStore implements ProposalLog {
   private int reportedViewNumber;
 
   private int weakenedViewNumber;
+  private boolean hasInitialCopies;
   private boolean isYielding;
   private boolean isDirty;
   private long writeCount;
@@ -126,9 +127,16 @@ public final class StateStore implements ProposalLog {
     }
   }
 
-  /** Returns whether this process has installed a view, and some host has a holder in the last. */
-  boolean hasViewWithHolders() {
-    return !view.listSlots(slot -> !view.getPair(slot).isEmpty()).isEmpty();
+  /** Returns whether this process remembers the last view, and it may have holders. */
+  public boolean hasViewWithHolders() {
+    return hasJoined()
+        ? !view.listSlots(slot -> !view.getPair(slot).isEmpty()).isEmpty()
+        : hasInitialCopies;
+  }
+
+  /** See {@link io.kinetra.core.model.ControlCommand.ReportFinalView}. */
+  public void recordFinalView(NodeAddress address, int viewNumber) {
+    hasInitialCopies = address.equals(context.selfAddress()) && viewNumber == initial.viewNumber();
   }
 
   /** See {@link StoredState#weakenedViewNumber}. */

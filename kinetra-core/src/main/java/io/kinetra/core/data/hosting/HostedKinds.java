@@ -1,5 +1,6 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Refusal;
@@ -122,6 +123,12 @@ final class HostedKinds implements ActorHost {
   @Override
   public boolean isStoreResponsive() {
     return effects.isStoreResponsive();
+  }
+
+  @Override
+  public StoreEpochLink.@Nullable Guard findStoreGuard() {
+    StoreEpochLink link = runtime.catalog.fencedStores.findEpochLink();
+    return link == null ? null : link.guard;
   }
 
   @Override

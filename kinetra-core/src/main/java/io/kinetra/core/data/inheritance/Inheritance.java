@@ -130,12 +130,15 @@ final class Inheritance extends DataComponent {
     }
   }
 
+  RemainingCopies getRemainingCopies() {
+    return new RemainingCopies(frozen, isProven, phase == Phase.TAKING ? NO_PEER : peerSlot);
+  }
+
   RemainingCopies handleGenerationEnd() {
-    int awaitedSlot = phase == Phase.TAKING ? NO_PEER : peerSlot;
+    RemainingCopies remaining = getRemainingCopies();
     phase = Phase.CLOSED;
     peerSlot = NO_PEER;
-    return new RemainingCopies(
-        frozen, proof -> isProven && (awaitedSlot == NO_PEER || proof.hasSurvived(awaitedSlot)));
+    return remaining;
   }
 
   void handleMessage(HeirMessage message) {

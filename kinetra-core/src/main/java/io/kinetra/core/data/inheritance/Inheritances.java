@@ -1,5 +1,7 @@
 package io.kinetra.core.data.inheritance;
 
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.data.ledger.FinalView;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.ReplicaEffects;
@@ -64,6 +66,9 @@ public final class Inheritances extends DataComponent {
   private List<Remnant> ownStates = new ArrayList<>(0);
   private final List<RemainingCopies> heldCopies = new ArrayList<>(0);
 
+  /** What the previous process has left, until this one's first view. */
+  private List<FinalState> finalStates = List.of();
+
   private final List<FrozenCopies> frozenCopies = new ArrayList<>(0);
   private final Map<MemberRef, Inheritance> inheritancesByHost =
       new Object2ObjectLinkedOpenHashMap<>(0);
@@ -82,13 +87,13 @@ public final class Inheritances extends DataComponent {
     this.replicas = replicas;
     reserver = new Reserver(context, transfers);
     moved = new MovedCopies(context, this);
-    retained = new RetainedCopies(context, this, actorHost::isStoreResponsive);
+    retained = new RetainedCopies(context, this, actorHost);
     replicas.setRemnantListener(retained::add);
   }
 
   /** Returns whether this node could leave without taking a state along. */
   public boolean isEmpty() {
-    return inheritancesByHost.isEmpty() && retained.isEmpty() && moved.isEmpty();
+    return inheritancesByHost.isEmpty() && ownStates.isEmpty() && retained.isEmpty() && moved.isEmpty();
   }
 
   public void handleView(ShardTable previous) {
@@ -113,19 +118,23 @@ public final class Inheritances extends DataComponent {
   }
 
   private void handleFirstView() {
-    boolean isRecovered =
-        lastView.getWireVersion() >= WireVersions.V6
-            && cluster.getView().getWireVersion() >= WireVersions.V6
-            && lastView.getStoreEpoch().foundingId()
-                != cluster.getView().getStoreEpoch().foundingId();
-    if (isRecovered) {
+    if (isRecoveredFrom(lastView)) {
       retainSurvivingCopies();
     } else {
       retainReturnedCopies();
     }
+    if (!finalStates.isEmpty()) {
+      retainFinalStates();
+    }
     ownStates = new ArrayList<>(0);
     heldCopies.clear();
     retained.handleFirstView();
+  }
+
+  private boolean isRecoveredFrom(View earlier) {
+    return earlier.getWireVersion() >= WireVersions.V6
+        && cluster.getView().getWireVersion() >= WireVersions.V6
+        && earlier.getStoreEpoch().foundingId() != cluster.getView().getStoreEpoch().foundingId();
   }
 
   /** The newest copy of each name continues if the {@link SurvivorProof} holds. */
@@ -142,7 +151,7 @@ public final class Inheritances extends DataComponent {
       retained.addAll(ownStates.stream().map(toCopy));
     }
     for (RemainingCopies held : heldCopies) {
-      retained.addAll(streamRemnants(held.frozen(), held.isProvable().test(newProof)).map(toCopy));
+      retained.addAll(streamRemnants(held, newProof).map(toCopy));
     }
   }
 
@@ -163,17 +172,40 @@ public final class Inheritances extends DataComponent {
     }
     for (RemainingCopies held : heldCopies) {
       retained.addDeferred(
-          streamRemnants(held.frozen(), /* isProvable= */ false)
+          streamRemnants(held, null)
+              .map(remnant -> remnant.withSource(Source.DOUBTFUL))
               .map(RetainedCopy::createWriteOnly));
     }
   }
 
-  /** Takes the states of this node's previous process, before the first view. */
+  private void retainFinalStates() {
+    FinalView finalView = findFinalView();
+    SurvivorProof newProof =
+        finalView != null && isRecoveredFrom(finalView.view())
+            ? new SurvivorProof(finalView.view(), cluster.getState(), time.getNowNanos())
+            : null;
+    proof = newProof;
+    // An unproven one is dropped without a load while its host's proven one awaits its turn.
+    for (boolean isProven : new boolean[] {false, true}) {
+      retained.addAll(
+          finalStates.stream()
+              .filter(state -> state.isProven() == isProven)
+              .map(state -> new RetainedCopy(state, state.view() == null ? null : newProof)));
+    }
+    finalStates = List.of();
+  }
+
+  private @Nullable FinalView findFinalView() {
+    return finalStates.isEmpty() ? null : finalStates.get(0).view();
+  }
+
+  /** Takes the states of this member's previous process, and then any others, before a view. */
   public void addFinalStates(List<FinalState> states) {
-    if (!states.isEmpty()) {
-      // An unproven one is dropped without a load while its host's proven one awaits its turn.
-      retained.addAll(states.stream().filter(state -> !state.isProven()).map(RetainedCopy::new));
-      retained.addAll(states.stream().filter(FinalState::isProven).map(RetainedCopy::new));
+    finalStates = states;
+    FinalView finalView = findFinalView();
+    if (finalView != null) {
+      output.sendCommand(
+          new ControlCommand.ReportFinalView(finalView.address(), finalView.view().getNumber()));
     }
   }
 
@@ -182,50 +214,33 @@ public final class Inheritances extends DataComponent {
    * pause would. No input may follow.
    */
   public List<FinalState> listFinalStates(CopyTable table) {
-    List<FinalState> states = new ArrayList<>();
-    long epochNumber = lastView.getStoreEpoch().number();
-    Consumer<Remnant> collector =
-        remnant -> {
-          if (remnant.hasState()
-              && lastView.getProfile(selfSlot).canHost(remnant.key().getKindId())) {
-            Remnant kept = remnant.isProven() ? remnant : remnant.withSource(Source.DOUBTFUL);
-            states.add(new FinalState(lastClusterId, epochNumber, kept));
-          }
-        };
-    replicas.streamRemnants().forEach(collector);
-    ownStates.forEach(collector);
-    moved.streamRemnants().forEach(collector);
-    for (RetainedCopy copy : retained.listAll()) {
-      if (copy.finalState != null) {
-        states.add(copy.finalState);
-      } else {
-        collector.accept(copy.remnant);
-      }
+    if (lastView.getMemberCount() == 0) {
+      return finalStates;
     }
-    for (Inheritance inheritance : inheritancesByHost.values()) {
-      inheritance.frozen.forEachCopy(
-          (key, record) -> collector.accept(inheritance.toRemnant(key, record)));
-    }
-    BiConsumer<ActorKey, ReplicaRecord> heldCollector =
-        (key, record) -> collector.accept(new Remnant(key, record, Source.DOUBTFUL));
-    frozenCopies.forEach(frozen -> frozen.forEachCopy(heldCollector));
-    heldCopies.forEach(held -> held.frozen().forEachCopy(heldCollector));
-    table.forEachCopy(heldCollector);
-    return states;
+    FinalStateCollector collector =
+        new FinalStateCollector(lastClusterId, lastView, selfSlot, actorHost.findStoreGuard());
+    replicas.streamRemnants().forEach(collector::addRemnant);
+    ownStates.forEach(collector::addRemnant);
+    moved.streamRemnants().forEach(collector::addRemnant);
+    retained.listAll().forEach(collector::addRetainedCopy);
+    inheritancesByHost.values().forEach(collector::addInheritance);
+    heldCopies.forEach(collector::addHeldCopies);
+    Stream.concat(frozenCopies.stream(), table.listCopies().stream())
+        .map(RemainingCopies::of)
+        .forEach(collector::addHeldCopies);
+    return collector.listStates();
   }
 
-  /** Reads {@code frozen} only as the stream is consumed. */
-  private Stream<Remnant> streamRemnants(FrozenCopies frozen, boolean isProvable) {
+  /** Reads {@code held} only as the stream is consumed. */
+  private Stream<Remnant> streamRemnants(RemainingCopies held, @Nullable SurvivorProof newProof) {
     int slot = selfSlot;
-    boolean isLowerHolder = frozen.getHeirs().stream().allMatch(heir -> heir.slot() >= slot);
+    FrozenCopies frozen = held.frozen();
     return StreamSupport.stream(Spliterators.spliteratorUnknownSize(frozen.iterateKeys(), 0), false)
         .map(
             key -> {
               ReplicaRecord record = Objects.requireNonNull(frozen.get(key));
               frozen.release(key);
-              return isProvable
-                  ? Remnant.ofHolder(key, record, isLowerHolder)
-                  : new Remnant(key, record, Source.DOUBTFUL);
+              return held.toRemnant(key, record, slot, newProof);
             });
   }
 
@@ -255,11 +270,7 @@ public final class Inheritances extends DataComponent {
         .values()
         .forEach(inheritance -> heldCopies.add(inheritance.handleGenerationEnd()));
     inheritancesByHost.clear();
-    for (FrozenCopies frozen : frozenCopies) {
-      heldCopies.add(
-          new RemainingCopies(
-              frozen, unused -> frozen.getCause() == FrozenCopies.Cause.GENERATION_ENDED));
-    }
+    frozenCopies.forEach(frozen -> heldCopies.add(RemainingCopies.of(frozen)));
     frozenCopies.clear();
     moved.handleGenerationEnd(ownStates::add);
     if (proof != null) {

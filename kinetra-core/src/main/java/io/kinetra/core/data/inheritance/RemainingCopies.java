@@ -1,11 +1,37 @@
 package io.kinetra.core.data.inheritance;
 
+import org.jspecify.annotations.Nullable;
+import io.kinetra.core.data.replica.ReplicaRecord;
+import io.kinetra.core.data.ledger.Remnant;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.replica.FrozenCopies;
 import java.util.function.Predicate;
 
 /**
  * The copies of one host that this node had at the end of a generation.
  *
- * @param isProvable whether a recovery with the given proof may continue from them
+ * @param isProvable whether a recovery may continue from them
+ * @param awaitedSlot the other heir, if that must have survived too, or {@link Inheritance#NO_PEER}
  */
-record RemainingCopies(FrozenCopies frozen, Predicate<SurvivorProof> isProvable) {}
+record RemainingCopies(FrozenCopies frozen, boolean isProvable, int awaitedSlot) {
+  static RemainingCopies of(FrozenCopies frozen) {
+    boolean isProvable = frozen.getCause() == FrozenCopies.Cause.GENERATION_ENDED;
+    return new RemainingCopies(frozen, isProvable, Inheritance.NO_PEER);
+  }
+
+  /**
+   * Returns one of the copies as a remnant of the member in {@code selfSlot}.
+   *
+   * @param proof null if the survivors are not known yet
+   */
+  Remnant toRemnant(
+      ActorKey key, ReplicaRecord record, int selfSlot, @Nullable SurvivorProof proof) {
+    boolean hasPeerSurvived =
+        awaitedSlot == Inheritance.NO_PEER || (proof != null && proof.hasSurvived(awaitedSlot));
+    if (!isProvable || !hasPeerSurvived) {
+      return new Remnant(key, record, Remnant.Source.DOUBTFUL);
+    }
+    boolean isLowerHolder = frozen.getHeirs().stream().allMatch(heir -> heir.slot() >= selfSlot);
+    return Remnant.ofHolder(key, record, isLowerHolder);
+  }
+}

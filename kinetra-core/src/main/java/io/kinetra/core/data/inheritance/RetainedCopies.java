@@ -1,5 +1,7 @@
 package io.kinetra.core.data.inheritance;
 
+import io.kinetra.core.data.migration.ActorHost;
+import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireVersions;
@@ -51,7 +53,7 @@ final class RetainedCopies extends DataComponent {
   private static final long OWNER_TIMEOUT_NANOS = 10_000_000_000L;
 
   private final Inheritances owner;
-  private final BooleanSupplier isStoreResponsive;
+  private final ActorHost actorHost;
   private final IncrementalTask claimTask = new IncrementalTask(time, this::claimNext);
 
   /** The sources of the copies that have yet to be reserved in this generation. */
@@ -78,10 +80,10 @@ final class RetainedCopies extends DataComponent {
   private int retryAllowance;
   private boolean isPollScheduled;
 
-  RetainedCopies(DataContext context, Inheritances owner, BooleanSupplier isStoreResponsive) {
+  RetainedCopies(DataContext context, Inheritances owner, ActorHost actorHost) {
     super(context);
     this.owner = owner;
-    this.isStoreResponsive = isStoreResponsive;
+    this.actorHost = actorHost;
   }
 
   boolean isEmpty() {
@@ -120,7 +122,7 @@ final class RetainedCopies extends DataComponent {
     return Stream.of(
             streamCopies(reservedByName),
             unread.stream(),
-            unusableStates.stream().map(RetainedCopy::new))
+            unusableStates.stream().map(state -> new RetainedCopy(state, null)))
         .flatMap(Function.identity())
         .toList();
   }
@@ -158,7 +160,7 @@ final class RetainedCopies extends DataComponent {
           actor.getFencingToken() > position.token() && owner.replicas.hasConfirmedState(actor);
     } else if (actor != null && actor.isRunning()) {
       // A kind without replication cannot restore from an open row, so its start would have failed.
-      isSuperseded = query.isOverdue() && isStoreResponsive.getAsBoolean();
+      isSuperseded = query.isOverdue() && actorHost.isStoreResponsive();
     } else {
       isSuperseded = !query.isProven() && hasProvenFinalState(position);
     }
@@ -309,7 +311,7 @@ final class RetainedCopies extends DataComponent {
     return writers.size() + undecidedCount < MAX_WRITER_COUNT;
   }
 
-  /** Returns false if the heap must be checked before any further claim. */
+  /** Returns false if {@code copy} and all behind it must wait for the heap, the store or a proof. */
   private boolean tryAdvance(RetainedCopy copy) {
     if (copy.reservation == null) {
       return true;
@@ -319,7 +321,14 @@ final class RetainedCopies extends DataComponent {
     }
     SurvivorProof proof = copy.survivorProof;
     if (proof != null && proof.getState(time.getNowNanos()) == SurvivorProof.State.AWAITED) {
-      scheduleRetry(copy);
+      return false;
+    }
+    StoreEpochLink.Guard guard = actorHost.findStoreGuard();
+    long epochNumber = copy.finalState == null ? 0 : copy.finalState.epochNumber();
+    if (guard != null && epochNumber != 0 && !guard.wasVerified()) {
+      return false;
+    } else if (guard != null && epochNumber != 0 && guard.getAcceptedNumber() > epochNumber) {
+      remove(copy); // Since the stop, an operator has chosen a database that has gone back.
     } else if (!copy.remnant.hasState()
         && (proof == null || copy.remnant.getUse() == CopyHeader.Use.DISCARD)) {
       // Its reservation only keeps the older copies of a moved actor from passing as proven.
@@ -428,7 +437,7 @@ final class RetainedCopies extends DataComponent {
    * answers.
    */
   private void awaitOwner(RetainedCopy copy, int slot) {
-    if (!canQueryOwner() && !isStoreResponsive.getAsBoolean()) {
+    if (!canQueryOwner() && !actorHost.isStoreResponsive()) {
       copy.ownedNanos = time.getNowNanos();
     }
     boolean isOverdue = isOverdue(copy);

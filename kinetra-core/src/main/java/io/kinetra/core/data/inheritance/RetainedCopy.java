@@ -44,9 +44,13 @@ final class RetainedCopy {
     finalState = null;
   }
 
-  RetainedCopy(FinalState finalState) {
+  RetainedCopy(FinalState finalState, @Nullable SurvivorProof survivorProof) {
     this.finalState = finalState;
-    remnant = finalState.remnant();
+    this.survivorProof = survivorProof;
+    remnant =
+        survivorProof == null
+            ? finalState.remnant().withoutConditionalProof()
+            : finalState.remnant();
     isWriteOnly = true;
   }
 
@@ -73,7 +77,7 @@ final class RetainedCopy {
   void discardProofs() {
     survivorProof = null;
     removalViewNumber = 0;
-    remnant = remnant.isProven() ? remnant : remnant.withSource(Source.DOUBTFUL);
+    remnant = remnant.withoutConditionalProof();
   }
 
   /** Follows the grant of the name, which a claim with {@link #removalViewNumber} gets on proof. */
@@ -84,7 +88,7 @@ final class RetainedCopy {
             && survivorProof.getState(nowNanos) == SurvivorProof.State.VALID;
     boolean isProven = remnant.isProven() || removalViewNumber != 0 || hasSurvived;
     // An actor whose row is complete starts only if it was running, and has had no owner since.
-    boolean isResumed = hasSurvived && remnant.isResumable() && ownedNanos == NEVER;
+    boolean isResumed = hasSurvived && !isWriteOnly && remnant.isResumable() && ownedNanos == NEVER;
     ReplicaRecord record = remnant.record();
     if (isWriteOnly && !isRestartedKind) { // For such a kind, FINISH would remove the restart.
       int groupHash = CopyHeader.decode(record.metadata()).groupHash();

@@ -1,5 +1,7 @@
 package io.kinetra.core.data.inheritance;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import io.kinetra.core.model.AckLevel;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.CopySeparation;
@@ -15,7 +17,8 @@ import java.util.Set;
 /**
  * Decides whether the survivors of a recovery together have every confirmed record. They do if the
  * failed hosts were closer to one another than any host to its holders, and had whole pairs. The
- * proof holds while every surviving host is a member, because only then are all copies compared.
+ * proof holds while every surviving host is a member, because only then are all copies compared. A
+ * host leaves only once its own have been.
  */
 final class SurvivorProof {
   /** Names wait for at most this long for the survivors to join. */
@@ -31,6 +34,7 @@ final class SurvivorProof {
   private final View lastView;
   private final Set<NodeAddress> addresses = new ObjectOpenHashSet<>();
   private final List<Survivor> survivingHosts;
+  private final Set<Survivor> joinedHosts = new ObjectOpenHashSet<>();
   private final long deadlineNanos;
   private State state = State.INVALID;
 
@@ -42,7 +46,7 @@ final class SurvivorProof {
     survivingHosts =
         first.survivors().stream()
             .filter(survivor -> isHost(lastView.findSlot(survivor.address())))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
     View view = first.view();
     Survivor self =
         new Survivor(view.getAddress(first.selfSlot()), view.getJoinId(first.selfSlot()));
@@ -71,11 +75,18 @@ final class SurvivorProof {
   }
 
   void handleView(View view) {
+    survivingHosts.removeIf(host -> joinedHosts.contains(host) && hasLeft(host, view));
+    survivingHosts.stream().filter(host -> host.isIn(view)).forEach(joinedHosts::add);
     if (state != State.INVALID && survivingHosts.stream().allMatch(host -> host.isIn(view))) {
       state = State.VALID;
     } else if (state == State.VALID) {
       state = State.INVALID;
     }
+  }
+
+  private static boolean hasLeft(Survivor host, View view) {
+    int slot = view.findLastSlot(host.address());
+    return slot >= 0 && !view.isOccupied(slot) && view.getEvictedAddress(slot).isNone();
   }
 
   void invalidate() {

@@ -54,6 +54,11 @@ public record Remnant(
     return new Remnant(key, record, newSource, isResumable, lastWrite);
   }
 
+  /** Returns it as doubtful, unless it is proven by itself. */
+  public Remnant withoutConditionalProof() {
+    return isProven() ? this : withSource(Source.DOUBTFUL);
+  }
+
   public boolean isProven() {
     return source == Source.PROVEN;
   }

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.migration;
 
+import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.replica.ReplicaRecord;
@@ -66,4 +67,7 @@ public interface ActorHost {
    * Returns whether a successor could restore a durable state promptly, as far as this node sees.
    */
   boolean isStoreResponsive();
+
+  /** Returns null unless this node has a checkpoint store. */
+  StoreEpochLink.@Nullable Guard findStoreGuard();
 }

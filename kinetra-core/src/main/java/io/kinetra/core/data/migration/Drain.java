@@ -157,7 +157,7 @@ public final class Drain extends DataComponent {
 
   /** Runs the step of the current state, and those of the states that it leads to. */
   public void poll() {
-    if (state == DrainState.AWAITING_VIEW && !cluster.getState().isMember() && isEmpty()) {
+    if (state == DrainState.AWAITING_VIEW && !cluster.getState().isMember() && isEmpty() && mayLeave()) {
       boolean unused = areAllCoresEmpty();
     }
     DrainState previous = null;
@@ -196,7 +196,7 @@ public final class Drain extends DataComponent {
   /** Runs once the records that the next generation does not reclaim have been released. */
   public void handleGenerationEnd(ShardTable previous) {
     handleView(previous);
-    if (registrar.getCount() == 0) {
+    if (registrar.getCount() == 0 && mayLeave()) {
       View view = previous.getView();
       reportNoActors(view.getGeneration(view.findSlot(selfAddress)));
     }
@@ -295,6 +295,10 @@ public final class Drain extends DataComponent {
     return registrar.getCount() == 0 && outbound.getPendingCount() == 0;
   }
 
+  private boolean mayLeave() {
+    return leaveConditions.stream().allMatch(BooleanSupplier::getAsBoolean);
+  }
+
   private void moveActors() {
     if (isEmpty()) {
       enterState(DrainState.FLUSHING);
@@ -385,7 +389,7 @@ public final class Drain extends DataComponent {
             && view.getMemberCount() > 1
             && Ranking.rankSlots(view)[0] == cluster.getSelfSlot();
     if (host.areEffectsComplete()
-        && leaveConditions.stream().allMatch(BooleanSupplier::getAsBoolean)
+        && mayLeave()
         && areAllCoresEmpty()
         && !isAwaitingOthers) {
       enterState(DrainState.LEAVING);

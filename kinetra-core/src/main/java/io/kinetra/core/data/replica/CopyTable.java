@@ -59,9 +59,11 @@ public final class CopyTable extends DataComponent {
     isHeapLow = isLow;
   }
 
-  /** Passes every copy to {@code visitor}; it is only for a loop that runs no more. */
-  public void forEachCopy(BiConsumer<ActorKey, ReplicaRecord> visitor) {
-    receivers.values().forEach(receiver -> receiver.records.forEachCopy(visitor));
+  /** Returns what the end of the generation would freeze; it is for a loop that runs no more. */
+  public List<FrozenCopies> listCopies() {
+    return receivers.values().stream()
+        .map(receiver -> freeze(receiver, cluster.getView(), /* hasGenerationEnded= */ true))
+        .toList();
   }
 
   CopyBudget getBudget() {
@@ -122,18 +124,11 @@ public final class CopyTable extends DataComponent {
       if (receiver.host.isIn(view)) {
         continue;
       }
-      List<MemberRef> heirs = previous.getPair(slot).holders();
-      boolean isHeir = heirs.contains(self);
+      boolean isHeir = previous.getPair(slot).holders().contains(self);
       if (listener != null && (isHeir || !cluster.getState().isMember())) {
         receivers.remove(slot);
         receiver.close();
-        Cause endCause =
-            !isHeir && receiver.hasSeenRemoval
-                ? Cause.GENERATION_ENDED_OUTSIDE_PAIR
-                : Cause.GENERATION_ENDED;
-        Cause cause = cluster.getState().isMember() ? Cause.HOST_REMOVED : endCause;
-        listener.accept(
-            new FrozenCopies(receiver.host, heirs, receiver.records, cause, receiver.isDemoted));
+        listener.accept(freeze(receiver, previous, !cluster.getState().isMember()));
       } else {
         handleClose(slot);
       }
@@ -141,6 +136,16 @@ public final class CopyTable extends DataComponent {
     if (!cluster.getState().isMember()) {
       budget = createBudget();
     }
+  }
+
+  private FrozenCopies freeze(CopyReceiver receiver, View lastView, boolean hasGenerationEnded) {
+    List<MemberRef> heirs = lastView.getPair(receiver.host.slot()).holders();
+    Cause endCause =
+        !heirs.contains(self) && receiver.hasSeenRemoval
+            ? Cause.GENERATION_ENDED_OUTSIDE_PAIR
+            : Cause.GENERATION_ENDED;
+    Cause cause = hasGenerationEnded ? endCause : Cause.HOST_REMOVED;
+    return new FrozenCopies(receiver.host, heirs, receiver.records, cause, receiver.isDemoted);
   }
 
   private OpenResult decideOpen(CopyMessages.OpenCopies request) {
