@@ -11,9 +11,13 @@
 `StopState` is now the one stored state, and lists its transitions. Reading for the same mistake found two more: a failover in that second restarted a replicated actor,
 and so did a forced move that overtook `deleteState` and `stop()` while the store failed.
 
-**Rejected.** Stopping a dormant actor as soon as its last stream closes. Its remaining second answers a repeated close, which would otherwise start it with `onStart`.
+A close that its sender repeats after a crash finds no flag, because the first one has removed the row. So the start now records whether a close has caused it (`Input.Start.isForClose`).
+If the state is absent too, the activation confirms the close and stops without `onStart` and without a write, which keeps the restart of an actor that has not finished.
+An actor with a state still gets `onStart` then, and can tell from its state that it has finished.
+
+**Rejected.** Stopping a dormant actor as soon as its last stream closes. Its remaining second answers a close that is repeated after a timeout or a move.
 
 **Test.** `StoppedActorTest`.
 
 **Cost.** One more write when a stopped actor's last stream closes. If a durable actor's node ends in the second before it, a row with only the flag stays until the name is used again.
-The format is unchanged: 0.4.0 reads the flag beside empty streams.
+The format is unchanged: 0.4.0 reads the flag beside empty streams, and a recorded start for a close as an ordinary one.

@@ -48,6 +48,9 @@ final class DurableActivation<S, M, R>
   /** What the previous host had not written, until it is durable. */
   private byte[] migratedState = NO_STATE;
 
+  /** Set while a repeated close is all that has reached a blank actor. It starts it as dormant. */
+  private @Nullable Runnable dormantStart;
+
   /** What a replay starts from, in place of the store. */
   private byte @Nullable [] snapshot;
 
@@ -127,6 +130,7 @@ final class DurableActivation<S, M, R>
 
   @Override
   public void onMessage(ActorContext<M, R> context, M message, Reply<R> reply) {
+    runDormantStart();
     if (restored == null) {
       reply.refuse(refusal, refusalDetail);
     } else {
@@ -136,6 +140,10 @@ final class DurableActivation<S, M, R>
 
   @Override
   public void onNumberedInput(NumberedInput<M, R> input) {
+    if (dormantStart != null && input.tryConfirmClose()) {
+      return;
+    }
+    runDormantStart();
     if (restored == null) {
       input.refuseTransmission(refusal, refusalDetail);
     } else {
@@ -143,8 +151,17 @@ final class DurableActivation<S, M, R>
     }
   }
 
+  private void runDormantStart() {
+    Runnable start = dormantStart;
+    dormantStart = null;
+    if (start != null) {
+      start.run();
+    }
+  }
+
   @Override
   public boolean tryAdvanceEpoch(StreamStamp stamp) {
+    runDormantStart();
     return restored == null || restored.tryAdvanceEpoch(stamp);
   }
 
@@ -220,19 +237,23 @@ final class DurableActivation<S, M, R>
       }
     }
 
-    /** The stop follows the waiting messages, which would otherwise start a successor. */
     private void stopUnlessStateIsUnsaved() {
       if (migratedState.length == 0
           && !(definition.isReplicated() && reason == StartReason.MIGRATED)
           && (!definition.isRestarted() || reason == StartReason.ON_DEMAND)) {
-        context.schedule(
-            0,
-            () -> {
-              if (restored == null) {
-                context.stop();
-              }
-            });
+        stopUnlessRestored();
       }
+    }
+
+    /** The stop follows the waiting messages, which would otherwise start a successor. */
+    private void stopUnlessRestored() {
+      context.schedule(
+          0,
+          () -> {
+            if (restored == null) {
+              context.stop();
+            }
+          });
     }
 
     void attempt() {
@@ -323,15 +344,41 @@ final class DurableActivation<S, M, R>
           saveAndStop(state);
           return;
         }
-        restored = new RestoredActor<>(context, definition, state, actor);
-        accepted.ifPresent(restored::replicate);
-        restored.start(reason);
+        if (!isLost
+            && state.isBlank()
+            && context.getLocal(StoreClaim.class, StoreClaim::new).isStartedForClose) {
+          awaitRepeatedClose(state, actor, /* hasRow= */ bytes != null);
+        } else {
+          restored = new RestoredActor<>(context, definition, state, actor);
+          accepted.ifPresent(restored::replicate);
+          restored.start(reason);
+        }
         confirmRefusableStart();
       } catch (UnreadableStateException | OutOfMemoryError | ThreadAbandonedError e) {
         throw e;
       } catch (Throwable e) {
         throw new StartFailedException(e);
       }
+    }
+
+    /**
+     * The first close has removed the flag of a finished actor, so {@code onStart} would revive it.
+     * This activation writes nothing, which keeps the restart of one that has not finished.
+     */
+    private void awaitRepeatedClose(
+        DurableState<S> state, DurableActor<S, M, R> actor, boolean hasRow) {
+      Cancellable hold = context.holdMigration();
+      dormantStart =
+          () -> {
+            hold.cancel();
+            state.setStopState(StopState.DORMANT);
+            restored = new RestoredActor<>(context, definition, state, actor);
+            restored.start(reason);
+          };
+      if (hasRow && definition.isReplicated()) {
+        runDormantStart(); // Its node has opened the row, and would complete it with a restart.
+      }
+      stopUnlessRestored();
     }
 
     private DurableState<S> decodeState(byte @Nullable [] bytes, StateRewriter rewriter) {

@@ -122,6 +122,11 @@ final class DurableState<S> {
     return stopState != StopState.RUNNING;
   }
 
+  /** Returns whether at most keys and watermarks are stored, as after a finished deletion. */
+  boolean isBlank() {
+    return isAbsent && !isStopped() && !hasOpenStream() && reminders.findEarliest() == null;
+  }
+
   /** Counts a change if the checkpoint shows the transition. */
   void setStopState(StopState next) {
     boolean wasStored = isStopStored();

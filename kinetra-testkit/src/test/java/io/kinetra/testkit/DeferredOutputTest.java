@@ -103,6 +103,27 @@ class DeferredOutputTest {
   }
 
   @Test
+  void keepsAKeyWhoseContinuationThrowsAfterAPayment() {
+    start(false);
+    long order =
+        actors.createMessage(
+            context -> {
+              actors.takeReply();
+              context.ask(
+                  bank.getRef("bank"),
+                  1L,
+                  Duration.ofMillis(100),
+                  outcome -> {
+                    throw new IllegalStateException("planted");
+                  });
+            });
+    askOnce(order);
+
+    assertThat(askOnce(order)).asString().startsWith("Unknown").contains("no reply is retained");
+    assertThat(paymentCount).isOne();
+  }
+
+  @Test
   void writesAKeyBeforeTheOutputOfTheStopCallback() {
     start(false);
     long order = actors.createMessage(context -> actors.takeReply());

@@ -100,6 +100,32 @@ class StoppedActorTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void staysFinishedIfItsSenderRepeatsTheCloseAfterACrash(boolean isReplicated, boolean hasKey) {
+    start(isReplicated);
+    actors.createOn(2, "lobby");
+    actors.createOn(3, "match");
+    if (hasKey) {
+      long read = actors.createMessage(context -> {});
+      actors.cluster.execute(0, system -> system.askOnce(actors.kind.getRef("match"), "k", read));
+    }
+    long finish = actors.createMessage(FINISH);
+    actors.ask("lobby", context -> context.tellDurably(actors.kind.getRef("match"), finish));
+    actors.cluster.runFor(Duration.ofMillis(500));
+    actors.store.failingSaveName = "match";
+    int senderHost = lookUpHost("lobby");
+    assertThat(waitForHost("match")).isNotEqualTo(senderHost);
+
+    actors.cluster.runFor(Duration.ofMillis(100)).crash(senderHost);
+    actors.store.failingSaveName = null;
+    actors.runSeconds(30);
+
+    assertThat(startedNames).containsOnlyOnce("match");
+    assertThat(lookUpHost("match")).isNegative();
+    assertThat(actors.ask("match", ScriptedCluster.CREDIT).value()).isOne();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void staysFinishedIfAForcedMoveOvertakesItsStop(boolean isReplicated) {
     start(isReplicated);

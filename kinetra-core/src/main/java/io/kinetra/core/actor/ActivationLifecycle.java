@@ -134,6 +134,9 @@ final class ActivationLifecycle {
     if (start.claim != null) {
       activation.getLocal(StoreClaim.class, StoreClaim::new).encoded = start.claim;
     }
+    if (start.isForClose && activation.actor instanceof SessionKeeper) {
+      activation.getLocal(StoreClaim.class, StoreClaim::new).isStartedForClose = true;
+    }
     activation.runAsStart(
         () -> Objects.requireNonNull(activation.actor).onStart(activation, start.reason));
     // An actor that stops here has run. On demand, each successor would leave the same message.

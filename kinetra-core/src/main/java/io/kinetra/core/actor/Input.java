@@ -103,6 +103,9 @@ public abstract class Input {
     /** Null without {@code state}, and in a recording of 0.3.0 or earlier. */
     public final @Nullable StateArrival arrival;
 
+    /** Whether the message that has started the actor only closes a durable sender's session. */
+    public boolean isForClose;
+
     public Start(StartReason reason, byte @Nullable [] state, byte @Nullable [] claim) {
       this(reason, state, claim, null);
     }

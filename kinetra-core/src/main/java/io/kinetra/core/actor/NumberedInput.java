@@ -173,6 +173,15 @@ public final class NumberedInput<M, R> implements Reply<R> {
     };
   }
 
+  /** Confirms a durable sender's close at an actor without sessions; false for other inputs. */
+  public boolean tryConfirmClose() {
+    boolean isClose = isFromActor() && header.type() == InputHeader.Type.CLOSE;
+    if (isClose) {
+      sendAck(InputAck.Type.ENDED, 0, InputOutcome.APPLIED);
+    }
+    return isClose;
+  }
+
   long getRemainingNanos() {
     return deadlineNanos - activation.getNanoTime();
   }

@@ -21,6 +21,9 @@ public final class StoreClaim implements ActorLocal {
   /** Whether one of the activation's migration holds waits for a write. */
   public boolean isHoldingMigration;
 
+  /** See {@link Input.Start#isForClose}. */
+  public boolean isStartedForClose;
+
   /** Whether the actor's stop for a shutdown writes its unsaved changes. */
   public boolean isWrittenAtShutdown;
 

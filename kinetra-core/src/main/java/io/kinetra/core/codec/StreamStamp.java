@@ -40,6 +40,14 @@ public record StreamStamp(
     this(streamId, 0, 0, input, null);
   }
 
+  /** Returns whether {@code stamp} is that of the close of a durable sender's session. */
+  public static boolean isSenderClose(@Nullable StreamStamp stamp) {
+    return stamp != null
+        && stamp.input != null
+        && stamp.input.type() == InputHeader.Type.CLOSE
+        && stamp.input.origin() == InputHeader.Origin.ACTOR;
+  }
+
   /** Returns {@code stamp} with {@code trace}, or null if both are null. */
   public static @Nullable StreamStamp addTrace(
       @Nullable StreamStamp stamp, @Nullable TraceParent trace) {

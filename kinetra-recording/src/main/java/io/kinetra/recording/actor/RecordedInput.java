@@ -109,12 +109,16 @@ public record RecordedInput(
         random.setState(body.readLong());
         StartReason reason = StartReason.valueOf(body.readString());
         byte[] state = body.readBoolean() ? body.readBytes() : null;
+        boolean isForClose = state == null && body.getRemaining() > 0;
         byte[] claim = body.getRemaining() == 0 ? new byte[0] : body.readBytes();
-        yield new Input.Start(
-            reason,
-            state,
-            claim.length == 0 ? null : claim,
-            body.getRemaining() == 0 ? null : StateArrival.read(body));
+        Input.Start start =
+            new Input.Start(
+                reason,
+                state,
+                claim.length == 0 ? null : claim,
+                body.getRemaining() == 0 ? null : StateArrival.read(body));
+        start.isForClose = isForClose;
+        yield start;
       }
       case SUSPEND -> new Input.Suspend();
       case RESUME -> new Input.Resume();
@@ -224,7 +228,8 @@ public record RecordedInput(
       if (start.state != null) {
         writer.writeBytes(start.state);
       }
-      if (start.claim != null || start.arrival != null) {
+      // Only a start for a close has a claim, an empty one, without a state.
+      if (start.claim != null || start.arrival != null || start.isForClose) {
         writer.writeBytes(start.claim == null ? new byte[0] : start.claim);
       }
       if (start.arrival != null) {

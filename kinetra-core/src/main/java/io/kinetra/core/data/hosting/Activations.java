@@ -86,11 +86,18 @@ final class Activations extends DataComponent {
 
   /** Lets a new, registered actor receive messages, which wait for its start callback. */
   void start(HostedActor actor, StartReason reason, @Nullable PendingStart cause) {
+    start(actor, reason, cause, cause != null && cause.isForClose());
+  }
+
+  void start(
+      HostedActor actor, StartReason reason, @Nullable PendingStart cause, boolean isForClose) {
     actor.hostedKind.actorCount++;
     setRunning(actor, ActorEvent.STARTED);
     mailboxes.getMailbox(actor).isStarting = true;
     placement.applyKindAnchor(actor, actor.hostedKind.kind);
-    mailboxes.add(actor, createStart(actor, reason, cause));
+    Input.Start start = createStart(actor, reason, cause);
+    start.isForClose = isForClose;
+    mailboxes.add(actor, start);
   }
 
   private Input.Start createStart(

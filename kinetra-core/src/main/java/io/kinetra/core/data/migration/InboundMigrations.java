@@ -4,6 +4,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
@@ -46,6 +47,7 @@ public final class InboundMigrations extends DataComponent {
     /** The first message, if it is the creation that this activation answers. */
     private final @Nullable BufferedMessage creation;
 
+    private boolean isForClose;
     private final Consumer<@Nullable Refusal> listener;
     private @Nullable Predecessor predecessor;
     private @Nullable Predecessor origin;
@@ -66,6 +68,12 @@ public final class InboundMigrations extends DataComponent {
       this.listener = listener;
       BufferedMessage first = state == null ? messages.peek() : null;
       creation = first != null && first.envelope().type() == DataMessageType.CREATE ? first : null;
+      isForClose = first != null && StreamStamp.isSenderClose(first.envelope().stamp());
+    }
+
+    @Override
+    public boolean isForClose() {
+      return isForClose;
     }
 
     @Override
@@ -255,7 +263,9 @@ public final class InboundMigrations extends DataComponent {
             refuseAll(messages, new Outcome.Refused<>(isCreation ? refusal : Refusal.UNAVAILABLE));
           }
         };
-    claim(envelope.key(), null, new InboundMigration(null, List.of(), messages, listener));
+    InboundMigration start = new InboundMigration(null, List.of(), messages, listener);
+    start.isForClose = StreamStamp.isSenderClose(envelope.stamp());
+    claim(envelope.key(), null, start);
   }
 
   /**

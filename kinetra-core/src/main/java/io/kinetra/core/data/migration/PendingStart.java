@@ -16,6 +16,11 @@ public interface PendingStart {
     return StartReason.CREATED;
   }
 
+  /** See {@link io.kinetra.core.actor.Input.Start#isForClose}. */
+  default boolean isForClose() {
+    return false;
+  }
+
   /** Returns the state to restore, or null. */
   default byte @Nullable [] getState() {
     return null;
