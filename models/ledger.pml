@@ -9,6 +9,8 @@
  * Checked: each confirmed state has all earlier confirmed writes, unless a loss was announced.
  * With PERSIST, which adds persists and refused copies: the store has had each persist of that state.
  * With ACCEPTANCE, which adds the operator: a state that lacks a confirmed write has the loss's mark.
+ * With STOP, which adds demoted holders and final states: a node drops its copy only once the row or
+ * the owner's heirs have each of its confirmed writes.
  */
 #ifndef TOKEN_COUNT
 #define TOKEN_COUNT 3
@@ -26,7 +28,8 @@ typedef Activation {
   mtype heirsUse; byte heirsState; /* The last acknowledged record. */
   mtype writeMark; byte writeState; /* The row write in flight. */
   Copy inherited; /* On its heirs, or on its own host after a move. */
-  Copy returned
+  Copy returned; /* On its host after an eviction, or in its data directory. */
+  bool hasLastWrite
 };
 Activation all[TOKEN_COUNT + 1];
 
@@ -43,6 +46,22 @@ byte ownPersists, confirmableState, outputState;
 byte storedState, substitute;
 bool isRefused;
 byte persists, savedWrites, lostWrites;
+
+byte demotedCount; /* The owner's holders that ask the store, whatever a header says. */
+bool hasConfirmed;
+
+#if defined(MUTATE_STOP_WITHOUT_DEMOTION)
+#define DO_HEIRS_ASK_STORE true
+#elif defined(MUTATE_ONE_DEMOTED_HOLDER)
+#define DO_HEIRS_ASK_STORE (!hasSentContinue || demotedCount > 0)
+#else
+#define DO_HEIRS_ASK_STORE (!hasSentContinue || demotedCount == 2)
+#endif
+#ifdef MUTATE_DROP_ON_ANY_OWNER
+#define IS_SUPERSEDED (phase != CLOSED)
+#else
+#define IS_SUPERSEDED hasConfirmed
+#endif
 
 #define LOSS_MARK 128 /* What onStateLoss and the end of the sessions add to a state. */
 #define IS_SAVED(s) (((s) & ownPersists & ~storedState) == 0)
@@ -85,7 +104,7 @@ inline close() {
   phase = CLOSED; state = 0; originToken = 0; mark = 0; evidence = 0;
   hasRival = false; needsCompleteRow = false; isEnded = false; hasSentContinue = false;
   ownPersists = 0; confirmableState = 0; outputState = 0; storedState = 0; substitute = 0;
-  isRefused = false
+  isRefused = false; demotedCount = 0; hasConfirmed = false
 }
 
 inline confirm(s) {
@@ -93,6 +112,9 @@ inline confirm(s) {
   assert((s & persists & ~savedWrites) == 0);
   assert((lostWrites & ~s) == 0 || (s & LOSS_MARK));
   confirmed = s;
+#ifdef STOP
+  hasConfirmed = true;
+#endif
 #ifdef PERSIST
   outputState = s; confirmableState = 0
 #endif
@@ -151,14 +173,17 @@ inline removeOwner() {
   :: else ->
     OWNER.inherited.state = OWNER.heirsState;
     if
-    :: OWNER.inherited.evidence = (OWNER.heirsUse == CONTINUE -> SUFFICIENT : FINAL)
+    :: OWNER.inherited.evidence = (OWNER.heirsUse == CONTINUE && demotedCount < 2 -> SUFFICIENT : FINAL)
     :: OWNER.inherited.evidence = DOUBTFUL; OWNER.inherited.state = 0
     fi
   fi;
   if
   :: IS_ACTIVE ->
     OWNER.returned.state = state;
-#ifdef MUTATE_RETURN_WITHOUT_PROOF
+#if defined(STOP) /* No history outlasts a stop of all nodes. */
+    OWNER.hasLastWrite = mark != OPEN;
+    OWNER.returned.evidence = (DO_HEIRS_ASK_STORE -> FINAL : DOUBTFUL)
+#elif defined(MUTATE_RETURN_WITHOUT_PROOF)
     OWNER.returned.evidence = FINAL
 #else
     OWNER.returned.evidence = (OWNER.inherited.evidence == SUFFICIENT -> DOUBTFUL : FINAL)
@@ -167,6 +192,20 @@ inline removeOwner() {
   fi;
   OWNER.heirsUse = 0; OWNER.heirsState = 0;
   close()
+}
+
+/* It replaces any earlier write of that activation which is still in flight. */
+inline repeatLastWrite() {
+  if
+#ifdef MUTATE_UNFENCED_LAST_WRITE
+  :: all[i].hasLastWrite && all[i].returned.evidence == FINAL && rowToken == 0 ->
+#else
+  :: all[i].hasLastWrite && all[i].returned.evidence == FINAL && rowClaim <= i ->
+#endif
+    rowClaim = i; rowState = all[i].returned.state; rowToken = 0;
+    all[i].writeMark = 0; all[i].writeState = 0
+  :: else
+  fi
 }
 
 active proctype replicatedName() {
@@ -234,6 +273,9 @@ active proctype replicatedName() {
       i = token; close(); start(SUFFICIENT, all[i].inherited.state, i); i = 0 }
   :: atomic { phase == SERVING && hasRival && OWNER.heirsUse != 0 -> /* The release. */
       dropCopy(all[originToken].inherited); hasRival = false }
+#ifdef STOP
+  :: atomic { IS_ACTIVE && demotedCount < 2 -> demotedCount++ }
+#endif
   :: atomic { phase != CLOSED -> removeOwner() }
   :: atomic { token > 0 -> selectToken();
       if
@@ -258,8 +300,16 @@ active proctype replicatedName() {
       :: all[i].inherited.evidence != 0 && IS_FREE ->
         start(all[i].inherited.evidence, all[i].inherited.state, i)
       :: all[i].returned.evidence != 0 && IS_FREE ->
+#ifdef STOP /* The file may be read again. */
+        repeatLastWrite();
+        start(all[i].returned.evidence, all[i].returned.state, i)
+      :: all[i].returned.evidence != 0 && IS_SUPERSEDED ->
+        assert((all[i].returned.state & confirmed & ~rowState & ~OWNER.heirsState) == 0);
+        dropCopy(all[i].returned); all[i].hasLastWrite = false
+#else
         start(all[i].returned.evidence, all[i].returned.state, i);
         dropCopy(all[i].returned)
+#endif
       :: all[i].inherited.evidence != 0 -> dropCopy(all[i].inherited) /* Its holders fail. */
       :: true
       fi;

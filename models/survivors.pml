@@ -6,6 +6,8 @@
  * over and confirmed changes in views that no survivor knows. It assumes what replication.pml proves
  * of a pair change, and what recovery.pml proves: a recovery learns what a quorum has synced.
  *
+ * With STOP, one process may stop, and its files then stand in for its memory.
+ *
  * Checked: the newest copy has the last confirmed version, unless it or the proof is in doubt.
  */
 #ifndef VIEW_COUNT
@@ -35,6 +37,10 @@ byte known[NODE_COUNT], version[NODE_COUNT], source[NODE_COUNT], doubtful, everA
 byte owner, confirmed = 1, i, selected, newest, lastKnown, survivors, lost;
 bool isTrusted;
 
+/* The files of the stopped process. Its next process deletes the view, and then acts as a member. */
+byte stopped, fileNode, fileKnown, fileVersion, fileSource, fileDoubtful;
+bool hasFileView, hasStopped;
+
 inline beginView() {
   last++; members[last] = members[last - 1];
   for (i : 0 .. NODE_COUNT - 1) { PAIR(last, i) = PAIR(last - 1, i) }
@@ -47,7 +53,7 @@ inline findNewest(set) {
   i = 0
 }
 
-#define IS_CURRENT(n) (HAS(members[last], n) && known[n] == last)
+#define IS_CURRENT(n) (HAS(members[last] & ~stopped, n) && known[n] == last)
 #define ARE_CURRENT(set) ((!HAS(set, 0) || IS_CURRENT(0)) && (!HAS(set, 1) || IS_CURRENT(1)) && \
                           (!HAS(set, 2) || IS_CURRENT(2)) && (!HAS(set, 3) || IS_CURRENT(3)))
 
@@ -89,6 +95,12 @@ inline installView(n) {
 inline recover() {
   select (survivors : 1 .. ALL_NODES); skip;
   d_step {
+    if
+    :: hasFileView ->
+      known[fileNode] = fileKnown; version[fileNode] = fileVersion; source[fileNode] = fileSource;
+      doubtful = (doubtful & ~BIT(fileNode)) | fileDoubtful
+    :: else
+    fi;
     for (i : 0 .. NODE_COUNT - 1) {
       lastKnown = (HAS(survivors & everAdmitted, i) && known[i] > lastKnown -> known[i] : lastKnown)
     }
@@ -148,9 +160,9 @@ active proctype cluster() {
         :: else
         fi;
         selected = 0
-      :: known[n] < last && HAS(everAdmitted, n) && HAS(members[known[n] + 1], n) -> installView(n)
+      :: known[n] < last && HAS(everAdmitted & ~stopped, n) && HAS(members[known[n] + 1], n) -> installView(n)
       :: /* One holder confirms a write, unless it has frozen the host's copies. */
-        confirmed < 3 && HAS(PAIR(known[owner], owner), n) && HAS(members[known[n]], owner) ->
+        confirmed < 3 && HAS(PAIR(known[owner], owner) & ~stopped, n) && HAS(members[known[n]] & ~stopped, owner) ->
         version[owner]++; version[n] = version[owner]; confirmed = version[n];
         source[n] = owner; doubtful = doubtful & ~BIT(n)
       :: /* An heir takes over without the store. */
@@ -158,6 +170,15 @@ active proctype cluster() {
         findNewest(PAIR(last, owner));
         for (i : 0 .. NODE_COUNT - 1) { version[i] = (HAS(PAIR(last, owner), i) -> newest : version[i]) }
         owner = n; source[n] = n; newest = 0; i = 0
+#ifdef STOP
+      :: !hasStopped && HAS(members[known[n]] & everAdmitted, n) ->
+        hasStopped = true; hasFileView = true; stopped = BIT(n); fileNode = n; fileKnown = known[n];
+        fileVersion = version[n]; fileSource = source[n]; fileDoubtful = doubtful & BIT(n)
+      :: HAS(stopped, n) -> stopped = 0;
+#ifndef MUTATE_KEEP_FINAL_VIEW
+        hasFileView = false; fileNode = 0; fileKnown = 0; fileVersion = 0; fileSource = 0; fileDoubtful = 0
+#endif
+#endif
       :: true
       fi;
       n = 0
