@@ -1,0 +1,17 @@
+# K15: final states overrode a restored backup
+
+**Found by** an independent, model-run test.
+
+**How it showed.** The database failed, and the operator stopped all nodes and restored a backup. Durable actors returned to the backup, but replicated ones continued from `final_states`, so coins appeared.
+
+**Cause.** Nothing related the file to the store's history.
+
+**Fix.** Each final state has the number of the store's epoch at the stop. It waits until its node has verified the store, and is dropped if an operator has accepted a database since.
+The row then decides, so an actor that was running is `STATE_LOST`. A store that was only moved needs no acceptance.
+A node that already refused the database at its stop records no epoch, because running actors save again after that acceptance.
+
+**Limits.** The node cannot tell a restored backup from a standby that lacks saves, and treats both in this way. Files of release 0.4.0 have no epoch.
+
+**Test.** `ReplicatedStopTest.usesNoFinalStateOnARestoredDatabase`.
+
+**Cost.** A node that cannot reach the store itself does not use its final states until it can, and their names wait.
