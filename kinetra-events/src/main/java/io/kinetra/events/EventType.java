@@ -2,6 +2,8 @@ package io.kinetra.events;
 
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.codec.CanonicalBytes;
+import io.kinetra.core.codec.CanonicalBytes.Form;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.codec.SchemaComparison;
 import io.kinetra.core.codec.StoredValues;
@@ -20,12 +22,14 @@ import java.util.stream.Stream;
 final class EventType {
   private static final int MAX_CACHED_SCHEMA_COUNT = 8;
 
+  private final Codec<?> eventCodec;
   private final byte[] schema;
 
   /** The latest schemas of other releases that had no conflict. All threads share it. */
   private volatile List<byte[]> compatibleSchemas = List.of();
 
   EventType(Codec<?> eventCodec) {
+    this.eventCodec = eventCodec;
     schema = StoredValues.getSchema(eventCodec);
   }
 
@@ -82,7 +86,7 @@ final class EventType {
   /** A derived codec, which checks the event schemas in each value that it decodes. */
   private record CheckedCodec<T>(
       EventType eventType, Codec<T> derived, Function<T, List<byte[]>> schemaGetter)
-      implements Codec<T>, Schema.Provider {
+      implements Codec<T>, Schema.Provider, CanonicalBytes.Provider {
     @Override
     public void encode(T value, WireWriter writer) {
       derived.encode(value, writer);
@@ -93,6 +97,18 @@ final class EventType {
       T value = derived.decode(reader);
       schemaGetter.apply(value).forEach(eventType::checkSchema);
       return value;
+    }
+
+    /** An append is its event, whichever schema came with that. */
+    @Override
+    public byte[] convertValue(byte[] value, Form form) {
+      if (!(Codecs.fromBytes(derived, value) instanceof TopicMessage.Append append)) {
+        return CanonicalBytes.convertValue(value, derived, form);
+      }
+      Codec<TopicMessage> codec = Codecs.forType(TopicMessage.class);
+      byte[] event = CanonicalBytes.convertValue(append.event(), eventType.eventCodec, form);
+      return CanonicalBytes.convertValue(
+          Codecs.toBytes(codec, new TopicMessage.Append(event)), codec, Form.MINIMAL);
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.codec.CanonicalBytes;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.codec.SchemaComparison;
 import io.kinetra.core.codec.StoredValues;
@@ -155,5 +156,15 @@ class EventLogTest {
                 page.entries().get(0).event()))
         .containsOnly(event);
     assertThat(append.schema()).isNull();
+  }
+
+  @Test
+  void givesAnAppendTheKeyHashOfRelease040() throws IOException {
+    TopicKind<First> kind = TopicKind.of("chat", Codecs.forType(First.class));
+    Codec<TopicMessage> codec = kind.getActorKind().messageCodec();
+    byte[] append = Codecs.toBytes(codec, kind.createAppend(new First("hi")));
+
+    assertThat(CanonicalBytes.convertValue(append, codec, CanonicalBytes.Form.PLAIN))
+        .isEqualTo(readFixture("append"));
   }
 }

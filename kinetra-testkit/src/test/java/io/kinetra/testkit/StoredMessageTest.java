@@ -54,8 +54,12 @@ class StoredMessageTest {
   }
 
   private <T> Outcome<T> askShop(ActorKind<T, T> kind, T message) {
+    return askShop(kind, "order", message);
+  }
+
+  private <T> Outcome<T> askShop(ActorKind<T, T> kind, String key, T message) {
     return cluster.call(
-        0, (system, callback) -> system.askOnce(kind.getRef("shop"), "order", message, callback));
+        0, (system, callback) -> system.askOnce(kind.getRef("shop"), key, message, callback));
   }
 
   private void storeMessageAndReply() {
@@ -113,6 +117,20 @@ class StoredMessageTest {
     Outcome<Amounts> repeat = askShop(restartWith(Amounts.class), new Amounts(1_000, 3));
 
     assertThat(repeat).asString().contains("no reply is retained");
+  }
+
+  @Test
+  void repeatsTheOutcomeOfAKeyWhoseMessageHasGainedOrLostAnUnsetComponent() {
+    storeMessageAndReply();
+    ActorKind<Extended, Extended> kind = restartWith(Extended.class);
+
+    assertThat(askShop(kind, new Extended(1_000, 3, 0))).isInstanceOf(Outcome.Ok.class);
+    assertThat(askShop(kind, new Extended(1_000, 3, 1))).asString().contains("other bytes");
+    askShop(kind, "later", new Extended(5, 0, 0));
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(askShop(restartWith(Amounts.class), "later", new Amounts(5, 0)))
+        .isInstanceOf(Outcome.Ok.class);
+    assertThat(credits).hasSize(2);
   }
 
   @Test

@@ -44,6 +44,12 @@ final class InputSession {
   long lastSequence;
   long lastUseSeconds;
 
+  /**
+   * For a key of {@code askOnce}, the hash of its message's minimal form. It is 0 if that equals
+   * {@link #id}, or if release 0.4.0 has written the key.
+   */
+  long minimalHash;
+
   /** Whether an input has reached the handler. Only {@link SenderSessions} stores it. */
   boolean isUsed;
 

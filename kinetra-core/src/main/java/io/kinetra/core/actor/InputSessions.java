@@ -244,8 +244,12 @@ public final class InputSessions implements ActorLocal, SessionTable {
       getSenders().write(writer);
       getKeys().write(writer);
     }
-    if (hasOutcome) {
-      writer.writeBytes(replySchema);
+    boolean hasMinimalHash = keys != null && keys.hasMinimalHash();
+    if (hasOutcome || hasMinimalHash) {
+      writer.writeBytes(hasOutcome ? replySchema : StateTypes.NO_BYTES);
+    }
+    if (hasMinimalHash) {
+      getKeys().writeMinimalHashes(writer);
     }
     return writer.toByteArray();
   }
@@ -275,6 +279,9 @@ public final class InputSessions implements ActorLocal, SessionTable {
       keys = KeySessions.read(reader);
     }
     replySchema = reader.getRemaining() > 0 ? reader.readBytes() : StateTypes.NO_BYTES;
+    if (reader.getRemaining() > 0) {
+      getKeys().readMinimalHashes(reader);
+    }
   }
 
   @Override

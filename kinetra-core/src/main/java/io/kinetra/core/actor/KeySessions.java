@@ -106,6 +106,26 @@ final class KeySessions implements SessionTable {
     }
   }
 
+  boolean hasMinimalHash() {
+    return sessions.values().stream().anyMatch(session -> session.minimalHash != 0);
+  }
+
+  /** Must be the end of the sessions' bytes, which release 0.4.0 ignores. */
+  void writeMinimalHashes(WireWriter writer) {
+    for (InputSession session : sessions.values()) {
+      writer.writeBoolean(session.minimalHash != 0);
+      if (session.minimalHash != 0) {
+        writer.writeLong(session.minimalHash);
+      }
+    }
+  }
+
+  void readMinimalHashes(WireReader reader) {
+    for (InputSession session : sessions.values()) {
+      session.minimalHash = reader.readBoolean() ? reader.readLong() : 0;
+    }
+  }
+
   static KeySessions read(WireReader reader) {
     KeySessions table = new KeySessions();
     for (int count = reader.readVarInt(); count > 0; count--) {

@@ -3,6 +3,7 @@ package io.kinetra.core.actor;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
+import io.kinetra.core.codec.CanonicalBytes;
 import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.StoredValues;
@@ -257,23 +258,39 @@ public final class NumberedInput<M, R> implements Reply<R> {
   /** A key's session has the hash of its message as its id. */
   private void runKeyedCall(long nowSeconds) {
     long callersHash = header.sessionId() >> Integer.SIZE;
-    long messageHash =
-        callersHash == 0 ? StateExport.computeHash(payload, 0, payload.length) : callersHash;
+    long messageHash = callersHash == 0 ? computeHash(CanonicalBytes.Form.PLAIN) : callersHash;
     InputSession session = getTable().openSession(streamId, header, messageHash, nowSeconds);
     if (session == null) {
       refuseTransmission(Refusal.OVERLOADED, "the actor has no room for another idempotency key");
-    } else if (session.id != messageHash && callersHash == 0) {
-      // Another release, or another order of a map, encodes the same message differently.
+    } else if (callersHash == 0 && !matchMessage(session, messageHash)) {
+      // Another release may encode the same message differently, as with a hand-written codec.
       sendWhenSaved(
           InputAck.Type.DECIDED,
           InputOutcome.createUnknown("a message with other bytes has used this idempotency key"));
-    } else if (session.id != messageHash) {
+    } else if (callersHash != 0 && session.id != messageHash) {
       refuseTransmission(Refusal.ALREADY_EXISTS, "another message has used this idempotency key");
     } else if (session.lastSequence == 0) {
       applyInput(session);
     } else {
       repeatOutcome(session);
     }
+  }
+
+  /** Returns whether this is the message of {@code session}, which a new one records. */
+  private boolean matchMessage(InputSession session, long plainHash) {
+    if (session.id == plainHash && session.lastSequence != 0) {
+      return true;
+    }
+    long minimalHash = computeHash(CanonicalBytes.Form.MINIMAL);
+    if (session.id == plainHash) {
+      session.minimalHash = minimalHash == plainHash ? 0 : minimalHash;
+    }
+    return minimalHash == (session.minimalHash == 0 ? session.id : session.minimalHash);
+  }
+
+  private long computeHash(CanonicalBytes.Form form) {
+    byte[] bytes = CanonicalBytes.convertValue(payload, activation.getKind().messageCodec(), form);
+    return StateExport.computeHash(bytes, 0, bytes.length);
   }
 
   private void openSession(long nowSeconds) {
