@@ -52,7 +52,8 @@ public interface DurableContext<S, M, R> extends ActorContext<M, R> {
    * that receiver. One that it refuses goes to {@link DurableActor#onDeliveryFailure}.
    *
    * @throws IllegalArgumentException if {@code target} is pinned
-   * @throws IllegalStateException if 1,024 messages or 256 KiB for {@code target} are undelivered, or twice that in the callback of a durable message or of its failure
+   * @throws IllegalStateException if 1,024 messages or 256 KiB for {@code target} are undelivered,
+   *     or twice that in the callback of a durable message or of its failure
    */
   <T> void tellDurably(ActorRef<T, ?> target, T message);
 

@@ -443,7 +443,8 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     } else if (isFailing()) {
       inputGate.closeUntilFailure(writer::getFailure);
     } else {
-      inputGate.setClosed((isEnding() && !isRefusingMessages) || gate.isBacklogged() || claimChecks.isPending());
+      inputGate.setClosed(
+          (isEnding() && !isRefusingMessages) || gate.isBacklogged() || claimChecks.isPending());
     }
     HeldMessage<M, R> released = heldMessage;
     if (released != null && !isDormant && !isHoldingMessages()) {

@@ -123,7 +123,8 @@ abstract class StateContext<S, M, R> extends GatedContext<M, R>
   public <T> void tellDurably(ActorRef<T, ?> target, T message) {
     beginChange();
     requireWakeUps("tellDurably");
-    getOutboxSender().addMessage(target, message, inputWork != null && inputWork.isOfDurableMessage());
+    getOutboxSender()
+        .addMessage(target, message, inputWork != null && inputWork.isOfDurableMessage());
     isPersistRequested = true;
   }
 

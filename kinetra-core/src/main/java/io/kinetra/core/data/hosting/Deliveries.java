@@ -364,7 +364,11 @@ public final class Deliveries extends DataComponent {
       return Refusal.OVERLOADED;
     }
     registrar.addGranted(actor, directory.grantLocally(envelope.key()));
-    activations.start(actor, isCreation ? StartReason.CREATED : StartReason.ON_DEMAND, null, StreamStamp.isSenderClose(envelope.stamp()));
+    activations.start(
+        actor,
+        isCreation ? StartReason.CREATED : StartReason.ON_DEMAND,
+        null,
+        StreamStamp.isSenderClose(envelope.stamp()));
     if (!isCreation) {
       mailboxes.add(actor, message);
     }
