@@ -108,7 +108,7 @@ final class OutboxStream {
    * outbox, so two full ones would otherwise wait for each other.
    */
   void checkRoom(boolean isConsumingMessage) {
-    int factor = isConsumingMessage ? 2 : 1;
+    long factor = isConsumingMessage ? 2 : 1;
     if (messages.size() >= factor * MAX_MESSAGE_COUNT || byteCount >= factor * MAX_BYTE_COUNT) {
       throw new IllegalStateException(
           "target="
