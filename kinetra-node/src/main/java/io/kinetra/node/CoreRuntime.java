@@ -1,5 +1,6 @@
 package io.kinetra.node;
 
+import java.util.function.Predicate;
 import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.control.lifecycle.ControlOutput;
@@ -59,7 +60,11 @@ final class CoreRuntime {
 
   private int lastGeneration;
 
-  CoreRuntime(NodeRuntime node, NodeBuilder builder, Core core, ApplicationCatalog catalog)
+  /** Whether the first core has got final states from this one's directory. */
+  private boolean hasPassedStates;
+
+  /** {@code firstCore} is null for that core itself. */
+  CoreRuntime(NodeRuntime node, NodeBuilder builder, Core core, ApplicationCatalog catalog, @Nullable CoreRuntime firstCore)
       throws IOException {
     this.node = node;
     this.core = core;
@@ -100,8 +105,9 @@ final class CoreRuntime {
             builder.wallClock,
             clock.getAsLong());
     if (dataDirectory != null && builder.dataDirectory != null) {
-      data.addFinalStates(
-          dataDirectory.readFinalStates(listUnusedDirectories(builder.dataDirectory, core)));
+      addFinalStates(
+          dataDirectory.readFinalStates(listUnusedDirectories(builder.dataDirectory, core)),
+          firstCore);
     }
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     control =
@@ -115,6 +121,27 @@ final class CoreRuntime {
             data::getThread,
             data::getRunningActorName,
             node.config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD));
+  }
+
+  /**
+   * Only the first core hosts a serial kind. A member that cannot offer all of its states must not
+   * count as a survivor, because an older copy would then pass as the newest.
+   */
+  private void addFinalStates(List<FinalState> states, @Nullable CoreRuntime firstCore) {
+    Predicate<FinalState> isHosted =
+        state -> identity.profile().canHost(state.remnant().key().getKindId());
+    if (states.stream().allMatch(isHosted)) {
+      data.addFinalStates(states);
+      return;
+    }
+    List<FinalState> viewless = states.stream().map(state -> state.withView(null)).toList();
+    if (firstCore == null) {
+      data.addFinalStates(viewless);
+    } else {
+      data.addFinalStates(viewless.stream().filter(isHosted).toList());
+      firstCore.data.addFinalStates(viewless.stream().filter(isHosted.negate()).toList());
+      hasPassedStates = true;
+    }
   }
 
   /** Returns the part of the node's {@code directory} that belongs to {@code core}. */
@@ -203,17 +230,20 @@ final class CoreRuntime {
     data.awaitStop(timeoutMillis);
   }
 
-  /** Follows {@link #awaitStop} at the end of a drain. */
-  void writeFinalStates() {
-    if (dataDirectory == null) {
-      return;
+  /**
+   * Follows {@link #awaitStop} at the end of a drain, and returns whether the disk has the states.
+   *
+   * @param hasFirstCoreWritten unless so, the file stays if that core has got states from it
+   */
+  boolean tryWriteFinalStates(boolean hasFirstCoreWritten) {
+    if (dataDirectory == null || (hasPassedStates && !hasFirstCoreWritten)) {
+      return false;
     }
     List<FinalState> states = data.listFinalStates(MAX_BLOCKED_NANOS);
     if (states == null) {
       LOGGER.error("Cannot keep the replicated states, because the data loop does not stop");
-    } else {
-      dataDirectory.writeFinalStates(states);
     }
+    return states != null && dataDirectory.writeFinalStates(states);
   }
 
   void submitDrain(boolean isForced) {

@@ -155,7 +155,8 @@ final class NodeRuntime {
             NoticeSource.register(settings.identity().address(), coreCount, settings.keyRing()));
     List<CoreRuntime> created = new ArrayList<>();
     for (int index = 0; index < coreCount; index++) {
-      created.add(new CoreRuntime(this, builder, new Core(index, coreCount), catalogs.get(index)));
+      CoreRuntime first = index == 0 ? null : created.get(0);
+      created.add(new CoreRuntime(this, builder, new Core(index, coreCount), catalogs.get(index), first));
     }
     cores = List.copyOf(created);
     firstCore = cores.get(0);
@@ -467,7 +468,8 @@ final class NodeRuntime {
       Thread.currentThread().interrupt();
     }
     if (drainMonitor.isDraining()) {
-      cores.forEach(CoreRuntime::writeFinalStates);
+      boolean hasWritten = firstCore.tryWriteFinalStates(/* hasFirstCoreWritten= */ false);
+      cores.stream().skip(1).forEach(core -> core.tryWriteFinalStates(hasWritten));
     }
     resources.closeAll();
     String address = settings.identity().address().toString();

@@ -206,26 +206,42 @@ class RetainedStateTest {
     assertStates(2);
   }
 
-  private void stopOnlyHostWithUnsavedChanges(SimulationRun run) {
-    startCounters(run, 1);
+  private void stopOnlyHostWithUnsavedChanges(SimulationRun run, int nameCount) {
+    startCounters(run, 1, nameCount);
     counters.store.isDown = true;
-    names.forEach(name -> counters.ask(name, context -> context.setState(2L)));
+    int message = counters.createMessage(context -> context.setState(2L));
+    cluster.execute(
+        0, system -> names.forEach(name -> system.tell(counters.kind.getRef(name), message)));
+    counters.runSeconds(1);
     stopNodes(20, 0);
     counters.store.isDown = false;
     restartNodes(0);
-    counters.runSeconds(20);
+  }
+
+  @SimulationTest(seedCount = 1)
+  void limitsTheActivationsThatWriteFinalStates(SimulationRun run) {
+    stopOnlyHostWithUnsavedChanges(run, 5_000);
+    counters.store.isSaveFailing = true;
+    counters.runSeconds(10);
+
+    assertThat(cluster.getProcess(0).getDataLoop().getActorCount()).isBetween(1, 4_096);
+    counters.store.isSaveFailing = false;
+    counters.runSeconds(10);
+    assertStates(2);
   }
 
   @SimulationTest(seedCount = 2)
   void writesAFinalStateIntoACompleteRow(SimulationRun run) {
-    stopOnlyHostWithUnsavedChanges(run);
+    stopOnlyHostWithUnsavedChanges(run, 10);
+    counters.runSeconds(20);
 
     assertStates(2);
   }
 
   @SimulationTest(seedCount = 2)
   void leavesACompleteRowOfALaterActivationUnchanged(SimulationRun run) {
-    stopOnlyHostWithUnsavedChanges(run);
+    stopOnlyHostWithUnsavedChanges(run, 10);
+    counters.runSeconds(20);
     names.forEach(name -> counters.ask(name, context -> context.persist(1L)));
 
     cluster.crash(0);

@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A graceful stop of all nodes keeps the replicated states that PostgreSQL cannot take. */
 class ReplicatedStopTest {
@@ -45,8 +47,9 @@ class ReplicatedStopTest {
                     reply.send(context.getState());
                   })
           .withReplication()
-          .toKind()
-          .withParallelExecution();
+          .toKind();
+
+  private volatile boolean isParallel = true;
 
   private final CompletableFuture<String> blockedHost = new CompletableFuture<>();
   private final CompletableFuture<Void> handlerRelease = new CompletableFuture<>();
@@ -67,7 +70,13 @@ class ReplicatedStopTest {
 
   @AutoClose
   private final EmbeddedCluster cluster =
-      new EmbeddedCluster(NODE_COUNT, 2, builder -> builder.addKind(MAXIMUM).addKind(blocker));
+      new EmbeddedCluster(
+          NODE_COUNT,
+          2,
+          builder ->
+              builder
+                  .addKind(isParallel ? MAXIMUM.withParallelExecution() : MAXIMUM)
+                  .addKind(blocker));
 
   private final List<KinetraNode> nodes = new ArrayList<>();
   @TempDir private Path directory;
@@ -176,15 +185,18 @@ class ReplicatedStopTest {
     }
   }
 
-  @Test
-  void completesTheRowsFromTheDataDirectoriesOfAllFormerCores() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false"})
+  void completesTheRowsFromTheDataDirectoriesOfAllFormerCores(
+      int nextCoreCount, boolean isNextKindParallel) throws Exception {
     startActors(2);
     database.crash();
     waitForStates(2, 2);
 
     stopNodes();
     database.start();
-    startNodes(1);
+    isParallel = isNextKindParallel;
+    startNodes(nextCoreCount);
 
     waitForStates(0, 2);
     stopNodes();

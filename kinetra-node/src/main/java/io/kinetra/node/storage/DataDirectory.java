@@ -162,8 +162,8 @@ public final class DataDirectory implements Closeable {
     return states;
   }
 
-  /** Replaces those states, and blocks until the disk has them. It logs a failure. */
-  public void writeFinalStates(List<FinalState> states) {
+  /** Replaces those states, and blocks until the disk has them. It logs a failure, and returns false. */
+  public boolean writeFinalStates(List<FinalState> states) {
     try {
       finalStateFile.write(states);
       if (!states.isEmpty()) {
@@ -176,8 +176,10 @@ public final class DataDirectory implements Closeable {
       for (FinalStateFile file : adoptedFiles) {
         file.write(List.of());
       }
+      return true;
     } catch (IOException e) {
       LOGGER.error("Cannot keep {} replicated states: {}", states.size(), e.toString());
+      return false;
     }
   }
 

@@ -201,7 +201,7 @@ public final class Inheritances extends DataComponent {
 
   /** Takes the states of this member's previous process, and then any others, before a view. */
   public void addFinalStates(List<FinalState> states) {
-    finalStates = states;
+    finalStates = Stream.concat(finalStates.stream(), states.stream()).toList();
     FinalView finalView = findFinalView();
     if (finalView != null) {
       output.sendCommand(
