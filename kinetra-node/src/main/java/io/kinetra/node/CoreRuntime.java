@@ -1,6 +1,5 @@
 package io.kinetra.node;
 
-import java.util.function.Predicate;
 import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.control.lifecycle.ControlOutput;
@@ -28,6 +27,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,7 +64,12 @@ final class CoreRuntime {
   private boolean hasPassedStates;
 
   /** {@code firstCore} is null for that core itself. */
-  CoreRuntime(NodeRuntime node, NodeBuilder builder, Core core, ApplicationCatalog catalog, @Nullable CoreRuntime firstCore)
+  CoreRuntime(
+      NodeRuntime node,
+      NodeBuilder builder,
+      Core core,
+      ApplicationCatalog catalog,
+      @Nullable CoreRuntime firstCore)
       throws IOException {
     this.node = node;
     this.core = core;

@@ -80,7 +80,8 @@ public final class LossCommands {
 
   /**
    * An open row is lost if no activation continues it, and no heir has reserved its name. A due
-   * wake-up starts a lost name again and again, so an owner counts only once it has written the row.
+   * wake-up starts a lost name again and again, so an owner counts only once it has written the
+   * row.
    */
   private Page listLost(String argument) throws IOException, InterruptedException {
     String[] parts = argument.split("\n", 2);

@@ -156,7 +156,8 @@ final class NodeRuntime {
     List<CoreRuntime> created = new ArrayList<>();
     for (int index = 0; index < coreCount; index++) {
       CoreRuntime first = index == 0 ? null : created.get(0);
-      created.add(new CoreRuntime(this, builder, new Core(index, coreCount), catalogs.get(index), first));
+      created.add(
+          new CoreRuntime(this, builder, new Core(index, coreCount), catalogs.get(index), first));
     }
     cores = List.copyOf(created);
     firstCore = cores.get(0);

@@ -156,13 +156,17 @@ public final class DataDirectory implements Closeable {
     List<FinalState> states = finalStateFile.read(hintFile::syncDirectory);
     for (Path directory : unusedDirectories) {
       FinalStateFile file = new FinalStateFile(directory);
-      file.read(new HintFile(directory)::syncDirectory).forEach(state -> states.add(state.withView(null)));
+      file.read(new HintFile(directory)::syncDirectory)
+          .forEach(state -> states.add(state.withView(null)));
       adoptedFiles.add(file);
     }
     return states;
   }
 
-  /** Replaces those states, and blocks until the disk has them. It logs a failure, and returns false. */
+  /**
+   * Replaces those states, and blocks until the disk has them. It logs a failure, and returns
+   * false.
+   */
   public boolean writeFinalStates(List<FinalState> states) {
     try {
       finalStateFile.write(states);

@@ -1,9 +1,5 @@
 package io.kinetra.node.storage;
 
-import java.util.function.BiConsumer;
-import java.util.function.Function;
-import java.util.Optional;
-import io.kinetra.core.data.ledger.FinalView;
 import io.kinetra.config.PrivateFiles;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
@@ -11,6 +7,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.core.data.ledger.FinalView;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.ledger.Remnant.LastWrite;
 import io.kinetra.core.data.ledger.Remnant.Source;
@@ -30,10 +27,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +40,8 @@ import org.slf4j.LoggerFactory;
  * The replicated states that a stopped node could not write to the store. Each entry is its length
  * (int32), its CRC-32C (int32), a format byte and the components of a {@link FinalState}. Release
  * 0.4.0 neither writes nor reads those after the state. The file {@code final_view} has one such
- * entry: the format byte, the number and the total length of the states, and their {@link FinalView}.
+ * entry: the format byte, the number and the total length of the states, and their {@link
+ * FinalView}.
  */
 final class FinalStateFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
@@ -135,7 +135,10 @@ final class FinalStateFile {
         states.stream().collect(Collectors.partitioningBy(state -> canAppend && !state.isProven()));
     if (!states.isEmpty()) {
       PrivateFiles.createFile(temporaryFile).close();
-      appendEntries(temporaryFile, Objects.requireNonNull(statesByIsAppended.get(false)), FinalStateFile::encodeEntry);
+      appendEntries(
+          temporaryFile,
+          Objects.requireNonNull(statesByIsAppended.get(false)),
+          FinalStateFile::encodeEntry);
     }
     if (incompleteFiles.remove(file) && Files.exists(file)) {
       Files.move(file, unreadFile, StandardCopyOption.ATOMIC_MOVE);
@@ -145,7 +148,8 @@ final class FinalStateFile {
       Files.deleteIfExists(file);
     } else {
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      appendEntries(file, Objects.requireNonNull(statesByIsAppended.get(true)), FinalStateFile::encodeEntry);
+      appendEntries(
+          file, Objects.requireNonNull(statesByIsAppended.get(true)), FinalStateFile::encodeEntry);
       writeView(states);
     }
     if (!incompleteFiles.contains(unreadFile)) {
@@ -225,7 +229,10 @@ final class FinalStateFile {
             : null;
     ReplicaRecord record = new ReplicaRecord(token, sequence, metadata, state);
     return new FinalState(
-        clusterId, epochNumber, null, new Remnant(key, record, source, /* isResumable= */ false, last));
+        clusterId,
+        epochNumber,
+        null,
+        new Remnant(key, record, source, /* isResumable= */ false, last));
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

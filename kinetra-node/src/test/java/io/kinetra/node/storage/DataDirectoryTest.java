@@ -1,9 +1,5 @@
 package io.kinetra.node.storage;
 
-import java.util.Arrays;
-import io.kinetra.core.model.NodeAddress;
-import io.kinetra.core.model.View;
-import io.kinetra.core.data.ledger.FinalView;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,15 +7,19 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.core.data.ledger.FinalView;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.replica.ReplicaRecord;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.StoreEpoch;
+import io.kinetra.core.model.View;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.process.JvmLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -109,13 +109,17 @@ class DataDirectoryTest {
       FinalState first = directory.readFinalStates(List.of()).get(0);
       assertThat(first.view().address()).isEqualTo(view.address());
       assertThat(first.remnant().source()).isEqualTo(Remnant.Source.HOST);
-      assertThat(directory.readFinalStates(List.of())).extracting(FinalState::view).containsOnlyNulls();
+      assertThat(directory.readFinalStates(List.of()))
+          .extracting(FinalState::view)
+          .containsOnlyNulls();
 
       directory.writeFinalStates(List.of(state, state));
       byte[] content = Files.readAllBytes(path.resolve("final_states"));
       Files.write(path.resolve("final_states"), Arrays.copyOf(content, content.length / 2));
 
-      assertThat(directory.readFinalStates(List.of())).extracting(FinalState::view).containsOnlyNulls();
+      assertThat(directory.readFinalStates(List.of()))
+          .extracting(FinalState::view)
+          .containsOnlyNulls();
     }
   }
 

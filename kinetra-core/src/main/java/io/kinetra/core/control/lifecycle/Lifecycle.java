@@ -281,7 +281,11 @@ final class Lifecycle implements RecoveryHost {
   }
 
   private boolean mayExit() {
-    return isStopping && hostingGeneration == 0 && isExitAllowed && !isSealing && !isAwaitedSurvivor;
+    return isStopping
+        && hostingGeneration == 0
+        && isExitAllowed
+        && !isSealing
+        && !isAwaitedSurvivor;
   }
 
   private void exitIfNonMember(long nowNanos) {

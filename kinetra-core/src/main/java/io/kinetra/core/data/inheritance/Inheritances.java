@@ -1,7 +1,5 @@
 package io.kinetra.core.data.inheritance;
 
-import io.kinetra.core.model.ControlCommand;
-import io.kinetra.core.data.ledger.FinalView;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.ReplicaEffects;
@@ -11,6 +9,7 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.core.data.ledger.FinalView;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.ledger.Remnant.Source;
 import io.kinetra.core.data.ledger.Replicas;
@@ -23,6 +22,7 @@ import io.kinetra.core.data.registry.TransferQueue;
 import io.kinetra.core.data.replica.CopyTable;
 import io.kinetra.core.data.replica.FrozenCopies;
 import io.kinetra.core.data.replica.ReplicaRecord;
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.MemberRef;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.DataMessage;
@@ -39,8 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Spliterators;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -93,7 +91,10 @@ public final class Inheritances extends DataComponent {
 
   /** Returns whether this node could leave without taking a state along. */
   public boolean isEmpty() {
-    return inheritancesByHost.isEmpty() && ownStates.isEmpty() && retained.isEmpty() && moved.isEmpty();
+    return inheritancesByHost.isEmpty()
+        && ownStates.isEmpty()
+        && retained.isEmpty()
+        && moved.isEmpty();
   }
 
   public void handleView(ShardTable previous) {

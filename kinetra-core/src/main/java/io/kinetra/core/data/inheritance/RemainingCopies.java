@@ -1,11 +1,10 @@
 package io.kinetra.core.data.inheritance;
 
-import org.jspecify.annotations.Nullable;
-import io.kinetra.core.data.replica.ReplicaRecord;
-import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.replica.FrozenCopies;
-import java.util.function.Predicate;
+import io.kinetra.core.data.replica.ReplicaRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copies of one host that this node had at the end of a generation.

@@ -1,7 +1,5 @@
 package io.kinetra.core.data.inheritance;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import io.kinetra.core.model.AckLevel;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.CopySeparation;
@@ -11,8 +9,10 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewNumbers;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Decides whether the survivors of a recovery together have every confirmed record. They do if the
