@@ -289,13 +289,8 @@ public final class Directory extends DataComponent {
     }
     long rank = predecessor == null ? 0 : predecessor.rank();
     Entry winner = findWinner(key, existing, predecessor == null ? 0 : predecessor.token(), rank);
-    if (winner != null && proofView != 0 && !history.isCompleteSince(shard, proofView)) {
-      // A denial that names the winner counts as the proof.
-      return tryGrantOnProof(claim, shard, proofView, /* isRecorded= */ false);
-    }
     if (winner != null) {
-      sendDeny(key, claim.entry(), claim.claimView(), winner);
-      return true;
+      return tryDenyFor(claim, shard, proofView, winner);
     }
     boolean isReclaim = claim.entry().token() != 0;
     if (existing != null
@@ -311,6 +306,15 @@ public final class Directory extends DataComponent {
       return tryGrantOnProof(claim, shard, proofView, /* isRecorded= */ false);
     }
     grantClaim(claim);
+    return true;
+  }
+
+  /** A denial that names the {@code winner} also counts as the proof for {@code proofView}. */
+  private boolean tryDenyFor(Claim claim, Shard shard, int proofView, Entry winner) {
+    if (proofView != 0 && !history.isCompleteSince(shard, proofView)) {
+      return tryGrantOnProof(claim, shard, proofView, /* isRecorded= */ false);
+    }
+    sendDeny(claim.key(), claim.entry(), claim.claimView(), winner);
     return true;
   }
 
