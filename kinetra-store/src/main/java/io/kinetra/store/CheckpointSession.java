@@ -56,6 +56,9 @@ final class CheckpointSession implements ActorLocal {
   /** See {@link StateRewriter#createForFirstSave}. It moves behind the claim's tokens. */
   private int restorerHash;
 
+  /** Whether the state that moves was saved before an outage. It follows {@link #restorerHash}. */
+  private boolean isMovedStateSaved;
+
   /** Whether a restore or a deletion has replaced any state that has moved here. */
   private boolean isRestored;
 
@@ -78,7 +81,7 @@ final class CheckpointSession implements ActorLocal {
     claim.periodicChecker = this::checkClaimOnce;
     claim.moveListener = this::prepareMove;
     decision = StoreClaim.getDiscardDecision(context);
-    restorerHash = decodeRestorerHash();
+    decodeClaimSuffix();
     writer =
         new Writer(
             context.getSelf().kind().name(),
@@ -124,6 +127,17 @@ final class CheckpointSession implements ActorLocal {
 
   long getWriteCount() {
     return sequence;
+  }
+
+  boolean isMovedStateSaved() {
+    return isMovedStateSaved;
+  }
+
+  void setMovedStateSaved(boolean isSaved) {
+    if (isSaved != isMovedStateSaved) {
+      isMovedStateSaved = isSaved;
+      encodeClaim(decodeTokens());
+    }
   }
 
   /** Removes the row of a name that has only been read. No call may follow. */
@@ -301,7 +315,7 @@ final class CheckpointSession implements ActorLocal {
     writer = new Writer(writer.kind(), writer.name(), writer.fencingToken(), reader.readVarInt());
     sequence = reader.readVarLong();
     isClaimConfirmed = Arrays.equals(decodeTokens(), new long[] {writer.fencingToken()});
-    restorerHash = decodeRestorerHash();
+    decodeClaimSuffix();
     rewriter = reader.readBoolean() ? StateRewriter.readSnapshot(reader, decision) : null;
     isNameNew = rewriter == null && reader.getRemaining() > 0 && reader.readBoolean();
     rewriter = isNameNew ? StateRewriter.createEmpty() : rewriter;
@@ -426,17 +440,18 @@ final class CheckpointSession implements ActorLocal {
         CodecInterceptor.runUnobserved(
             () -> {
               TOKENS_CODEC.encode(tokens, encoded);
-              return encoded.writeInt(restorerHash).toByteArray();
+              encoded.writeInt(restorerHash);
+              return (isMovedStateSaved ? encoded.writeBoolean(true) : encoded).toByteArray();
             });
   }
 
-  private int decodeRestorerHash() {
-    if (claim.encoded == null) {
-      return 0;
+  private void decodeClaimSuffix() {
+    WireReader reader = new WireReader().wrap(claim.encoded == null ? new byte[0] : claim.encoded);
+    if (reader.getRemaining() > 0) {
+      long[] unusedTokens = readTokens(reader);
     }
-    WireReader reader = new WireReader().wrap(claim.encoded);
-    long[] unusedTokens = readTokens(reader);
-    return reader.getRemaining() == 0 ? 0 : reader.readInt();
+    restorerHash = reader.getRemaining() == 0 ? 0 : reader.readInt();
+    isMovedStateSaved = reader.getRemaining() > 0 && reader.readBoolean();
   }
 
   private long[] decodeTokens() {

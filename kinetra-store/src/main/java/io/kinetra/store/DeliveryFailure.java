@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param payload the encoded message, which must not be changed
  * @param schema the layout of {@code payload}, which an earlier release may have encoded
  * @param outcome {@link Outcome.Refused} after the receiver's {@code reply.refuse}. {@link
- *     Outcome.Unknown} after its {@code reply.fail}, or if it has evicted the sender's session
+ *     Outcome.Unknown} after its {@code reply.fail}, or if it has evicted the sender's session or
+ *     closed it before {@code kinetra store accept}
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 public record DeliveryFailure(

@@ -51,6 +51,12 @@ final class DurableActivation<S, M, R>
   /** Set while a repeated close is all that has reached a blank actor. It starts it as dormant. */
   private @Nullable Runnable dormantStart;
 
+  /** Whether the store had {@link #migratedState} before an outage. A shutdown then drops it. */
+  private boolean isMigratedStateSaved;
+
+  /** Whether an acceptance has preceded the end of the restore. */
+  private boolean hasSeenAcceptance;
+
   /** What a replay starts from, in place of the store. */
   private byte @Nullable [] snapshot;
 
@@ -172,7 +178,9 @@ final class DurableActivation<S, M, R>
 
   @Override
   public boolean isStateDurable() {
-    return restored == null ? migratedState.length == 0 : restored.isSaved();
+    return restored == null
+        ? migratedState.length == 0 || isMigratedStateSaved
+        : restored.isSaved();
   }
 
   @Override
@@ -186,9 +194,9 @@ final class DurableActivation<S, M, R>
       if (reason == StopReason.FINISHED) {
         CheckpointSession.of(context).releaseUnusedClaim();
       }
-    } else if (reason == StopReason.SHUTDOWN && migratedState.length > 0) {
+    } else if (reason == StopReason.SHUTDOWN && !isStateDurable()) {
       writeMigratedState(context, failure -> {});
-    } else if (reason == StopReason.LOST && migratedState.length > 0) {
+    } else if (reason == StopReason.LOST && !isStateDurable()) {
       context.getLocal(StoreClaim.class, StoreClaim::new).loss = CheckpointSession.CLAIM_LOST;
     }
   }
@@ -220,6 +228,14 @@ final class DurableActivation<S, M, R>
       this.context = context;
       this.reason = reason;
       session = CheckpointSession.of(context);
+      isMigratedStateSaved = session.isMovedStateSaved();
+      StoreClaim claim = context.getLocal(StoreClaim.class, StoreClaim::new);
+      claim.isSaveInDoubt = isMigratedStateSaved;
+      claim.acceptanceListener =
+          () -> {
+            hasSeenAcceptance = true;
+            clearSavedMark();
+          };
       inputGate = new InputGate(context, this::stopUnlessStateIsUnsaved);
       inputGate.setClosed(true);
       holdTimer =
@@ -229,6 +245,12 @@ final class DurableActivation<S, M, R>
                 context.runAsStart(() -> inputGate.setStoreOverdue(refusalDetail));
                 confirmRefusableStart();
               });
+    }
+
+    private void clearSavedMark() {
+      isMigratedStateSaved = false;
+      session.setMovedStateSaved(false);
+      context.getLocal(StoreClaim.class, StoreClaim::new).isSaveInDoubt = false;
     }
 
     private void confirmRefusableStart() {
@@ -280,6 +302,7 @@ final class DurableActivation<S, M, R>
           failure -> {
             if (failure == null) {
               migratedState = NO_STATE;
+              clearSavedMark();
               attempt();
             } else {
               retry(failure);
@@ -352,6 +375,9 @@ final class DurableActivation<S, M, R>
           restored = new RestoredActor<>(context, definition, state, actor);
           accepted.ifPresent(restored::replicate);
           restored.start(reason);
+          if (hasSeenAcceptance && (definition.isReplicated() || reason == StartReason.MIGRATED)) {
+            restored.handleAcceptance(); // The state may come from memory.
+          }
         }
         confirmRefusableStart();
       } catch (UnreadableStateException | OutOfMemoryError | ThreadAbandonedError e) {

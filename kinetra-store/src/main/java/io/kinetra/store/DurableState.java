@@ -114,7 +114,7 @@ final class DurableState<S> {
 
   /** Returns whether a durable message from or to this actor may start it without a new message. */
   private boolean hasOpenStream() {
-    return hasOutbox() || (sessions != null && sessions.hasSenders());
+    return hasOutbox() || (sessions != null && sessions.hasOpenSenders());
   }
 
   /** Returns whether the actor has called {@code stop}, and has had no {@code onStart} since. */
@@ -125,6 +125,18 @@ final class DurableState<S> {
   /** Returns whether at most keys and watermarks are stored, as after a finished deletion. */
   boolean isBlank() {
     return isAbsent && !isStopped() && !hasOpenStream() && reminders.findEarliest() == null;
+  }
+
+  /** Returns whether the activation has found no checkpoint, and has changed nothing. */
+  boolean isUnused() {
+    return version == 0 && sessions == null && isBlank();
+  }
+
+  /** See {@link InputSessions#markSendersInDoubt}. It counts no change. */
+  void markSendersInDoubt(long nowSeconds) {
+    if (!isUnused()) {
+      getSessions().markSendersInDoubt(nowSeconds);
+    }
   }
 
   /** Counts a change if the checkpoint shows the transition. */

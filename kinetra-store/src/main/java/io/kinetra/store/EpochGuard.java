@@ -1,6 +1,7 @@
 package io.kinetra.store;
 
 import io.kinetra.core.actor.StoreEpochLink;
+import io.kinetra.core.actor.StoreEpochLink.Acceptance;
 import io.kinetra.core.actor.StoreMembership;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.store.EpochRules.Verdict;
@@ -11,7 +12,6 @@ import java.sql.SQLException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,12 +57,8 @@ final class EpochGuard implements StoreEpochLink.Guard {
   private volatile @Nullable Activation activation;
   private volatile StoreEpochLink.@Nullable Refusal refusal;
   private volatile boolean wasVerified;
-  private final AtomicInteger takeoverCount = new AtomicInteger();
   private volatile boolean isTakenOver;
-  private final AtomicInteger acceptanceCount = new AtomicInteger();
-
-  /** That of the last row that the node has not refused, or 0 after a takeover. */
-  private volatile long acceptedNumber;
+  private volatile Acceptance acceptance = Acceptance.NONE;
 
   /** Stands in for the view's epoch while that has none, as before wire version 6. */
   private StoreEpoch localEpoch = StoreEpoch.NONE;
@@ -175,18 +171,8 @@ final class EpochGuard implements StoreEpochLink.Guard {
   }
 
   @Override
-  public int getTakeoverCount() {
-    return takeoverCount.get();
-  }
-
-  @Override
-  public int getAcceptanceCount() {
-    return acceptanceCount.get();
-  }
-
-  @Override
-  public long getAcceptedNumber() {
-    return acceptedNumber;
+  public Acceptance getAcceptance() {
+    return acceptance;
   }
 
   @Override
@@ -286,10 +272,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
     }
     EpochRow row = Objects.requireNonNull(reading.row());
     StoreEpoch epoch = row.toViewEpoch(store.getStoreId(), known.foundingId());
-    if (acceptedNumber != 0 && acceptedNumber != row.acceptedNumber()) {
-      acceptanceCount.incrementAndGet();
-    }
-    acceptedNumber = row.acceptedNumber();
+    acceptance = new Acceptance(row.id(), row.acceptedNumber(), acceptance.takeoverCount());
     if (verdict instanceof EpochRules.Serve) {
       table.activate(reading, membership);
       activation = new Activation(membership.epoch(), membership.hasViewEpochs());
@@ -371,8 +354,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
     table.setRefused(true);
     if (reason.isTakeover() && !isTakenOver) {
       isTakenOver = true;
-      acceptedNumber = 0; // A write could replace what the other cluster has saved.
-      takeoverCount.incrementAndGet();
+      acceptance = new Acceptance(0, 0, acceptance.takeoverCount() + 1);
     }
     return new StoreFailure(reason.getPredicate());
   }

@@ -1,10 +1,11 @@
 package io.kinetra.store;
 
+import io.kinetra.core.actor.StoreClaim;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** Stops a durable actor that has had no message or reminder for its idle timeout. */
-final class IdleTimer implements Runnable {
+final class IdleTimer implements StoreClaim.IdleTask {
   private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Long enough for the receivers' and senders' last steps. */

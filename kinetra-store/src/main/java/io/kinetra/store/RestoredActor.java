@@ -79,10 +79,31 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
             this, state, writer, (message, reply) -> actor.onMessage(this, message, reply));
     Runnable checker = definition.isReplicated() ? writer::requireStore : claimChecks::startCheck;
     session.setClaimChecker(() -> runCallback(checker));
-    if (!definition.isReplicated()) { // The node writes a replicated actor's row in each epoch.
-      claim.acceptanceListener = () -> runCallback(writer::requireStore);
-    }
+    claim.acceptanceListener = this::handleAcceptance;
+    claim.doubtListener = this::markSaveInDoubt;
     claim.isWrittenAtShutdown = true;
+  }
+
+  void handleAcceptance() {
+    runCallback(this::saveAgain);
+  }
+
+  /** No output of a replicated actor waits for this write, because its copies have the state. */
+  private void saveAgain() {
+    state.markSendersInDoubt(getWallTime().getEpochSecond());
+    if (definition.isReplicated()) {
+      state.markSessionsChanged();
+      writer.requestStore(state.getVersion());
+    } else {
+      writer.requireStore();
+    }
+  }
+
+  /** The node of a replicated actor keeps or passes on its state. */
+  private void markSaveInDoubt() {
+    if (!definition.isReplicated() && !isFailing() && !state.isUnused()) {
+      claim.isSaveInDoubt = true;
+    }
   }
 
   void start(StartReason reason) {

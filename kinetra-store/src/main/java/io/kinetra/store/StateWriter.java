@@ -34,6 +34,7 @@ final class StateWriter {
 
   private static final int TIMER_FLAG = 1;
   private static final int COPY_TIMER_FLAG = 2;
+  private static final int DOUBT_FLAG = 4;
 
   /** One encoded version; null components mean what they do in {@link CheckpointStore.Write}. */
   record EncodedVersion(long version, @Nullable StoredState state, @Nullable WakeUp wakeUp) {}
@@ -268,10 +269,15 @@ final class StateWriter {
    * passes its state on.
    */
   byte[] encodeUnsavedState() {
-    if (isSaved() || isReplicated) {
+    boolean isRepeated = isSaved() && claim.isSaveInDoubt && !isFrozen;
+    if ((isSaved() && !isRepeated) || isReplicated) {
       return new byte[0];
     }
-    StoredState unsaved = encodeCurrentVersion().state();
+    StoredState unsaved = isRepeated ? state.encode() : encodeCurrentVersion().state();
+    if (isRepeated && !isWritable(new EncodedVersion(0, unsaved, null))) {
+      return new byte[0];
+    }
+    session.setMovedStateSaved(isRepeated);
     return session
         .addUnknownComponents(unsaved == null ? state.encodeInitialValue() : unsaved)
         .toBytes();
@@ -484,7 +490,10 @@ final class StateWriter {
     snapshot
         .writeVarLong(requiredVersion)
         .writeVarLong(durableVersion)
-        .writeByte((isTimerArmed ? TIMER_FLAG : 0) | (isCopyTimerArmed ? COPY_TIMER_FLAG : 0));
+        .writeByte(
+            (isTimerArmed ? TIMER_FLAG : 0)
+                | (isCopyTimerArmed ? COPY_TIMER_FLAG : 0)
+                | (claim.isSaveInDoubt ? DOUBT_FLAG : 0));
   }
 
   /** Reverses {@link #writeSnapshot}. */
@@ -493,6 +502,7 @@ final class StateWriter {
     durableVersion = snapshot.readVarLong();
     backgroundCallbacks = List.of();
     int flags = snapshot.readUnsignedByte();
+    claim.isSaveInDoubt = (flags & DOUBT_FLAG) != 0;
     if ((flags & TIMER_FLAG) != 0) {
       waitStartNanos = context.getNanoTime();
       armTimer();
@@ -523,6 +533,7 @@ final class StateWriter {
     if (version >= requiredVersion) {
       setPending(null);
     }
+    claim.isSaveInDoubt = false;
     failure = NO_ANSWER;
     isOverdue = false;
     retryNanos = Checkpoints.MIN_RETRY_NANOS;

@@ -242,17 +242,26 @@ class FinalStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a drain does not pass the state of a passivated actor on, and waits for its row",
-      withExceptions = AssertionError.class)
-  void drainsANodeWithAPassivatedActorWhileTheStoreIsDown() {
+  void drainsANodeWithAnIdleActorWhileTheStoreIsDown() {
     counters.definition = counters.definition.withIdleTimeout(Duration.ofSeconds(2));
+    drainNodeInOutage(REPLICATE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a drain does not pass the state of a stopped actor on, and waits for its row",
+      withExceptions = AssertionError.class)
+  void drainsANodeWithAStoppedActorWhileTheStoreIsDown() {
+    drainNodeInOutage(context -> context.stop());
+  }
+
+  private void drainNodeInOutage(ReplicatedCluster.Script lastScript) {
     try (SimulatedCluster started = counters.start(SimulatedCluster.builder(1, 4))) {
       cluster = started;
       counters.startCounters(1);
       counters.runSeconds(1);
       counters.store.isDown = true;
-      counters.ask("c0", REPLICATE);
+      counters.ask("c0", lastScript);
       counters.runSeconds(8);
       int host = counters.hostsByName.get("c0");
 

@@ -180,8 +180,7 @@ class RetainedStateTest {
     replicateAll();
 
     cluster.forceLeave(0, 1, 2);
-    cluster.runUntil("the first stop", Duration.ofSeconds(5), () -> counters.stopCount > 0);
-    cluster.runFor(Duration.ofMillis(10));
+    cluster.runUntil("half of the stops", Duration.ofSeconds(5), () -> counters.stopCount >= 3_000);
     assertThat(counters.stopCount).isLessThan(names.size());
     exitNodes(0, 1, 2);
     restartNodes(0, 1, 2);

@@ -106,7 +106,17 @@ record ClusterReport(
   }
 
   boolean isStoreRefused() {
-    return AcceptStoreOption.isRefused(contact);
+    return AcceptStoreOption.isRefused(contact)
+        || nodes.stream().anyMatch(AcceptStoreOption::isRefused);
+  }
+
+  /** Returns the refusal of the store by any member, or else what the contact waits for. */
+  private String getBlocker() {
+    return ClusterClient.getBlocker(
+        Stream.concat(Stream.of(contact), nodes.stream())
+            .filter(AcceptStoreOption::isRefused)
+            .findFirst()
+            .orElse(contact));
   }
 
   ObjectNode toJson() {
@@ -116,7 +126,7 @@ record ClusterReport(
             .put("cluster_id", contact.path("cluster_id").asText())
             .put("cluster_name", contact.path("cluster_name").asText())
             .put("wire_version", contact.path("wire_version").asInt())
-            .put("blocker", ClusterClient.getBlocker(contact))
+            .put("blocker", getBlocker())
             .put("view_number", ClusterClient.getViewNumber(contact))
             .put("member_count", nodes.size())
             .put("is_serving", isServing())
@@ -144,7 +154,7 @@ record ClusterReport(
 
   void print(PrintWriter out) {
     String address = contact.path("address").asText();
-    String blocker = ClusterClient.getBlocker(contact);
+    String blocker = getBlocker();
     if (!otherClusters.isEmpty()) {
       out.println("FAULT: " + describeClusters(contact, otherClusters));
     }

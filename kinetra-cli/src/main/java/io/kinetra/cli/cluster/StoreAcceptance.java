@@ -35,6 +35,9 @@ record StoreAcceptance(ClusterClient client, List<NodeAddress> members) {
       List<Check> checks = checkMembers();
       List<Check> refusals = select(checks, "refused");
       List<Check> users = select(checks, "in_use");
+      if (!hasAccepted) {
+        requireAnswers(checks);
+      }
       if (refusals.isEmpty() && !users.isEmpty()) {
         output.println(
             hasAccepted
@@ -62,6 +65,20 @@ record StoreAcceptance(ClusterClient client, List<NodeAddress> members) {
         throw new IOException(check.address() + " cannot use the store: " + check.getMessage());
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  /** A member that does not answer may still save to another database. */
+  private static void requireAnswers(List<Check> checks) throws IOException {
+    for (Check check : checks) {
+      if (check.response().has("error")) {
+        throw new IOException(
+            "cannot ask "
+                + check.address()
+                + " which database it uses: "
+                + check.getMessage()
+                + ". Run the command where it reaches every member, or stop that member");
+      }
     }
   }
 

@@ -3,12 +3,20 @@ package io.kinetra.cli.cluster;
 import static io.kinetra.cli.cluster.ClusterCommandTest.runCommand;
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.cli.support.ExitStatus;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
+import io.kinetra.node.admin.AdminClient;
+import io.kinetra.node.security.KeyRing;
 import io.kinetra.store.JdbcCheckpointStore;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -57,6 +65,7 @@ class StoreCommandTest {
         if (index == 0) {
           assertThat(runCommand(ExitStatus.FAILURE, "store", "accept", target))
               .contains(cluster.getAddress(1) + " still saves to the cluster's store");
+          checkRefusalBesideUser(cluster);
         }
       }
 
@@ -64,6 +73,23 @@ class StoreCommandTest {
           .contains("Accepted, although the checkpoint store is a copy");
       waitUntil(() -> nodes.stream().allMatch(node -> node.getStatus().isReady()));
     }
+  }
+
+  /** Node 0 refuses a copy, and node 1 uses the original. */
+  private static void checkRefusalBesideUser(EmbeddedCluster cluster) throws Exception {
+    assertThat(
+            runCommand(
+                ExitStatus.VIOLATION, "cluster", "status", "--seeds=" + cluster.getAddress(1)))
+        .contains("is a copy");
+    NodeAddress unreachable;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      unreachable = NodeAddress.parse("127.0.0.1:" + socket.getLocalPort());
+    }
+    List<NodeAddress> members = List.of(NodeAddress.parse(cluster.getAddress(0)), unreachable);
+    StoreAcceptance acceptance =
+        new StoreAcceptance(new ClusterClient(new AdminClient(KeyRing.LOOPBACK), members), members);
+    assertThatThrownBy(() -> acceptance.acceptStore(new PrintWriter(Writer.nullWriter())))
+        .hasMessageContaining("cannot ask " + unreachable);
   }
 
   @Test

@@ -50,8 +50,9 @@ public final class ApplicationCatalog {
             return values;
           });
 
-  /** What a {@link FencedStore} reports. */
-  public record StoreSummary(long storeId, long highestToken, StoreEpoch epoch) {
+  /** What a {@link FencedStore} reports. Release 0.4.0 omits the {@code acceptedNumber}. */
+  public record StoreSummary(
+      long storeId, long highestToken, StoreEpoch epoch, long acceptedNumber) {
     public StoreSummary {
       int unusedViewNumber =
           ViewNumbers.toViewFloor(highestToken); // It throws for an invalid token.
@@ -79,9 +80,14 @@ public final class ApplicationCatalog {
               (summary, writer) ->
                   summary
                       .epoch()
-                      .write(writer.writeLong(summary.storeId()).writeLong(summary.highestToken())),
+                      .write(writer.writeLong(summary.storeId()).writeLong(summary.highestToken()))
+                      .writeVarLong(summary.acceptedNumber()),
               reader ->
-                  new StoreSummary(reader.readLong(), reader.readLong(), StoreEpoch.read(reader))));
+                  new StoreSummary(
+                      reader.readLong(),
+                      reader.readLong(),
+                      StoreEpoch.read(reader),
+                      reader.getRemaining() == 0 ? 0 : reader.readVarLong())));
 
   private record Binding<I, O>(Effect<I, O> effect, EffectHandler<I, O> handler) {
     @Nullable CompletionStage<?> execute(

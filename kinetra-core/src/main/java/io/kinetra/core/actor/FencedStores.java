@@ -67,7 +67,8 @@ public final class FencedStores implements FencedStore {
     long storeId = getStoreId();
     StoreEpochLink link = findEpochLink();
     StoreEpoch epoch = link == null ? StoreEpoch.NONE : link.guard.verifyEpoch(mayTakeOver);
-    return new StoreSummary(storeId, getHighestToken(), epoch);
+    long acceptedNumber = link == null ? 0 : link.guard.getAcceptance().acceptedNumber();
+    return new StoreSummary(storeId, getHighestToken(), epoch, acceptedNumber);
   }
 
   /** Returns false if the checkpoint store does not implement wake-ups. */

@@ -24,6 +24,9 @@ public final class HandOver extends Input {
 
   private final HandOverRequest request;
 
+  /** Whether the store may lack what the actor has saved. */
+  private final boolean areSavesInDoubt;
+
   /** The restartable calls that this request has refused, and whose callbacks have yet to run. */
   private final List<Input> refusedCalls = new ArrayList<>(0);
 
@@ -42,7 +45,12 @@ public final class HandOver extends Input {
   boolean isOverdue;
 
   public HandOver(HandOverRequest request) {
+    this(request, /* areSavesInDoubt= */ false);
+  }
+
+  public HandOver(HandOverRequest request, boolean areSavesInDoubt) {
     this.request = request;
+    this.areSavesInDoubt = areSavesInDoubt;
   }
 
   /** Returns an input that ends what earlier requests hold back, and asks for nothing. */
@@ -248,8 +256,15 @@ public final class HandOver extends Input {
           new Output.Declined(
               false,
               loss == null ? "it has unhandled messages, and no state to move them with" : loss));
+    } else if (!request.isForced() && holdsDoubtfulSave(activation)) {
+      activation.emit(new Output.Declined(true, "the checkpoint store may lack its saved state"));
     } else {
       ActivationLifecycle.end(activation, StopReason.SHUTDOWN, null, null, loss);
     }
+  }
+
+  private boolean holdsDoubtfulSave(Activation<?, ?> activation) {
+    StoreClaim claim = activation.getExtras().claim;
+    return areSavesInDoubt && claim != null && claim.isSaveInDoubt;
   }
 }

@@ -138,7 +138,9 @@ public abstract class Input {
       /** The same, but the check makes one attempt and holds no message. */
       PERIOD,
       /** An operator has accepted a database that may lack saves. */
-      ACCEPTANCE
+      ACCEPTANCE,
+      /** An acceptance may follow, and the activation is about to be asked to move. */
+      DOUBT
     }
 
     public final Cause cause;
@@ -158,6 +160,7 @@ public abstract class Input {
         case MERGE -> claim.checker.run();
         case PERIOD -> claim.periodicChecker.run();
         case ACCEPTANCE -> claim.acceptanceListener.run();
+        case DOUBT -> claim.doubtListener.run();
       }
     }
   }

@@ -64,8 +64,20 @@ public final class InputSessions implements ActorLocal, SessionTable {
         || activation.getActor() instanceof SessionKeeper;
   }
 
-  public boolean hasSenders() {
+  private boolean hasSenders() {
     return senders != null && !senders.isEmpty();
+  }
+
+  public boolean hasOpenSenders() {
+    return senders != null && senders.hasSession();
+  }
+
+  /**
+   * Records that the checkpoints of senders may go back to before they closed their sessions here,
+   * as they do on an accepted database.
+   */
+  public void markSendersInDoubt(long nowSeconds) {
+    getSenders().markInDoubt(nowSeconds);
   }
 
   SessionTable getTable(InputHeader.Origin origin) {

@@ -104,7 +104,8 @@ public final class NumberedInput<M, R> implements Reply<R> {
           "its handler has not replied, and began a call or timer that did not end in time");
 
   private static final InputOutcome EVICTED =
-      InputOutcome.createUnknown("the receiver has evicted the sender's session after 30 days");
+      InputOutcome.createUnknown(
+          "the receiver has evicted the sender's session after 30 days, or closed it before the store was accepted");
 
   private final Activation<M, R> activation;
   private final ReplyChannel<R> channel;

@@ -24,17 +24,30 @@ final class SenderSessions implements SessionTable {
   /** In a full table, for a session whose sender has lost its outbox. */
   private static final long USED_RETENTION_SECONDS = TimeUnit.DAYS.toSeconds(30);
 
+  /** By how much the wall clock of an earlier host may have been ahead. */
+  private static final long CLOCK_MARGIN_SECONDS = 60;
+
   private static final int MAX_DETAIL_BYTES = 200;
 
   /** The least recently used first. The upper half of a session's id is the time of its open. */
   private final Long2ObjectLinkedOpenHashMap<InputSession> sessions =
       new Long2ObjectLinkedOpenHashMap<>(0);
 
-  /** The highest id of a session that was evicted with applied messages, or 0. */
+  /** The highest id of a session that may have ended without its sender knowing, or 0. */
   private long highestEvictedId;
 
   boolean isEmpty() {
     return sessions.isEmpty() && highestEvictedId == 0;
+  }
+
+  boolean hasSession() {
+    return !sessions.isEmpty();
+  }
+
+  /** Treats each session that was opened until {@code nowSeconds}, and is missing, as evicted. */
+  void markInDoubt(long nowSeconds) {
+    long lastId = (nowSeconds + CLOCK_MARGIN_SECONDS) << Integer.SIZE;
+    highestEvictedId = mayBeEvicted(lastId) ? highestEvictedId : lastId;
   }
 
   /** Returns whether a session that is missing may have applied messages. */

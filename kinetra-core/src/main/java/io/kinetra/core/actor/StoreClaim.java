@@ -18,6 +18,9 @@ public final class StoreClaim implements ActorLocal {
   /** The callback of a timer that a write needs, and that a drain therefore never defers. */
   public interface Task extends Runnable {}
 
+  /** The callback of a timer that may passivate the actor. It waits while saves are in doubt. */
+  public interface IdleTask extends Runnable {}
+
   /** Whether one of the activation's migration holds waits for a write. */
   public boolean isHoldingMigration;
 
@@ -37,6 +40,12 @@ public final class StoreClaim implements ActorLocal {
 
   /** Runs after an operator has accepted a database that may lack this activation's saves. */
   public Runnable acceptanceListener = () -> {};
+
+  /** Runs before a request to move while the store is down or refused. */
+  public Runnable doubtListener = () -> {};
+
+  /** Whether a move takes the state along even if it is saved. The next save resets it. */
+  public boolean isSaveInDoubt;
 
   /**
    * The calls of periodic checks and of the outbox that have no outcome yet. No move waits for

@@ -33,23 +33,24 @@ public final class StoreEpochLink {
     /** Returns why the latest comparison refused the store, or null. */
     @Nullable Refusal findRefusal();
 
-    /** Returns how often the node has begun to refuse the store because another one uses it. */
-    int getTakeoverCount();
-
-    /**
-     * Returns how often the node has continued on an accepted database, other than after a
-     * takeover.
-     */
-    int getAcceptanceCount();
-
-    /** Returns the latest epoch that began without the earlier ones' saves, or 0 if none is known. */
-    long getAcceptedNumber();
+    /** Returns what the node has last read in an epoch row that it has not refused. */
+    Acceptance getAcceptance();
 
     /** Returns whether another cluster or recovery has the store now. */
     boolean isTakenOver();
 
     /** Returns whether any comparison has succeeded. */
     boolean wasVerified();
+  }
+
+  /**
+   * What the epoch with {@code epochId} records. Both that and the number are 0 during a takeover.
+   *
+   * @param acceptedNumber the latest epoch that began without the earlier ones' saves
+   * @param takeoverCount how often the node has begun to refuse the store because of another user
+   */
+  public record Acceptance(long epochId, long acceptedNumber, int takeoverCount) {
+    public static final Acceptance NONE = new Acceptance(0, 0, 0);
   }
 
   /**

@@ -28,6 +28,10 @@ public final class Timer extends Subscription {
     return callback.getClass();
   }
 
+  public boolean isIdleTimer() {
+    return periodNanos == 0 && callback instanceof StoreClaim.IdleTask;
+  }
+
   Timer startAt(long timeNanos) {
     dueNanos = timeNanos;
     scope.emit(new Output.StartTimer(this, dueNanos));

@@ -50,7 +50,8 @@ public record RecordedInput(
     PERIODIC_CLAIM_CHECK,
     /** A numbered input, or a client's message to an actor that checks its epoch. */
     STAMPED,
-    STORE_ACCEPTED;
+    STORE_ACCEPTED,
+    SAVES_IN_DOUBT;
 
     boolean isCallback() {
       return this == RESULT || this == EXPIRY || this == WATCH_CHANGE || this == UPDATE;
@@ -126,6 +127,7 @@ public record RecordedInput(
       case CLAIM_CHECK -> new ClaimCheck(ClaimCheck.Cause.MERGE, stores::openSession);
       case PERIODIC_CLAIM_CHECK -> new ClaimCheck(ClaimCheck.Cause.PERIOD, stores::openSession);
       case STORE_ACCEPTED -> new ClaimCheck(ClaimCheck.Cause.ACCEPTANCE, stores::openSession);
+      case SAVES_IN_DOUBT -> new ClaimCheck(ClaimCheck.Cause.DOUBT, stores::openSession);
       case HAND_OVER -> null;
       case RESULT, EXPIRY, WATCH_CHANGE, UPDATE ->
           toCallback(handles.findObject(body.readVarLong()), handles);
@@ -199,6 +201,7 @@ public record RecordedInput(
         case MERGE -> Type.CLAIM_CHECK;
         case PERIOD -> Type.PERIODIC_CLAIM_CHECK;
         case ACCEPTANCE -> Type.STORE_ACCEPTED;
+        case DOUBT -> Type.SAVES_IN_DOUBT;
       };
     }
     return input instanceof Input.Resume ? Type.RESUME : Type.HAND_OVER;

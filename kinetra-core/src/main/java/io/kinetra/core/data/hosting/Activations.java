@@ -221,7 +221,8 @@ final class Activations extends DataComponent {
   }
 
   Cancellable requestHandOver(HostedActor actor, HandOverRequest request) {
-    HandOver input = new HandOver(request);
+    HandOver input =
+        new HandOver(request, actor.hostedKind.runtime.claimChecks.tryReportDoubt(actor));
     Cancellable timer =
         handOverTimers.scheduleAt(
             time.getNowNanos() + request.maxWaitNanos(),

@@ -16,6 +16,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.data.AcceptanceTracker;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
@@ -54,7 +55,8 @@ public final class ActorRuntime extends DataComponent {
 
   final ApplicationCatalog catalog;
   private final StoreInspector storeInspector;
-  private final ClaimChecks claimChecks;
+  final AcceptanceTracker acceptances;
+  final ClaimChecks claimChecks;
   final Registrar<HostedActor> registrar;
   final Mailboxes mailboxes;
   private final Quarantine quarantine;
@@ -122,12 +124,15 @@ public final class ActorRuntime extends DataComponent {
     this.directory = directory;
 
     mailboxes = new Mailboxes(context);
-    claimChecks = new ClaimChecks(context, registrar, mailboxes, catalog.fencedStores);
+    acceptances = new AcceptanceTracker(context, catalog.fencedStores.findEpochLink());
     quarantine = new Quarantine(context);
     admission = new Admission(context, mailboxes, quarantine);
     prefetcher = new ActorPrefetcher(cluster, router, registrar);
     starts = new StartDelegator(context, this);
-    storeForwarder = new StoreForwarder(context, catalog, this::handleEffectResult);
+    storeForwarder = new StoreForwarder(context, catalog, acceptances, this::handleEffectResult);
+    claimChecks =
+        new ClaimChecks(
+            context, registrar, mailboxes, catalog.fencedStores, acceptances, storeForwarder);
     effects = createEffects(driver, environment.nodeAddress());
     watches = new Watches(context, router, mailboxes, admission);
     subscriptions = new Subscriptions(context, router.getResponder());
@@ -177,7 +182,13 @@ public final class ActorRuntime extends DataComponent {
 
   private Replicas createReplicas(Copies copies, String nodeAddress) {
     return new Replicas(
-        context, copies.sender, effects::start, nodeAddress, catalog, this::getWallOffsetNanos);
+        context,
+        copies.sender,
+        effects::start,
+        nodeAddress,
+        catalog,
+        this::getWallOffsetNanos,
+        acceptances);
   }
 
   private long getWallOffsetNanos() {
@@ -343,6 +354,7 @@ public final class ActorRuntime extends DataComponent {
           DiscardDecision.of(
               cluster.getView().getDiscardViewNumber(), cluster.getState().generation());
       storeInspector.publishMembership(catalog.fencedStores.findEpochLink());
+      acceptances.handleView();
       registrar.handleView(previous, hasLostShards);
       inheritances.handleView(previous);
       outbound.handleView();
@@ -371,6 +383,7 @@ public final class ActorRuntime extends DataComponent {
 
   /** Advances moves and stops. */
   public void poll() {
+    acceptances.poll();
     replicas.poll();
     evacuator.poll();
     placement.poll();

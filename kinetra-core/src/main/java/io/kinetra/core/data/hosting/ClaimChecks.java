@@ -4,10 +4,10 @@ import io.kinetra.api.Cancellable;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Input.ClaimCheck.Cause;
-import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
+import io.kinetra.core.data.AcceptanceTracker;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.IncrementalTask;
@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Under either policy, a takeover of the store counts as a merge. Its checks end only once this
  * node may use the store again, so no actor answers from a state that may have been replaced.
  *
- * <p>After an operator has accepted a database, a round lets durable actors save again. Any input
- * is preceded by that, since a timer or a move could otherwise end the actor as saved.
+ * <p>When the {@link AcceptanceTracker} finds an acceptance, a round lets the actors save again.
+ * Any input is preceded by that, since a timer or a move could otherwise end the actor as saved.
  */
 final class ClaimChecks extends DataComponent {
   /** A forgotten address costs one needless check. */
@@ -48,6 +48,8 @@ final class ClaimChecks extends DataComponent {
   private final Registrar<HostedActor> registrar;
   private final Mailboxes mailboxes;
   private final FencedStores stores;
+  private final AcceptanceTracker acceptances;
+  private final StoreForwarder forwarder;
   private final boolean isEnabled;
 
   /**
@@ -72,7 +74,10 @@ final class ClaimChecks extends DataComponent {
   private Cause cause = Cause.PERIOD;
 
   private int takeoverCount;
-  private int acceptanceCount;
+
+  /** Whether the round of an acceptance must follow that of a merge. */
+  private boolean isAcceptanceDue;
+
   private long nextRoundNanos;
   private @Nullable Cancellable stepTimer;
 
@@ -80,11 +85,16 @@ final class ClaimChecks extends DataComponent {
       DataContext context,
       Registrar<HostedActor> registrar,
       Mailboxes mailboxes,
-      FencedStores stores) {
+      FencedStores stores,
+      AcceptanceTracker acceptances,
+      StoreForwarder forwarder) {
     super(context);
     this.registrar = registrar;
     this.mailboxes = mailboxes;
     this.stores = stores;
+    this.acceptances = acceptances;
+    this.forwarder = forwarder;
+    acceptances.setListener(this::handleAcceptance);
     scan = registrar.createScan();
     scanTask = new IncrementalTask(time, this::scanNextSegment);
     isEnabled =
@@ -93,22 +103,31 @@ final class ClaimChecks extends DataComponent {
     mailboxes.messageListener = isEnabled ? this::checkBeforeMessage : null;
   }
 
+  /** Returns whether the store may lack a save whose actor would not repeat it first. */
+  boolean areSavesInDoubt() {
+    return acceptances.areSavesInDoubt() || isAcceptanceDue;
+  }
+
+  /** Tells {@code actor} before a request to move if the store may lack its saved state. */
+  boolean tryReportDoubt(HostedActor actor) {
+    boolean isInDoubt = actor.activation.hasStoreClaim() && areSavesInDoubt();
+    if (isInDoubt) {
+      mailboxes.add(actor, new Input.ClaimCheck(Cause.DOUBT, stores::openSession));
+    }
+    return isInDoubt;
+  }
+
   private boolean tryObserveTakeover() {
-    StoreEpochLink link = stores.findEpochLink();
     int previousCount = takeoverCount;
-    takeoverCount = link == null ? 0 : link.guard.getTakeoverCount();
+    takeoverCount = acceptances.getTakeoverCount();
     return takeoverCount != previousCount;
   }
 
-  /** A running round of a merge must end first. */
-  private boolean tryObserveAcceptance() {
-    StoreEpochLink link = stores.findEpochLink();
-    if (link == null || (cause == Cause.MERGE && !isRoundComplete())) {
-      return false;
+  private void handleAcceptance() {
+    isAcceptanceDue = cause == Cause.MERGE && !isRoundComplete();
+    if (!isAcceptanceDue) {
+      startRound(Cause.ACCEPTANCE);
     }
-    int previousCount = acceptanceCount;
-    acceptanceCount = link.guard.getAcceptanceCount();
-    return acceptanceCount != previousCount;
   }
 
   void handleView(ShardTable previous) {
@@ -122,12 +141,13 @@ final class ClaimChecks extends DataComponent {
     if (mayHaveMerged || stepTimer == null || isRoundDue()) {
       runStep();
     }
+    if (acceptances.isAwaitingEpoch()) {
+      forwarder.probeOwnStore();
+    }
   }
 
   private void startRound(Cause newCause) {
-    if (newCause == Cause.MERGE && cause == Cause.ACCEPTANCE && !isRoundComplete()) {
-      acceptanceCount--; // That round is repeated afterwards.
-    }
+    isAcceptanceDue |= newCause == Cause.MERGE && cause == Cause.ACCEPTANCE && !isRoundComplete();
     cause = newCause;
     if (cause != Cause.PERIOD) {
       mailboxes.messageListener = this::checkBeforeMessage;
@@ -185,8 +205,11 @@ final class ClaimChecks extends DataComponent {
     stepTimer = time.scheduleAfter(STEP_INTERVAL_NANOS, this::runStep);
     if (tryObserveTakeover()) {
       startRound(Cause.MERGE);
-    } else if (tryObserveAcceptance()) {
-      startRound(Cause.ACCEPTANCE);
+    } else if (isAcceptanceDue) {
+      handleAcceptance();
+    }
+    if (cluster.getState().isMember() && acceptances.areSavesInDoubt()) {
+      forwarder.probeOwnStore(); // An idle node would otherwise stay in doubt.
     }
     if (!cluster.isLeased() || cluster.isDraining()) {
       return;

@@ -1,10 +1,10 @@
 package io.kinetra.core.data.hosting;
 
-import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.migration.ActorHost;
@@ -118,6 +118,11 @@ final class HostedKinds implements ActorHost {
   public void prepareOffer(ActorKey key, int slot) {
     runtime.streamWatermarks.sendWatermarks(key, slot);
     runtime.inheritances.moved.handleOffer(key, slot);
+  }
+
+  @Override
+  public boolean isAwaitingStoreEpoch() {
+    return runtime.acceptances.isAwaitingEpoch();
   }
 
   @Override

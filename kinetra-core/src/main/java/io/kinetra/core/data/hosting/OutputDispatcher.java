@@ -43,11 +43,12 @@ import org.jspecify.annotations.Nullable;
  * scheduler has checked against a clock reading that followed them.
  */
 final class OutputDispatcher extends DataComponent {
+  private static final long IDLE_RETRY_NANOS = 2_000_000_000;
 
   /** One expiry of an application's timer. */
   private final class ArmedTimer extends InputSource implements Runnable {
     private final Timer timer;
-    private final Cancellable entry;
+    private Cancellable entry;
 
     ArmedTimer(@Nullable HostedActor owner, Output.StartTimer start) {
       super(owner);
@@ -57,6 +58,10 @@ final class OutputDispatcher extends DataComponent {
 
     @Override
     public void run() {
+      if (timer.isIdleTimer() && claimChecks.areSavesInDoubt()) {
+        entry = time.scheduleAfter(IDLE_RETRY_NANOS, this);
+        return;
+      }
       removeFromOwner();
       mailboxes.add(owner, new Input.Expiry(timer));
     }
@@ -105,6 +110,7 @@ final class OutputDispatcher extends DataComponent {
   private final Effects effects;
   private final Replicas replicas;
   private final FencedStores stores;
+  private final ClaimChecks claimChecks;
   private final Inheritances inheritances;
   private final Watches watches;
   private final Subscriptions subscriptions;
@@ -120,6 +126,7 @@ final class OutputDispatcher extends DataComponent {
     requestTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
     this.runtime = runtime;
     router = runtime.router;
+    claimChecks = runtime.claimChecks;
     stores = runtime.catalog.fencedStores;
     nodeRequests = router.getNodeRequests();
     responder = router.getResponder();

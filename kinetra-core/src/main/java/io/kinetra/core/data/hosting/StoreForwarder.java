@@ -6,6 +6,7 @@ import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.codec.WireVersions;
+import io.kinetra.core.data.AcceptanceTracker;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.DataPathProber;
@@ -64,6 +65,7 @@ public final class StoreForwarder extends DataComponent {
   }
 
   private final ApplicationCatalog catalog;
+  private final AcceptanceTracker acceptances;
   private final Listener listener;
   private final StoreCallServer server;
   private final LongSet localIds = new LongLinkedOpenHashSet(0);
@@ -94,10 +96,19 @@ public final class StoreForwarder extends DataComponent {
   private int peerAnswerCount;
   private int drawCount;
 
-  StoreForwarder(DataContext context, ApplicationCatalog catalog, Listener listener) {
+  StoreForwarder(
+      DataContext context,
+      ApplicationCatalog catalog,
+      AcceptanceTracker acceptances,
+      Listener listener) {
     super(context);
     this.catalog = catalog;
-    this.listener = listener;
+    this.acceptances = acceptances;
+    this.listener =
+        (effectId, result) -> {
+          acceptances.handleCallResult(effectId, result.isSuccess());
+          listener.handleResult(effectId, result);
+        };
     server = new StoreCallServer(context, catalog, () -> nextId++);
   }
 
@@ -112,6 +123,7 @@ public final class StoreForwarder extends DataComponent {
       output.startEffect(effectId, effectName, input);
       return;
     }
+    acceptances.handleCallStart(effectId);
     boolean isForwarded =
         phase == Phase.FORWARDING && input.length <= StoreCallServer.MAX_PAYLOAD_LENGTH;
     if (isForwarded && !isTrialDue()) {
@@ -135,6 +147,7 @@ public final class StoreForwarder extends DataComponent {
     ownProbeId = isProbe ? 0 : ownProbeId;
     if (isProbe && result.isSuccess()) {
       readableNanos = Math.min(readableNanos, time.getNowNanos());
+      acceptances.handleAnswer(/* isSuccess= */ true);
     }
     boolean isIdle =
         isProbe
@@ -168,6 +181,11 @@ public final class StoreForwarder extends DataComponent {
     if (result.isSuccess() && (isCall || result.id() == peerProbeId)) {
       peerAnswerNanos = time.getNowNanos();
       peerAnswerCount++;
+    }
+    if (result.isSuccess() && result.id() == peerProbeId) {
+      acceptances.handlePeerSummary(
+          Codecs.fromBytes(ApplicationCatalog.INSPECT_STORE.outputCodec(), result.bytes()));
+      acceptances.handleAnswer(/* isSuccess= */ true);
     }
     peerProbeId = result.id() == peerProbeId ? 0 : peerProbeId;
     if (isCall) {
@@ -233,7 +251,8 @@ public final class StoreForwarder extends DataComponent {
         && link.guard.findRefusal() == null;
   }
 
-  private void probeOwnStore() {
+  /** Reads the epoch of the own store, unless such a read is under way. */
+  void probeOwnStore() {
     if (ownProbeId == 0) {
       ownProbeId = nextId++;
       output.startEffect(ownProbeId, PROBE_NAME, createProbe());

@@ -32,7 +32,7 @@ final class FinalStateCollector {
     epochNumber =
         guard == null || guard.findRefusal() != null
             ? 0
-            : Math.max(lastView.getStoreEpoch().number(), guard.getAcceptedNumber());
+            : Math.max(lastView.getStoreEpoch().number(), guard.getAcceptance().acceptedNumber());
   }
 
   /** A host keeps the row complete while a holder lacks the kind. */

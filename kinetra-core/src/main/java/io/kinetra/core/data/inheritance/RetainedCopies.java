@@ -1,7 +1,5 @@
 package io.kinetra.core.data.inheritance;
 
-import io.kinetra.core.data.migration.ActorHost;
-import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireVersions;
@@ -11,8 +9,10 @@ import io.kinetra.core.data.IncrementalTask;
 import io.kinetra.core.data.ShardedMap;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.core.data.ledger.Origin;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.ledger.Remnant.Source;
+import io.kinetra.core.data.migration.ActorHost;
 import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.model.NodeAddress;
@@ -26,7 +26,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Spliterators;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -157,7 +156,7 @@ final class RetainedCopies extends DataComponent {
     boolean isSuperseded;
     if (actor != null && owner.replicas.hasReplica(actor)) {
       isSuperseded =
-          actor.getFencingToken() > position.token() && owner.replicas.hasConfirmedState(actor);
+          actor.getFencingToken() >= position.token() && owner.replicas.hasConfirmedState(actor);
     } else if (actor != null && actor.isRunning()) {
       // A kind without replication cannot restore from an open row, so its start would have failed.
       isSuperseded = query.isOverdue() && actorHost.isStoreResponsive();
@@ -311,7 +310,9 @@ final class RetainedCopies extends DataComponent {
     return writers.size() + undecidedCount < MAX_WRITER_COUNT;
   }
 
-  /** Returns false if {@code copy} and all behind it must wait for the heap, the store or a proof. */
+  /**
+   * Returns false if {@code copy} and all behind it must wait for the heap, the store or a proof.
+   */
   private boolean tryAdvance(RetainedCopy copy) {
     if (copy.reservation == null) {
       return true;
@@ -323,13 +324,13 @@ final class RetainedCopies extends DataComponent {
     if (proof != null && proof.getState(time.getNowNanos()) == SurvivorProof.State.AWAITED) {
       return false;
     }
-    StoreEpochLink.Guard guard = actorHost.findStoreGuard();
     long epochNumber = copy.finalState == null ? 0 : copy.finalState.epochNumber();
-    if (guard != null && epochNumber != 0 && !guard.wasVerified()) {
+    long acceptedNumber = owner.replicas.acceptances.getAcceptedNumber();
+    if (epochNumber != 0 && acceptedNumber == 0) {
       return false;
-    } else if (guard != null && epochNumber != 0 && guard.getAcceptedNumber() > epochNumber) {
-      remove(copy); // Since the stop, an operator has chosen a database that has gone back.
-    } else if (!copy.remnant.hasState()
+    }
+    copy.age = epochNumber != 0 && acceptedNumber > epochNumber ? Origin.Age.SUPERSEDED : copy.age;
+    if (!copy.remnant.hasState()
         && (proof == null || copy.remnant.getUse() == CopyHeader.Use.DISCARD)) {
       // Its reservation only keeps the older copies of a moved actor from passing as proven.
       if (proof == null || isOverdue(copy)) {

@@ -36,6 +36,7 @@ final class RetainedCopy {
   /** Since when the name has had another owner or a higher reservation. */
   long ownedNanos = NEVER;
 
+  Origin.Age age = Origin.Age.CURRENT;
   long retryNanos;
   boolean isClaiming;
 
@@ -52,6 +53,7 @@ final class RetainedCopy {
             ? finalState.remnant().withoutConditionalProof()
             : finalState.remnant();
     isWriteOnly = true;
+    age = finalState.epochNumber() == 0 ? Origin.Age.UNKNOWN : age;
   }
 
   static RetainedCopy createWriteOnly(Remnant remnant) {
@@ -97,10 +99,11 @@ final class RetainedCopy {
     }
     return new Origin(
         record,
-        isProven ? Evidence.FINAL : Evidence.DOUBTFUL,
+        isProven && age != Origin.Age.SUPERSEDED ? Evidence.FINAL : Evidence.DOUBTFUL,
         /* isReturned= */ !isResumed,
         releaser,
         remnant.lastWrite(),
-        isWriteOnly);
+        isWriteOnly,
+        age);
   }
 }

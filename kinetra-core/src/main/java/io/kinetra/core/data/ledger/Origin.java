@@ -21,10 +21,20 @@ public record Origin(
     boolean isReturned,
     Consumer<Runnable> releaser,
     Remnant.@Nullable LastWrite lastWrite,
-    boolean isWriteOnly) {
+    boolean isWriteOnly,
+    Age age) {
   public Origin(
       ReplicaRecord record, Evidence evidence, boolean isReturned, Consumer<Runnable> releaser) {
-    this(record, evidence, isReturned, releaser, null, /* isWriteOnly= */ false);
+    this(record, evidence, isReturned, releaser, null, /* isWriteOnly= */ false, Age.CURRENT);
+  }
+
+  /** How the copy relates to the acceptances of the store before this process. */
+  public enum Age {
+    CURRENT,
+    /** Its process has stopped beside a refused store, or has not recorded the epoch. */
+    UNKNOWN,
+    /** After its process had stopped, an operator has chosen a database. It only proves a loss. */
+    SUPERSEDED
   }
 
   /** What is known about the copy. */
@@ -48,8 +58,17 @@ public record Origin(
     return new ReplicaRecord(record.token(), record.sequence(), metadata, record.state());
   }
 
+  /** Returns it as one that must be compared with the row before the actor starts. */
+  Origin withoutSufficiency() {
+    Evidence lowered = evidence == Evidence.SUFFICIENT ? Evidence.FINAL : evidence;
+    return new Origin(record, lowered, isReturned, releaser, lastWrite, isWriteOnly, age);
+  }
+
   /** Returns the copy of an activation that has not compared it with the row. */
-  Remnant toRemnant(ActorKey key) {
+  @Nullable Remnant toRemnant(ActorKey key) {
+    if (age == Age.SUPERSEDED) {
+      return null;
+    }
     Remnant.Source source =
         evidence == Evidence.FINAL ? Remnant.Source.PROVEN : Remnant.Source.DOUBTFUL;
     return new Remnant(key, record, source, !isReturned, lastWrite);
@@ -57,7 +76,8 @@ public record Origin(
 
   /** An open row proves nothing, unless the copy is of the activation that it names or later. */
   boolean canContinue(Row open) {
-    return record.token() >= open.token()
+    return age != Age.SUPERSEDED
+        && record.token() >= open.token()
         && CopyHeader.decode(record.metadata()).use() != CopyHeader.Use.IN_STORE;
   }
 

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.ledger;
 
+import io.kinetra.core.actor.ReplicaEffects.Row;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,10 @@ public record Remnant(
   /** Returns it as doubtful, unless it is proven by itself. */
   public Remnant withoutConditionalProof() {
     return isProven() ? this : withSource(Source.DOUBTFUL);
+  }
+
+  Row toOpenRow() {
+    return new Row(record.token(), record.sequence(), record.state());
   }
 
   public boolean isProven() {

@@ -1,14 +1,11 @@
 package io.kinetra.core.data.ledger;
 
-import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Call;
-import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.actor.ReplicaEffects.Change;
 import io.kinetra.core.actor.ReplicaEffects.DecisionResult;
 import io.kinetra.core.actor.ReplicaEffects.LoadedRow;
-import io.kinetra.core.actor.ReplicaEffects.Restored;
 import io.kinetra.core.actor.ReplicaEffects.Row;
 import io.kinetra.core.actor.ReplicaEffects.RowClaim;
 import io.kinetra.core.actor.ReplicaEffects.StoreWait;
@@ -25,29 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of one replicated activation, from its restore until its row is complete again. The
  * rules are in docs/internals/replication.md.
- *
- * <p>Transitions: LOADING to SERVING or LOST; LOST to SERVING on the first change; SERVING to
- * MOVING; LOADING or SERVING to FENCED; any to CLOSED, once the activation has ended.
  */
 final class Replica implements RowClient.Listener {
   private static final byte[] NO_BYTES = {};
-  private static final byte[] FALSE = {0};
-
-  private enum Phase {
-    LOADING,
-    LOST,
-    SERVING,
-    MOVING,
-    FENCED,
-    CLOSED
-  }
-
-  /** The row is UNKNOWN from the start of a write that changes its mark until its success. */
-  private enum Mark {
-    UNKNOWN,
-    OPEN,
-    COMPLETE
-  }
 
   private final Replicas owner;
   private final CopySender copies;
@@ -63,6 +40,10 @@ final class Replica implements RowClient.Listener {
   private long claimToken;
   private long originToken;
   private @Nullable Origin origin;
+
+  /** Present from a start with an origin until the store has this activation's claim. */
+  private @Nullable OriginCheck originCheck;
+
   private @Nullable PendingDecision decision;
   private @Nullable Call<?> restoreCall;
 
@@ -119,6 +100,7 @@ final class Replica implements RowClient.Listener {
         wakeUps.markStopped();
       }
       originToken = origin.record().token();
+      originCheck = new OriginCheck(owner.acceptances, row, origin, token);
       hasRival = true;
       if (origin.evidence() == Evidence.SUFFICIENT) {
         state = origin.record().state();
@@ -202,7 +184,7 @@ final class Replica implements RowClient.Listener {
   @Nullable Remnant findRemnant() {
     if (unsavedRemnant != null || !hasServed) {
       return origin != null && unsavedRemnant == null ? origin.toRemnant(key) : unsavedRemnant;
-    } else if (isStoredCompletely()) {
+    } else if (isStoredCompletely() && !isRetained()) {
       return null;
     }
     return new Remnant(
@@ -285,7 +267,8 @@ final class Replica implements RowClient.Listener {
   private void advanceLoad() {
     if (isEnded && origin == null && decision == null) {
       close();
-    } else if (!row.isBusy()) {
+    } else if (!row.isBusy()
+        && (originCheck == null || !originCheck.tryReadBeforeLoad(this::advance))) {
       row.loadRow(origin, wakeUps, this::handleLoaded);
     }
   }
@@ -296,13 +279,20 @@ final class Replica implements RowClient.Listener {
     }
     Row stored = loaded.row();
     state = stored.state();
+    Remnant loss = originCheck == null ? null : originCheck.findLoss(key, stored);
+    originCheck = null;
     if (!loaded.isOwner()) {
       claimToken = loaded.claimToken();
       unsavedRemnant = findRemnant();
       setPhase(Phase.FENCED);
+    } else if (loss != null) {
+      unsavedRemnant = loss;
+      state = loss.record().state();
+      setPhase(Phase.LOST);
     } else if (!stored.isOpen()) {
       mark = Mark.COMPLETE;
       storedSequence = 1;
+      storedEpochNumber = owner.acceptances.getEpochNumber();
       isFinished |= origin != null && (origin.isReturned() || state.length == 0);
       setPhase(Phase.SERVING);
       reportDecision(DecisionResult.NOT_LOST);
@@ -338,9 +328,8 @@ final class Replica implements RowClient.Listener {
         close();
       }
     } else if (!row.isBusy() && owner.writeBudget.tryAdmit(this)) {
-      ReplicaRecord record = unsavedRemnant.record();
       row.writeRow(
-          new Row(record.token(), record.sequence(), record.state()),
+          unsavedRemnant.toOpenRow(),
           wakeUps.createFacts(/* isRunning= */ false),
           written -> {
             if (written.isOwner()) {
@@ -357,7 +346,7 @@ final class Replica implements RowClient.Listener {
   private void advanceFence() {
     releaseOrigin();
     answerRestore(Verdict.FENCED);
-    changes.fail(owner.createResult(FALSE), /* includesAll= */ true);
+    changes.fail(owner.rejection, /* includesAll= */ true);
     if (records.hasSent()) {
       sendCopy();
     }
@@ -377,9 +366,7 @@ final class Replica implements RowClient.Listener {
   }
 
   private void advanceService() {
-    // A name that has only been read as absent needs neither copies nor an open row.
-    boolean isUnused = state.length == 0 && stateSequence == 1 && mark == Mark.COMPLETE;
-    if (!isUnused) {
+    if (!isUnused()) {
       sendCopy();
       startRowWrite();
     }
@@ -402,9 +389,19 @@ final class Replica implements RowClient.Listener {
     if (isStoredCompletely()) {
       reportDecision(DecisionResult.APPLIED);
     }
-    if (isEnded && isStoredCompletely()) {
+    if (isEnded && isStoredCompletely() && !isRetained()) {
       close();
     }
+  }
+
+  /** A name that has only been read as absent needs neither copies nor an open row. */
+  private boolean isUnused() {
+    return state.length == 0 && stateSequence == 1 && mark == Mark.COMPLETE;
+  }
+
+  /** While an acceptance may follow, a move must not drop what may be the only copy of a save. */
+  private boolean isRetained() {
+    return isEnded && !isFinished && !isUnused() && owner.tryRetainSavedState();
   }
 
   private void reportDecision(DecisionResult result) {
@@ -418,9 +415,7 @@ final class Replica implements RowClient.Listener {
     Call<?> call = restoreCall;
     if (call != null) {
       restoreCall = null;
-      Restored restored = new Restored(result, claimToken, state);
-      call.finish(
-          owner.createResult(Codecs.toBytes(ReplicaEffects.RESTORE.outputCodec(), restored)));
+      call.finish(owner.createRestoreResult(result, claimToken, state));
     }
   }
 
@@ -446,11 +441,17 @@ final class Replica implements RowClient.Listener {
   }
 
   private boolean canCopiesConfirm() {
-    return phase == Phase.SERVING && mark == Mark.OPEN && !hasRival && !needsCompleteRow();
+    return phase == Phase.SERVING
+        && mark == Mark.OPEN
+        && !hasRival
+        && !needsCompleteRow()
+        && (originCheck == null || !originCheck.needsClaimCheck());
   }
 
   private boolean isStoredCompletely() {
-    return mark == Mark.COMPLETE && storedSequence >= stateSequence;
+    return mark == Mark.COMPLETE
+        && storedSequence >= stateSequence
+        && (isUnused() || storedEpochNumber >= owner.acceptances.getAcceptedNumber());
   }
 
   /** The outputs that an unsaved {@code persist} holds must not leave from a successor either. */
@@ -479,7 +480,9 @@ final class Replica implements RowClient.Listener {
     if (row.isBusy()) {
       return;
     }
-    if (needsCompleteRow() && !isRestartable) {
+    if (originCheck != null && originCheck.needsClaimCheck()) {
+      originCheck.checkClaim(this::advance, this::discardAsReplaced);
+    } else if (needsCompleteRow() && !isRestartable) {
       // A write that has begun keeps the copies from confirming until the store answers.
       boolean mayStayOpen =
           mark == Mark.OPEN && !needsCompleteRowItself() && copies.isAwaitingFirstPair();
@@ -493,13 +496,23 @@ final class Replica implements RowClient.Listener {
     }
   }
 
+  /** The tokens of two clusters are unrelated, so no later comparison may see this state. */
+  private void discardAsReplaced() {
+    if (phase == Phase.SERVING) {
+      releaseOrigin();
+      setPhase(Phase.FENCED);
+      hasServed = false;
+      advance();
+    }
+  }
+
   /** A database that an operator has accepted since the last write may lack the row's opening. */
   private boolean isRowOutdated() {
     return storedSequence < requiredStoreSequence
         || isRestartable
         || isProbingStore()
         || (wakeUps.isRefreshDue() && storedSequence < stateSequence)
-        || storedEpochNumber != owner.storeEpochNumber;
+        || storedEpochNumber != owner.acceptances.getEpochNumber();
   }
 
   private void writeRow(Mark newMark, Row content) {
@@ -507,7 +520,7 @@ final class Replica implements RowClient.Listener {
       return;
     }
     long sequence = stateSequence;
-    long epochNumber = owner.storeEpochNumber;
+    long epochNumber = owner.acceptances.getEpochNumber();
     int withdrawalNumber = copies.getWithdrawalNumber();
     if (newMark != mark) {
       setMark(Mark.UNKNOWN);
@@ -520,6 +533,7 @@ final class Replica implements RowClient.Listener {
             return; // After a move, the successor's own write finds any other claim.
           } else if (written.isOwner()) {
             storedSequence = sequence;
+            originCheck = null;
             storedEpochNumber = epochNumber;
             probedWithdrawalNumber = withdrawalNumber;
             isRestartable = false;

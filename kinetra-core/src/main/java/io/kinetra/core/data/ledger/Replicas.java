@@ -11,21 +11,27 @@ import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.actor.ReplicaEffects.Change;
 import io.kinetra.core.actor.ReplicaEffects.Restore;
+import io.kinetra.core.actor.ReplicaEffects.Restored;
 import io.kinetra.core.actor.ReplicaEffects.RowClaim;
+import io.kinetra.core.actor.ReplicaEffects.Verdict;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.ArrayPool;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.data.AcceptanceTracker;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardedMap;
+import io.kinetra.core.data.migration.HostSelector;
 import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.registry.ShardSweep;
 import io.kinetra.core.data.replica.CopySender;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.wire.InheritanceMessages.MovedReleased;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
@@ -50,12 +56,17 @@ public final class Replicas extends DataComponent {
   private final Consumer<Call<?>> effectStarter;
   private final LongSupplier wallOffsetNanos;
   private final List<String> restartedKindNames;
+  private final IntList replicatedKindIds;
+  private final HostSelector hosts = new HostSelector(cluster);
   final String nodeAddress;
   final RowWriteBudget writeBudget;
   final OfferPacer offerPacer = new OfferPacer(time);
 
   /** The result of each confirmed change. */
   final Outcome<?> confirmation;
+
+  /** The result of a change whose activation the store has fenced. */
+  final Outcome<?> rejection;
 
   final ArrayPool stateArrays = new ArrayPool();
   private final ShardedMap<Replica> replicasByName = new ShardedMap<>();
@@ -69,7 +80,13 @@ public final class Replicas extends DataComponent {
 
   private IntSet unhostedKinds = IntSet.of();
 
-  long storeEpochNumber;
+  public final AcceptanceTracker acceptances;
+  private long storeEpochNumber;
+
+  /**
+   * Whether the state of an actor that has ended for a move stays, although its row is complete.
+   */
+  private boolean isRetainingSavedStates;
 
   /** By kind id, the replicas that serve, and whose rows may lack a confirmed change. */
   final Int2IntOpenHashMap incompleteCounts = new Int2IntOpenHashMap(0);
@@ -80,9 +97,11 @@ public final class Replicas extends DataComponent {
       Consumer<Call<?>> effectStarter,
       String nodeAddress,
       ApplicationCatalog catalog,
-      LongSupplier wallOffsetNanos) {
+      LongSupplier wallOffsetNanos,
+      AcceptanceTracker acceptances) {
     super(context);
     this.copies = copies;
+    this.acceptances = acceptances;
     this.effectStarter = effectStarter;
     this.nodeAddress = nodeAddress;
     this.wallOffsetNanos = wallOffsetNanos;
@@ -91,7 +110,11 @@ public final class Replicas extends DataComponent {
             .filter(ApplicationCatalog::isRestarted)
             .map(ActorKind::name)
             .toList();
+    replicatedKindIds =
+        IntArrayList.toList(
+            catalog.listReplicatedKindNames().stream().mapToInt(ActorKey::computeKindId));
     confirmation = createResult(new byte[] {1});
+    rejection = createResult(new byte[] {0});
     writeBudget =
         new RowWriteBudget(
             Math.min(
@@ -124,7 +147,9 @@ public final class Replicas extends DataComponent {
   }
 
   /** Begins the replica of {@code actor}, which has just been granted its name. */
-  public void startFromCopy(MovableActor actor, Origin origin) {
+  public void startFromCopy(MovableActor actor, Origin offered) {
+    // The store's other user may have changed the state.
+    Origin origin = acceptances.isTakenOver() ? offered.withoutSufficiency() : offered;
     actor.hasRestored |= origin.record().state().length > 0;
     Replica replica = add(actor, getOwnClaimId(), 0, origin);
     if (origin.evidence() == Origin.Evidence.FINAL) {
@@ -260,9 +285,11 @@ public final class Replicas extends DataComponent {
         || canBeInherited != copies.canBeInherited()
         || withdrawalNumber != copies.getWithdrawalNumber()
         || isAwaitingFirstPair != copies.isAwaitingFirstPair()
-        || storeEpochNumber != cluster.getView().getStoreEpoch().number()
+        || storeEpochNumber != acceptances.getEpochNumber()
+        || (isRetainingSavedStates && !mustRetainSavedStates())
         || !unhostedKinds.equals(copies.getUnhostedKinds())) {
-      storeEpochNumber = cluster.getView().getStoreEpoch().number();
+      storeEpochNumber = acceptances.getEpochNumber();
+      isRetainingSavedStates = isRetainingSavedStates && mustRetainSavedStates();
       unhostedKinds = copies.getUnhostedKinds();
       isStoreRequired = copies.isStoreRequired();
       canBeInherited = copies.canBeInherited();
@@ -272,6 +299,18 @@ public final class Replicas extends DataComponent {
         sweep.addShards(replicasByName.listShards());
       }
     }
+  }
+
+  /** Returns whether the caller must keep a saved state, until a later {@link Replica#advance}. */
+  boolean tryRetainSavedState() {
+    boolean isRetained = mustRetainSavedStates();
+    isRetainingSavedStates |= isRetained;
+    return isRetained;
+  }
+
+  /** A stop of all hosts leaves the actors with the states of the database. */
+  private boolean mustRetainSavedStates() {
+    return acceptances.areSavesInDoubt() && replicatedKindIds.intStream().anyMatch(hosts::hasHost);
   }
 
   /** Returns what the store still lacks; it is only for a loop that runs no more. */
@@ -308,6 +347,11 @@ public final class Replicas extends DataComponent {
 
   public Outcome<?> createResult(byte[] encodedValue) {
     return new Outcome.Ok<>(encodedValue, nodeAddress, 0);
+  }
+
+  Outcome<?> createRestoreResult(Verdict verdict, long claimToken, byte[] state) {
+    Restored restored = new Restored(verdict, claimToken, state);
+    return createResult(Codecs.toBytes(ReplicaEffects.RESTORE.outputCodec(), restored));
   }
 
   void handOver(Replica replica, ReplicaRecord record) {

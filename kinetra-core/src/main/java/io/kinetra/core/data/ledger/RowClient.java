@@ -14,6 +14,7 @@ import io.kinetra.core.actor.ReplicaEffects.WrittenRow;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ledger.Origin.Evidence;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One activation's operations on its row. One runs at a time, and a pause follows a failure. */
@@ -78,6 +79,14 @@ final class RowClient {
           hasWrittenOrigin = true;
           listener.onStoreRetry();
         });
+  }
+
+  /** Reads the token that has claimed the row, without a claim. It is negative if unknown. */
+  void readClaimToken(LongConsumer callback) {
+    startEffect(
+        ReplicaEffects.LOAD_ROW,
+        new RowClaim(claim.kind(), claim.name(), 0, 0),
+        loaded -> callback.accept(loaded.isOwner() ? 0 : loaded.claimToken()));
   }
 
   Remnant.LastWrite createLastWrite(byte[] wakeUp) {

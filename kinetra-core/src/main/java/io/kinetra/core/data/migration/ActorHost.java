@@ -1,7 +1,7 @@
 package io.kinetra.core.data.migration;
 
-import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.wire.Envelope;
@@ -67,6 +67,11 @@ public interface ActorHost {
    * Returns whether a successor could restore a durable state promptly, as far as this node sees.
    */
   boolean isStoreResponsive();
+
+  /**
+   * Returns whether this node is about to learn if the store has been accepted without its saves.
+   */
+  boolean isAwaitingStoreEpoch();
 
   /** Returns null unless this node has a checkpoint store. */
   StoreEpochLink.@Nullable Guard findStoreGuard();

@@ -157,7 +157,10 @@ public final class Drain extends DataComponent {
 
   /** Runs the step of the current state, and those of the states that it leads to. */
   public void poll() {
-    if (state == DrainState.AWAITING_VIEW && !cluster.getState().isMember() && isEmpty() && mayLeave()) {
+    if (state == DrainState.AWAITING_VIEW
+        && !cluster.getState().isMember()
+        && isEmpty()
+        && mayLeave()) {
       boolean unused = areAllCoresEmpty();
     }
     DrainState previous = null;
@@ -388,10 +391,7 @@ public final class Drain extends DataComponent {
         hosts.isEveryMemberDraining()
             && view.getMemberCount() > 1
             && Ranking.rankSlots(view)[0] == cluster.getSelfSlot();
-    if (host.areEffectsComplete()
-        && mayLeave()
-        && areAllCoresEmpty()
-        && !isAwaitingOthers) {
+    if (host.areEffectsComplete() && mayLeave() && areAllCoresEmpty() && !isAwaitingOthers) {
       enterState(DrainState.LEAVING);
       isForced = true;
       timer.cancel();

@@ -352,7 +352,8 @@ public final class OutboundMigrations extends DataComponent {
     boolean mustAwaitEffects =
         cluster.isDraining()
             && pacer.mustAwaitEffects(time.getNowNanos(), host.hasWaitingFinalEffect());
-    long stopLimit = pacer.computeStopLimit(time.getNowNanos(), active);
+    long stopLimit =
+        host.isAwaitingStoreEpoch() ? 0 : pacer.computeStopLimit(time.getNowNanos(), active);
     for (int stopCount = 0; stopCount < stopLimit && !prepared.isEmpty(); ) {
       hasDueStop = stopCount == MAX_STOP_COUNT_PER_POLL;
       if (hasDueStop || (mustAwaitEffects && !prepared.element().isForced())) {

@@ -1,0 +1,160 @@
+package io.kinetra.core.data;
+
+import io.kinetra.core.actor.ApplicationCatalog.StoreSummary;
+import io.kinetra.core.actor.StoreEpochLink;
+import io.kinetra.core.model.StoreEpoch;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether what this node has saved still counts as saved. The store's epoch row records the
+ * latest acceptance, before which all saves may be missing. The node learns it from its own reads
+ * of that row, or from those of the member that runs its calls.
+ */
+public final class AcceptanceTracker extends DataComponent {
+  /** The time without any successful call after which a store that hangs counts as down. */
+  private static final long SILENCE_NANOS = 1_000_000_000;
+
+  /** Longer than a node needs to find a peer that runs its calls. */
+  private static final long EPOCH_READ_TIMEOUT_NANOS = 5_000_000_000L;
+
+  private final StoreEpochLink.@Nullable Guard guard;
+  private final LongSet pendingIds = new LongOpenHashSet(0);
+  private Runnable listener = () -> {};
+
+  /** The latest success, or the start of the first call after it. */
+  private long silenceStartNanos;
+
+  private boolean hasFailure;
+  private StoreEpochLink.Acceptance ownReading = StoreEpochLink.Acceptance.NONE;
+  private long peerEpochId;
+  private long acceptedNumber;
+
+  /** False at the start, and from a takeover on, after which claims are checked instead. */
+  private boolean hasEarlierSaves;
+
+  private long firstEpochNumber;
+  private long viewEpochId;
+  private long viewEpochNanos;
+
+  public AcceptanceTracker(DataContext context, @Nullable StoreEpochLink link) {
+    super(context);
+    guard = link == null ? null : link.guard;
+  }
+
+  /** {@code newListener} runs for each acceptance that may have discarded saves of this node. */
+  public void setListener(Runnable newListener) {
+    listener = newListener;
+  }
+
+  public void handleCallStart(long effectId) {
+    silenceStartNanos = pendingIds.isEmpty() ? time.getNowNanos() : silenceStartNanos;
+    pendingIds.add(effectId);
+  }
+
+  /** Ignores an {@code effectId} that {@link #handleCallStart} has not had. */
+  public void handleCallResult(long effectId, boolean isSuccess) {
+    if (pendingIds.remove(effectId)) {
+      handleAnswer(isSuccess);
+    }
+  }
+
+  /** Takes the result of a call to the store, or the success of a probe. */
+  public void handleAnswer(boolean isSuccess) {
+    hasFailure = !isSuccess;
+    silenceStartNanos = isSuccess ? time.getNowNanos() : silenceStartNanos;
+    poll();
+  }
+
+  /** A member of release 0.4.0 reports no acceptance, so each of its epochs counts as one. */
+  public void handlePeerSummary(StoreSummary summary) {
+    StoreEpoch epoch = summary.epoch();
+    poll();
+    if (epoch.id() != ownReading.epochId()) {
+      peerEpochId = epoch.id();
+      raiseAcceptedNumber(
+          summary.acceptedNumber() == 0 ? epoch.number() : summary.acceptedNumber());
+    }
+  }
+
+  /** Returns the latest epoch that began without the earlier ones' saves, or 0 if none is known. */
+  public long getAcceptedNumber() {
+    return acceptedNumber;
+  }
+
+  /** Returns the epoch of a call that starts now. Before wire version 6, the view has none. */
+  public long getEpochNumber() {
+    return Math.max(cluster.getView().getStoreEpoch().number(), getAcceptedNumber());
+  }
+
+  /**
+   * Returns whether a store has been accepted since this process first had a view with an epoch.
+   */
+  public boolean hasSeenAcceptance() {
+    return getAcceptedNumber() > firstEpochNumber && firstEpochNumber != 0;
+  }
+
+  /** Returns how often this node has found that another cluster or recovery has the store. */
+  public int getTakeoverCount() {
+    return ownReading.takeoverCount();
+  }
+
+  /** Returns whether another cluster or recovery has the store now. */
+  public boolean isTakenOver() {
+    return guard != null && guard.isTakenOver();
+  }
+
+  /**
+   * Returns whether the store is down or refused, or has an epoch that this node has yet to read.
+   * An acceptance may then follow or have happened, so memory may hold the only copy of a save.
+   */
+  public boolean areSavesInDoubt() {
+    if (guard == null || getAcceptedNumber() == 0) {
+      return false;
+    }
+    return hasFailure
+        || guard.findRefusal() != null
+        || !guard.getAcceptance().equals(ownReading)
+        || (!pendingIds.isEmpty() && time.getNowNanos() - silenceStartNanos > SILENCE_NANOS)
+        || hasUnreadEpoch();
+  }
+
+  /** Returns whether the view's epoch has just begun, and may turn out to be an acceptance. */
+  public boolean isAwaitingEpoch() {
+    return hasUnreadEpoch() && time.getNowNanos() - viewEpochNanos < EPOCH_READ_TIMEOUT_NANOS;
+  }
+
+  private boolean hasUnreadEpoch() {
+    return acceptedNumber != 0
+        && viewEpochId != 0
+        && viewEpochId != ownReading.epochId()
+        && viewEpochId != peerEpochId;
+  }
+
+  public void handleView() {
+    StoreEpoch epoch = cluster.getView().getStoreEpoch();
+    firstEpochNumber = firstEpochNumber == 0 ? epoch.number() : firstEpochNumber;
+    viewEpochNanos = epoch.id() == viewEpochId ? viewEpochNanos : time.getNowNanos();
+    viewEpochId = epoch.id();
+  }
+
+  /** Takes over what the threads of the store's calls have read. */
+  public void poll() {
+    StoreEpochLink.Acceptance reading = guard == null ? ownReading : guard.getAcceptance();
+    if (!reading.equals(ownReading)) {
+      hasEarlierSaves &= reading.takeoverCount() == ownReading.takeoverCount();
+      ownReading = reading;
+      raiseAcceptedNumber(reading.acceptedNumber());
+    }
+  }
+
+  private void raiseAcceptedNumber(long number) {
+    boolean endsSaves = hasEarlierSaves && number > acceptedNumber;
+    hasEarlierSaves |= number != 0;
+    acceptedNumber = Math.max(acceptedNumber, number);
+    if (endsSaves) {
+      listener.run();
+    }
+  }
+}

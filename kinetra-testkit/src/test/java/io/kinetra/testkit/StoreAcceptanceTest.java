@@ -1,0 +1,362 @@
+package io.kinetra.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Reply;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.CheckpointStore.Writer;
+import io.kinetra.store.DeliveryFailure;
+import io.kinetra.store.DurableActor;
+import io.kinetra.store.DurableContext;
+import io.kinetra.store.DurableKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What remains of confirmed saves when an operator accepts a database that lacks them. */
+class StoreAcceptanceTest {
+  private static final int NAME_COUNT = 60;
+  private static final long READ = 0;
+  private static final long STOP = -1;
+  private static final long PAY = -2;
+
+  private final StandbyStore store = new StandbyStore();
+  private final Map<String, Long> lostStates = new HashMap<>();
+  private final List<Outcome<?>> deliveryFailures = new ArrayList<>();
+  private DurableKind<Long, Long, Long> definition =
+      DurableKind.of("wallet", Codecs.LONG, () -> 0L, Codecs.LONG, Codecs.LONG, Wallet::new);
+  private ActorKind<Long, Long> kind;
+  private SimulatedCluster cluster;
+  private int cutOffNode = -1;
+  private boolean isCutOff;
+
+  private final class Wallet implements DurableActor<Long, Long, Long> {
+    @Override
+    public void onMessage(
+        DurableContext<Long, Long, Long> context, Long message, Reply<Long> reply) {
+      if (message == STOP) {
+        context.stop();
+      } else if (message == PAY) {
+        context.tellDurably(kind.getRef("w0"), 5L);
+      } else if (message != READ) {
+        context.persist(context.getState() + message);
+      }
+      reply.send(context.getState());
+    }
+
+    @Override
+    public Optional<Long> onStateLoss(ActorRef<Long, Long> self, Long newestState) {
+      lostStates.put(self.getName(), newestState);
+      return Optional.of(newestState);
+    }
+
+    @Override
+    public void onDeliveryFailure(
+        DurableContext<Long, Long, Long> context, DeliveryFailure failure) {
+      deliveryFailures.add(failure.outcome());
+    }
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  private void startCluster(int nodeCount) {
+    kind = definition.toKind();
+    cluster =
+        SimulatedCluster.builder(1, nodeCount)
+            .addNodeApplication(node -> store.connect(() -> isCutOff || node == cutOffNode))
+            .addApplication(builder -> builder.addKind(kind))
+            .start();
+    runSeconds(5);
+    assertThat(askAll(10)).containsOnly(10L);
+    runSeconds(1);
+  }
+
+  private void runSeconds(int seconds) {
+    cluster.runFor(Duration.ofSeconds(seconds));
+  }
+
+  private long ask(String name, long message) {
+    int node = cluster.getProcesses().get(0).getNode().getIndex();
+    Outcome<Long> outcome = cluster.ask(node, kind.getRef(name), message);
+    assertThat(outcome).as(name).isInstanceOf(Outcome.Ok.class);
+    return ((Outcome.Ok<Long>) outcome).value();
+  }
+
+  private List<Long> askAll(long message) {
+    return IntStream.range(0, NAME_COUNT).mapToObj(index -> ask("w" + index, message)).toList();
+  }
+
+  /** Leaves each wallet with 15 coins, of which the standby has 10. */
+  private void failPrimary() {
+    store.isStandbyLagging = true;
+    assertThat(askAll(5)).containsOnly(15L);
+    store.isDown = true;
+    runSeconds(2);
+  }
+
+  private void acceptStandby() throws Exception {
+    store.promoteStandby();
+    runSeconds(3);
+    store.acceptStore(cluster);
+  }
+
+  private void stopCluster() {
+    cluster.forceLeave(
+        cluster.getProcesses().stream().mapToInt(node -> node.getNode().getIndex()).toArray());
+    cluster.runUntil("the stop", Duration.ofSeconds(15), () -> cluster.getProcesses().isEmpty());
+  }
+
+  private void assertStoredCoins(long expected) {
+    stopCluster();
+    for (int index = 0; index < NAME_COUNT; index++) {
+      byte[] row = store.primary.load(new Writer("wallet", "w" + index, Long.MAX_VALUE)).state();
+      assertThat(Codecs.LONG.decode(new WireReader().wrap(row))).isEqualTo(expected);
+    }
+    assertThat(lostStates).isEmpty();
+  }
+
+  /** The rows of a single host are complete. */
+  @Test
+  void savesAReplicatedActorWhoseRowIsComplete() throws Exception {
+    definition = definition.withReplication();
+    startCluster(1);
+    failPrimary();
+
+    acceptStandby();
+    runSeconds(5);
+
+    assertStoredCoins(15);
+  }
+
+  @ParameterizedTest(name = "isRefused={0}")
+  @ValueSource(booleans = {false, true})
+  void movesSavedStatesInDrainsBeforeTheAcceptance(boolean isRefused) throws Exception {
+    startCluster(4);
+    failPrimary();
+    if (isRefused) {
+      store.promoteStandby();
+      runSeconds(2);
+    }
+
+    for (int node : new int[] {3, 2}) {
+      cluster.leave(node);
+      cluster.runUntil("the drain", Duration.ofSeconds(15), () -> !cluster.isRunning(node));
+    }
+    acceptStandby();
+    runSeconds(5);
+
+    assertThat(askAll(READ)).containsOnly(15L);
+  }
+
+  /** The backups have no room for most states, whose rows are complete. */
+  @Test
+  void drainsReplicatedActorsWithCompleteRowsOnlyAfterTheAcceptance() throws Exception {
+    definition = definition.withReplication();
+    kind = definition.toKind();
+    cluster =
+        SimulatedCluster.builder(1, 3)
+            .setConfig("replication.max_copy_size", "1KiB")
+            .addApplication(store.connect(() -> false))
+            .addApplication(builder -> builder.addKind(kind))
+            .start();
+    runSeconds(5);
+    assertThat(askAll(10)).containsOnly(10L);
+    runSeconds(1);
+    failPrimary();
+
+    cluster.leave(2);
+    runSeconds(5);
+    acceptStandby();
+    cluster.runUntil("the drain", Duration.ofSeconds(15), () -> !cluster.isRunning(2));
+
+    assertThat(askAll(READ)).containsOnly(15L);
+  }
+
+  @Test
+  void passivatesNoActorBeforeTheAcceptance() throws Exception {
+    definition = definition.withIdleTimeout(Duration.ofSeconds(4));
+    startCluster(3);
+    failPrimary();
+    runSeconds(10);
+
+    acceptStandby();
+    runSeconds(10);
+
+    assertThat(cluster.lookup(0, kind.getRef("w0"))).isNotInstanceOf(Outcome.Ok.class);
+    assertThat(askAll(READ)).containsOnly(15L);
+  }
+
+  @ParameterizedTest(name = "delayMillis={0}")
+  @ValueSource(ints = {0, 50, 300, 900})
+  void keepsTheStatesOfANodeThatStopsJustAfterTheAcceptance(int delayMillis) throws Exception {
+    startCluster(3);
+    failPrimary();
+
+    acceptStandby();
+    cluster.runFor(Duration.ofMillis(delayMillis)).forceLeave(2);
+    runSeconds(8);
+
+    assertStoredCoins(15);
+  }
+
+  @ParameterizedTest(name = "delayMillis={0}")
+  @ValueSource(ints = {50, 300})
+  void keepsTheStatesOfAClusterThatStopsJustAfterTheAcceptance(int delayMillis) throws Exception {
+    startCluster(3);
+    failPrimary();
+
+    acceptStandby();
+    cluster.runFor(Duration.ofMillis(delayMillis));
+
+    assertStoredCoins(15);
+  }
+
+  @Test
+  void savesTheActorsOfANodeThatForwardsItsCalls() throws Exception {
+    startCluster(3);
+    failPrimary();
+    cutOffNode = 2;
+
+    acceptStandby();
+    runSeconds(15);
+
+    assertStoredCoins(15);
+  }
+
+  /** The documented restore stops all nodes while the database is down. */
+  @Test
+  void stopsAllNodesInAnOutageAlthoughSavedStatesHaveMoved() {
+    startCluster(3);
+    failPrimary();
+    cluster.leave(2);
+    cluster.runUntil("the drain", Duration.ofSeconds(15), () -> !cluster.isRunning(2));
+
+    stopCluster();
+
+    store.isDown = false;
+    cluster.restart(0, 1);
+    runSeconds(20);
+    assertThat(askAll(READ)).containsOnly(15L);
+  }
+
+  @ParameterizedTest(name = "isReplicated={0}")
+  @ValueSource(booleans = {false, true})
+  void reportsADurableMessageThatAStoppedSenderRepeatsAsUnknown(boolean isReplicated)
+      throws Exception {
+    definition = isReplicated ? definition.withReplication() : definition;
+    startCluster(3);
+    ask("payer", PAY);
+    cluster.runFor(Duration.ofMillis(300));
+    assertThat(ask("w0", READ)).isEqualTo(15);
+    store.isStandbyLagging = true;
+    ask("payer", STOP);
+    runSeconds(3);
+
+    acceptStandby();
+    runSeconds(20);
+
+    assertThat(ask("w0", READ)).isEqualTo(15);
+    assertThat(deliveryFailures).singleElement().isInstanceOf(Outcome.Unknown.class);
+  }
+
+  /** The failovers precede the takeover if {@code hasOutage}, so their rows lack the new claims. */
+  @ParameterizedTest(name = "hasOutage={0}")
+  @ValueSource(booleans = {false, true})
+  void overwritesNoSaveOfAClusterThatHandsTheStoreBack(boolean hasOutage) throws Exception {
+    definition = definition.withReplication();
+    startCluster(5);
+    isCutOff = hasOutage;
+    if (hasOutage) {
+      cluster.crash(4);
+      runSeconds(8);
+    }
+    SimulatedCluster first = cluster;
+    try (SimulatedCluster second =
+        SimulatedCluster.builder(2, 1)
+            .addApplication(store.connect(() -> false))
+            .addApplication(builder -> builder.addKind(kind))
+            .start()) {
+      cluster = second;
+      runSeconds(5);
+      assertThat(askAll(100)).containsOnly(110L);
+      stopCluster();
+    } finally {
+      cluster = first;
+    }
+    lostStates.clear();
+    isCutOff = false;
+    cluster.crash(3);
+    runSeconds(8);
+
+    store.acceptStore(cluster);
+    runSeconds(10);
+    IntStream.range(0, NAME_COUNT).forEach(index -> cluster.ask(0, kind.getRef("w" + index), READ));
+    runSeconds(5);
+
+    assertThat(askAll(READ)).containsOnly(110L);
+  }
+
+  /** Leaves the standby with complete rows of 10 coins, and the running wallets with 15. */
+  private void failPrimaryAfterRowsHaveOpened(int nodeCount) {
+    definition = definition.withReplication();
+    startCluster(nodeCount);
+    askAll(STOP);
+    runSeconds(3);
+    failPrimary();
+  }
+
+  @Test
+  void keepsASurvivingCopyThatIsNewerThanTheAcceptedRow() throws Exception {
+    failPrimaryAfterRowsHaveOpened(2);
+    cluster.crash(0);
+    runSeconds(6);
+    cluster.restart(0);
+    runSeconds(15);
+
+    acceptStandby();
+    runSeconds(10);
+
+    assertThat(askAll(READ)).containsOnly(15L);
+  }
+
+  @ParameterizedTest(name = "isRefusedAtStop={0}")
+  @ValueSource(booleans = {false, true})
+  void replacesNoFinalStateUnannounced(boolean isRefusedAtStop) throws Exception {
+    failPrimaryAfterRowsHaveOpened(3);
+    if (isRefusedAtStop) {
+      store.promoteStandby();
+      runSeconds(3);
+    }
+    cluster.forceLeave(0, 1, 2);
+    runSeconds(3);
+    List<List<FinalState>> states =
+        cluster.getProcesses().stream().map(node -> node.getDataLoop().listFinalStates()).toList();
+    cluster.crash(0, 1, 2).restart(0, 1, 2);
+    IntStream.range(0, 3)
+        .forEach(node -> cluster.getProcess(node).getDataLoop().addFinalStates(states.get(node)));
+    runSeconds(15);
+
+    acceptStandby();
+    runSeconds(15);
+
+    assertThat(askAll(READ)).containsOnly(isRefusedAtStop ? 15L : 10L);
+    assertThat(lostStates).hasSize(isRefusedAtStop ? 0 : NAME_COUNT);
+  }
+}
