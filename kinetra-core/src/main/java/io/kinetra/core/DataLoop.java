@@ -126,6 +126,12 @@ public final class DataLoop implements Loop {
     actors.storeForwarder.handleResult(effectId, result);
   }
 
+  /** Accepts a permit that {@link DataOutput#tryAcquireEffectPermit} could not give at once. */
+  public void handleEffectPermit(long nowNanos, String effectName) {
+    advanceTime(nowNanos);
+    actors.effects.handlePermit(effectName);
+  }
+
   /** Takes back a turn that {@link ExecutorDriver#startTurn} passed to another thread. */
   public void handleTurn(long nowNanos, Turn turn) {
     advanceTime(nowNanos);

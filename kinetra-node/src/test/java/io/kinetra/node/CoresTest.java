@@ -31,6 +31,7 @@ import io.kinetra.core.model.View;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -212,6 +213,41 @@ class CoresTest {
       assertThat(outcomes)
           .extracting(outcome -> ((Outcome.Ok<String>) outcome).value())
           .containsOnly("1");
+    }
+  }
+
+  @Test
+  void refusesACallWhoseTimeoutEndsWhileAnotherCoreHasAllPermits() throws Exception {
+    Effect<String, String> effect =
+        new Effect<>("slow", Codecs.STRING, Codecs.STRING)
+            .withMaxConcurrency(1)
+            .withTimeout(Duration.ofSeconds(2));
+    Semaphore release = new Semaphore(0);
+    List<String> startedInputs = new CopyOnWriteArrayList<>();
+    Application application =
+        builder ->
+            builder.addEffect(
+                effect,
+                input -> {
+                  startedInputs.add(input);
+                  release.acquire();
+                  return input;
+                });
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, CORE_COUNT, application)) {
+      KinetraNode node = cluster.startAll(builder -> builder.config(CONFIG)).get(0);
+      node.execute(0, system -> system.runEffect(effect, "first", outcome -> {}));
+      waitUntil(() -> !startedInputs.isEmpty());
+      CompletableFuture<Outcome<String>> expired = new CompletableFuture<>();
+      CompletableFuture<Outcome<String>> last = new CompletableFuture<>();
+
+      node.execute(1, system -> system.runEffect(effect, "expired", expired::complete));
+      expired.get();
+      release.release(3);
+      node.execute(2, system -> system.runEffect(effect, "last", last::complete));
+      last.get();
+
+      assertThat(expired.get()).isInstanceOf(Outcome.Refused.class);
+      assertThat(startedInputs).containsExactly("first", "last");
     }
   }
 

@@ -17,4 +17,14 @@ public interface DataOutput {
    * Cancels the stage of an asynchronous effect that has timed out, whose slot the next call takes.
    */
   default void cancelEffect(long effectId) {}
+
+  /**
+   * Takes one of the permits that the process's cores share for an effect of the application. If
+   * this returns false, the driver later passes one to {@code DataLoop.handleEffectPermit}.
+   */
+  default boolean tryAcquireEffectPermit(String effectName) {
+    return true;
+  }
+
+  default void releaseEffectPermit(String effectName) {}
 }

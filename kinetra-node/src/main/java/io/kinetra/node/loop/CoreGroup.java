@@ -8,10 +8,13 @@ import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.model.NodeAddress;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the data loops of one process share: the heap, its monitor and the effects' threads. */
 public final class CoreGroup {
@@ -20,6 +23,11 @@ public final class CoreGroup {
   private final ExecutorService effectExecutor;
   private final Map<String, EffectLimit> effectLimits = new ConcurrentHashMap<>();
   private final Map<String, Member> membersByAddress = new ConcurrentHashMap<>();
+
+  /** Runs a handler, and returns its stage if it is asynchronous. */
+  interface EffectCall {
+    @Nullable CompletionStage<?> execute(Consumer<EffectResult> callback);
+  }
 
   private record Member(
       HeapMonitor.Listener listener, ActorThreads threads, IntSupplier actorCount) {}
@@ -38,8 +46,7 @@ public final class CoreGroup {
     membersByAddress.put(address.toString(), new Member(listener, threads, actorCount));
     for (Effect<?, ?> effect : catalog.getEffects()) {
       if (coreCount > 1 && effect.maxConcurrency() > 0) {
-        effectLimits.putIfAbsent(
-            effect.name(), new EffectLimit(effect.maxConcurrency(), effectExecutor));
+        effectLimits.putIfAbsent(effect.name(), new EffectLimit(effect.maxConcurrency()));
       }
     }
   }
@@ -53,15 +60,46 @@ public final class CoreGroup {
             .orElse(0));
   }
 
+  /** See {@link EffectLimit#tryAcquire}. */
+  boolean tryAcquirePermit(String effectName, Runnable grantListener) {
+    EffectLimit limit = effectLimits.get(effectName);
+    return limit == null || limit.tryAcquire(grantListener);
+  }
+
+  void releasePermit(String effectName) {
+    EffectLimit limit = effectLimits.get(effectName);
+    if (limit != null) {
+      limit.release();
+    }
+  }
+
   /**
-   * Starts {@code call} on an effect thread, within the effect's limit for the process. Returns
-   * what cancels it; that runs the application's dependent stages, so it uses such a thread too.
+   * Starts {@code call} on an effect thread. Returns what cancels it; that runs the application's
+   * dependent stages, so it uses such a thread too.
+   *
+   * <p>A call of the application already has its permit. One to the checkpoint store waits for it
+   * here: the store fences a late call, and each core must see its own calls hang to forward them.
    */
-  Cancellable startEffect(String name, EffectLimit.Call call, Consumer<EffectResult> callback) {
-    EffectLimit limit = effectLimits.get(name);
-    return limit == null
-        ? EffectLimit.startNow(call, callback, effectExecutor)
-        : limit.start(call, callback);
+  Cancellable startEffect(String name, EffectCall call, Consumer<EffectResult> callback) {
+    boolean needsPermit = name.startsWith(ApplicationCatalog.STORE_EFFECT_PREFIX);
+    Consumer<EffectResult> receiver =
+        needsPermit ? callback.andThen(result -> releasePermit(name)) : callback;
+    CompletableFuture<Boolean> permit = new CompletableFuture<>();
+    if (!needsPermit || tryAcquirePermit(name, () -> permit.complete(true))) {
+      permit.complete(true);
+    }
+    CompletableFuture<@Nullable CompletionStage<?>> started =
+        permit.thenApplyAsync(unused -> call.execute(receiver), effectExecutor);
+    return () -> {
+      var unused =
+          started.thenAcceptAsync(
+              stage -> {
+                if (stage != null) {
+                  stage.toCompletableFuture().cancel(true);
+                }
+              },
+              effectExecutor);
+    };
   }
 
   private int sumActorCounts() {

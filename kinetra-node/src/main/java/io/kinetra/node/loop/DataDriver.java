@@ -313,6 +313,17 @@ public final class DataDriver {
     }
 
     @Override
+    public boolean tryAcquireEffectPermit(String effectName) {
+      return cores.tryAcquirePermit(
+          effectName, () -> submitInput(nowNanos -> loop.handleEffectPermit(nowNanos, effectName)));
+    }
+
+    @Override
+    public void releaseEffectPermit(String effectName) {
+      cores.releasePermit(effectName);
+    }
+
+    @Override
     public void cancelEffect(long effectId) {
       Objects.requireNonNull(startedEffects.remove(effectId)).cancel();
     }

@@ -69,6 +69,10 @@ public final class Effects extends DataComponent {
     /** Actors' calls that have left {@link #waiting} while the lease was lapsed. */
     final ObjectLinkedOpenHashSet<Invocation> suspended = new ObjectLinkedOpenHashSet<>(0);
 
+    /** Whether this core holds a permit of the process that no running call uses. */
+    boolean hasSparePermit;
+
+    boolean isAwaitingPermit;
     @Nullable RestorePacer pacer;
     int runningCount;
     int unfinishedCount;
@@ -449,6 +453,9 @@ public final class Effects extends DataComponent {
     List<Invocation> batch = running.remove(effectId);
     EffectQueue queue = batch.get(0).queue;
     queue.runningCount--;
+    if (queue.isOwn) {
+      output.releaseEffectPermit(queue.name);
+    }
     queue.unfinishedCount -= batch.size();
     for (Invocation invocation : batch) {
       queue.byteCount -= invocation.size;
@@ -493,6 +500,22 @@ public final class Effects extends DataComponent {
     return !cluster.isLeased() && queue.suspended.add(invocation);
   }
 
+  public void handlePermit(String effectName) {
+    EffectQueue queue = Objects.requireNonNull(queues.get(effectName));
+    queue.isAwaitingPermit = false;
+    queue.hasSparePermit = true;
+    startWaiting(queue);
+  }
+
+  /** A call stays in {@code waiting} until then, where its timeout and its lease still apply. */
+  private boolean tryAcquirePermit(EffectQueue queue) {
+    if (queue.isOwn && !queue.hasSparePermit && !queue.isAwaitingPermit) {
+      queue.hasSparePermit = output.tryAcquireEffectPermit(queue.name);
+      queue.isAwaitingPermit = !queue.hasSparePermit;
+    }
+    return !queue.isOwn || queue.hasSparePermit;
+  }
+
   private void startWaiting(EffectQueue queue) {
     // A call whose deadline has come is about to be refused, which is better than an unknown
     // outcome.
@@ -500,7 +523,8 @@ public final class Effects extends DataComponent {
         && !queue.waiting.isEmpty()
         && queue.waiting.first().deadlineNanos > time.getNowNanos()
         && !(queue.isRestore && isAwaitingHeapCheck)
-        && (queue.pacer == null || queue.pacer.tryStartBatch())) {
+        && (queue.pacer == null || queue.pacer.tryStartBatch())
+        && tryAcquirePermit(queue)) {
       List<Invocation> batch = new ArrayList<>(1);
       List<byte[]> inputs = new ArrayList<>(1);
       long byteCount = 0;
@@ -521,6 +545,7 @@ public final class Effects extends DataComponent {
       if (batch.isEmpty()) {
         continue;
       }
+      queue.hasSparePermit = false;
       queue.runningCount++;
       queue.unfinishedCount += batch.size();
       queue.startedCount += batch.size();
@@ -530,6 +555,10 @@ public final class Effects extends DataComponent {
           effectId,
           queue.name,
           queue.isBatched ? Codecs.toBytes(ApplicationCatalog.BATCH_CODEC, inputs) : inputs.get(0));
+    }
+    if (queue.hasSparePermit) {
+      queue.hasSparePermit = false;
+      output.releaseEffectPermit(queue.name);
     }
   }
 }
