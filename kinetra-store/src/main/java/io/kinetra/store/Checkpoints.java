@@ -47,7 +47,7 @@ public final class Checkpoints<S> {
    * false if the store failed, in which case the write may or may not have happened.
    */
   public void save(S state, Consumer<Boolean> callback) {
-    write(StoredState.encode(codec, state).withStreams(encodeWatermarks()), callback);
+    write(StoredState.encode(codec, state).withStreams(encodeWatermarks().toPartial()), callback);
   }
 
   /** Removes the checkpoint; the callback is as for {@link #save}. */
@@ -84,6 +84,7 @@ public final class Checkpoints<S> {
       }
       StoredState stored = StoredState.fromBytes(bytes);
       restoreWatermarks(stored.streams());
+      rewriter.keepDurableParts(bytes);
       return stored.streams().isDeleted()
           ? Optional.empty()
           : Optional.ofNullable(

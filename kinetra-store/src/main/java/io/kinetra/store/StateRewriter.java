@@ -33,6 +33,9 @@ final class StateRewriter {
   /** The latest state, kept for {@link #writeSnapshot} only if its components affect a rewrite. */
   private byte @Nullable [] keptBytes;
 
+  /** Null unless {@link #keepDurableParts} has found some. */
+  private @Nullable DurableParts durableParts;
+
   /** {@code storedBytes} is null for an absent checkpoint. */
   StateRewriter(byte @Nullable [] storedBytes, byte[] ownSchema, DiscardDecision decision) {
     this.ownSchema = ownSchema;
@@ -61,6 +64,7 @@ final class StateRewriter {
   static StateRewriter createForFirstSave(
       byte @Nullable [] storedBytes, byte[] ownSchema, int restorerHash, DiscardDecision decision) {
     StateRewriter rewriter = new StateRewriter(storedBytes, ownSchema, decision);
+    rewriter.keepDurableParts(storedBytes);
     int hash = restorerHash == 0 || storedBytes == null ? rewriter.keeperHash : restorerHash;
     if (hash != 0 && hash != COMPLETE && hash != rewriter.computeOwnHash()) {
       rewriter.rewriteConflict = "it has components that an older release kept; restore it first";
@@ -72,13 +76,27 @@ final class StateRewriter {
   void writeSnapshot(WireWriter snapshot) {
     if (keptBytes != null) {
       snapshot.writeBytes(keptBytes).writeBytes(ownSchema);
+    } else if (durableParts != null) {
+      StoredState parts = durableParts.addTo(new StoredState(new byte[0], ownSchema, new byte[0]));
+      snapshot.writeBytes(parts.toBytes()).writeBytes(ownSchema);
     }
   }
 
   static StateRewriter readSnapshot(WireReader snapshot, DiscardDecision decision) {
-    return snapshot.getRemaining() == 0
-        ? createEmpty()
-        : new StateRewriter(snapshot.readBytes(), snapshot.readBytes(), decision);
+    if (snapshot.getRemaining() == 0) {
+      return createEmpty();
+    }
+    byte[] storedBytes = snapshot.readBytes();
+    StateRewriter rewriter = new StateRewriter(storedBytes, snapshot.readBytes(), decision);
+    rewriter.keepDurableParts(storedBytes);
+    return rewriter;
+  }
+
+  /** Keeps the reminders and streams of {@code storedBytes} for the saves that lack them. */
+  void keepDurableParts(byte @Nullable [] storedBytes) {
+    if (storedBytes != null && readConflict == null) {
+      durableParts = DurableParts.find(StoredState.fromBytes(storedBytes));
+    }
   }
 
   /**
@@ -123,9 +141,23 @@ final class StateRewriter {
     }
   }
 
-  /** Returns {@code state} with the stored state's unknown components. */
+  /**
+   * Returns {@code state} with the stored state's unknown components, and if its streams are
+   * partial, with the {@link DurableParts}.
+   */
   StoredState rewrite(StoredState state) {
     checkRewritable();
+    if (!state.streams().isPartial()) {
+      durableParts = null; // A durable actor has its own.
+      return addComponents(state);
+    }
+    return addComponents(
+        durableParts == null
+            ? state.withStreams(StoredStreams.ofSessions(state.streams().sessions()))
+            : durableParts.addTo(state));
+  }
+
+  private StoredState addComponents(StoredState state) {
     if (unknownComponents == null || !hasSchema(state.schema())) {
       return state;
     }

@@ -2,6 +2,7 @@ package io.kinetra.store;
 
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.actor.SelfDescribingActor;
 import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.DiscardDecision;
 import io.kinetra.core.codec.IncompatibleSchemaException;
@@ -47,9 +48,6 @@ record StoredState(
   private static final int DECISION_VERSION = 2;
   private static final int STREAMS_VERSION = 3;
 
-  /** No string ends with this, because 0xFF is not UTF-8. */
-  private static final long MAGIC = 0xFF_C0_9D_41_52_54_4E_4BL;
-
   private static final int FOOTER_LENGTH = Integer.BYTES + Long.BYTES;
 
   StoredState(byte[] value, byte[] schema, byte[] reminders) {
@@ -66,8 +64,7 @@ record StoredState(
   }
 
   static boolean hasFooter(byte[] bytes) {
-    return bytes.length >= FOOTER_LENGTH
-        && new WireReader().wrap(bytes, bytes.length - Long.BYTES, Long.BYTES).readLong() == MAGIC;
+    return bytes.length >= FOOTER_LENGTH && SelfDescribingActor.hasMagic(bytes);
   }
 
   static StoredState fromBytes(byte[] bytes) {
@@ -112,7 +109,7 @@ record StoredState(
 
   /** Appends the footer, and returns all bytes of {@code writer}. */
   static byte[] finishLayout(WireWriter writer, int valueLength) {
-    return writer.writeInt(valueLength).writeLong(MAGIC).toByteArray();
+    return writer.writeInt(valueLength).writeLong(SelfDescribingActor.STATE_MAGIC).toByteArray();
   }
 
   /** Returns a tree for JSON. A value without a schema stays bytes. */

@@ -13,12 +13,24 @@ import org.jspecify.annotations.Nullable;
  * @param isDeleted whether the checkpoint counts as absent, and has neither a value nor reminders
  * @param isStopped whether the actor has called {@code stop}, so that only its streams need it
  *     started
+ * @param isPartial whether a save of {@link Checkpoints} has yet to get the stored reminders and
+ *     streams; see {@link StateRewriter#rewrite}
  */
-record StoredStreams(byte[] sessions, byte[] outbox, boolean isDeleted, boolean isStopped) {
+record StoredStreams(
+    byte[] sessions, byte[] outbox, boolean isDeleted, boolean isStopped, boolean isPartial) {
   static final StoredStreams NONE = ofSessions(new byte[0]);
 
   private static final int DELETED_FLAG = 1;
   private static final int STOPPED_FLAG = 2;
+  private static final int PARTIAL_FLAG = 4;
+
+  StoredStreams(byte[] sessions, byte[] outbox, boolean isDeleted, boolean isStopped) {
+    this(sessions, outbox, isDeleted, isStopped, /* isPartial= */ false);
+  }
+
+  StoredStreams toPartial() {
+    return new StoredStreams(sessions, outbox, isDeleted, isStopped, /* isPartial= */ true);
+  }
 
   static StoredStreams ofSessions(byte[] sessions) {
     return new StoredStreams(sessions, new byte[0], false, false);
@@ -30,12 +42,16 @@ record StoredStreams(byte[] sessions, byte[] outbox, boolean isDeleted, boolean 
         reader.readBytes(),
         reader.readBytes(),
         (flags & DELETED_FLAG) != 0,
-        (flags & STOPPED_FLAG) != 0);
+        (flags & STOPPED_FLAG) != 0,
+        (flags & PARTIAL_FLAG) != 0);
   }
 
   WireWriter write(WireWriter writer) {
     return writer
-        .writeByte((isDeleted ? DELETED_FLAG : 0) | (isStopped ? STOPPED_FLAG : 0))
+        .writeByte(
+            (isDeleted ? DELETED_FLAG : 0)
+                | (isStopped ? STOPPED_FLAG : 0)
+                | (isPartial ? PARTIAL_FLAG : 0))
         .writeBytes(sessions)
         .writeBytes(outbox);
   }
@@ -46,7 +62,7 @@ record StoredStreams(byte[] sessions, byte[] outbox, boolean isDeleted, boolean 
 
   /** Returns whether a checkpoint needs this part. */
   boolean hasContent() {
-    return getLength() > 0 || isStopped;
+    return getLength() > 0 || isStopped || isPartial;
   }
 
   /** Returns the checkpoint that keeps only these streams, or null if there is nothing to keep. */

@@ -48,6 +48,8 @@ class CheckpointReleasesTest {
   /** The state that the next message saves, or null. */
   private Object nextState;
 
+  private int reminderCount;
+
   /** Restores at its first message, unless its state has moved. */
   private final class PlainActor<S> implements Actor<Boolean, String> {
     private final Codec<S> codec;
@@ -194,6 +196,88 @@ class CheckpointReleasesTest {
     deploy(createDurableKind(COINS, new Coins(0)), 0, 1);
 
     assertThat(exchangeState(null)).isEqualTo("Coins[coins=500]");
+  }
+
+  /** Each message adds 100 coins and sets a reminder, with a write only if it is true. */
+  private ActorKind<Boolean, String> createPayingKind() {
+    return DurableKind.<Coins, Boolean, String>of(
+            "account",
+            COINS,
+            () -> new Coins(0),
+            Codecs.BOOLEAN,
+            Codecs.STRING,
+            () ->
+                new DurableActor<>() {
+                  @Override
+                  public void onMessage(
+                      DurableContext<Coins, Boolean, String> context,
+                      Boolean isPersisted,
+                      Reply<String> reply) {
+                    context.setState(new Coins(context.getState().coins() + 100));
+                    if (isPersisted) {
+                      context.setReminder("bonus", context.getWallTime().plusSeconds(200));
+                    }
+                    reply.send(context.getState().toString());
+                  }
+
+                  @Override
+                  public void onReminder(
+                      DurableContext<Coins, Boolean, String> context, String name, Instant time) {
+                    reminderCount++;
+                  }
+                })
+        .toKind();
+  }
+
+  private Outcome<String> payOnce() {
+    return cluster.call(
+        0, (system, callback) -> system.askOnce(release.getRef("a"), "order", true, callback));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restore", "move", "none"})
+  void keepsKeysAndRemindersThroughTheSaveOfAPlainRelease(String stepBeforeSave) {
+    startAndSave(createPayingKind(), null);
+    payOnce();
+    restartAll(createPlainKind(COINS, COINS));
+    if (!stepBeforeSave.equals("none")) {
+      exchangeState(null);
+    }
+    if (stepBeforeSave.equals("move")) {
+      deploy(release, 0, 1);
+    }
+
+    exchangeState(new Coins(1_000));
+    assertThat(exchangeState(new Coins(1_001))).isEqualTo("saved");
+    restartAll(createPayingKind());
+    cluster.runFor(Duration.ofSeconds(250));
+
+    assertThat(reminderCount).isOne();
+    assertThat(payOnce())
+        .isInstanceOfSatisfying(
+            Outcome.Ok.class, ok -> assertThat(ok.value()).isEqualTo("Coins[coins=200]"));
+  }
+
+  @Test
+  void writesTheUnsavedChangesThatAPlainReleaseCannotTake() {
+    startAndSave(createPayingKind(), null);
+    int host = cluster.findNode(((Outcome.Ok<String>) payOnce()).host());
+    ActorKind<Boolean, String> plain =
+        ActorKind.<Boolean, String>of(
+                "account",
+                Codecs.BOOLEAN,
+                Codecs.STRING,
+                () ->
+                    (context, message, reply) ->
+                        new Checkpoints<>(context, COINS)
+                            .restore(stored -> reply.send(stored.orElseThrow().toString())))
+            .withActivationOnDemand();
+    deploy(plain, 1 - host);
+    cluster.ask(host, release.getRef("a"), false);
+
+    deploy(plain, host);
+
+    assertThat(exchangeState(null)).isEqualTo("Coins[coins=300]");
   }
 
   @Test

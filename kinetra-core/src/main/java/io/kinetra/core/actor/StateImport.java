@@ -157,6 +157,9 @@ final class StateImport extends CodecInterceptor {
 
   /** Returns why the state is refused, or null. */
   private @Nullable String tryRestore(Activation<?, ?> activation, Actor<?, ?> actor) {
+    if (SelfDescribingActor.hasMagic(state)) {
+      return "it has the unsaved changes of a durable actor, and this kind is not durable";
+    }
     RuntimeException failure = null;
     try {
       runObserved(
