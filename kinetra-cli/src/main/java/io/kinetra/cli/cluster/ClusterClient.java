@@ -9,6 +9,7 @@ import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.admin.OtherReleaseException;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,6 +90,7 @@ public record ClusterClient(AdminClient admin, List<NodeAddress> seeds) {
           .put("address", address.toString())
           .put("error", e.getMessage())
           .put("has_timed_out", e.getCause() instanceof SocketTimeoutException)
+          .put("is_connection_refused", e.getCause() instanceof ConnectException)
           .put("is_other_release", e instanceof OtherReleaseException);
     }
   }

@@ -1,6 +1,7 @@
 package io.kinetra.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kinetra.cli.node.NodeCommand;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
@@ -154,6 +155,8 @@ public final class ClusterCommand {
     ClusterClient client = target.createClient();
     for (NodeAddress address : nodes.stream().map(ClusterCommand::resolveNode).toList()) {
       spec.commandLine().getErr().println("Draining " + address.toString());
+      // An interrupted restart may have prepared the node to return.
+      client.queryNodes(List.of(address), NodeCommand.CANCEL_RESTART, "");
       NodeDrains.drainNode(client, address, isForced, "");
       getOut().println(address + " has left the cluster");
     }

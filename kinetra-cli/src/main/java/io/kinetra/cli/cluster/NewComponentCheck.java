@@ -26,11 +26,13 @@ final class NewComponentCheck {
   private record Search(NodeAddress address, String path) {}
 
   private final ClusterClient client;
+  private final RemovedKindCheck kindCheck;
   private final Map<String, Set<String>> previousSchemasByKind = new HashMap<>();
   private final Map<String, Search> searchesByKind = new TreeMap<>();
 
   /** {@code members} run the releases from before the restart. */
-  NewComponentCheck(ClusterClient client, List<NodeAddress> members) {
+  NewComponentCheck(ClusterClient client, List<NodeAddress> members, RemovedKindCheck kindCheck) {
+    this.kindCheck = kindCheck;
     this.client = client;
     for (JsonNode response : client.queryNodes(members, StateCommands.LIST_SCHEMAS, "")) {
       response
@@ -54,6 +56,7 @@ final class NewComponentCheck {
 
   /** Searches the kinds of the restarted node at {@code address} that were not searched before. */
   void checkNode(NodeAddress address) throws IOException {
+    kindCheck.checkNode(address);
     if (previousSchemasByKind.isEmpty()) {
       return;
     }

@@ -79,6 +79,13 @@ final class RestartCommand implements Callable<Integer> {
   boolean discardsNewComponents;
 
   @Option(
+      names = "--remove-kind",
+      paramLabel = "KIND",
+      description =
+          "Accept a release without this durable kind, whose stored states then stay unused.")
+  List<String> removedKinds = new ArrayList<>();
+
+  @Option(
       names = "--force",
       description =
           "End the actors that cannot move. Without it, they and their node keep running.")
@@ -121,9 +128,7 @@ final class RestartCommand implements Callable<Integer> {
         if (!restarted.isEmpty()) {
           throw addLocalRollback(e, cluster, previous);
         }
-        if (!skipped.isEmpty()) {
-          cluster.writeSettings(previous);
-        }
+        cluster.writeSettings(previous);
         throw e;
       }
     } else if (Stream.of("--app", "--set")
@@ -215,13 +220,16 @@ final class RestartCommand implements Callable<Integer> {
   }
 
   /**
-   * A seed that refuses connections has no process, but one that is silent may be paused or cut
-   * off.
+   * A seed that refuses connections has no process, but after any other failure it may be paused or
+   * cut off.
    */
   private static void checkSilentSeeds(ClusterClient client) throws IOException {
     List<NodeAddress> silentSeeds =
         client.queryNodes(client.seeds()).stream()
-            .filter(status -> status.path("has_timed_out").asBoolean())
+            .filter(
+                status ->
+                    !ClusterClient.isReachable(status)
+                        && !status.path("is_connection_refused").asBoolean())
             .map(ClusterClient::getAddress)
             .toList();
     if (!silentSeeds.isEmpty()) {
@@ -256,7 +264,10 @@ final class RestartCommand implements Callable<Integer> {
   }
 
   private NewComponentCheck createComponentCheck(ClusterClient client, List<NodeAddress> members) {
-    return new NewComponentCheck(client, discardsNewComponents ? List.of() : members);
+    return new NewComponentCheck(
+        client,
+        discardsNewComponents ? List.of() : members,
+        new RemovedKindCheck(client, members, removedKinds, /* hasNamedNodes= */ !nodes.isEmpty()));
   }
 
   private void recordDiscard(ClusterClient client) throws IOException {

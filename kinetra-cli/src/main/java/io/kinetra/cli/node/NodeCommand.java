@@ -4,6 +4,7 @@ import io.kinetra.api.Application;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.gateway.Gateway;
+import io.kinetra.node.AdminCommands;
 import io.kinetra.node.ApplicationLoader;
 import io.kinetra.node.GatewayUrls;
 import io.kinetra.node.JarCopies;
@@ -26,7 +27,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,7 +48,7 @@ import picocli.CommandLine.Spec;
           + " override the file; see docs/reference/configuration.md."
     })
 public final class NodeCommand implements Callable<Integer> {
-  /** The admin command after which a drain ends in {@link #RESTART_STATUS}. */
+  /** The admin command after which the next drain ends in {@link #RESTART_STATUS}. */
   public static final String PREPARE_RESTART = "prepare-restart";
 
   /** Takes back {@link #PREPARE_RESTART}. */
@@ -149,11 +152,7 @@ public final class NodeCommand implements Callable<Integer> {
             .addEnvironment(System.getenv())
             .addOptions(spec.commandLine().getParseResult());
     try (KinetraNode node = startNode(settings)) {
-      AtomicInteger statusAfterDrain = new AtomicInteger(ExitStatus.SUCCESS);
-      node.addAdminCommand(
-          PREPARE_RESTART, (argument, response) -> statusAfterDrain.set(RESTART_STATUS));
-      node.addAdminCommand(
-          CANCEL_RESTART, (argument, response) -> statusAfterDrain.set(ExitStatus.SUCCESS));
+      AtomicInteger statusAfterDrain = addRestartCommands(node);
       if (!StopSignals.tryInstallHandler(
           () -> {
             var unused = node.forceDrain();
@@ -165,6 +164,32 @@ public final class NodeCommand implements Callable<Integer> {
               (result, failure) -> failure == null ? statusAfterDrain.get() : ExitStatus.FAILURE)
           .join();
     }
+  }
+
+  /** Returns the exit status of the latest drain. A preparation counts for one that follows it. */
+  private static AtomicInteger addRestartCommands(KinetraNode node) {
+    AtomicInteger statusAfterDrain = new AtomicInteger(ExitStatus.SUCCESS);
+    AtomicLong expiryNanos = new AtomicLong(System.nanoTime());
+    node.addAdminCommand(
+        PREPARE_RESTART,
+        (argument, response) -> {
+          expiryNanos.set(System.nanoTime() + AdminCommands.RESERVATION_TIMEOUT.toNanos());
+          statusAfterDrain.set(RESTART_STATUS); // The restart may join a running drain.
+        });
+    node.addAdminCommand(
+        CANCEL_RESTART,
+        (argument, response) -> {
+          expiryNanos.set(System.nanoTime());
+          statusAfterDrain.set(ExitStatus.SUCCESS);
+        });
+    node.runBeforeDrain(
+        () -> {
+          long nowNanos = System.nanoTime();
+          boolean isPrepared = nowNanos - expiryNanos.getAndSet(nowNanos) < 0;
+          statusAfterDrain.set(isPrepared ? RESTART_STATUS : ExitStatus.SUCCESS);
+          return CompletableFuture.completedFuture(null);
+        });
+    return statusAfterDrain;
   }
 
   private static KinetraNode startNode(Settings settings) throws IOException {

@@ -144,6 +144,10 @@ class BadReleaseTest {
             .containsPattern("kinetra_kind_failed_starts_total.kind=.wallet.. [1-9]");
         rollBack(output, load);
 
+        output = deployToOneNode(WalletReleases.Renamed.class);
+        assertThat(output).contains("no longer has durable kind 'wallet'", "--remove-kind wallet");
+        rollBack(output, load);
+
         output = deployToOneNode(WalletReleases.Reordered.class);
         assertThat(output).contains("messages of kind 'wallet'", "'coins'", "'fee'");
         assertThat(runCommand(ExitStatus.SUCCESS, "status"))

@@ -12,10 +12,14 @@ import io.kinetra.api.Service;
 import io.kinetra.cli.KinetraCommand;
 import io.kinetra.cli.node.NodeCommand;
 import io.kinetra.cli.support.ExitStatus;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
+import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.process.JvmLauncher;
+import io.kinetra.node.security.KeyRing;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
@@ -58,6 +62,9 @@ class RestartCommandTest {
           ExitStatus.SUCCESS, "up --nodes=3 --base-port=0 --set=config.node.drain_timeout=50s");
       assertThat(runCommand(ExitStatus.BAD_INPUT, "kill 3")).contains("from 0 to 2");
       runCommand(ExitStatus.SUCCESS, "freeze 1");
+      assertThat(runCommand(ExitStatus.FAILURE, "restart 1 --timeout=1s --set=zone=refused"))
+          .contains("not restarting");
+      assertThat(directory.resolve("node.yaml")).content().doesNotContain("refused");
       runCommand(ExitStatus.SUCCESS, "resume 1");
       runCommand(ExitStatus.SUCCESS, "kill 2");
       assertThat(runCommand(ExitStatus.BAD_INPUT, "freeze 2")).contains("not running");
@@ -118,9 +125,14 @@ class RestartCommandTest {
       CompletableFuture<String> output =
           CompletableFuture.supplyAsync(() -> runCommand(ExitStatus.SUCCESS, restart + address));
       assertThat(first.waitFor()).isEqualTo(75);
-      starter.call();
+      Process second = starter.call();
       assertThat(output.join()).contains(address + " has restarted");
       assertThat(embedded.isReady()).isTrue();
+
+      new AdminClient(KeyRing.LOOPBACK)
+          .call(NodeAddress.parse(address), NodeCommand.PREPARE_RESTART, "");
+      runCommand(ExitStatus.SUCCESS, "drain --seeds=" + seed + " " + address);
+      assertThat(second.waitFor()).isZero();
     }
   }
 
@@ -249,6 +261,43 @@ class RestartCommandTest {
 
       assertThat(output.join())
           .contains(cluster.getAddress(2) + " has restarted", silentSeed + "] do not answer");
+    }
+  }
+
+  /** As after "No route to host", the connection neither times out nor is refused. */
+  @Test
+  void namesASeedWhoseConnectionFailsWithoutARefusal() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(2, builder -> {})) {
+      List<KinetraNode> nodes = cluster.startAll(builder -> builder);
+      nodes.forEach(
+          node -> node.addAdminCommand(NodeCommand.PREPARE_RESTART, (argument, response) -> {}));
+      try (ServerSocket proxy = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+        Thread closer = new Thread(() -> closeConnections(proxy));
+        closer.start();
+        String seed = "127.0.0.1:" + proxy.getLocalPort();
+        String restart = "restart --watch=0s --seeds=" + cluster.getAddress(0) + "," + seed;
+
+        CompletableFuture<String> output =
+            CompletableFuture.supplyAsync(() -> runCommand(ExitStatus.FAILURE, restart));
+        CompletableFuture.anyOf(nodes.get(0).getTermination(), nodes.get(1).getTermination())
+            .join();
+        int firstIndex = nodes.get(0).getTermination().isDone() ? 0 : 1;
+        cluster.startNode(firstIndex, builder -> builder);
+        nodes.get(1 - firstIndex).getTermination().join();
+        cluster.startNode(1 - firstIndex, builder -> builder);
+
+        assertThat(output.join()).contains(seed + "] do not answer");
+      }
+    }
+  }
+
+  private static void closeConnections(ServerSocket server) {
+    try {
+      while (true) {
+        server.accept().close();
+      }
+    } catch (IOException expected) {
+      // The test has closed the server.
     }
   }
 

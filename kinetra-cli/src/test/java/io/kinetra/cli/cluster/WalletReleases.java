@@ -13,7 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 
-/** A release with durable wallets, and four faulty successors. */
+/** A release with durable wallets, and five faulty successors. */
 public final class WalletReleases {
   record Balance(long coins) {}
 
@@ -123,6 +123,21 @@ public final class WalletReleases {
           (context, deposit, reply) -> {
             throw new ArithmeticException("no exchange rate");
           });
+    }
+  }
+
+  /** Would start every wallet blank, under another kind's name. */
+  public static final class Renamed extends WalletApplication {
+    @Override
+    ActorKind<?, Long> getKind() {
+      return DurableKind.<Long, Long, Long>of(
+              "purse",
+              Codecs.LONG,
+              () -> 0L,
+              Codecs.LONG,
+              Codecs.LONG,
+              () -> (context, message, reply) -> reply.send(context.getState()))
+          .toKind();
     }
   }
 
