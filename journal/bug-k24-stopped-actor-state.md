@@ -17,7 +17,7 @@ An actor with a state still gets `onStart` then, and can tell from its state tha
 
 **Rejected.** Stopping a dormant actor as soon as its last stream closes. Its remaining second answers a close that is repeated after a timeout or a move.
 
-**Test.** `StoppedActorTest`.
+**Test.** `StoppedActorTest`, and `GeneratedHandlerTest`, which then found that a stopped actor that moves just before its reminder got `onStart(MIGRATED)`. It now gets `CREATED`.
 
 **Cost.** One more write when a stopped actor's last stream closes. If a durable actor's node ends in the second before it, a row with only the flag stays until the name is used again.
 The format is unchanged: 0.4.0 reads the flag beside empty streams, and a recorded start for a close as an ordinary one.

@@ -126,7 +126,10 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
       getReminderTimer().handleStart();
     }
     startIdleTimer();
-    runAsStart(() -> runCallback(isDormant ? () -> {} : () -> runStartCallback(reason)));
+    // A stopped actor that has moved starts only for its reminder, as if the store had woken it.
+    StartReason startReason =
+        state.isStopped() && reason == StartReason.MIGRATED ? StartReason.CREATED : reason;
+    runAsStart(() -> runCallback(isDormant ? () -> {} : () -> runStartCallback(startReason)));
   }
 
   private void runStartCallback(StartReason reason) {

@@ -67,7 +67,23 @@ class GeneratedHandlerTest {
 
   private void sendRequest() {
     boolean isKeyed = random.nextBoolean();
-    long id = handlers.generateProgram(isKeyed ? Trigger.KEYED_CALL : Trigger.REQUEST, 0).id;
+    sendRequest(handlers.generateProgram(isKeyed ? Trigger.KEYED_CALL : Trigger.REQUEST, 0));
+  }
+
+  /**
+   * Sends a request that runs a program of {@code childTrigger}, which ends with {@code action}.
+   */
+  private void sendRequest(Trigger trigger, Trigger childTrigger, Action action) {
+    Program program = handlers.generateProgram(trigger, 0);
+    Program child = handlers.generateProgram(childTrigger, 1);
+    handlers.addStep(child, action, null);
+    handlers.addStep(program, Action.DEFER, child);
+    sendRequest(program);
+  }
+
+  private void sendRequest(Program program) {
+    boolean isKeyed = program.trigger == Trigger.KEYED_CALL;
+    long id = program.id;
     ActorRef<Long, long[]> target = handlers.kind.getRef(selectName());
     cluster.execute(
         0,
@@ -85,19 +101,26 @@ class GeneratedHandlerTest {
         Duration.ofNanos(random.nextInt(random.nextBoolean() ? 200_000_000 : 3_000_000)));
   }
 
-  /** A crash follows the output of a timer or a tick, whose cause a repeat must not run again. */
+  /**
+   * A crash follows the deferred output of a keyed call. A drain meets stopped receivers while
+   * their streams close.
+   */
   private void injectFault() {
     int node = 1 + random.nextInt(NODE_COUNT - 1);
     if (hasCrashes) {
       handlers.lastDeferredOutput = null;
       while (handlers.lastDeferredOutput == null
           || cluster.findNode(handlers.lastDeferredOutput.host) == 0) {
-        sendRequest();
+        handlers.lastDeferredOutput = null;
+        sendRequest(Trigger.KEYED_CALL, Trigger.TIMER, Action.OUTPUT);
       }
       node = cluster.findNode(handlers.lastDeferredOutput.host);
       cluster.crash(node);
     } else {
-      cluster.leave(node);
+      for (int count = 0; count < GeneratedHandlers.ACTOR_COUNT; count++) {
+        sendRequest(Trigger.REQUEST, Trigger.DURABLE_MESSAGE, Action.STOP);
+      }
+      cluster.runFor(Duration.ofMillis(random.nextInt(2_000))).leave(node);
       for (int count = 0; count < 20 && cluster.isRunning(node); count++) {
         sendRequest();
       }

@@ -74,6 +74,9 @@ final class GeneratedHandlers implements Application {
     int id;
     Trigger trigger;
 
+    /** That of the program that defers this one, or null. */
+    Trigger parentTrigger;
+
     /** How many of its first attempts throw, before the step at {@link #throwIndex}. */
     int throwCount;
 
@@ -164,8 +167,11 @@ final class GeneratedHandlers implements Application {
     if (id >= 0) {
       Attempt attempt = attempts.get(id);
       attempt.hasOutputLeft = true;
-      Trigger trigger = attempt.program.trigger;
-      lastDeferredOutput = trigger == Trigger.TIMER || trigger == Trigger.TICK ? attempt : null;
+      Program program = attempt.program;
+      if (program.parentTrigger == Trigger.KEYED_CALL
+          && (program.trigger == Trigger.TIMER || program.trigger == Trigger.TICK)) {
+        lastDeferredOutput = attempt;
+      }
     } else if (programs.get(~id).refusalCount-- > 0) {
       reply.refuse(Refusal.UNAVAILABLE, "");
     } else {
@@ -183,12 +189,19 @@ final class GeneratedHandlers implements Application {
       Action action = selectAction(trigger, depth);
       Program child =
           action == Action.DEFER ? generateProgram(selectTrigger(trigger), depth + 1) : null;
-      program.steps.add(new Step(action, child, random.nextInt(1_000)));
+      addStep(program, action, child);
     }
     int throwPercent = trigger == Trigger.REFUSED_MESSAGE ? 40 : 8;
     program.throwCount = random.nextInt(100) < throwPercent ? 1 + random.nextInt(2) : 0;
     program.throwIndex = random.nextInt(program.steps.size() + 1);
     return program;
+  }
+
+  void addStep(Program program, Action action, Program child) {
+    program.steps.add(new Step(action, child, random.nextInt(1_000)));
+    if (child != null) {
+      child.parentTrigger = program.trigger;
+    }
   }
 
   private Action selectAction(Trigger trigger, int depth) {
