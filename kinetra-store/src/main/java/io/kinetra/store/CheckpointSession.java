@@ -121,6 +121,10 @@ final class CheckpointSession implements ActorLocal {
     return loaded;
   }
 
+  boolean isNameNew() {
+    return isNameNew;
+  }
+
   int getClaimId() {
     return writer.claimId();
   }

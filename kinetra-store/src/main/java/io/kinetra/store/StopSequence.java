@@ -46,7 +46,12 @@ final class StopSequence<S, M, R> {
   /** Makes the actor's own stop the last output of the running callback. */
   void addStopOutput() {
     // A near reminder's wake-up may have been taken, and found this activation running.
-    if (owner.definition.isRestarted() || owner.isReminderNear()) {
+    // An earlier release may have restarted this kind, and its wake-up would outlast the stop.
+    if (owner.definition.isRestarted()
+        || owner.isReminderNear()
+        || (owner.isStopCalled
+            && !owner.definition.isReplicated()
+            && !CheckpointSession.of(context).isNameNew())) {
       owner.persistWakeUp();
     }
     if (owner.isStopCalled || owner.isDormant()) {
