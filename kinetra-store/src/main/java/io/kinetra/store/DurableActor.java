@@ -36,8 +36,9 @@ public interface DurableActor<S, M, R> {
    *
    * <p>A message of {@link DurableContext#tellDurably} must take effect now, because a crash would
    * lose a later callback. The actor fails, and the sender keeps the message, if this neither
-   * changes the state nor uses {@code reply}, or if it starts a call, timer or watch outside {@link
-   * DurableContext#runAsStart}. Save what remains to be done, and set a reminder.
+   * changes the state nor uses {@code reply}, or if it starts a call, timer, watch or {@code
+   * saveInBackground} outside {@link DurableContext#runAsStart}. Save what remains to be done, and
+   * set a reminder.
    */
   void onMessage(DurableContext<S, M, R> context, M message, Reply<R> reply);
 

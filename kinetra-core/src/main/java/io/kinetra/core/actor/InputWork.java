@@ -106,7 +106,7 @@ public final class InputWork {
   public void checkAllowed() {
     if (input.isFromActor()) {
       throw new IllegalStateException(
-          "a durable message takes effect in onMessage itself, because a crash would lose a later callback. Save what remains to be done and set a reminder, or start a call, timer or watch that may be lost in context.runAsStart");
+          "a durable message takes effect in onMessage itself, because a crash would lose a later callback. Save what remains to be done and set a reminder, or start a call, timer, watch or saveInBackground that may be lost in context.runAsStart");
     }
   }
 
