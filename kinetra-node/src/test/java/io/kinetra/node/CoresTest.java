@@ -187,6 +187,29 @@ class CoresTest {
   }
 
   @Test
+  void createsASerialActorOnTheNodeOfTheCallingCore() throws Exception {
+    ActorKind<String, String> serial =
+        ActorKind.of("serial", Codecs.STRING, Codecs.STRING, Journal::new);
+    try (EmbeddedCluster cluster =
+        new EmbeddedCluster(2, CORE_COUNT, builder -> builder.addKind(serial))) {
+      KinetraNode node = cluster.startAll(builder -> builder.config(CONFIG)).get(0);
+      waitForShards(node);
+
+      for (int index = 0; index < 30; index++) {
+        ActorRef<String, String> ref = serial.getRef("name-" + index);
+        CompletableFuture<Outcome<Owner>> creation = new CompletableFuture<>();
+        waitUntil(
+            () ->
+                node.lookup(ref).get() instanceof Outcome.Refused<?> refused
+                    && refused.reason() == Refusal.NOT_FOUND);
+        node.execute(1, system -> system.create(ref, Placement.LOCAL, creation::complete));
+
+        assertThat(((Outcome.Ok<Owner>) creation.get()).host()).isEqualTo(cluster.getAddress(0));
+      }
+    }
+  }
+
+  @Test
   void keepsAnEffectWithinItsConcurrencyOnAllCoresTogether() throws Exception {
     Effect<String, String> effect =
         new Effect<>("slow", Codecs.STRING, Codecs.STRING).withMaxConcurrency(1);

@@ -75,7 +75,12 @@ public final class StartPlacer extends DataComponent {
    */
   public int selectHost(Envelope envelope, int callerSlot, @Nullable ActorRef<?, ?> anchor) {
     int slot = NO_PREFERENCE;
-    if (anchor != null) {
+    if (envelope.type() == DataMessageType.CREATE
+        && envelope.hasFlag(Envelope.NEAR_CALLER)
+        && !hosts.canHost(callerSlot, envelope.key().getKindId())) {
+      // Only the first core of the caller's process runs a serial kind.
+      slot = cluster.getView().findSlot(cluster.getView().getProcessAddress(callerSlot));
+    } else if (anchor != null) {
       slot = locateAnchor(envelope, anchor.key());
     } else if (envelope.hasFlag(Envelope.NEAR_CALLER) && isFirstChoice(envelope)) {
       slot = callerSlot;

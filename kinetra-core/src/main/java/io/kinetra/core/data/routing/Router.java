@@ -98,7 +98,18 @@ public final class Router extends DataComponent {
   /** Like {@link #sendRequest(Call)}, with further {@code flags} of {@link Envelope}. */
   public void sendRequest(Call<?> request, int flags) {
     request.deadlineNanos = time.getNowNanos() + request.timeoutNanos;
-    submitRequest(request, request.caller == null ? null : request.caller.getKey(), flags);
+    submitRequest(
+        request,
+        request.caller == null ? null : request.caller.getKey(),
+        flags | (isForFirstCore(request) ? Envelope.NEAR_CALLER : 0));
+  }
+
+  /** A further core passes on the local creation of a kind that only the first one runs. */
+  private boolean isForFirstCore(Call<?> request) {
+    return request.type == Call.Type.CREATE_LOCALLY
+        && cluster.isLeased()
+        && !cluster.isDraining()
+        && cluster.getView().getProfile(cluster.getSelfSlot()).core().index() > 0;
   }
 
   /** Returns whether every member can read {@code key}. */
