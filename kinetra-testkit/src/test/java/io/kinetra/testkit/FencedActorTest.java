@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
+import io.kinetra.api.EffectHandler;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.StopReason;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** An actor whose checkpoint another activation has claimed learns that, and pays nothing out. */
 class FencedActorTest {
@@ -73,6 +76,32 @@ class FencedActorTest {
     actors.runSeconds(2);
 
     assertLostWithoutOutput();
+  }
+
+  @SimulationTest(seedCount = 2)
+  void startsNoQueuedEffectAfterItsWriteIsRejected(SimulationRun run) {
+    Effect<Long, Long> slow = PAY.withMaxConcurrency(1).withTimeout(Duration.ofSeconds(1));
+    actors.overrides =
+        builder ->
+            builder.addEffect(
+                slow,
+                EffectHandler.ofAsync(
+                    coins -> {
+                      payouts.add(coins);
+                      return new CompletableFuture<Long>();
+                    }));
+    actors.start(run.buildCluster(3));
+    actors.ask("a", CREDIT);
+    actors.ask("a", context -> context.runEffect(slow, 1L, outcome -> {}));
+    actors.cluster.runFor(Duration.ofMillis(300));
+    actors.ask("a", context -> context.runEffect(slow, 2L, outcome -> {}));
+    saveAsRival();
+
+    actors.tryAsk("a", CREDIT);
+    actors.runSeconds(2);
+
+    assertThat(actors.stopReasons).containsExactly(StopReason.LOST);
+    assertThat(payouts).containsExactly(1L);
   }
 
   @SimulationTest(seedCount = 2)

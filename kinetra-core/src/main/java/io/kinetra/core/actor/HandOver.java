@@ -41,7 +41,9 @@ public final class HandOver extends Input {
    */
   private boolean isBetweenAttempts;
 
-  private boolean isRelease;
+  /** A release passes held messages, because their hold may end by a timer that it frees. */
+  boolean isRelease;
+
   boolean isOverdue;
 
   public HandOver(HandOverRequest request) {
@@ -91,7 +93,7 @@ public final class HandOver extends Input {
   }
 
   private boolean isUrgentRequest() {
-    return request.urgency() == Urgency.URGENT || isQuiesceRequest();
+    return request.urgency() != Urgency.NORMAL && request.urgency() != Urgency.OPTIONAL;
   }
 
   private boolean isQuiesceRequest() {
@@ -145,7 +147,8 @@ public final class HandOver extends Input {
     abortRetriesIfLast(activation);
 
     boolean mustStay =
-        request.urgency() == Urgency.OPTIONAL && activation.hasUnmovableSubscription();
+        (request.urgency() == Urgency.OPTIONAL || request.urgency() == Urgency.URGENT_OPTIONAL)
+            && activation.hasUnmovableSubscription();
     StoreClaim claim = activation.getExtras().claim;
     int startLoadCount = claim != null && isUrgentRequest() ? claim.startLoadCount : 0;
     boolean isAwaitingOutcome =
@@ -230,8 +233,19 @@ public final class HandOver extends Input {
               : "state length=" + state.length + " exceeds " + getMaxStateLength(activation));
     } else {
       activation.getExtras().stateExport = saved;
-      ActivationLifecycle.end(activation, StopReason.MIGRATED, null, saved.getOwnState(), loss);
+      ActivationLifecycle.end(
+          activation,
+          StopReason.MIGRATED,
+          null,
+          saved.getOwnState(),
+          describeMoveLoss(activation, loss));
     }
+  }
+
+  private @Nullable String describeMoveLoss(Activation<?, ?> activation, @Nullable String loss) {
+    return request.urgency() == Urgency.URGENT_UNASKED && activation.hasUnmovableSubscription()
+        ? "its timers or watches ended, because it had to leave a host with delayed links"
+        : loss;
   }
 
   /** Returns the details of the state in an activation's {@link Output.Stopped}, once. */

@@ -36,7 +36,11 @@ public record HandOverRequest(
     /** As above, and after {@code maxWaitNanos} it is treated as idle or as immovable. */
     FINAL,
     /** Like {@code NORMAL}, and it has no timer or watch from outside its start callback. */
-    OPTIONAL
+    OPTIONAL,
+    /** Like {@code URGENT}, and it has no such timer or watch. */
+    URGENT_OPTIONAL,
+    /** Like {@code URGENT}, and the end of such a timer or watch is reported as a loss. */
+    URGENT_UNASKED
   }
 
   /** Creates a request that loses nothing. */

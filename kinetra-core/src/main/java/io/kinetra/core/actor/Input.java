@@ -48,7 +48,7 @@ public abstract class Input {
 
   /** Returns whether this input waits while the actor holds its messages. */
   final boolean isGated() {
-    return this instanceof Message || this instanceof HandOver;
+    return this instanceof Message || (this instanceof HandOver handOver && !handOver.isRelease);
   }
 
   /** A {@code tell} or an {@code ask}. The data loop's subclass adds the return path. */

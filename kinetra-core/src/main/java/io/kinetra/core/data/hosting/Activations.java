@@ -266,7 +266,12 @@ final class Activations extends DataComponent {
    * @param cause the failure's text, what a stop for a move has lost, or null
    */
   void end(HostedActor actor, StopReason reason, byte @Nullable [] state, @Nullable String cause) {
-    end(actor, HostedActor.ENDED, reason, state, cause);
+    end(
+        actor,
+        reason == StopReason.LOST ? HostedActor.FENCED : HostedActor.ENDED,
+        reason,
+        state,
+        cause);
   }
 
   private void end(
@@ -319,11 +324,11 @@ final class Activations extends DataComponent {
     outbound.handleEnd(actor, nextState, hasFailed ? null : cause, messages);
   }
 
-  /** A durable actor starts from its store instead. */
+  /** A durable actor starts from its store instead. A plain one may be ahead of its checkpoint. */
   private boolean tryKeepState(HostedActor actor, PendingStart start, String cause) {
     byte[] state = start.getState();
     boolean isKept =
-        state != null && start.mustKeepState() && MovedStates.decodeContent(state).claim() == null;
+        state != null && start.mustKeepState() && !MovedStates.decodeContent(state).isDurable();
     if (isKept) {
       outbound.keepState(actor, start, cause);
     }

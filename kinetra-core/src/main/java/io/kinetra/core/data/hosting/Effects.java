@@ -487,9 +487,10 @@ public final class Effects extends DataComponent {
         || queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
       return false;
     }
-    if (caller.hasLostName() || invocation.generation != cluster.getState().generation()) {
+    boolean isReplaced = caller.hasLostName() || caller.phase == HostedActor.FENCED;
+    if (isReplaced || invocation.generation != cluster.getState().generation()) {
       queue.byteCount -= invocation.size;
-      if (!caller.hasLostName()) {
+      if (!isReplaced) {
         reportIfFinal(invocation.call);
       }
       invocation.complete(

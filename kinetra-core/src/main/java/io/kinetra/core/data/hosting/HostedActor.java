@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * learns of that through inputs.
  *
  * <p>Transitions: NEW to RUNNING when registered and leased; RUNNING to SUSPENDED when the lease
- * lapses; SUSPENDED to RUNNING when registered and leased; any of these to ENDED or LOST. An actor
- * stops running when the lease lapses, even if its phase changes only in a later turn.
+ * lapses; SUSPENDED to RUNNING when registered and leased; any of these to ENDED, LOST or FENCED.
+ * An actor stops running when the lease lapses, even if its phase changes only in a later turn.
  */
 public final class HostedActor extends PlacedActor implements ActivationRecord {
 
@@ -31,6 +31,9 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   static final byte SUSPENDED = 2;
   static final byte ENDED = 3;
   static final byte LOST = 4;
+
+  /** Like ENDED, because another activation has claimed its checkpoint. */
+  static final byte FENCED = 5;
 
   private static final int MAX_COST_NANOS = 1_000_000_000;
   private static final int CHEAP_INPUT_NANOS = 5_000;
@@ -168,7 +171,9 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
 
   @Override
   protected void releaseHandOver() {
-    hostedKind.runtime.mailboxes.add(this, HandOver.createRelease());
+    if (phase == RUNNING || phase == SUSPENDED) {
+      hostedKind.runtime.mailboxes.add(this, HandOver.createRelease());
+    }
   }
 
   @Override

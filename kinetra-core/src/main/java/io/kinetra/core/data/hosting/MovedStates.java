@@ -1,5 +1,6 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.core.actor.SelfDescribingActor;
 import io.kinetra.core.actor.StateExport;
 import io.kinetra.core.actor.StateTypes;
 import io.kinetra.core.codec.MalformedMessageException;
@@ -36,7 +37,12 @@ final class MovedStates {
       StateTypes types,
       @Nullable ReplicaRecord replica,
       byte[] sessions,
-      byte[] state) {}
+      byte[] state) {
+    /** Returns whether the state is a durable actor's, or else adds nothing to a checkpoint. */
+    boolean isDurable() {
+      return claim != null && (state.length == 0 || SelfDescribingActor.hasMagic(state));
+    }
+  }
 
   private static final byte[] NO_BYTES = {};
 

@@ -457,9 +457,7 @@ public final class Drain extends DataComponent {
       }
       pass.immovableCount += attempts.isImmovable(actor.getKey()) ? 1 : 0;
       outbound.withdrawMove(actor);
-      if (attempts.hasFailedAttempt(actor.getKey())) {
-        actor.releaseHandOver();
-      }
+      actor.releaseHandOver(); // The attempts before an eviction have left no history.
     }
     if (!pass.actors.hasNext()) {
       DrainFailure failure =

@@ -88,10 +88,6 @@ final class DrainAttempts extends DataComponent {
     return history != null && history.isImmovable && !drain.isForced();
   }
 
-  boolean hasFailedAttempt(ActorKey key) {
-    return historiesByName.get(key) != null;
-  }
-
   String describeObstacle(ActorKey key) {
     History history = historiesByName.get(key);
     return history == null ? "its move was not complete" : history.obstacle;

@@ -123,6 +123,11 @@ public final class CopySender extends DataComponent {
     return changer != null && changer.getDelays().isLastinglyLate() && !isStoreOnly();
   }
 
+  /** Returns whether that delay has made replicated requests time out for several seconds. */
+  public boolean isDelayAnOutage() {
+    return changer != null && changer.getDelays().isLastingOutage();
+  }
+
   /** Returns whether the latest record has had only late acks. */
   boolean hasLateAcks() {
     return changer != null && changer.getDelays().isLate();
