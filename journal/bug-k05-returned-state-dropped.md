@@ -21,3 +21,6 @@ The primary's history, which proves a returned state, expires after `registry.re
 **Tests.** `RetainedStateTest`: `keepsAReturnedStateThroughAnOutageBeyondTheReclaimWindow`, `keepsAReturnedStateWhileOnlySavesFail` and `offersTheCopiesOfAHolderThatWasEvicted`. The mutant `DROP_ON_ANY_OWNER` of `models/ledger.pml`.
 
 **Cost.** Two messages of wire version 7. A returning node makes one claim and one query for each state and each held copy, and repeats at most 10,000 a second.
+
+**Two bugs of the first fix,** both found by the search, kept a copy for ever. An evicted holder's copy can be of the activation that still runs, which did not count as superseding it, so that holder's drain never ended
+(`drain-of-returned-holder`). And an answer that came during the copy's next claim was ignored. At a round trip of a second each one did, and the claims made the node refuse the actor's move (`retained-copy-behind-delay`). Both schedules are regressions.

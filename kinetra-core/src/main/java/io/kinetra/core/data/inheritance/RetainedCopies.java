@@ -171,10 +171,11 @@ final class RetainedCopies extends DataComponent {
   void handleSuperseded(CopySuperseded answer) {
     Position position = answer.query().position();
     for (RetainedCopy copy : List.copyOf(findCopies(position.key()))) {
-      if (toPosition(copy).equals(position)
-          && isProvable(copy) == answer.query().isProven()
-          && !copy.isClaiming) {
-        remove(copy);
+      if (toPosition(copy).equals(position) && isProvable(copy) == answer.query().isProven()) {
+        copy.isSuperseded = true;
+        if (!copy.isClaiming) {
+          remove(copy);
+        }
       }
     }
   }
@@ -408,6 +409,10 @@ final class RetainedCopies extends DataComponent {
 
   /** A denial without a {@code winner} says that the primary's history proves nothing. */
   private void handleDenial(RetainedCopy copy, @Nullable Owner winner) {
+    if (copy.isSuperseded) {
+      remove(copy);
+      return;
+    }
     if (winner == null) {
       copy.removalViewNumber = 0;
       scheduleRetry(copy);

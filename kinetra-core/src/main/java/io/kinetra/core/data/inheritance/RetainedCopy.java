@@ -40,6 +40,9 @@ final class RetainedCopy {
   long retryNanos;
   boolean isClaiming;
 
+  /** Whether the owner has reported a state as new. On a slow link, that comes during a claim. */
+  boolean isSuperseded;
+
   RetainedCopy(Remnant remnant) {
     this.remnant = remnant;
     finalState = null;
