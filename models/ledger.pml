@@ -11,6 +11,8 @@
  * With ACCEPTANCE, which adds the operator: a state that lacks a confirmed write has the loss's mark.
  * With STOP, which adds demoted holders and final states: a node drops its copy only once the row or
  * the owner's heirs have each of its confirmed writes.
+ * With ROLLBACK, in which an operator accepts an earlier row: an activation ends only once that row has
+ * its state, and a row that lacks a copy's claim, or goes back during its load, hides none of its writes.
  */
 #ifndef TOKEN_COUNT
 #define TOKEN_COUNT 3
@@ -50,6 +52,10 @@ byte persists, savedWrites, lostWrites;
 byte demotedCount; /* The owner's holders that ask the store, whatever a header says. */
 bool hasConfirmed;
 
+byte oldClaim, oldToken, oldState; /* The row of the standby. */
+bool isStandbyLagging, isAccepted, isAcceptedSinceStart, isSaveOutdated;
+bool isOpeningLost; /* Until the next write, a greater loss of copies may go unannounced. */
+
 #if defined(MUTATE_STOP_WITHOUT_DEMOTION)
 #define DO_HEIRS_ASK_STORE true
 #elif defined(MUTATE_ONE_DEMOTED_HOLDER)
@@ -68,7 +74,13 @@ bool hasConfirmed;
 
 #define OWNER all[token]
 #define IS_ACTIVE (phase == SERVING || phase == MOVING)
-#define IS_STORED (mark == COMPLETE && rowState == state && OWNER.writeMark == 0)
+#if defined(MUTATE_SAVED_IN_EVERY_EPOCH)
+#define IS_STORED (mark == COMPLETE && (isSaveOutdated || rowState == state) && OWNER.writeMark == 0)
+#else
+#define IS_STORED (mark == COMPLETE && !isSaveOutdated && rowState == state && OWNER.writeMark == 0)
+#endif
+#define HAS_ROW_GONE_BACK (isAccepted && evidence != 0 && rowToken == 0 && \
+                           (rowClaim < originToken || (rowClaim == originToken && isAcceptedSinceStart)))
 #ifdef MUTATE_CONTINUE_BEFORE_OPEN
 #define IS_OPEN true
 #else
@@ -104,14 +116,15 @@ inline close() {
   phase = CLOSED; state = 0; originToken = 0; mark = 0; evidence = 0;
   hasRival = false; needsCompleteRow = false; isEnded = false; hasSentContinue = false;
   ownPersists = 0; confirmableState = 0; outputState = 0; storedState = 0; substitute = 0;
-  isRefused = false; demotedCount = 0; hasConfirmed = false
+  isRefused = false; demotedCount = 0; hasConfirmed = false;
+  isAcceptedSinceStart = false; isSaveOutdated = false
 }
 
 inline confirm(s) {
   assert((s & confirmed) == confirmed);
   assert((s & persists & ~savedWrites) == 0);
   assert((lostWrites & ~s) == 0 || (s & LOSS_MARK));
-  confirmed = s;
+  confirmed = (isOpeningLost -> 0 : s);
 #ifdef STOP
   hasConfirmed = true;
 #endif
@@ -145,6 +158,18 @@ inline selectToken() {
 }
 
 inline loadRow() {
+#ifdef ROLLBACK
+#ifndef MUTATE_ACCEPTED_ROW_WINS
+  if
+  :: HAS_ROW_GONE_BACK && state != rowState -> /* It opens the row, which announces the loss. */
+    rowState = (rowClaim < originToken || evidence == FINAL -> state : rowState); rowToken = token;
+    evidence = DOUBTFUL; confirmed = confirmed & rowState
+  :: else
+  fi;
+#endif
+  assert(!HAS_ROW_GONE_BACK || (state & ~rowState) == 0);
+  isSaveOutdated = false;
+#endif
   rowClaim = token;
   if
   :: rowToken == 0 -> state = rowState; mark = COMPLETE; phase = SERVING
@@ -254,6 +279,7 @@ active proctype replicatedName() {
       mark = (mark == COMPLETE -> COMPLETE : UNKNOWN);
       OWNER.writeMark = COMPLETE; OWNER.writeState = state }
   :: atomic { phase == SERVING && isEnded && IS_STORED -> /* Its last copy may stay for ever. */
+      assert(rowState == state);
       if
       :: OWNER.heirsUse != 0 && OWNER.heirsUse != CONTINUE ->
         OWNER.inherited.evidence = FINAL; OWNER.inherited.state = OWNER.heirsState
@@ -276,6 +302,16 @@ active proctype replicatedName() {
 #ifdef STOP
   :: atomic { IS_ACTIVE && demotedCount < 2 -> demotedCount++ }
 #endif
+#ifdef ROLLBACK
+  :: atomic { !isStandbyLagging -> isStandbyLagging = true;
+      oldClaim = rowClaim; oldToken = rowToken; oldState = rowState }
+  /* The operator gives up the confirmed writes. */
+  :: atomic { isStandbyLagging && !isAccepted -> isAccepted = true;
+      isAcceptedSinceStart = phase != CLOSED; isSaveOutdated = phase != CLOSED;
+      isOpeningLost = true; confirmed = 0;
+      rowClaim = oldClaim; rowToken = oldToken; rowState = oldState;
+      oldClaim = 0; oldToken = 0; oldState = 0 }
+#endif
   :: atomic { phase != CLOSED -> removeOwner() }
   :: atomic { token > 0 -> selectToken();
       if
@@ -286,7 +322,7 @@ active proctype replicatedName() {
           rowToken = (all[i].writeMark == OPEN -> i : 0);
           if
           :: i == token && phase == SERVING -> mark = all[i].writeMark; hasRival = false;
-            storedState = rowState & ownPersists
+            isSaveOutdated = false; isOpeningLost = false; storedState = rowState & ownPersists
           :: else
           fi
         :: else

@@ -112,6 +112,10 @@ final class OutboxSender {
    * first.
    */
   void resumeStreams(boolean isReplicated, StartReason reason) {
+    long writeSeconds = (state.getOutbox().wakeMillis - Outbox.WAKE_UP_DELAY_MILLIS) / 1_000;
+    for (OutboxStream stream : state.getOutbox().getStreams()) {
+      stream.restoredSeconds = stream.sessionId == 0 && !stream.messages.isEmpty() ? writeSeconds : 0;
+    }
     if (reason == StartReason.ON_DEMAND) {
       resumeAfterFailure();
     }
@@ -329,7 +333,7 @@ final class OutboxSender {
     InputHeader header =
         new InputHeader(
             type,
-            stream.sessionId,
+            type == InputHeader.Type.OPEN ? stream.restoredSeconds << Integer.SIZE : stream.sessionId,
             message == null ? stream.getFirstSequence() : message.sequence(),
             stream.getFirstSequence(),
             false,
@@ -379,6 +383,7 @@ final class OutboxSender {
     switch (ack.type()) {
       case OPENED -> {
         stream.sessionId = ack.sessionId();
+        stream.restoredSeconds = 0;
         stream.barrierVersion = saveChange();
       }
       case DECIDED -> handleDecision(stream, header.sequence(), ack.outcome());
@@ -426,15 +431,17 @@ final class OutboxSender {
   }
 
   private void handleSessionEnd(OutboxStream stream, InputOutcome outcome) {
-    boolean isInDoubt = stream.sessionId != 0 && outcome.type() == InputOutcome.Type.UNKNOWN;
+    boolean wasOpening = stream.restoredSeconds != 0;
+    boolean isInDoubt = (stream.sessionId != 0 || wasOpening) && outcome.type() == InputOutcome.Type.UNKNOWN;
     if (isInDoubt && tryDelayCallback(stream)) {
       return;
     }
     stream.sessionId = 0;
+    stream.restoredSeconds = 0;
     stream.isWaiting = true;
     while (isInDoubt
         && !stream.messages.isEmpty()
-        && stream.messages.element().version() <= writer.getStoredVersion()) {
+        && stream.messages.element().version() <= (wasOpening ? 0 : writer.getStoredVersion())) {
       failFirstMessage(stream, outcome);
     }
   }

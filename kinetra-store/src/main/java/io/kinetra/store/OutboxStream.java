@@ -63,6 +63,12 @@ final class OutboxStream {
   /** Nothing is sent until this version of the sender's state is in the store. */
   long barrierVersion;
 
+  /**
+   * When the checkpoint that had this stream without a session was written, or 0. The store may
+   * have lost the later writes, which had a session.
+   */
+  long restoredSeconds;
+
   int pendingCount;
 
   /** Whether the round has ended. The next begins after the pending transmissions and a backoff. */

@@ -21,6 +21,10 @@ final class StandbyStore {
 
   boolean isDown;
   boolean isStandbyLagging;
+
+  /** The name after whose next save the standby begins to lag, or null. */
+  String lastReplicatedName;
+
   private boolean isAccepted;
   InMemoryCheckpointStore primary = new InMemoryCheckpointStore();
   private final InMemoryCheckpointStore standby = new InMemoryCheckpointStore();
@@ -41,7 +45,9 @@ final class StandbyStore {
 
       @Override
       public boolean save(Write write) throws IOException {
-        return apply(write.writer().kind(), rows -> rows.save(write));
+        boolean isSaved = apply(write.writer().kind(), rows -> rows.save(write));
+        isStandbyLagging |= write.writer().name().equals(lastReplicatedName);
+        return isSaved;
       }
 
       @Override

@@ -1,5 +1,7 @@
 package io.kinetra.testkit;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorKind;
@@ -256,12 +258,13 @@ class StoreAcceptanceTest {
     assertThat(askAll(READ)).containsOnly(15L);
   }
 
-  @ParameterizedTest(name = "isReplicated={0}")
-  @ValueSource(booleans = {false, true})
-  void reportsADurableMessageThatAStoppedSenderRepeatsAsUnknown(boolean isReplicated)
+  @ParameterizedTest(name = "isReplicated={0}, isSessionStored={1}")
+  @CsvSource({"false, true", "true, true", "false, false"})
+  void reportsADurableMessageThatAStoppedSenderRepeatsAsUnknown(boolean isReplicated, boolean isSessionStored)
       throws Exception {
     definition = isReplicated ? definition.withReplication() : definition;
     startCluster(3);
+    store.lastReplicatedName = isSessionStored ? null : "payer";
     ask("payer", PAY);
     cluster.runFor(Duration.ofMillis(300));
     assertThat(ask("w0", READ)).isEqualTo(15);
@@ -276,17 +279,8 @@ class StoreAcceptanceTest {
     assertThat(deliveryFailures).singleElement().isInstanceOf(Outcome.Unknown.class);
   }
 
-  /** The failovers precede the takeover if {@code hasOutage}, so their rows lack the new claims. */
-  @ParameterizedTest(name = "hasOutage={0}")
-  @ValueSource(booleans = {false, true})
-  void overwritesNoSaveOfAClusterThatHandsTheStoreBack(boolean hasOutage) throws Exception {
-    definition = definition.withReplication();
-    startCluster(5);
-    isCutOff = hasOutage;
-    if (hasOutage) {
-      cluster.crash(4);
-      runSeconds(8);
-    }
+  /** Lets another cluster take the store over, leave each wallet with 110 coins, and stop. */
+  private void saveInSecondCluster() {
     SimulatedCluster first = cluster;
     try (SimulatedCluster second =
         SimulatedCluster.builder(2, 1)
@@ -300,7 +294,34 @@ class StoreAcceptanceTest {
     } finally {
       cluster = first;
     }
-    lostStates.clear();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cluster that cannot reach its store cannot tell a takeover from an outage",
+      withExceptions = AssertionError.class)
+  void answersNoReadAfterATakeoverThatItCannotSee() {
+    startCluster(1);
+    isCutOff = true;
+
+    saveInSecondCluster();
+    runSeconds(10);
+
+    assertThat(cluster.ask(0, kind.getRef("w0"), READ)).isNotInstanceOf(Outcome.Ok.class);
+  }
+
+  /** The failovers precede the takeover if {@code hasOutage}, so their rows lack the new claims. */
+  @ParameterizedTest(name = "hasOutage={0}")
+  @ValueSource(booleans = {false, true})
+  void overwritesNoSaveOfAClusterThatHandsTheStoreBack(boolean hasOutage) throws Exception {
+    definition = definition.withReplication();
+    startCluster(5);
+    isCutOff = hasOutage;
+    if (hasOutage) {
+      cluster.crash(4);
+      runSeconds(8);
+    }
+    saveInSecondCluster();
     isCutOff = false;
     cluster.crash(3);
     runSeconds(8);

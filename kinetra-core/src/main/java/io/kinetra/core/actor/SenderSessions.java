@@ -55,6 +55,11 @@ final class SenderSessions implements SessionTable {
     return Long.compareUnsigned(sessionId, highestEvictedId) <= 0;
   }
 
+  /** Returns whether the restored sender of {@code open} may have had a session that is missing. */
+  boolean mayHaveClosed(long streamId, InputHeader open) {
+    return open.sessionId() != 0 && !sessions.containsKey(streamId) && mayBeEvicted(open.sessionId());
+  }
+
   /** Returns whether the handler would get the input with {@code header}. */
   boolean isNextInput(long streamId, InputHeader header) {
     InputSession session = sessions.get(streamId);
