@@ -6,7 +6,7 @@
 
 **Cause.** Nothing related the file to the store's history.
 
-**Fix.** Each final state has the number of the store's epoch at the stop. It waits until its node has verified the store, and is dropped if an operator has accepted a database since.
+**Fix.** Each final state has the number of the store's epoch at the stop. It waits until its node has verified the store, and only [proves a loss](bug-k72-accepted-row-replaces-copy.md) if an operator has accepted a database since.
 The row then decides, so an actor that was running is `STATE_LOST`. A store that was only moved needs no acceptance.
 A node that already refused the database at its stop records no epoch, because running actors save again after that acceptance.
 
@@ -14,4 +14,4 @@ A node that already refused the database at its stop records no epoch, because r
 
 **Test.** `ReplicatedStopTest.usesNoFinalStateOnARestoredDatabase`.
 
-**Cost.** A node that cannot reach the store itself does not use its final states until it can, and their names wait.
+**Cost.** A node does not use its final states until it has read the epoch, itself or through a peer, and their names wait.

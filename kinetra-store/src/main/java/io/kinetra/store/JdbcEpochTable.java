@@ -146,20 +146,23 @@ final class JdbcEpochTable implements EpochTable {
     }
   }
 
-  /** A renewal would hold SQLite's lock for the whole file, which a frozen process keeps. */
   @Override
   public boolean isRenewalDue() {
     SaveCounters current = counters;
-    return current != null
-        && current.getIdleNanos() >= RENEWAL_IDLE_NANOS
-        && database.verifier.isPostgres();
+    return current != null && current.getIdleNanos() >= RENEWAL_IDLE_NANOS;
   }
 
+  /** A write would hold SQLite's lock for the whole file, which a frozen process keeps. */
   @Override
   public boolean renewRecord() throws SQLException {
+    SaveCounters current = Objects.requireNonNull(counters);
     return database.executeForCluster(
         (dialect, connection) -> {
-          ((PostgresDialect) dialect).renewCounter(connection);
+          if (dialect instanceof PostgresDialect postgres) {
+            postgres.renewCounter(connection);
+          } else {
+            current.observeWriters(dialect, connection);
+          }
           return true;
         });
   }
@@ -274,7 +277,7 @@ final class JdbcEpochTable implements EpochTable {
                       .withCondition(EpochReader.createRowCondition(unpinned, row))
                       .withCondition("NOT " + EpochReader.createMarkCondition(unpinned));
               if (!(pinned instanceof PostgresDialect postgres)) {
-                writeRecord(own.writerName, own.acceptedNumber, own.getValues());
+                writeRecord(own.writerName, own.acceptedNumber, own.listRecordedValues());
                 return new Active(dialect, false, LegacyWriterRows.NONE, membership.address());
               }
               own.insertRows(postgres, connection);

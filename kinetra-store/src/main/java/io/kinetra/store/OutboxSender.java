@@ -114,7 +114,8 @@ final class OutboxSender {
   void resumeStreams(boolean isReplicated, StartReason reason) {
     long writeSeconds = (state.getOutbox().wakeMillis - Outbox.WAKE_UP_DELAY_MILLIS) / 1_000;
     for (OutboxStream stream : state.getOutbox().getStreams()) {
-      stream.restoredSeconds = stream.sessionId == 0 && !stream.messages.isEmpty() ? writeSeconds : 0;
+      stream.restoredSeconds =
+          stream.sessionId == 0 && !stream.messages.isEmpty() ? writeSeconds : 0;
     }
     if (reason == StartReason.ON_DEMAND) {
       resumeAfterFailure();
@@ -333,7 +334,9 @@ final class OutboxSender {
     InputHeader header =
         new InputHeader(
             type,
-            type == InputHeader.Type.OPEN ? stream.restoredSeconds << Integer.SIZE : stream.sessionId,
+            type == InputHeader.Type.OPEN
+                ? stream.restoredSeconds << Integer.SIZE
+                : stream.sessionId,
             message == null ? stream.getFirstSequence() : message.sequence(),
             stream.getFirstSequence(),
             false,
@@ -432,7 +435,8 @@ final class OutboxSender {
 
   private void handleSessionEnd(OutboxStream stream, InputOutcome outcome) {
     boolean wasOpening = stream.restoredSeconds != 0;
-    boolean isInDoubt = (stream.sessionId != 0 || wasOpening) && outcome.type() == InputOutcome.Type.UNKNOWN;
+    boolean isInDoubt =
+        (stream.sessionId != 0 || wasOpening) && outcome.type() == InputOutcome.Type.UNKNOWN;
     if (isInDoubt && tryDelayCallback(stream)) {
       return;
     }

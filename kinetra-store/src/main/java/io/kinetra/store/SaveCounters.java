@@ -1,9 +1,11 @@
 package io.kinetra.store;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -66,6 +68,9 @@ final class SaveCounters {
     long raiseRow(byte[] name, long confirmedValue) throws SQLException;
   }
 
+  /** One writer's row. A hash stands for its name, so that a {@link WriterRecord} can hold it. */
+  private record Counter(long nameHash, long value) {}
+
   final String writerName;
 
   /** The {@link EpochRow#acceptedNumber} under which the saves were made. */
@@ -74,14 +79,20 @@ final class SaveCounters {
   private final Queue<Integer> idleIndexes;
   private final long[] confirmedValues;
   private final Consumer<long[]> listener;
+
+  /** The highest row of any writer that {@link #observeWriters} has read. */
+  private volatile Counter observed;
+
   private volatile long confirmedNanos = System.nanoTime();
 
-  /** {@code listener} gets all values before a save is confirmed. */
+  /** {@code listener} gets {@link #listRecordedValues} before a save is confirmed. */
   SaveCounters(String writerName, long acceptedNumber, long[] values, Consumer<long[]> listener) {
     this.writerName = writerName;
     this.acceptedNumber = acceptedNumber;
     this.listener = listener;
     confirmedValues = Arrays.copyOf(values, ROW_COUNT);
+    long[] padded = Arrays.copyOf(values, ROW_COUNT + 2);
+    observed = new Counter(padded[ROW_COUNT], padded[ROW_COUNT + 1]);
     idleIndexes = new ConcurrentLinkedQueue<>(IntStream.range(0, ROW_COUNT).boxed().toList());
   }
 
@@ -114,7 +125,49 @@ final class SaveCounters {
     return System.nanoTime() - confirmedNanos;
   }
 
-  synchronized long[] getValues() {
+  /** Returns the own values, and then the observed row, which release 0.4.0 ignores. */
+  synchronized long[] listRecordedValues() {
+    long[] values = Arrays.copyOf(confirmedValues, ROW_COUNT + 2);
+    values[ROW_COUNT] = observed.nameHash();
+    values[ROW_COUNT + 1] = observed.value();
+    return values;
+  }
+
+  /** Makes this node a witness of the latest save of any writer, without a write of its own. */
+  void observeWriters(SqlDialect dialect, Connection connection) throws SQLException {
+    Counter earlier = observed;
+    List<Counter> counters = readCounters(dialect, connection);
+    if (containsCounter(counters, earlier)) { // Otherwise it stays, as the proof of the loss.
+      counters.stream()
+          .max(Comparator.comparingLong(Counter::value))
+          .ifPresent(this::raiseObserved);
+    }
+  }
+
+  private synchronized void raiseObserved(Counter counter) {
+    if (counter.value() > observed.value()) {
+      observed = counter;
+      listener.accept(listRecordedValues());
+    }
+  }
+
+  private static List<Counter> readCounters(SqlDialect dialect, Connection connection)
+      throws SQLException {
+    return dialect.query(
+        connection,
+        "SELECT name, sequence" + FROM_COUNTERS_SQL,
+        row -> new Counter(Hashing.komihash5_0().hashBytesToLong(row.getBytes(1)), row.getLong(2)));
+  }
+
+  private static boolean containsCounter(List<Counter> counters, Counter earlier) {
+    return earlier.value() == 0
+        || counters.stream()
+            .anyMatch(
+                counter ->
+                    counter.nameHash() == earlier.nameHash() && counter.value() >= earlier.value());
+  }
+
+  private synchronized long[] getValues() {
     return confirmedValues.clone();
   }
 
@@ -127,7 +180,8 @@ final class SaveCounters {
         return false;
       }
     }
-    return true;
+    Counter earlier = observed;
+    return earlier.value() == 0 || containsCounter(readCounters(dialect, connection), earlier);
   }
 
   void insertRows(PostgresDialect dialect, Connection connection) throws SQLException {
@@ -183,7 +237,7 @@ final class SaveCounters {
   private synchronized void confirmValue(int index, long value) {
     confirmedValues[index] = value;
     confirmedNanos = System.nanoTime();
-    listener.accept(getValues());
+    listener.accept(listRecordedValues());
   }
 
   private Object listRowNames() {

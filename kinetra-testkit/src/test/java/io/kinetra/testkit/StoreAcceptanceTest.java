@@ -1,7 +1,5 @@
 package io.kinetra.testkit;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorKind;
@@ -27,7 +25,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What remains of confirmed saves when an operator accepts a database that lacks them. */
 class StoreAcceptanceTest {
@@ -260,8 +260,8 @@ class StoreAcceptanceTest {
 
   @ParameterizedTest(name = "isReplicated={0}, isSessionStored={1}")
   @CsvSource({"false, true", "true, true", "false, false"})
-  void reportsADurableMessageThatAStoppedSenderRepeatsAsUnknown(boolean isReplicated, boolean isSessionStored)
-      throws Exception {
+  void reportsADurableMessageThatAStoppedSenderRepeatsAsUnknown(
+      boolean isReplicated, boolean isSessionStored) throws Exception {
     definition = isReplicated ? definition.withReplication() : definition;
     startCluster(3);
     store.lastReplicatedName = isSessionStored ? null : "payer";

@@ -4,6 +4,7 @@ import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kinetra.api.Codecs;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.store.JdbcCheckpointStore;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,39 @@ class StoreBackupTest {
       node.waitForRefusal("has lost confirmed saves");
       node.acceptStore();
       assertThat(node.spendCoins("a", 0)).isEqualTo(1);
+    }
+  }
+
+  /** The other node, which has made the save, stays down. */
+  @Test
+  void refusesAnSqliteFileThatLacksASaveWhichTheNodeHasOnlySeen() throws Exception {
+    String url = "jdbc:sqlite:" + directory.resolve("store.db");
+    Path backup = directory.resolve("backup.db");
+    Path record = directory.resolve("data/store_writes");
+    try (WalletNode node = new WalletNode(directory.resolve("data"))) {
+      node.start(url).initialize();
+      node.spendCoins("a", 1);
+      long otherValue = System.currentTimeMillis() + 60_000;
+      try (Connection connection = DriverManager.getConnection(url)) {
+        connection.createStatement().execute("VACUUM INTO '" + backup + "'");
+        connection
+            .createStatement()
+            .execute(
+                "INSERT INTO kinetra_checkpoint_v1 VALUES ('kinetra.counter', CAST('other:1/0' AS BLOB), 0, "
+                    + otherValue
+                    + ", NULL)");
+      }
+      byte[] encodedValue = Codecs.toBytes(Codecs.forType(long[].class), new long[] {otherValue});
+      String suffix = HexFormat.of().formatHex(encodedValue, 1, encodedValue.length);
+      waitUntil(() -> HexFormat.of().formatHex(Files.readAllBytes(record)).contains(suffix));
+      node.stop();
+      Files.write(directory.resolve("store.db"), Files.readAllBytes(backup));
+
+      node.start(url);
+
+      node.waitForRefusal("has lost confirmed saves");
+      node.acceptStore();
+      assertThat(node.spendCoins("a", 1)).isEqualTo(2);
     }
   }
 

@@ -3,6 +3,7 @@ package io.kinetra.system;
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.node.KinetraNode;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A PostgreSQL server that may lack confirmed saves serves nothing until it is accepted. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -297,6 +299,32 @@ class StoreRollbackTest {
       snapshot.startInPlaceOf(primary);
 
       node.waitForRefusal(LOST_SAVES);
+    }
+  }
+
+  /** The snapshot has this node's last write, and the other node has saved after it. */
+  @Test
+  @ExpectedToFail(
+      value = "one witness suffices for a restarted server, although another recent writer is down",
+      withExceptions = AssertionError.class)
+  void waitsForEachRecentWriterOnARestartedServer() throws Exception {
+    node.crash();
+    primary.execute(
+        "INSERT INTO kinetra_checkpoint_v1 SELECT kind, 'other:1/0', 0, sequence, state FROM"
+            + " kinetra_checkpoint_v1 WHERE kind = 'kinetra.counter' ORDER BY 4 DESC LIMIT 1");
+    try (PostgresServer snapshot = primary.createSnapshot()) {
+      primary.execute(
+          "UPDATE kinetra_checkpoint_v1 SET sequence = sequence + 1 WHERE name = 'other:1/0'");
+      primary.crash();
+      snapshot.startInPlaceOf(primary);
+      KinetraNode restarted = node.start(primary.getUrl());
+
+      waitUntil(
+          () ->
+              restarted.getStatus().isReady()
+                  || restarted.getStatus().blocker().contains(UNCONFIRMED));
+
+      assertThat(restarted.getStatus().isReady()).isFalse();
     }
   }
 

@@ -57,7 +57,9 @@ final class SenderSessions implements SessionTable {
 
   /** Returns whether the restored sender of {@code open} may have had a session that is missing. */
   boolean mayHaveClosed(long streamId, InputHeader open) {
-    return open.sessionId() != 0 && !sessions.containsKey(streamId) && mayBeEvicted(open.sessionId());
+    return open.sessionId() != 0
+        && !sessions.containsKey(streamId)
+        && mayBeEvicted(open.sessionId());
   }
 
   /** Returns whether the handler would get the input with {@code header}. */

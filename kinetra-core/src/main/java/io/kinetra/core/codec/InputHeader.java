@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * Makes a request part of an input session, in which an actor applies each sequence once and in
  * order.
  *
- * @param sessionId for {@code OPEN}, which has no session yet, a hash of the caller. A durable sender
- *     has the Unix second of its restored outbox in the upper half, or else 0
+ * @param sessionId for {@code OPEN}, which has no session yet, a hash of the caller. A durable
+ *     sender has the Unix second of its restored outbox in the upper half, or else 0
  * @param sequence for {@code OPEN}, that of the first input
  * @param firstUnconfirmed the lowest sequence whose outcome the sender may ask for again
  * @param isProbe whether the sender has the outcomes of all earlier inputs, and sends no later one

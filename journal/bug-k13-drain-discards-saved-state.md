@@ -1,0 +1,24 @@
+# K13: a drain before or just after `store accept` discarded the only copy of a save
+
+**Found by** an independent, model-run test. It includes the limit that [the first fix](bug-accepted-store-lacks-running-states.md) had left.
+
+**How it showed.** A node was drained while the cluster refused a standby, or stopped within 2 s of the acceptance. Its wallets went back, with status 0.
+
+**Cause.** "Saved" was absolute, so a move sent no state, and a passivation dropped it.
+
+**Fix.** `AcceptanceTracker.areSavesInDoubt` holds from a failed call, or a second without an answer, until the store answers in an epoch that the node has read. Meanwhile:
+
+- A move takes a saved state along, and the successor writes it first. A commanded drain waits with an actor that cannot move.
+- The node withholds idle timers.
+- A replicated actor with a complete row keeps its name and state after its stop for a move.
+- After a view with a new epoch, no actor is stopped for a move until the node has read that epoch, for at most 5 s.
+
+A stop of all hosts still drops saved states, because that is how an operator restores a backup. A flag behind the moved claim lets it drop those that have only moved in the outage, instead of waiting for the store.
+
+**Wrong guess.** The first version covered a stop of one node just after the acceptance, but not of all. The wait for the epoch came from that test.
+
+**Tests.** `StoreAcceptanceTest`: `movesSavedStatesInDrainsBeforeTheAcceptance`, `drainsReplicatedActorsWithCompleteRowsOnlyAfterTheAcceptance`, `passivatesNoActorBeforeTheAcceptance`, and the two for stops just after it.
+
+**Cost.** In an outage idle actors stay in memory, each move costs a later write, and a drain waits for replicated actors with complete rows. Recordings have one more type of input.
+
+**Limits.** A node notices an outage at its next call, within about a second. An actor's own `stop()` still drops its saved state, and actors that use `Checkpoints` decide themselves when to save.
