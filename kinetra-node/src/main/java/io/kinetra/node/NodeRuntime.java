@@ -177,8 +177,12 @@ final class NodeRuntime {
   }
 
   /** While the queue is full, a dead letter of another core is only counted. */
-  private void executeOnFirstCore(Consumer<ActorSystem> task) {
-    boolean unused = firstCore.data.offerTask(task);
+  private void executeOnFirstCore(Consumer<ActorSystem> task, boolean isDroppable) {
+    if (isDroppable) {
+      boolean unused = firstCore.data.offerTask(task);
+    } else {
+      firstCore.data.submitTask(task);
+    }
   }
 
   private void startServices(NodeBuilder builder, byte[] hint) throws IOException {

@@ -38,11 +38,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -206,6 +209,58 @@ class CoresTest {
 
         assertThat(((Outcome.Ok<Owner>) creation.get()).host()).isEqualTo(cluster.getAddress(0));
       }
+    }
+  }
+
+  @Test
+  void runsEveryStopHandlerOfAFurtherCoreWhileTheFirstOneIsBusy() throws Exception {
+    int actorCount = 600;
+    CountDownLatch stops = new CountDownLatch(actorCount);
+    CountDownLatch handlers = new CountDownLatch(actorCount);
+    ActorKind<String, String> kind =
+        ActorKind.<String, String>of(
+                "job",
+                Codecs.STRING,
+                Codecs.STRING,
+                () ->
+                    (context, message, reply) -> {
+                      context.stop();
+                      stops.countDown();
+                    })
+            .withParallelExecution();
+    Application application =
+        builder ->
+            builder.addKind(kind).addStopHandler(kind, (system, ref) -> handlers.countDown());
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, CORE_COUNT, application)) {
+      Config config =
+          CONFIG
+              .with(NodeConfig.TASK_QUEUE_CAPACITY, "512")
+              .with(PlacementConfig.IS_ENABLED, "false");
+      KinetraNode node = cluster.startAll(builder -> builder.config(config)).get(0);
+      waitForShards(node);
+      List<ActorRef<String, String>> refs =
+          IntStream.range(0, actorCount).mapToObj(index -> kind.getRef("job-" + index)).toList();
+      for (ActorRef<String, String> ref : refs) {
+        waitUntil(
+            () -> {
+              CompletableFuture<Outcome<Owner>> creation = new CompletableFuture<>();
+              node.execute(1, system -> system.create(ref, Placement.LOCAL, creation::complete));
+              return creation.get() instanceof Outcome.Ok;
+            });
+      }
+
+      node.execute(
+          0,
+          first -> {
+            while (node.execute(0, filler -> {})) {
+              Thread.onSpinWait();
+            }
+            node.execute(1, system -> refs.forEach(ref -> system.tell(ref, "")));
+            LockSupport.parkNanos(50_000_000);
+          });
+
+      stops.await();
+      assertThat(handlers.await(20, TimeUnit.SECONDS)).isTrue();
     }
   }
 

@@ -8,7 +8,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -67,6 +69,7 @@ final class WakeUpTable {
           poll.kind(),
           poll.getLeaseEndMillis());
     }
+    Set<String> names = new LinkedHashSet<>();
     if (!poll.host().isEmpty()) {
       List<Poll.Running> actors = poll.runningActors();
       for (int start = 0; start < actors.size(); start += MAX_POSTPONED_COUNT) {
@@ -75,8 +78,14 @@ final class WakeUpTable {
       }
       wakeStoppedActors();
       renewHost();
+      names.addAll(poll.isHostNew() ? wakeOwnActors() : List.of());
       wakeActorsOfExpiredHosts();
     }
+    names.addAll(takeDueRows());
+    return List.copyOf(names);
+  }
+
+  private List<String> takeDueRows() throws SQLException {
     return queryNames(
         createUpdate(
                 "kinetra_wake_up_v1",
@@ -141,9 +150,19 @@ final class WakeUpTable {
         poll.kind(),
         poll.host(),
         poll.nowMillis() + WakeUps.HOST_TIMEOUT_MILLIS);
-    if (poll.isHostNew()) {
-      wakeActorsOf(poll.host(), -1);
-    }
+  }
+
+  /** Returns the names whose rows are locked. No later poll repeats this, so they start at once. */
+  private List<String> wakeOwnActors() throws SQLException {
+    wakeActorsOf(poll.host(), -1);
+    return queryNames(
+        "SELECT name FROM kinetra_wake_up_v1 WHERE "
+            + OF_HOST_SQL
+            + " AND wake_millis > ? LIMIT "
+            + WakeUps.getMaxTakenCount(poll),
+        poll.kind(),
+        poll.host(),
+        poll.getLeaseEndMillis());
   }
 
   /** A host that only lacks the store may die later, so it expires again while rows name it. */

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.zaxxer.hikari.HikariDataSource;
 import io.kinetra.api.PartialBatchException;
+import io.kinetra.store.CheckpointStore.Poll;
 import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
@@ -274,6 +275,21 @@ class PostgresStoreTest {
         other.rollback();
       }
       assertThat(store.saveAll(createWrites(301, 3))).containsOnly(true);
+    }
+  }
+
+  @Test
+  void wakesALockedRowInTheFirstPollOfItsHost() throws Exception {
+    try (JdbcCheckpointStore store = JdbcCheckpointStore.open(postgres.getUrl())) {
+      WakeUp wakeUp = new WakeUp(WakeUp.NEVER, 300_000, "host");
+      for (String name : List.of("free", "locked")) {
+        store.save(new Write(new Writer("test", name, 1), 1, new byte[1], wakeUp));
+      }
+      try (Connection unused =
+          beginTransaction("SELECT * FROM kinetra_wake_up_v1 WHERE name = 'locked' FOR UPDATE")) {
+        assertThat(store.takeWakeUps(new Poll("test", 1_000, "host", true, List.of())))
+            .containsExactlyInAnyOrder("free", "locked");
+      }
     }
   }
 

@@ -22,21 +22,24 @@ import java.util.stream.Stream;
  * share the handlers of effects. Code that may share state with serial kinds runs on the first.
  */
 public final class CoreCatalogs implements ApplicationBuilder {
+  /** Takes tasks from the other cores' loops to the first one's. */
+  public interface FirstCore {
+    /** A task that {@code isDroppable} is dropped while the loop's queue is full. */
+    void execute(Consumer<ActorSystem> task, boolean isDroppable);
+  }
+
   private final List<ApplicationCatalog> catalogs;
   private final List<ApplicationCatalog.Builder> builders;
-  private final Consumer<Consumer<ActorSystem>> firstCore;
+  private final FirstCore firstCore;
 
-  private CoreCatalogs(int coreCount, Consumer<Consumer<ActorSystem>> firstCore) {
+  private CoreCatalogs(int coreCount, FirstCore firstCore) {
     this.firstCore = firstCore;
     catalogs = Stream.generate(ApplicationCatalog::new).limit(coreCount).toList();
     builders = catalogs.stream().map(catalog -> catalog.new Builder()).toList();
   }
 
-  /** {@code firstCore} takes tasks from the other cores' loops to the first one's. */
   public static List<ApplicationCatalog> create(
-      List<? extends Application> applications,
-      int coreCount,
-      Consumer<Consumer<ActorSystem>> firstCore) {
+      List<? extends Application> applications, int coreCount, FirstCore firstCore) {
     CoreCatalogs builder = new CoreCatalogs(coreCount, firstCore);
     applications.forEach(application -> application.configure(builder));
     return builder.catalogs;
@@ -118,18 +121,26 @@ public final class CoreCatalogs implements ApplicationBuilder {
   public ApplicationBuilder addStopHandler(
       ActorKind<?, ?> kind, BiConsumer<ActorSystem, ActorRef<?, ?>> handler) {
     builders.get(0).addStopHandler(kind, handler);
-    builders.stream().skip(1).forEach(builder -> builder.addStopHandler(kind, forward(handler)));
+    builders.stream()
+        .skip(1)
+        .forEach(
+            builder -> builder.addStopHandler(kind, forward(handler, /* isDroppable= */ false)));
     return this;
   }
 
   @Override
   public ApplicationBuilder addDeadLetterHandler(BiConsumer<ActorSystem, DeadLetter> handler) {
     builders.get(0).addDeadLetterHandler(handler);
-    builders.stream().skip(1).forEach(builder -> builder.addDeadLetterHandler(forward(handler)));
+    builders.stream()
+        .skip(1)
+        .forEach(
+            builder -> builder.addDeadLetterHandler(forward(handler, /* isDroppable= */ true)));
     return this;
   }
 
-  private <T> BiConsumer<ActorSystem, T> forward(BiConsumer<ActorSystem, T> handler) {
-    return (unused, value) -> firstCore.accept(system -> handler.accept(system, value));
+  private <T> BiConsumer<ActorSystem, T> forward(
+      BiConsumer<ActorSystem, T> handler, boolean isDroppable) {
+    return (unused, value) ->
+        firstCore.execute(system -> handler.accept(system, value), isDroppable);
   }
 }

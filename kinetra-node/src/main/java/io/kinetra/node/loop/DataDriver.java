@@ -72,6 +72,7 @@ public final class DataDriver {
   /** The effects without a result; only the loop's thread uses it. */
   private final Map<Long, Cancellable> startedEffects = new HashMap<>();
 
+  private final List<Consumer<ActorSystem>> submittedTasks = new ArrayList<>(0);
   private long switchNanos;
   private volatile boolean hasLoopEnded;
 
@@ -185,6 +186,26 @@ public final class DataDriver {
   public boolean offerTask(Consumer<ActorSystem> task) {
     threads.noteActivity();
     return stack.getEventLoop().offerTask(nowNanos -> loop.execute(nowNanos, task));
+  }
+
+  /** Like {@link #offerTask}, without a limit. All waiting tasks share one input of the loop. */
+  public void submitTask(Consumer<ActorSystem> task) {
+    threads.noteActivity();
+    synchronized (submittedTasks) {
+      submittedTasks.add(task);
+      if (submittedTasks.size() == 1) {
+        submitInput(this::takeSubmittedTasks);
+      }
+    }
+  }
+
+  private void takeSubmittedTasks(long nowNanos) {
+    List<Consumer<ActorSystem>> tasks;
+    synchronized (submittedTasks) {
+      tasks = List.copyOf(submittedTasks);
+      submittedTasks.clear();
+    }
+    tasks.forEach(task -> loop.execute(nowNanos, task));
   }
 
   public CompletableFuture<DataStatus> requestStatus() {
