@@ -10,6 +10,7 @@ import io.kinetra.sim.fabric.SimulatedNode;
 import io.kinetra.sim.fabric.SimulatedProcess;
 import io.kinetra.trace.FaultRecorder;
 import io.kinetra.trace.NodeAddresses;
+import io.kinetra.trace.Records;
 import io.kinetra.verify.report.Report;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -159,21 +160,28 @@ public final class ScenarioRunner {
     long cpuNanos = fabric.getCpuNanos() - startCpuNanos;
     simulation.advanceUntil(() -> workload.isDrained(fabric.getProcesses()), DRAIN_TIMEOUT_NANOS);
     long endNanos = simulation.getNowNanos() - startNanos;
-    if (scenario.workload().transfers() != null
-        && timeline.networkFaults().stream().noneMatch(fault -> fault.isActive(endNanos))) {
-      checkFinalTransfers();
+    if (scenario.workload().transfers() != null) {
+      checkFinalTransfers(
+          timeline.networkFaults().stream().anyMatch(fault -> fault.isActive(endNanos)));
     }
     return cpuNanos;
   }
 
-  /** A cluster that does not converge cannot deliver; P5 decides whether it had to. */
-  private void checkFinalTransfers() {
-    if (simulation.advanceUntil(fabric::isConverged, CONVERGENCE_TIMEOUT_NANOS)) {
-      AtomicBoolean isDone = new AtomicBoolean();
-      workload.checkFinalTransfers(fabric.getProcesses().get(0), () -> isDone.set(true));
-      if (!simulation.advanceUntil(isDone::get, FINAL_CHECK_TIMEOUT_NANOS)) {
-        recordFailure("the final check of the transfers did not end");
-      }
+  /** A skipped check makes the run inconclusive, so that the search repeats it with a repair. */
+  private void checkFinalTransfers(boolean hasNetworkFault) {
+    if (hasNetworkFault
+        || !simulation.advanceUntil(fabric::isConverged, CONVERGENCE_TIMEOUT_NANOS)) {
+      simulation
+          .getSession()
+          .getGlobalWriter()
+          .recordNote(
+              simulation.getNowNanos(), NodeAddresses.NO_NODE, Records.UNCHECKED_TRANSFERS_NOTE);
+      return;
+    }
+    AtomicBoolean isDone = new AtomicBoolean();
+    workload.checkFinalTransfers(fabric.getProcesses().get(0), () -> isDone.set(true));
+    if (!simulation.advanceUntil(isDone::get, FINAL_CHECK_TIMEOUT_NANOS)) {
+      recordFailure("the final check of the transfers did not end");
     }
   }
 

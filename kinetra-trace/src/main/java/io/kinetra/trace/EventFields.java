@@ -94,6 +94,7 @@ public final class EventFields {
       case REGISTRATION -> putRegistration(RegistrationStep.read(event));
       case REPLICA -> putReplica(ReplicaStep.read(event));
       case DRAIN -> putDrain(DrainStep.read(event));
+      case PAIRS -> putPairs(PairRecord.readAll(event));
     };
   }
 
@@ -104,6 +105,15 @@ public final class EventFields {
         .put("writer_token", step.version().writerToken())
         .put("tick_count", step.version().tickCount())
         .put("reply_count", step.version().replyCount());
+  }
+
+  private EventFields putPairs(List<PairRecord> pairs) {
+    return put("hosts", pairs.stream().map(pair -> pair.host().node()).toList())
+        .put(
+            "holders",
+            pairs.stream()
+                .map(pair -> pair.holders().stream().map(PairRecord.Incarnation::node).toList())
+                .toList());
   }
 
   private EventFields putDrain(DrainStep step) {

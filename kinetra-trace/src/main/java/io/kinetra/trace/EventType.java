@@ -53,5 +53,7 @@ public enum EventType {
   /** The start or the failure of a drain; see {@link DrainStep}. */
   DRAIN,
   /** A start, a loss or a received output of a replicated workload actor. */
-  REPLICA
+  REPLICA,
+  /** The pairs that the preceding view has changed; see {@link PairRecord}. */
+  PAIRS
 }

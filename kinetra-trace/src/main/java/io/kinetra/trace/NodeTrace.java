@@ -267,6 +267,16 @@ public final class NodeTrace implements EventSink {
             origin,
             /* wasInstalled= */ false,
             ViewRules.of(view)));
+    recordPairs(nowNanos, PairRecord.listChanges(previous, view, addresses));
+  }
+
+  /** Records the changed pairs of an installed view, if there are any. */
+  public void recordPairs(long nowNanos, List<PairRecord> pairs) {
+    if (!pairs.isEmpty()) {
+      WireWriter body = begin(EventType.PAIRS, nowNanos);
+      pairs.forEach(pair -> pair.write(body));
+      writer.commit();
+    }
   }
 
   /** Records an installed view. */

@@ -76,6 +76,9 @@ public final class Records {
   /** The note of a replayed process whose data loop's recording begins later, or is missing. */
   public static final String UNRECORDED_ACTIVATIONS_NOTE = "its first activations are unrecorded";
 
+  /** The note of a simulation that could not check whether all durable messages had arrived. */
+  public static final String UNCHECKED_TRANSFERS_NOTE = "the final transfers are unchecked";
+
   public static String readNote(TraceEvent event) {
     return event.openBody().readString();
   }

@@ -14,6 +14,7 @@ public final class WorkloadNames {
   public static final long NO_ID = -1;
 
   private static final String PREFIX = "session-";
+  private static final String INPUT_PREFIX = "workload-input-";
   private static final int MAX_DIGIT_COUNT = 18;
 
   private WorkloadNames() {}
@@ -30,20 +31,30 @@ public final class WorkloadNames {
 
   /** Like {@link #format}, also for a result of {@link #getInputActorId}. */
   public static String formatReplicated(long nameId) {
-    return nameId < 0 ? "workload-input-" + (nameId - Long.MIN_VALUE) : format(nameId);
+    return nameId < 0 ? INPUT_PREFIX + (nameId - Long.MIN_VALUE) : format(nameId);
+  }
+
+  /** Returns the {@link #getInputActorId} of {@code name}, or {@link #NO_ID} for another actor. */
+  public static long parseInputActor(String name) {
+    long index = parse(name, INPUT_PREFIX);
+    return index == NO_ID ? NO_ID : Long.MIN_VALUE + index;
   }
 
   /** Reverses {@link #format}, or returns {@link #NO_ID}. */
   public static long parse(String name) {
-    int digitCount = name.length() - PREFIX.length();
-    if (!name.startsWith(PREFIX) || digitCount < 1 || digitCount > MAX_DIGIT_COUNT) {
+    return parse(name, PREFIX);
+  }
+
+  private static long parse(String name, String prefix) {
+    int digitCount = name.length() - prefix.length();
+    if (!name.startsWith(prefix) || digitCount < 1 || digitCount > MAX_DIGIT_COUNT) {
       return NO_ID;
     }
-    if (digitCount > 1 && name.charAt(PREFIX.length()) == '0') {
+    if (digitCount > 1 && name.charAt(prefix.length()) == '0') {
       return NO_ID;
     }
     long nameId = 0;
-    for (int i = PREFIX.length(); i < name.length(); i++) {
+    for (int i = prefix.length(); i < name.length(); i++) {
       int digit = name.charAt(i) - '0';
       if (digit < 0 || digit > 9) {
         return NO_ID;

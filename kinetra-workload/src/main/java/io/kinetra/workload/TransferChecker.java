@@ -62,7 +62,7 @@ public final class TransferChecker {
   /** The sender of a coin that comes from no wallet. */
   static final int PAYER = -1;
 
-  /** How long a coin may be under way while every call is answered, or after the load. */
+  /** How long a coin may be under way while its wallets answer every call, or after the load. */
   static final long MAX_TRANSIT_NANOS = 15_000_000_000L;
 
   /** A longer time without a reply counts as an outage, since all callers may be down. */
@@ -72,6 +72,11 @@ public final class TransferChecker {
 
   /** By wallet, the start of the last read that was answered. */
   private final Map<Integer, Long> lastReadNanos = new TreeMap<>();
+
+  /**
+   * By wallet, its last failed call. No call observes a payer, so {@link #PAYER} has any last one.
+   */
+  private final Map<Integer, Long> lastFailureNanos = new TreeMap<>();
 
   private long lastOutageNanos;
   private long lastReplyNanos;
@@ -101,8 +106,18 @@ public final class TransferChecker {
     return lastReadNanos.values().stream().filter(nanos -> nanos >= startNanos).count();
   }
 
-  void noteOutage(long nowNanos) {
-    lastOutageNanos = nowNanos;
+  /** Restarts the timeouts of the coins that {@code wallet} or a payer sends or receives. */
+  void noteFailedCall(int wallet, long nowNanos) {
+    lastFailureNanos.put(wallet, nowNanos);
+    lastFailureNanos.put(PAYER, nowNanos);
+  }
+
+  private long findLastOutageNanos(Coin coin) {
+    return Math.max(
+        lastOutageNanos,
+        Math.max(
+            lastFailureNanos.getOrDefault(coin.sender, 0L),
+            lastFailureNanos.getOrDefault(coin.receiver, 0L)));
   }
 
   /**
@@ -112,7 +127,7 @@ public final class TransferChecker {
   void checkRead(
       int wallet, BitSet entries, long startNanos, long nowNanos, Consumer<String> reporter) {
     if (nowNanos - lastReplyNanos > MAX_REPLY_INTERVAL_NANOS) {
-      noteOutage(nowNanos);
+      lastOutageNanos = nowNanos;
     }
     lastReplyNanos = nowNanos;
     lastReadNanos.merge(wallet, startNanos, Math::max);
@@ -127,7 +142,8 @@ public final class TransferChecker {
           confirmEntry(entry, number, nowNanos);
         } else if (coin.savedNanos.getOrDefault(entry, nowNanos) < startNanos) {
           reporter.accept("the state has lost the " + entry + " of coin=" + number);
-        } else if (startNanos - Math.max(debitNanos, lastOutageNanos) > MAX_TRANSIT_NANOS) {
+        } else if (startNanos - Math.max(debitNanos, findLastOutageNanos(coin))
+            > MAX_TRANSIT_NANOS) {
           reporter.accept(
               "coin="
                   + number

@@ -111,7 +111,7 @@ final class TransferLoad {
         new TransferActors.Pay(coins),
         outcome -> {
           if (!(outcome instanceof Outcome.Ok<long[]> ok)) {
-            noteFailure(system);
+            noteFailure(system, checker.getCoin((int) coins[0]).sender);
             system.schedule(RETRY_NANOS, () -> sendPayment(system, sender, coins));
           } else if (Arrays.equals(ok.value(), coins)) {
             Arrays.stream(coins)
@@ -140,15 +140,15 @@ final class TransferLoad {
                 getTrueNanos(),
                 createReporter(system, actors.getWallet(index)));
           } else {
-            noteFailure(system);
+            noteFailure(system, index);
           }
         });
   }
 
   /** A node that is cut off shows nothing about the others. */
-  private void noteFailure(ActorSystem system) {
+  private void noteFailure(ActorSystem system, int wallet) {
     if (system.isReady()) {
-      checker.noteOutage(getTrueNanos());
+      checker.noteFailedCall(wallet, getTrueNanos());
     }
   }
 }

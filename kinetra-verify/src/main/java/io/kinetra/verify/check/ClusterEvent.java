@@ -1,9 +1,11 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.trace.DrainStep;
+import io.kinetra.trace.PairRecord;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
 import java.util.Comparator;
+import java.util.List;
 
 /** An input of the cluster stage, which sees the events of all nodes in time order. */
 sealed interface ClusterEvent {
@@ -21,6 +23,8 @@ sealed interface ClusterEvent {
 
   /** A real process has opened its sockets. */
   record SocketsOpen(long timeNanos, int node) implements ClusterEvent {}
+
+  record Pairs(long timeNanos, int node, List<PairRecord> pairs) implements ClusterEvent {}
 
   record Drain(long timeNanos, int node, DrainStep step) implements ClusterEvent {}
 

@@ -15,12 +15,14 @@ import io.kinetra.verify.model.HostChanges;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Measurement;
 import io.kinetra.verify.model.NodeRoles;
+import io.kinetra.verify.model.PairHistory;
 import io.kinetra.verify.model.ProcessTable;
 import io.kinetra.verify.model.Situation;
 import io.kinetra.verify.model.ViewHistory;
 import io.kinetra.verify.report.Violations;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The serial stage: keeps the ground truth, and runs the checkers that need every node's events.
@@ -35,6 +37,7 @@ final class ClusterStage {
   private final ViewHistory views;
   private final DiskHistory disks = new DiskHistory();
   private final FailureHistory failures = new FailureHistory();
+  private final PairHistory pairs = new PairHistory();
   private final GroundTruth truth;
   private final HostChanges changes;
   private final NodeRoles roles;
@@ -71,7 +74,7 @@ final class ClusterStage {
     changes = new HostChanges(measurement, truth, context.getLimits().pauseNanos(), nodeCount);
     roles = new NodeRoles(measurement, truth, changes, processes, nodeCount);
     overload = new OverloadChecker(context, truth, roles, failures, violations);
-    drains = new DrainChecker(context, truth, processes, failures, violations);
+    drains = new DrainChecker(context, truth, processes, failures, views, pairs, violations);
     tables = new MemberTables(nodeCount);
     detection = new DetectionChecker(nodeCount, truth, tables, violations);
     falseDeaths =
@@ -96,6 +99,7 @@ final class ClusterStage {
 
   void finish(long endNanos) {
     views.finish();
+    drains.finish();
     falseDeaths.closeRemovals(Limits.NEVER);
     for (int node = 0; node < nodeCount; node++) {
       detection.onObserverEnd(endNanos, node);
@@ -108,6 +112,14 @@ final class ClusterStage {
 
   FailureHistory getFailures() {
     return failures;
+  }
+
+  PairHistory getPairs() {
+    return pairs;
+  }
+
+  DrainChecker getDrains() {
+    return drains;
   }
 
   HostChanges getChanges() {
@@ -170,6 +182,7 @@ final class ClusterStage {
       truth.noteMaxPause(node, view.change().rules().maxPauseNanos());
       hasNewInstallation = true;
       if (!measurement.hasEnded(nowNanos)) {
+        noteRecovery(nowNanos, node, view.change());
         failures.onView(nowNanos, node, view.change(), isExclusive);
       }
       if (views.install(
@@ -182,6 +195,8 @@ final class ClusterStage {
         truth.invalidate();
       }
       views.drainRemovals(this::applyRemoval);
+    } else if (event instanceof ClusterEvent.Pairs changed) {
+      changed.pairs().forEach(pairs::addPair);
     } else if (event instanceof ClusterEvent.Suspension suspension) {
       convergence.onSuspension(node, suspension.hasSuspended());
     } else if (event instanceof ClusterEvent.ReusedGeneration reuse) {
@@ -194,6 +209,25 @@ final class ClusterStage {
       DeliveryChecker.checkDeadline(late, truth, violations);
     } else {
       applyFault(event);
+    }
+  }
+
+  /** A recovery admits all members of its view, and ends every earlier generation. */
+  private void noteRecovery(long nowNanos, int installer, Records.ViewChange view) {
+    boolean isRecovery =
+        views.getViewCount() > 0
+            && views.findGenerations(view.id()) == null
+            && view.added().size() == 2 * view.memberCount()
+            && IntStream.range(0, view.memberCount())
+                .allMatch(index -> view.added().getInt(2 * index + 1) == view.number());
+    if (isRecovery) {
+      Situation situation = truth.getSituation(nowNanos);
+      BitSet hiddenNodes = (BitSet) situation.frozen().clone();
+      IntStream.range(0, nodeCount)
+          .filter(processes::isRunning)
+          .filter(node -> !situation.network().canReach(node, installer))
+          .forEach(hiddenNodes::set);
+      failures.onRecovery(nowNanos, view.number(), hiddenNodes);
     }
   }
 

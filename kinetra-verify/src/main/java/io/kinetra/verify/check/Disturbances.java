@@ -25,11 +25,15 @@ final class Disturbances {
   private final Map<Interval, BitSet> nodesByInterval = new HashMap<>();
 
   Disturbances(CheckContext context, ClusterStage cluster) {
+    this(context, cluster.getTruth(), cluster.getFailures());
+  }
+
+  Disturbances(CheckContext context, GroundTruth truth, FailureHistory history) {
     nodeCount = context.getManifest().nodeCount();
     loadStartNanos = context.getMeasurement().getSecondNanos(0);
     limits = context.getLimits();
-    truth = cluster.getTruth();
-    failures = cluster.getFailures().listFailures();
+    this.truth = truth;
+    failures = history.listFailures();
   }
 
   /**

@@ -1,18 +1,24 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.scenario.ClusterSpec;
+import io.kinetra.trace.NodeAddresses;
+import io.kinetra.verify.model.FailureHistory;
 import io.kinetra.verify.model.FailureHistory.Failure;
 import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.PairHistory;
+import io.kinetra.verify.model.Situation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 
 /**
  * Tells the failures that S11 covers from greater ones. A <i>burst</i> is a series of crashes and
  * evictions, each less than 60 s after the one before or still undetected then. It is a single
  * failure while it is confined to one node, or to one machine or zone that had a host outside it.
+ * The new generation that a recovery gives a survivor is no failure.
  */
 final class FailureBursts {
   static final long REPAIR_NANOS = 60 * Limits.SECOND;
@@ -25,6 +31,9 @@ final class FailureBursts {
 
   private final ClusterSpec spec;
   private final GroundTruth truth;
+  private final FailureHistory history;
+  private final PairHistory pairs;
+  private final List<Failure> failures;
   private final List<Long> recoveryNanos;
   private final long loadStartNanos;
   private final long clockErrorNanos;
@@ -37,8 +46,13 @@ final class FailureBursts {
     truth = cluster.getTruth();
     loadStartNanos = context.getMeasurement().getSecondNanos(0);
     clockErrorNanos = context.getLimits().clockErrorNanos();
-    List<Failure> failures = new ArrayList<>(cluster.getFailures().listFailures());
-    failures.sort(Comparator.comparingLong(failure -> failure.startNanos));
+    history = cluster.getFailures();
+    pairs = cluster.getPairs();
+    failures =
+        history.listFailures().stream()
+            .filter(failure -> !history.isEndedByRecovery(failure))
+            .sorted(Comparator.comparingLong(failure -> failure.startNanos))
+            .toList();
     int firstIndex = 0;
     long quietNanos = Limits.LONG_AGO;
     for (int index = 0; index < failures.size(); index++) {
@@ -74,6 +88,42 @@ final class FailureBursts {
                     && failure.endNanos() >= startNanos - clockErrorNanos);
   }
 
+  /** Returns whether a recovery ended all generations between the two times. */
+  boolean hasRecovery(long startNanos, long endNanos) {
+    return history.hasRecovery(startNanos - clockErrorNanos, endNanos + clockErrorNanos);
+  }
+
+  /**
+   * Like {@link #hasGreaterFailure}, for a name whose state depends on the hosts with {@code
+   * hostKeys}. One of these and one of its heirs must have failed, or else a quorum, whose unknown
+   * views may have given the name to any failed member.
+   */
+  boolean hasGreaterFailureOf(List<Long> hostKeys, long startNanos, long endNanos) {
+    return hasGreaterFailure(startNanos, endNanos)
+        && (hasRecovery(startNanos, endNanos)
+            || hostKeys.stream().anyMatch(hostKey -> hasFailedWithHeir(hostKey, endNanos)));
+  }
+
+  private boolean hasFailedWithHeir(long hostKey, long timeNanos) {
+    return hasFailed(NameHosts.getNode(hostKey), (int) hostKey, timeNanos)
+        && (pairs.isEmpty()
+            || pairs.listHolders(hostKey).stream()
+                .anyMatch(
+                    heir ->
+                        heir.node() == NodeAddresses.NO_NODE
+                            || hasFailed(heir.node(), heir.generation(), timeNanos)));
+  }
+
+  /** A gap in a node's events, whose generation is 0, may hide the failure of any generation. */
+  private boolean hasFailed(int node, int generation, long timeNanos) {
+    return failures.stream()
+        .anyMatch(
+            failure ->
+                failure.node == node
+                    && (failure.generation == generation || failure.isGap())
+                    && failure.startNanos <= timeNanos + clockErrorNanos);
+  }
+
   private void addBurst(List<Failure> burst) {
     for (int count = 2; count <= burst.size(); count++) {
       if (!isSingle(burst.subList(0, count))) {
@@ -98,11 +148,16 @@ final class FailureBursts {
 
   private boolean isConfinedWithHostOutside(List<Failure> burst, IntUnaryOperator toDomain) {
     int domain = toDomain.applyAsInt(burst.get(0).node);
+    long firstNanos = burst.get(0).startNanos;
+    long lastNanos = burst.get(burst.size() - 1).startNanos;
+    Predicate<Situation> hasHostOutside =
+        situation ->
+            situation.hosts().stream().anyMatch(node -> toDomain.applyAsInt(node) != domain);
+    // If the failure itself takes the quorum, no node counts as a host from then on.
     return isConfined(burst, toDomain)
         && truth.holdsThroughout(
-            Math.max(loadStartNanos, burst.get(0).startNanos - CATCH_UP_NANOS),
-            burst.get(burst.size() - 1).startNanos,
-            situation ->
-                situation.hosts().stream().anyMatch(node -> toDomain.applyAsInt(node) != domain));
+            Math.max(loadStartNanos, firstNanos - CATCH_UP_NANOS), firstNanos - 1, hasHostOutside)
+        && truth.holdsThroughout(
+            firstNanos, lastNanos - 1, hasHostOutside.or(situation -> situation.hosts().isEmpty()));
   }
 }

@@ -112,6 +112,12 @@ final class HistoryChecker {
                 nowNanos, NodeAddresses.NO_NODE, Records.FaultMarker.read(event)));
       } else if (event.getType() == EventType.FAILURE) {
         clusterStage.getViolations().addFailure(event);
+      } else if (event.getType() == EventType.NOTE
+          && Records.readNote(event).equals(Records.UNCHECKED_TRANSFERS_NOTE)) {
+        clusterStage
+            .getViolations()
+            .addUndecidedCheck(
+                "S12: the coins in transit were not checked, because a network fault lasted or the cluster did not converge");
       } else if (event.getNode() != NodeAddresses.NO_NODE) {
         throw new IllegalStateException(
             "an event of type="

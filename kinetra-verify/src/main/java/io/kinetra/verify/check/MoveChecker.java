@@ -98,6 +98,10 @@ final class MoveChecker {
         report(loss.origin(), loss.problem());
       }
     }
+    if (!waitingMoves.isEmpty()) {
+      violations.addUndecidedCheck(
+          "S6: the run ended while a moved state waited for the store; end the stall 10 s earlier");
+    }
   }
 
   /** A state that has not arrived, and needs a stalled store, gets its time after that stall. */

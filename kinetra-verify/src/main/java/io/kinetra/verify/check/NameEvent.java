@@ -10,6 +10,7 @@ import io.kinetra.trace.ReplicaStep;
 import io.kinetra.trace.RequestResult;
 import io.kinetra.trace.StateChange;
 import io.kinetra.trace.WorkloadNames;
+import io.kinetra.verify.model.ViewHistory;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,14 @@ sealed interface NameEvent {
 
   /** The node now sends the name's messages to {@code target}. */
   record Route(long timeNanos, int node, long nameId, int target) implements NameEvent {}
+
+  /** A start of an actor that may be replicated, with the id of its {@link ReplicaStep}s. */
+  record Hosting(long timeNanos, int node, long nameId, int generation, long fencingToken)
+      implements NameEvent {
+    long hostKey() {
+      return ViewHistory.toKey(node, generation);
+    }
+  }
 
   /** A step of a replicated actor. */
   record Replica(long timeNanos, int node, ReplicaStep step) implements NameEvent {}

@@ -36,6 +36,7 @@ final class NameStage {
   private final UnknownOutcomes unknownOutcomes;
   private final CheckpointChecker checkpoints;
   private final ReplicaChecker replicas;
+  private final StateHosts stateHosts = new StateHosts();
   private final StoreWaits storeWaits;
   private final MoveChecker moves;
   private final OneWayChecker oneWayMessages;
@@ -65,8 +66,8 @@ final class NameStage {
     settledFailures = new SettledFailures(context, truth, names);
     unknownOutcomes = new UnknownOutcomes(names);
     checkpoints = new CheckpointChecker(context.getLimits(), violations);
-    replicas = new ReplicaChecker(context, cluster, violations);
-    storeWaits = new StoreWaits(context, cluster);
+    replicas = new ReplicaChecker(context, cluster, stateHosts, violations);
+    storeWaits = new StoreWaits(context, cluster, names, stateHosts);
     moves = new MoveChecker(context, cluster, names, storeWaits, replicas, violations);
     MessagePaths paths = new MessagePaths(context.getLimits(), cluster.getFailures(), names);
     oneWayMessages = new OneWayChecker(context, cluster, names, paths, violations);
@@ -82,8 +83,10 @@ final class NameStage {
     events.sort(NameEvent.ORDER);
     for (NameEvent event : events) {
       checkDeferred(event.timeNanos());
+      storeWaits.checkDrains(event.timeNanos());
       apply(event, outboxes);
     }
+    storeWaits.checkDrains(Limits.NEVER);
     outboxes.forEach(outbox -> outbox.forEachReply(shard, overload::onReply));
     checkDeferred(isFinal ? Limits.NEVER : endNanos);
     duplicates.check(endNanos, isFinal);
@@ -190,8 +193,11 @@ final class NameStage {
     } else if (event instanceof NameEvent.CountedDrop drop) {
       countedDrops.onDrop(drop);
     } else if (event instanceof NameEvent.Replica step) {
+      stateHosts.onStep(step.step());
       replicas.onStep(step);
       storeWaits.onStep(step);
+    } else if (event instanceof NameEvent.Hosting hosting) {
+      stateHosts.onHosting(hosting);
     } else if (event instanceof NameEvent.Route route) {
       oneWayMessages.onRoute(route);
     } else {

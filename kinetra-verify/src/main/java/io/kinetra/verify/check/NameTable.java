@@ -4,6 +4,8 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.verify.model.Limits;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The activations of one shard's names, newest first. An ended one is remembered for a while. */
@@ -37,6 +39,13 @@ final class NameTable {
       activation = activation.previous;
     }
     return activation;
+  }
+
+  /** Returns the remembered activations on {@code host}, in no particular order. */
+  Stream<Activation> listActivations(int host) {
+    return newestByName.values().stream()
+        .flatMap(newest -> Stream.iterate(newest, Objects::nonNull, older -> older.previous))
+        .filter(activation -> activation.getHost() == host);
   }
 
   void apply(NameEvent.Transition transition) {

@@ -10,6 +10,7 @@ import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.LocalViolation;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.OneWayStep;
+import io.kinetra.trace.PairRecord;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RegistrationStep;
@@ -136,6 +137,7 @@ final class NodeStage {
           state.process.getGenerations().onDataGeneration(nowNanos, Records.readGeneration(event));
       case REGISTRATION -> onRegistration(nowNanos, node);
       case DRAIN -> outbox.add(new ClusterEvent.Drain(nowNanos, node, DrainStep.read(event)));
+      case PAIRS -> outbox.add(new ClusterEvent.Pairs(nowNanos, node, PairRecord.readAll(event)));
       case FAULT, PHASE, CONDITION, FAILURE, TELL, CALLER, MOVE, STEP, EXCEPTION -> {}
     }
   }
@@ -206,6 +208,9 @@ final class NodeStage {
               change.stopReason()));
     }
     boolean isStart = change.event() == ActorEvent.STARTED;
+    if (isStart) {
+      addHosting(nowNanos, node, change);
+    }
     if (activation != null
         && (isStart || state.host.findActivation(change.fencingToken()) == null)
         && change.kindName().startsWith(WorkloadNames.SLOW_KIND_PREFIX)) {
@@ -214,6 +219,18 @@ final class NodeStage {
     }
     if (hadSuspended != state.host.hasSuspended()) {
       outbox.add(new ClusterEvent.Suspension(nowNanos, node, !hadSuspended));
+    }
+  }
+
+  private void addHosting(long nowNanos, int node, Records.ActorChange start) {
+    String text = start.name().text();
+    long nameId = text == null ? start.name().id() : WorkloadNames.parseInputActor(text);
+    if (text == null
+        ? context.getManifest().checks().isReplicated()
+        : nameId != WorkloadNames.NO_ID) {
+      outbox.add(
+          nameId,
+          new NameEvent.Hosting(nowNanos, node, nameId, start.generation(), start.fencingToken()));
     }
   }
 

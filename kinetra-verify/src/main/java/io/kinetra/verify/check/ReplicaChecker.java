@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An output that anyone has received was confirmed. So each activation with a higher token must
  * start with that state or a later writer's, unless one between them was told of a loss. And each
- * loss needs failures that {@link FailureBursts} does not count as a single one. If a single one
- * has destroyed a quorum with its disks, the refusal must offer every confirmed change.
+ * loss needs failures that {@link FailureBursts} does not count as a single one, among them those
+ * of the name's own host and holder. If a single one has destroyed a quorum with its disks, the
+ * refusal must offer every confirmed change.
  */
 final class ReplicaChecker {
   /** A fenced activation's late output is compared with this many successors. */
@@ -29,9 +30,15 @@ final class ReplicaChecker {
    * A loss, and the latest earlier time at which the name was known to have its state.
    *
    * @param lacksChanges whether the newest state that was left is behind a received output
+   * @param hostKeys the name's {@link StateHosts} at that time
    */
   private record Loss(
-      long nameId, long intactNanos, long timeNanos, int node, boolean lacksChanges) {}
+      long nameId,
+      long intactNanos,
+      long timeNanos,
+      int node,
+      boolean lacksChanges,
+      List<Long> hostKeys) {}
 
   private static final class History {
     final NavigableMap<Long, ReplicaStep> startsByToken = new TreeMap<>();
@@ -49,12 +56,15 @@ final class ReplicaChecker {
 
   private final CheckContext context;
   private final ClusterStage cluster;
+  private final StateHosts hosts;
   private final Violations violations;
   private final Long2ObjectOpenHashMap<History> historiesByName = new Long2ObjectOpenHashMap<>();
   private final List<Loss> losses = new ArrayList<>();
   private long restoreCount;
 
-  ReplicaChecker(CheckContext context, ClusterStage cluster, Violations violations) {
+  ReplicaChecker(
+      CheckContext context, ClusterStage cluster, StateHosts hosts, Violations violations) {
+    this.hosts = hosts;
     this.context = context;
     this.cluster = cluster;
     this.violations = violations;
@@ -83,8 +93,7 @@ final class ReplicaChecker {
 
   /** Notes refusals as {@code STATE_LOST} whose names are not traced. */
   void onUntracedRefusals(NameEvent.UntracedLosses event) {
-    losses.add(
-        new Loss(WorkloadNames.NO_ID, Limits.LONG_AGO, event.timeNanos(), event.node(), false));
+    addLoss(WorkloadNames.NO_ID, Limits.LONG_AGO, event, false);
   }
 
   /** Returns whether the name's state has been reported as lost at any time since the given one. */
@@ -100,8 +109,7 @@ final class ReplicaChecker {
     Map.Entry<Long, Version> receipt = history.receiptsByToken.lastEntry();
     if (receipt != null && step.version().isBehind(receipt.getValue()) && !history.lacksChanges) {
       history.lacksChanges = true;
-      losses.add(
-          new Loss(step.nameId(), history.intactNanos, event.timeNanos(), event.node(), true));
+      addLoss(step.nameId(), history.intactNanos, event, true);
     }
   }
 
@@ -109,8 +117,19 @@ final class ReplicaChecker {
     History history = getHistory(nameId);
     if (!history.isLost) {
       history.isLost = true;
-      losses.add(new Loss(nameId, history.intactNanos, event.timeNanos(), event.node(), false));
+      addLoss(nameId, history.intactNanos, event, false);
     }
+  }
+
+  private void addLoss(long nameId, long intactNanos, NameEvent event, boolean lacksChanges) {
+    losses.add(
+        new Loss(
+            nameId,
+            intactNanos,
+            event.timeNanos(),
+            event.node(),
+            lacksChanges,
+            hosts.listHostKeys(nameId)));
   }
 
   /** Returns the number of starts that had to have a received state, and were told of no loss. */
@@ -133,8 +152,12 @@ final class ReplicaChecker {
       // Without such a recovery, the name's first loss is the violation.
       boolean isAfterRecovery =
           bursts.hasRecoveryWithoutDisks(loss.intactNanos(), loss.timeNanos());
-      if (isAfterRecovery == loss.lacksChanges()
-          && !bursts.hasGreaterFailure(loss.intactNanos(), loss.timeNanos())) {
+      boolean isGreater = bursts.hasGreaterFailure(loss.intactNanos(), loss.timeNanos());
+      boolean isExplained =
+          loss.nameId() == WorkloadNames.NO_ID
+              ? isGreater
+              : bursts.hasGreaterFailureOf(loss.hostKeys(), loss.intactNanos(), loss.timeNanos());
+      if (isAfterRecovery == loss.lacksChanges() && !isExplained) {
         String name =
             loss.nameId() == WorkloadNames.NO_ID
                 ? "(untraced)"
@@ -144,9 +167,12 @@ final class ReplicaChecker {
             loss.timeNanos(),
             loss.node(),
             name,
-            "name=%s has lost %s, although at most one process, machine or zone at a time has failed since its start at time_ns=%d",
+            "name=%s has lost %s, although %s since its start at time_ns=%d",
             name,
             loss.lacksChanges() ? "confirmed changes" : "its state",
+            isGreater
+                ? "its host has not failed together with a holder"
+                : "at most one process, machine or zone at a time has failed",
             loss.intactNanos());
       }
     }

@@ -2,16 +2,18 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
+import io.kinetra.trace.CheckSettings;
 import io.kinetra.trace.ReplicaStep;
 import io.kinetra.verify.model.FailureHistory.Stall;
 import io.kinetra.verify.model.Limits;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * Finds what a stalled store explains for one shard's replicated names. A name needs the store to
- * begin and to end, after a greater failure, and while its host has no backup. Otherwise it must
- * answer, move and fail over without the store.
+ * begin and to end, after a recovery or a greater failure of its own host and holder, and while its
+ * host has no backup. Otherwise it must answer, move and fail over without the store.
  */
 final class StoreWaits {
   /** A failed store call is repeated within this time. */
@@ -32,9 +34,14 @@ final class StoreWaits {
 
   private final CheckContext context;
   private final ClusterStage cluster;
+  private final NameTable names;
+  private final StateHosts hosts;
+  private int checkedDrainCount;
   private final Long2ObjectOpenHashMap<NameState> statesByName = new Long2ObjectOpenHashMap<>();
 
-  StoreWaits(CheckContext context, ClusterStage cluster) {
+  StoreWaits(CheckContext context, ClusterStage cluster, NameTable names, StateHosts hosts) {
+    this.names = names;
+    this.hosts = hosts;
     this.context = context;
     this.cluster = cluster;
   }
@@ -68,7 +75,7 @@ final class StoreWaits {
     return !call.isLookup()
         && call.refusal() != Refusal.OVERLOADED
         && listStalls(call.startNanos() - RETRY_NANOS, call.timeNanos())
-            .anyMatch(stall -> needsStore(getState(call.nameId()), stall, call.timeNanos()));
+            .anyMatch(stall -> needsStore(call.nameId(), stall, call.timeNanos()));
   }
 
   /**
@@ -78,10 +85,37 @@ final class StoreWaits {
    */
   long findWaitEndNanos(Activation origin, long endNanos) {
     return listStalls(origin.stateNanos - RETRY_NANOS, endNanos)
-        .filter(stall -> needsStore(getState(origin.nameId), stall, endNanos))
+        .filter(stall -> needsStore(origin.nameId, stall, endNanos))
         .mapToLong(Stall::endNanos)
         .max()
         .orElse(Limits.LONG_AGO);
+  }
+
+  /** Tells each drain that failed before {@code nowNanos} whether its actors needed the store. */
+  void checkDrains(long nowNanos) {
+    List<DrainChecker.StalledDrain> drains = cluster.getDrains().getStalledDrains();
+    for (;
+        checkedDrainCount < drains.size() && drains.get(checkedDrainCount).endNanos() < nowNanos;
+        checkedDrainCount++) {
+      DrainChecker.StalledDrain drain = drains.get(checkedDrainCount);
+      if (names.listActivations(drain.node()).anyMatch(actor -> delaysDrain(actor, drain))) {
+        drain.needsStore().set(true);
+      }
+    }
+  }
+
+  /** A replicated actor that has ended is no excuse, since its holders can complete its row. */
+  private boolean delaysDrain(Activation actor, DrainChecker.StalledDrain drain) {
+    CheckSettings checks = context.getManifest().checks();
+    long endNanos = actor.hasEnded() ? actor.stateNanos : actor.process.getEndNanos();
+    return drain.stalls().stream()
+        .filter(stall -> endNanos >= stall.startNanos() - RETRY_NANOS)
+        .anyMatch(
+            stall ->
+                actor.nameId >= 0 && checks.isReplicated()
+                    ? (!actor.hasEnded() || actor.stopReason == StopReason.MIGRATED)
+                        && needsStore(actor.nameId, stall, drain.endNanos())
+                    : actor.nameId < 0 || !checks.hasStorelessSessions());
   }
 
   /** Returns the stalls that had not ended at the first time, and had begun at the second. */
@@ -91,7 +125,8 @@ final class StoreWaits {
         .filter(stall -> stall.endNanos() >= minEndNanos && stall.startNanos() <= maxStartNanos);
   }
 
-  private boolean needsStore(NameState state, Stall stall, long timeNanos) {
+  private boolean needsStore(long nameId, Stall stall, long timeNanos) {
+    NameState state = getState(nameId);
     // A name that has answered well after a greater failure has its state and its copies again.
     long intactNanos =
         Math.max(
@@ -109,7 +144,14 @@ final class StoreWaits {
                 situation ->
                     situation.hosts().stream().filter(cluster.getViews()::isHost).limit(2).count()
                         > 1)
-        || new FailureBursts(context, cluster).hasGreaterFailure(intactNanos, timeNanos);
+        || hasLostCopies(nameId, intactNanos, timeNanos);
+  }
+
+  /** A recovery begins a new epoch of the store, in which every open row is written again. */
+  private boolean hasLostCopies(long nameId, long intactNanos, long timeNanos) {
+    FailureBursts bursts = new FailureBursts(context, cluster);
+    return bursts.hasRecovery(intactNanos, timeNanos)
+        || bursts.hasGreaterFailureOf(hosts.listHostKeys(nameId), intactNanos, timeNanos);
   }
 
   private NameState getState(long nameId) {

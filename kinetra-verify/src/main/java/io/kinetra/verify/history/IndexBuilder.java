@@ -199,6 +199,7 @@ public final class IndexBuilder implements AutoCloseable {
           LEDGER,
           GENERATION,
           DRAIN,
+          PAIRS,
           REGISTRATION -> {}
     }
   }

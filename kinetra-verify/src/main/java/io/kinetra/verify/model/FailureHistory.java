@@ -41,10 +41,17 @@ public final class FailureHistory {
       this.generation = generation;
       this.startNanos = startNanos;
     }
+
+    public boolean isGap() {
+      return generation == 0 && !hasCrashed && !hasLeft;
+    }
   }
 
   /** A period in which the store did not answer. */
   public record Stall(long startNanos, long endNanos) {}
+
+  /** {@code hiddenNodes} ran, but were frozen or had no good link to the recovery's coordinator. */
+  private record Recovery(long timeNanos, int viewNumber, BitSet hiddenNodes) {}
 
   private record Pause(int node, long startNanos, long endNanos) {}
 
@@ -62,6 +69,7 @@ public final class FailureHistory {
   private final List<Pause> pauses = new ArrayList<>();
   private final List<Stall> stalls = new ArrayList<>();
   private final List<Long> diskLossRecoveryNanos = new ArrayList<>();
+  private final List<Recovery> recoveries = new ArrayList<>();
   private int activeStallCount;
 
   /** The running nodes whose latest view is below wire version 6, and so has no backups. */
@@ -165,6 +173,32 @@ public final class FailureHistory {
     } else if (activeStallCount == 0 && !stalls.isEmpty()) {
       stalls.add(new Stall(stalls.remove(stalls.size() - 1).startNanos(), nowNanos));
     }
+  }
+
+  /** Notes the first installation of the view with which a recovery begins. */
+  public void onRecovery(long nowNanos, int viewNumber, BitSet hiddenNodes) {
+    recoveries.add(new Recovery(nowNanos, viewNumber, hiddenNodes));
+  }
+
+  public boolean hasRecovery(long startNanos, long endNanos) {
+    return recoveries.stream()
+        .anyMatch(
+            recovery -> recovery.timeNanos() >= startNanos && recovery.timeNanos() <= endNanos);
+  }
+
+  /**
+   * Returns whether only a recovery ended the generation: it did not crash, no earlier view evicted
+   * it, and it was not hidden from that recovery.
+   */
+  public boolean isEndedByRecovery(Failure failure) {
+    return !failure.hasCrashed
+        && failure.generation != 0
+        && recoveries.stream()
+            .filter(recovery -> recovery.viewNumber() > failure.generation)
+            .findFirst()
+            .filter(recovery -> recovery.timeNanos() <= failure.firstRemovalNanos)
+            .filter(recovery -> failure.node < 0 || !recovery.hiddenNodes().get(failure.node))
+            .isPresent();
   }
 
   /** Notes that an operator recovers a cluster which lost disks have left without a quorum. */

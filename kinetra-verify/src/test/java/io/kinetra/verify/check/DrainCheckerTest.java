@@ -1,8 +1,16 @@
 package io.kinetra.verify.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kinetra.api.Refusal;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.trace.Impairment;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.ReplicaStep;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DrainCheckerTest {
   private static final String MESSAGE = "failed, although another node could have taken its actors";
@@ -22,6 +30,59 @@ class DrainCheckerTest {
   @Test
   void acceptsAFailureSoonAfterAFault() {
     failDrain(4, 1).partition(11, 24, 4).assertAccepted(50);
+  }
+
+  @Test
+  void rejectsAFailureIfTheFirstFaultCameAfter15Seconds() {
+    failDrain(4, 1).process(35, 1, ProcessEvent.CRASH).assertRejected(41, "S6", MESSAGE);
+  }
+
+  @Test
+  void rejectsAFailureBesideAFaultThatImpairsNoHost() {
+    Impairment duplication =
+        Impairment.of(
+            Impairment.Kind.DUPLICATE,
+            ScriptedHistory.range(0, 1),
+            ScriptedHistory.range(1, 2),
+            0.1);
+
+    failDrain(4, 1).impair(11, 24, duplication).assertRejected(50, "S6", MESSAGE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0", "3, 1"})
+  void acceptsAStallOnlyIfAnActorOfTheNodeMayNeedTheStore(int host, int violationCount) {
+    history.actor(1, host, 1, ActorEvent.STARTED).stallStore(8, 45);
+
+    assertThat(failDrain(4, 1).check(50).violations()).hasSize(violationCount);
+  }
+
+  @Test
+  void rejectsAStallAsTheCauseForActorsWithoutAStore() {
+    history.useWorkload().actor(1, 4, 1, ActorEvent.STARTED).stallStore(8, 45);
+
+    failDrain(4, 1).assertRejected(50, "S6", MESSAGE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "46, 0"})
+  void acceptsAStallOnlyForAReplicatedActorThatHasNotBegunToServe(
+      double outputSeconds, int violationCount) {
+    history.useReplicatedWorkload().setWireVersion(0, 6).stallStore(8, 45);
+    ReplicaStep output =
+        new ReplicaStep(
+            ReplicaStep.Kind.RECEIVED,
+            ScriptedHistory.NAME_ID,
+            0,
+            new ReplicaStep.Version(1, 0, 0));
+    history
+        .actor(1, 4, 1, ActorEvent.STARTED)
+        .atNode(
+            outputSeconds,
+            0,
+            trace -> trace.recordReplicaStep(ScriptedHistory.toNanos(outputSeconds), output));
+
+    assertThat(failDrain(4, 1).check(50).violations()).hasSize(violationCount);
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveCheckerTest {
@@ -61,6 +62,17 @@ class MoveCheckerTest {
   void rejectsAReplicatedSuccessorWithoutStateDespiteALaterCrashOffItsPath(double startSeconds) {
     startReplicatedSuccessor(startSeconds).process(14, 2, ProcessEvent.CRASH);
     history.assertRejected(20, "S6", "no activation began with it");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "0, 1"})
+  void comparesTheStateBehindASuccessorThatMovedOnWithoutIt(
+      long inheritedCount, int violationCount) {
+    startReplicatedSuccessor(5.1).stopActor(5.2, 1, 2, StopReason.MIGRATED);
+    history.actor(5.3, 2, 3, ActorEvent.STARTED);
+    history.changeState(5.4, 2, 3, StateChange.Step.INHERITED, inheritedCount);
+
+    assertThat(history.check(20).violations()).hasSize(violationCount);
   }
 
   @Test

@@ -3,6 +3,9 @@ package io.kinetra.verify.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.event.ActorEvent;
 import io.kinetra.scenario.DiskState;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.trace.LoadSample;
@@ -23,9 +26,10 @@ class ReplicaCheckerTest {
   private static final String UNANNOUNCED = "was told of no loss";
   private static final String UNEXPLAINED = "has lost its state, although";
 
-  private final ScriptedHistory history = new ScriptedHistory();
+  private final ScriptedHistory history = new ScriptedHistory().useReplicatedWorkload();
 
   ReplicaCheckerTest() {
+    history.setPair(0.5, 4, 3, 2).actor(1, 4, 10, ActorEvent.STARTED);
     addStep(1, Kind.STARTED, 10, Version.INITIAL);
     addStep(2, Kind.RECEIVED, 0, new Version(10, 5, 0));
     addStep(3, Kind.RECEIVED, 0, new Version(10, 0, 2));
@@ -90,6 +94,83 @@ class ReplicaCheckerTest {
     addStep(11, Kind.STARTED, 30, Version.INITIAL);
 
     assertThat(listMessages(12)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 2, 0", "4, 1, 1", "3, 2, 1", "1, 3, 1"})
+  void acceptsALossOnlyIfTheHostAndOneOfItsHoldersHaveFailed(
+      int firstNode, int secondNode, int violationCount) {
+    crash(5, firstNode);
+    crash(6, secondNode);
+    addStep(10, Kind.REFUSED, 0, Version.INITIAL);
+
+    assertThat(listMessages(12)).hasSize(violationCount);
+  }
+
+  @Test
+  void rejectsALossAfterTheFailureOfAFormerHolder() {
+    history.setPair(4, 4, 2, 1);
+    crash(5, 4);
+    crash(6, 3);
+    addStep(10, Kind.REFUSED, 0, Version.INITIAL);
+
+    assertThat(listMessages(12)).singleElement().asString().contains("together with a holder");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 0", "20, 1"})
+  void countsAFormerHostUntilItsSuccessorHasAnOutput(long writerToken, int violationCount) {
+    history.stopActor(4, 4, 10, StopReason.MIGRATED).actor(4.1, 1, 20, ActorEvent.STARTED);
+    addStep(4.2, Kind.RECEIVED, 0, new Version(writerToken, 5, 2));
+    crash(5, 4);
+    crash(6, 3);
+    addStep(10, Kind.REFUSED, 0, Version.INITIAL);
+
+    assertThat(listMessages(12)).hasSize(violationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0", "1, 1"})
+  void judgesAnInputActorByItsOwnHost(int host, int violationCount) {
+    history.actor(2, host, ActorKey.of("inputs", "workload-input-2"), 11, ActorEvent.STARTED);
+    crash(5, 4);
+    crash(6, 3);
+    ReplicaStep step =
+        new ReplicaStep(Kind.REFUSED, WorkloadNames.getInputActorId(2), 0, Version.INITIAL);
+    history.atNode(10, 0, trace -> trace.recordReplicaStep(ScriptedHistory.toNanos(10), step));
+
+    assertThat(listMessages(12)).hasSize(violationCount);
+  }
+
+  @Test
+  void countsNoSurvivorOfARecoveryAsFailed() {
+    crash(5, 4);
+    history.recoverMembers(9, List.of(0, 1, 2, 3));
+    addStep(10, Kind.REFUSED, 0, Version.INITIAL);
+
+    assertThat(listMessages(12)).singleElement().asString().contains(UNEXPLAINED);
+  }
+
+  @Test
+  void countsAMemberThatWasHiddenFromARecoveryAsFailed() {
+    crash(5, 4);
+    history.partition(5, 20, 3).recoverMembers(9, List.of(0, 1, 2));
+    addStep(10, Kind.REFUSED, 0, Version.INITIAL);
+
+    assertThat(listMessages(12)).isEmpty();
+  }
+
+  /** The first of two machines has three of the five voters. */
+  @ParameterizedTest
+  @CsvSource({"2, 1", "5, 0"})
+  void countsTheCrashOfTheMachineWithTheQuorumAsSingle(int machineCount, int violationCount) {
+    history.useMachines(machineCount);
+    IntStream.range(0, 3).forEach(node -> crash(8, node));
+    history.recoverMembers(12, List.of(3, 4));
+    ReplicaStep step = new ReplicaStep(Kind.REFUSED, 7, 0, Version.INITIAL);
+    history.atNode(13, 3, trace -> trace.recordReplicaStep(ScriptedHistory.toNanos(13), step));
+
+    assertThat(listMessages(14)).hasSize(violationCount);
   }
 
   @Test

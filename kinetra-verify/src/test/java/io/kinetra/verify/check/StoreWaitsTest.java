@@ -6,13 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.event.ActorEvent;
-import io.kinetra.scenario.FaultEffect;
-import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.ReplicaStep;
 import io.kinetra.trace.ReplicaStep.Kind;
 import io.kinetra.trace.ReplicaStep.Version;
 import io.kinetra.trace.StateChange;
+import io.kinetra.verify.report.Report;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,11 +35,13 @@ class StoreWaitsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, true", "30, false"})
-  void explainsAnOutageOnlyIfTheNameHasNotAnsweredSinceAGreaterFailure(
-      double outputSeconds, boolean isExplained) {
-    history.process(5, 3, ProcessEvent.CRASH).process(5, 4, ProcessEvent.CRASH);
-    history.changeView(9, List.of(0, 1, 2), List.of(0, 1, 2)).setWireVersion(9, 6);
+  @CsvSource({"3, 1, true", "30, 1, false", "3, 3, false"})
+  void explainsAnOutageOnlyIfTheNameHasNotAnsweredSinceItsHostAndHolderFailed(
+      double outputSeconds, int crashedNode, boolean isExplained) {
+    history.setPair(1, 1, 4, 2);
+    history.process(5, crashedNode, ProcessEvent.CRASH).process(5, 4, ProcessEvent.CRASH);
+    List<Integer> survivors = List.of(0, 2, 4 - crashedNode);
+    history.changeView(9, survivors.stream().sorted().toList(), survivors).setWireVersion(9, 6);
     addStep(outputSeconds, Kind.RECEIVED);
 
     assertThat(isOutageReported()).isEqualTo(!isExplained);
@@ -49,6 +50,14 @@ class StoreWaitsTest {
   @Test
   void requiresTheStateOfAMoveOnceTheStoreIsBack() {
     stallMove().assertRejected(50, "S6", "no activation began with it");
+  }
+
+  @Test
+  void leavesAMoveUndecidedIfTheRunEndsDuringItsStall() {
+    Report report = stallMove().assertAccepted(25);
+
+    assertThat(report.inconclusiveReasons())
+        .anyMatch(reason -> reason.contains("waited for the store"));
   }
 
   @ParameterizedTest
@@ -76,12 +85,12 @@ class StoreWaitsTest {
   private ScriptedHistory stallMove() {
     history.changeState(1, 1, 1, StateChange.Step.INHERITED, 0);
     history.handle(2, 1, 1, 0).reply(2.1, 1, 1, 0, 1);
-    stallStore(4, 30);
+    history.stallStore(4, 30);
     return history.stopActor(5, 1, 1, StopReason.MIGRATED).actor(5.1, 2, 2, ActorEvent.STARTED);
   }
 
   private boolean isOutageReported() {
-    stallStore(40, 65);
+    history.stallStore(40, 65);
     for (int index = 0; index < 40; index++) {
       history.refuse(41 + index / 2.0, index, Refusal.UNAVAILABLE);
     }
@@ -92,16 +101,5 @@ class StoreWaitsTest {
   private void addStep(double seconds, Kind kind) {
     ReplicaStep step = new ReplicaStep(kind, ScriptedHistory.NAME_ID, 0, new Version(1, 0, 0));
     history.atNode(seconds, 0, trace -> trace.recordReplicaStep(toNanos(seconds), step));
-  }
-
-  private void stallStore(double startSeconds, double endSeconds) {
-    for (double seconds : List.of(startSeconds, endSeconds)) {
-      history.add(
-          seconds,
-          NodeAddresses.NO_NODE,
-          writer ->
-              writer.recordFault(
-                  toNanos(seconds), 0, seconds == startSeconds, FaultEffect.StoreStall.TYPE));
-    }
   }
 }

@@ -71,6 +71,7 @@ public final class EventText {
           VIOLATION,
           GENERATION,
           DRAIN,
+          PAIRS,
           REGISTRATION ->
           node + listFields(EventFields.describe(event));
     };

@@ -1,0 +1,28 @@
+package io.kinetra.verify.model;
+
+import io.kinetra.trace.PairRecord;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+
+/** The latest pair of each generation. Once that generation is removed, these are its heirs. */
+public final class PairHistory {
+  private final Long2ObjectOpenHashMap<PairRecord> pairsByHost = new Long2ObjectOpenHashMap<>();
+
+  public void addPair(PairRecord pair) {
+    pairsByHost.merge(
+        ViewHistory.toKey(pair.host().node(), pair.host().generation()),
+        pair,
+        (known, other) -> other.revision() > known.revision() ? other : known);
+  }
+
+  /** Returns whether the trace has no pair, as that of a replay or of release 0.4.0. */
+  public boolean isEmpty() {
+    return pairsByHost.isEmpty();
+  }
+
+  /** Returns the holders of the generation with the {@link ViewHistory#toKey} {@code hostKey}. */
+  public List<PairRecord.Incarnation> listHolders(long hostKey) {
+    PairRecord pair = pairsByHost.get(hostKey);
+    return pair == null ? List.of() : pair.holders();
+  }
+}
