@@ -57,7 +57,6 @@ export class History {
     statuses,
     events,
     nodeCount = NODES.length,
-    coreCount = 1,
     segments = [],
     streamDrops = [],
     failedMoves = [],
@@ -73,7 +72,6 @@ export class History {
     this.delivery = delivery;
     this.replay = replay;
     this.nodes = [...Array(nodeCount).keys()];
-    this.coreCount = coreCount;
     this.segments = segments;
     this.failedMoves = failedMoves;
     this.dropsByStream = groupBy(streamDrops, ({ token, actor }) => `${token} ${actor}`);

@@ -16,11 +16,8 @@ import { applyChecks, checkRecord } from "./verdicts.js";
 
 const MAX_PRINTED_VIOLATIONS = 3;
 const UPGRADE_NAMES = ["upgrade", "upgrade-sqlite"];
-const SCHEDULE_NAMES = [
-  ...Object.keys(SCHEDULES),
-  "durability",
-  ...(process.env.KINETRA_PREVIOUS_PACKAGE ? UPGRADE_NAMES : []),
-];
+const DURABILITY_NAMES = ["durability", "durability-old-wire"];
+const SCHEDULE_NAMES = [...Object.keys(SCHEDULES), ...DURABILITY_NAMES, ...UPGRADE_NAMES];
 const DURABILITY_FILE = "durability-v1.json";
 
 /**
@@ -42,8 +39,9 @@ async function recordPhases(directory, run) {
  */
 async function recordRun(directory, basePort, scheduleName) {
   console.error(`output: ${directory}`);
-  if (scheduleName === "durability") {
-    return recordPhases(directory, new DurabilityRun(directory, basePort));
+  if (DURABILITY_NAMES.includes(scheduleName)) {
+    const startsWithOldWire = scheduleName === "durability-old-wire";
+    return recordPhases(directory, new DurabilityRun(directory, basePort, startsWithOldWire));
   }
   if (UPGRADE_NAMES.includes(scheduleName)) {
     if (!existsSync(PREVIOUS_RELEASE)) {

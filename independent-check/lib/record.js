@@ -10,6 +10,7 @@ import { readSegments } from "./streams/record.js";
  * @property {string} actor
  * @property {number} node the index of the gateway's node
  * @property {string} connection a WebSocket's name, or "http"
+ * @property {string} [thread] with several cores, the gateway thread that passed it to its core
  * @property {number} sentMs
  * @property {number} [endedMs]
  * @property {string} [outcome] ok, refused, unknown, or disconnected if no answer arrived
@@ -99,6 +100,12 @@ export function readRecord(directory) {
     throw new Error(`clients.json has version=${version}; expected 1 to ${FORMAT_VERSION}`);
   }
   const cores = indexCores(addresses, record.coreCount ?? 1);
+  const threadsById = new Map(
+    readEvents(directory, "gateway-threads", cores).map(({ count, detail }) => [count, detail]),
+  );
+  for (const request of record.requests) {
+    request.thread = threadsById.get(request.id);
+  }
   return {
     statuses: [],
     ...record,

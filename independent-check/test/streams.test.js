@@ -75,6 +75,20 @@ const CORRUPTIONS = [
 
 testChecks({ ...STREAM_CHECKS, ...BYSTANDER_CHECKS, ...ROUTER_CHECKS }, createRecord, CORRUPTIONS);
 
+test("bystanders-serve judges an HTTP call by the answers that its own core has had", () => {
+  const { record, call } = createRecord();
+  record.coreCount = 2;
+  record.requests.forEach((request) => (request.thread = "7"));
+  call.outcome = "unknown";
+  const countViolations = () => checkRecord(record, BYSTANDER_CHECKS).at(-1)?.violations.length;
+
+  assert.equal(countViolations(), 1);
+  call.thread = "8";
+  assert.equal(countViolations(), 0);
+  call.thread = undefined;
+  assert.equal(countViolations(), 1);
+});
+
 test("stream-complete accepts only an uncounted loss at a source that fails just after a move", () => {
   const { record, target, kill } = createRecord();
   const position = { sequence: 300, sentMs: 3_000, handledMs: 3_001 };

@@ -1,4 +1,4 @@
-// Three nodes with the default settings and their PostgreSQL server, as an operator controls them.
+// Three nodes and their PostgreSQL server, as an operator controls them.
 import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { Postgres } from "../postgres.js";
@@ -15,7 +15,8 @@ export const listNames = (nodes) => nodes.map((node) => `node-${node}`);
 
 export class Deployment {
   version = 1;
-  hasNextWireVersion = false;
+  /** False sets `wire.max_version` to 4; all other settings are the defaults. */
+  hasNextWireVersion = true;
   applicationJar = APPLICATION_JAR;
   #directory;
   #firstBasePort;

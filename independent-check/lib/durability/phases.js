@@ -7,24 +7,6 @@ import { Writers } from "./writers.js";
 /** @import { DurabilityRecord, Phase } from "./checks.js" */
 
 const RESTART_EXIT_STATUS = 75;
-const STOPPED_EXIT_STATUS = 3;
-const FAILING_ALARM_STOP =
-  /^kinetra: \S+ is unhealthy: 1 exceptions, the last in alarm\/failing-\d+: java\.lang\.IllegalStateException: reminder=failing always throws\nThe restart has stopped .*`kinetra cluster restart (?<addresses>[^`]+)`$/m;
-
-/**
- * Returns the addresses that a stopped `cluster restart` has restarted. Throws unless it has
- * stopped at an alarm that always throws, which its guard may do. The guard names only the last
- * exception, so several fail the run.
- *
- * @param {{exitStatus: number, output: string}} result
- */
-export function parseStoppedRestart({ exitStatus, output }) {
-  const addresses = FAILING_ALARM_STOP.exec(output)?.groups?.addresses;
-  if (exitStatus !== STOPPED_EXIT_STATUS || !addresses) {
-    throw new Error(`cluster restart failed with exitStatus=${exitStatus}: ${output}`);
-  }
-  return addresses.split(" ");
-}
 
 export class PhasedRun {
   writers = new Writers();
@@ -83,22 +65,7 @@ export class PhasedRun {
       phase.drainStatuses.push(exitStatus === RESTART_EXIT_STATUS ? 0 : exitStatus || null);
       this.deployment.startNode(node);
     });
-    await Promise.all([this.#runRestartCommands(), ...restarts]);
-  }
-
-  /** After a stop at a failing alarm, continues with the remaining nodes and the same guard. */
-  async #runRestartCommands() {
-    let remaining = NODES.map((node) => this.deployment.getAddress(node));
-    let result = await this.deployment.tryClusterCommand("restart");
-    while (result.exitStatus !== 0) {
-      const restarted = parseStoppedRestart(result);
-      console.error(`guard: cluster restart stopped at a failing alarm after ${restarted}`);
-      remaining = remaining.filter((address) => !restarted.includes(address));
-      if (remaining.length === 0) {
-        return;
-      }
-      result = await this.deployment.tryClusterCommand("restart", ...remaining);
-    }
+    await Promise.all([this.deployment.runClusterCommand("restart"), ...restarts]);
   }
 
   /** Stops the clients, and reads every state from restarted nodes. */

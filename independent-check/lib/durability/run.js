@@ -1,4 +1,4 @@
-// Three nodes with the default settings save to PostgreSQL, while an operator loses and restores them.
+// Three nodes save to PostgreSQL, while an operator loses and restores them.
 import { setTimeout as sleep } from "node:timers/promises";
 import { KEY_FILE } from "../processes.js";
 import { CURRENT_DISKS, NODES, PORTS_PER_NODE, listNames } from "./deployment.js";
@@ -16,6 +16,16 @@ const STATE_DIGEST_SQL =
   "SELECT count(*), md5(string_agg(actor::text, '' ORDER BY kind, name)) FROM kinetra_checkpoint_v1 actor WHERE kind NOT LIKE 'kinetra.%'";
 
 export class DurabilityRun extends PhasedRun {
+  /**
+   * @param {string} directory
+   * @param {number} basePort
+   * @param {boolean} startsWithOldWire whether the phases before `cluster restart` use wire version 4
+   */
+  constructor(directory, basePort, startsWithOldWire) {
+    super(directory, basePort);
+    this.deployment.hasNextWireVersion = !startsWithOldWire;
+  }
+
   async runPhases() {
     await this.deployment.postgres.start();
     await this.deployment.processes.run("key", "generate", KEY_FILE);

@@ -24,7 +24,6 @@ export class UpgradeRun extends PhasedRun {
     super(directory, basePort);
     this.#usesSqlite = usesSqlite;
     this.deployment.version = 2;
-    this.deployment.hasNextWireVersion = true;
     this.deployment.applicationJar = join(PREVIOUS_RELEASE, "application.jar");
     this.deployment.processes.release = PREVIOUS_RELEASE;
     if (usesSqlite) {

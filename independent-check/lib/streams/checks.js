@@ -123,11 +123,11 @@ export const BYSTANDER_CHECKS = {
     const answeredCalls = new Map();
     for (const request of history.requests) {
       const { operation, actor, node, sentMs, endedMs = Infinity } = request;
-      // Each core has its own routes, and only a WebSocket is known to stay on one core.
-      const caller = history.coreCount > 1 ? request.connection : node;
-      if (operation !== "call" || !actor.startsWith("counter/") || caller === "http") {
+      if (operation !== "call" || !actor.startsWith("counter/")) {
         continue;
       }
+      // Each core has its own routes, and each gateway thread serves one core.
+      const caller = request.thread === undefined ? node : `${node}/${request.thread}`;
       const answered = answeredCalls.get(`${caller} ${actor}`);
       const isDuringFault = faults.some(
         ({ startMs, endMs }) => startMs <= endedMs && sentMs <= endMs + DEADLINE_MS,
@@ -136,7 +136,7 @@ export const BYSTANDER_CHECKS = {
         yield [request.outcome === "ok", request, answered];
       }
       if (request.outcome === "ok") {
-        answeredCalls.set(`${caller} ${actor}`, request);
+        answeredCalls.set(`${caller} ${actor}`, request).set(`${node} ${actor}`, request);
       }
     }
   },

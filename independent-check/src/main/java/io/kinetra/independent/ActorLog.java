@@ -25,13 +25,18 @@ final class ActorLog {
   /** The time is the machine's monotonic clock, which the clients read too. */
   void append(ActorContext<?, ?> context, String type, long count, Object detail) {
     appendLine(
-        context, context.getSelf().toString(), context.getFencingToken(), type, count, detail);
+        context.getNodeAddress(),
+        context.getSelf().toString(),
+        context.getFencingToken(),
+        type,
+        count,
+        detail);
   }
 
   /** The line has {@code senderId} in the column of the token. */
   void appendDeadLetter(ActorSystem system, DeadLetter letter, long senderId, long id) {
     appendLine(
-        system,
+        system.getNodeAddress(),
         letter.kindName() + "/" + letter.getName(),
         senderId,
         "drop",
@@ -39,13 +44,18 @@ final class ActorLog {
         letter.reason() + " " + letter.detail().replaceAll("\\s", " "));
   }
 
+  /** Names the gateway thread that has read the request {@code id}. */
+  void appendThread(long id) {
+    appendLine("", "", 0, "read", id, Thread.currentThread().getId());
+  }
+
   private void appendLine(
-      ActorSystem system, String actor, long token, String type, long count, Object detail) {
+      String address, String actor, long token, String type, long count, Object detail) {
     String line =
         String.join(
             "\t",
             Long.toString(System.nanoTime()),
-            system.getNodeAddress(),
+            address,
             actor,
             Long.toString(token),
             type,

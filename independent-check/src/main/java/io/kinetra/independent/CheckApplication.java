@@ -145,10 +145,20 @@ public final class CheckApplication implements GatewayApplication {
 
   @Override
   public void configureRoutes(Routes routes) {
+    ActorLog threadLog =
+        System.getenv("CHECK_PARALLEL") == null ? null : new ActorLog("gateway-threads");
     for (ActorKind<Increment, Count> kind : kinds) {
       routes
           .expose(kind)
-          .addMethod("increment", Increment.class, (caller, body) -> body)
+          .addMethod(
+              "increment",
+              Increment.class,
+              (caller, body) -> {
+                if (threadLog != null) {
+                  threadLog.appendThread(body.id());
+                }
+                return body;
+              })
           .allowCreate()
           .allowWatch();
     }
