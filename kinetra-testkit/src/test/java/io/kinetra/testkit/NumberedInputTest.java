@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Numbered inputs to a log of words. Nodes 0 and 1 are the gateways, and node 2 is the first host.
@@ -325,6 +326,25 @@ class NumberedInputTest {
 
     assertThat(connection.events)
         .containsExactly("1 UNKNOWN", "2 APPLIED", "3 APPLIED", "4 APPLIED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S12: an input whose timer outlasts actor.request_timeout is unknown without a fault",
+      withExceptions = AssertionError.class)
+  void decidesAnInputByATimerBeyondTheRequestTimeout() {
+    Connection connection = start(Mode.DURABLE).send("~long");
+    cluster.runFor(Duration.ofSeconds(31));
+
+    assertThat(connection.events).containsExactly("1 APPLIED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S12: an input that a durable handler ignores is unknown without a fault",
+      withExceptions = AssertionError.class)
+  void confirmsAnInputThatItsHandlerIgnores() {
+    start(Mode.DURABLE).send("ignore").expectEvents("1 APPLIED");
   }
 
   @ParameterizedTest

@@ -10,6 +10,8 @@ import io.kinetra.scenario.DiskState;
 import io.kinetra.sim.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicated actors through the automatic recovery from a lost quorum. */
 class ReplicatedRecoveryTest {
@@ -71,6 +73,24 @@ class ReplicatedRecoveryTest {
     cluster.runFor(Duration.ofSeconds(25));
 
     names.forEach(this::assertLost);
+  }
+
+  /** The store answers throughout, so it could have recorded that no third host had joined. */
+  @Test
+  @ExpectedToFail(
+      value = "S11: the loss of a quorum with its disks is one failure, but causes STATE_LOST",
+      withExceptions = AssertionError.class)
+  void continuesIfTheOlderOfTwoHostsLosesItsDisk() {
+    try (SimulatedCluster started = counters.start(SimulatedCluster.builder(1, 2))) {
+      cluster = started;
+      names = counters.startCounters(20);
+      counters.runSeconds(1);
+      names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+
+      replaceFirstDiskAndRecover();
+
+      names.forEach(name -> assertThat(counters.tryAsk(name, READ)).isInstanceOf(Outcome.Ok.class));
+    }
   }
 
   /** The survivor cannot tell this from the schedule of the next test. */

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node is lost while its write holds locks in the store. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -88,6 +89,22 @@ class AbandonedLockTest {
         assertThat(StoreFaultTest.trySave(store, "other", 2)).isFalse();
       }
       assertThat(save(store, "other", 3)).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F56: SQLite has one write lock, which only its holder's process can release",
+      withExceptions = AssertionError.class)
+  void savesToSqliteWhileAnotherWriterIsFrozen(@TempDir Path directory) throws Exception {
+    String url = "jdbc:sqlite:" + directory.resolve("store.db");
+    try (JdbcCheckpointStore store = JdbcCheckpointStore.open(url)) {
+      save(store, "other", 1);
+      try (Connection frozen = DriverManager.getConnection(url)) {
+        frozen.createStatement().execute("BEGIN IMMEDIATE");
+
+        assertThat(StoreFaultTest.trySave(store, "other", 2)).isTrue();
+      }
     }
   }
 }

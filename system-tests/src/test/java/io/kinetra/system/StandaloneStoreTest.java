@@ -16,6 +16,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that no node calls, on a server that lacks a confirmed save. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -177,5 +178,21 @@ class StandaloneStoreTest {
 
       assertThat(describeLoad(reader)).contains("may lack confirmed saves");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S5: rows that are set back without their writers' counters are not detected",
+      withExceptions = AssertionError.class)
+  void detectsARollbackAtTheSameAddressAlthoughTheLastSaveWasOfANewName() throws Exception {
+    save(writer, "a", 2);
+    save(writer, "new", 1);
+    primary.execute(
+        "UPDATE kinetra_checkpoint_v1 SET sequence = 1 WHERE name = 'a'",
+        "DELETE FROM kinetra_checkpoint_v1 WHERE name = 'new'");
+    primary.crash();
+    primary.start();
+
+    assertThat(describeLoad(writer)).contains("has lost confirmed saves");
   }
 }

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains and starts in a cluster whose nodes run different kinds, and drains of busy actors. */
 class DrainTest {
@@ -372,6 +373,39 @@ class DrainTest {
       assertThat(refs).anyMatch(ref -> ledger.findActors(ref).size() > 2);
       assertThat(lostNames).isEmpty();
       refs.forEach(ref -> assertThat(getValue(cluster.ask(0, ref, new Append(2)))).isEqualTo(2));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F31: a drain loses a state of over 256 MiB",
+      withExceptions = AssertionError.class)
+  void movesAStateOfAnyLength() {
+    try (SimulatedCluster cluster = createBuilder(1, 3, node -> true).start()) {
+      createCounter(cluster, 1, "oversized");
+
+      drain(cluster, 1, Duration.ofSeconds(30));
+
+      assertThat(lostNames).isEmpty();
+    }
+  }
+
+  /** At this rate the default limit of 2 million actors moves within the default timeout. */
+  @Test
+  void movesAtLeast67000SmallStatesASecond() {
+    try (SimulatedCluster cluster = createBuilder(1, 3, node -> true).start()) {
+      List<ActorRef<Long, Long>> refs = getCounters(170_000);
+      for (int index = 0; index < refs.size(); index += 1_000) {
+        List<ActorRef<Long, Long>> batch = refs.subList(index, index + 1_000);
+        cluster.execute(1, system -> batch.forEach(ref -> system.create(ref, Placement.LOCAL)));
+        cluster.runFor(Duration.ofMillis(50));
+      }
+      moves.stoppedNames.clear(); // Rebalancing has already moved some.
+
+      drain(cluster, 1, Duration.ofSeconds(2));
+
+      assertThat(lostNames).isEmpty();
+      assertThat(moves.stoppedNames.size()).isGreaterThanOrEqualTo(2 * 67_000);
     }
   }
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recovery from the members' disks, with three seeds that are not declared complete. */
 class AutomaticRecoveryTest {
@@ -346,5 +347,37 @@ class AutomaticRecoveryTest {
           .filteredOn(ControlProcess::isLeased)
           .containsExactly(cluster.get(seedIndex));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F67: just after half of the nodes have left, a graceful stop needs every seed",
+      withExceptions = AssertionError.class)
+  void continuesAfterAGracefulStopWithoutHalfOfItsFormerMembers() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 4);
+    for (int index = 3; index >= 0; index--) {
+      cluster.get(index).submit(new ControlCommand.Drain());
+      cluster.runFor(2 * SECOND);
+    }
+
+    restartWithOwnDisk(cluster, IntStream.of(0, 1));
+
+    cluster.waitUntilConverged(30 * SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F67: just after a seed has left, a stop of one node after another needs that seed",
+      withExceptions = AssertionError.class)
+  void continuesAfterASequentialStopWithoutASeedThatHasLeft() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    for (int index = 0; index < 5; index++) {
+      cluster.get(index).submit(new ControlCommand.Drain());
+      cluster.runFor(2 * SECOND);
+    }
+
+    restartWithOwnDisk(cluster, IntStream.range(1, 5));
+
+    cluster.waitUntilConverged(30 * SECOND);
   }
 }

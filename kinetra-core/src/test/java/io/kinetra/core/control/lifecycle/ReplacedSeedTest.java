@@ -10,6 +10,7 @@ import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.ViewNumbers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** There is one cluster after its seeds have lost their disks. */
 class ReplacedSeedTest {
@@ -184,5 +186,19 @@ class ReplacedSeedTest {
     assertThat(cluster.get(0).rejections)
         .hasSameSizeAs(earlierDatagrams)
         .containsOnly(RejectReason.FOREIGN_CLUSTER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F5: a founder without the store learns the store's floor only from a member",
+      withExceptions = AssertionError.class)
+  void givesTheFoundersOfANewClusterAGenerationAboveTheFloorOfTheStore() {
+    ControlCluster cluster = startCluster(3, 3, "exclusive");
+    replaceCluster(cluster);
+
+    cluster.get(0).submit(new ControlCommand.RaiseTokenFloor(ViewNumbers.toLowestToken(50_000)));
+    cluster.runFor(10 * SECOND);
+
+    assertThat(cluster.get(0).getState().generation()).isGreaterThan(50_000);
   }
 }
