@@ -46,6 +46,10 @@ public final class Effects extends DataComponent {
   private static final int RESTORE_HEAP_DIVISOR = 128;
 
   private static final String STORE_LOAD_PREFIX = Call.STORE_EFFECT_PREFIX + "load";
+  private static final List<String> POLL_NAMES =
+      List.of(
+          Call.STORE_EFFECT_PREFIX + "take_wake_ups",
+          Call.STORE_EFFECT_PREFIX + "get_highest_token");
   private static final String STORE_WRITE_SUFFIX = "save";
   private static final String HEAP_LOW_CAUSE =
       "the node has too little free heap to restore the actor's checkpoint";
@@ -255,6 +259,17 @@ public final class Effects extends DataComponent {
   /** Returns the number of calls whose callers have no outcome yet. */
   public int getPendingCount() {
     return pendingCount;
+  }
+
+  /**
+   * Returns whether a drain need await no call. The node's polls of the store hold no data, and may
+   * overlap for as long as an outage lasts, so they count only until the effects are closed.
+   */
+  boolean areCallsComplete() {
+    return pendingCount == 0
+        || (isClosed
+            && queues.values().stream()
+                .allMatch(queue -> queue.pendingCount == 0 || POLL_NAMES.contains(queue.name)));
   }
 
   /** Returns whether no call to the checkpoint store is slow now or has failed lately. */

@@ -164,7 +164,7 @@ final class HostedKinds implements ActorHost {
 
   @Override
   public boolean areEffectsComplete() {
-    return effects.getPendingCount() == 0 && effects.finalWrites.getCount() == 0;
+    return effects.areCallsComplete() && effects.finalWrites.getCount() == 0;
   }
 
   @Override
