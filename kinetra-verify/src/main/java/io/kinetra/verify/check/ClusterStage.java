@@ -22,6 +22,7 @@ import io.kinetra.verify.model.ViewHistory;
 import io.kinetra.verify.report.Violations;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -48,6 +49,7 @@ final class ClusterStage {
   private final ConvergenceChecker convergence;
   private final DrainChecker drains;
   private long nextSampleNanos = Limits.NEVER;
+  private long lastViewNanos = Limits.LONG_AGO;
   private boolean isShuttingDown;
   private final BitSet unseenReplayedNodes = new BitSet();
 
@@ -214,21 +216,46 @@ final class ClusterStage {
 
   /** A recovery admits all members of its view, and ends every earlier generation. */
   private void noteRecovery(long nowNanos, int installer, Records.ViewChange view) {
+    if (views.findGenerations(view.id()) != null) {
+      return;
+    }
     boolean isRecovery =
         views.getViewCount() > 0
-            && views.findGenerations(view.id()) == null
             && view.added().size() == 2 * view.memberCount()
             && IntStream.range(0, view.memberCount())
                 .allMatch(index -> view.added().getInt(2 * index + 1) == view.number());
     if (isRecovery) {
-      Situation situation = truth.getSituation(nowNanos);
-      BitSet hiddenNodes = (BitSet) situation.frozen().clone();
-      IntStream.range(0, nodeCount)
-          .filter(processes::isRunning)
-          .filter(node -> !situation.network().canReach(node, installer))
-          .forEach(hiddenNodes::set);
-      failures.onRecovery(nowNanos, view.number(), hiddenNodes);
+      failures.onRecovery(
+          nowNanos,
+          view.number(),
+          findHiddenNodes(nowNanos, installer),
+          views.getLatestGenerations());
     }
+    lastViewNanos = nowNanos;
+  }
+
+  /**
+   * Returns the nodes that a quorum would have evicted, as frozen or cut off, had there been one.
+   */
+  private BitSet findHiddenNodes(long nowNanos, int coordinator) {
+    BitSet nodes = new BitSet();
+    Consumer<Situation> addNodes =
+        situation -> {
+          nodes.or(situation.frozen());
+          situation.responsive().stream()
+              .filter(node -> !situation.network().canReach(node, coordinator))
+              .forEach(nodes::set);
+        };
+    addNodes.accept(truth.getSituation(nowNanos));
+    truth.forEachSituation(
+        lastViewNanos,
+        nowNanos,
+        situation -> {
+          if (situation.quorum().isEmpty()) {
+            addNodes.accept(situation);
+          }
+        });
+    return nodes;
   }
 
   private void applyRemoval(ViewHistory.Removal removal) {

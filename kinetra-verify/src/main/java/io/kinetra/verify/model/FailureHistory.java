@@ -50,7 +50,7 @@ public final class FailureHistory {
   /** A period in which the store did not answer. */
   public record Stall(long startNanos, long endNanos) {}
 
-  /** {@code hiddenNodes} ran, but were frozen or had no good link to the recovery's coordinator. */
+  /** {@code hiddenNodes} ran, but were frozen or cut off while no quorum could evict them. */
   private record Recovery(long timeNanos, int viewNumber, BitSet hiddenNodes) {}
 
   private record Pause(int node, long startNanos, long endNanos) {}
@@ -175,8 +175,12 @@ public final class FailureHistory {
     }
   }
 
-  /** Notes the first installation of the view with which a recovery begins. */
-  public void onRecovery(long nowNanos, int viewNumber, BitSet hiddenNodes) {
+  /** Notes the first installation of the view with which a recovery ends {@code generations}. */
+  public void onRecovery(long nowNanos, int viewNumber, BitSet hiddenNodes, int[] generations) {
+    hiddenNodes.stream()
+        .filter(node -> generations[node] != 0)
+        .mapToObj(node -> getFailure(nowNanos, node, generations[node]))
+        .forEach(failure -> failure.endNanos = Math.min(failure.endNanos, nowNanos));
     recoveries.add(new Recovery(nowNanos, viewNumber, hiddenNodes));
   }
 

@@ -160,6 +160,18 @@ class ReplicaCheckerTest {
     assertThat(listMessages(12)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"5.5, 1", "8.5, 0"})
+  void countsAMemberThatWasFrozenWithoutAQuorumAsFailed(double resumeSeconds, int violationCount) {
+    history.useMachines(3).pause(5, resumeSeconds, 4);
+    crash(5, 2);
+    crash(5, 3);
+    history.recoverMembers(9, List.of(0, 1, 4));
+    addStep(10, Kind.REFUSED, 0, Version.INITIAL);
+
+    assertThat(listMessages(12)).hasSize(violationCount);
+  }
+
   /** The first of two machines has three of the five voters. */
   @ParameterizedTest
   @CsvSource({"2, 1", "5, 0"})
