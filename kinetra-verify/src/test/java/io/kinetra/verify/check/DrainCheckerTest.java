@@ -16,6 +16,7 @@ class DrainCheckerTest {
   private static final String MESSAGE = "failed, although another node could have taken its actors";
 
   private final ScriptedHistory history = new ScriptedHistory();
+  private final ReplicationSteps steps = new ReplicationSteps(history);
 
   @Test
   void rejectsAFailureInAWorkingCluster() {
@@ -52,14 +53,16 @@ class DrainCheckerTest {
   @ParameterizedTest
   @CsvSource({"4, 0", "3, 1"})
   void acceptsAStallOnlyIfAnActorOfTheNodeMayNeedTheStore(int host, int violationCount) {
-    history.actor(1, host, 1, ActorEvent.STARTED).stallStore(8, 45);
+    history.actor(1, host, 1, ActorEvent.STARTED);
+    steps.stallStore(8, 45);
 
     assertThat(failDrain(4, 1).check(50).violations()).hasSize(violationCount);
   }
 
   @Test
   void rejectsAStallAsTheCauseForActorsWithoutAStore() {
-    history.useWorkload().actor(1, 4, 1, ActorEvent.STARTED).stallStore(8, 45);
+    history.useWorkload().actor(1, 4, 1, ActorEvent.STARTED);
+    steps.stallStore(8, 45);
 
     failDrain(4, 1).assertRejected(50, "S6", MESSAGE);
   }
@@ -68,7 +71,8 @@ class DrainCheckerTest {
   @CsvSource({"2, 1", "46, 0"})
   void acceptsAStallOnlyForAReplicatedActorThatHasNotBegunToServe(
       double outputSeconds, int violationCount) {
-    history.useReplicatedWorkload().setWireVersion(0, 6).stallStore(8, 45);
+    history.useReplicatedWorkload().setWireVersion(0, 6);
+    steps.stallStore(8, 45);
     ReplicaStep output =
         new ReplicaStep(
             ReplicaStep.Kind.RECEIVED,

@@ -27,9 +27,11 @@ class ReplicaCheckerTest {
   private static final String UNEXPLAINED = "has lost its state, although";
 
   private final ScriptedHistory history = new ScriptedHistory().useReplicatedWorkload();
+  private final ReplicationSteps steps = new ReplicationSteps(history);
 
   ReplicaCheckerTest() {
-    history.setPair(0.5, 4, 3, 2).actor(1, 4, 10, ActorEvent.STARTED);
+    steps.setPair(0.5, 4, 3, 2);
+    history.actor(1, 4, 10, ActorEvent.STARTED);
     addStep(1, Kind.STARTED, 10, Version.INITIAL);
     addStep(2, Kind.RECEIVED, 0, new Version(10, 5, 0));
     addStep(3, Kind.RECEIVED, 0, new Version(10, 0, 2));
@@ -109,7 +111,7 @@ class ReplicaCheckerTest {
 
   @Test
   void rejectsALossAfterTheFailureOfAFormerHolder() {
-    history.setPair(4, 4, 2, 1);
+    steps.setPair(4, 4, 2, 1);
     crash(5, 4);
     crash(6, 3);
     addStep(10, Kind.REFUSED, 0, Version.INITIAL);
@@ -145,7 +147,7 @@ class ReplicaCheckerTest {
   @Test
   void countsNoSurvivorOfARecoveryAsFailed() {
     crash(5, 4);
-    history.recoverMembers(9, List.of(0, 1, 2, 3));
+    steps.recoverMembers(9, List.of(0, 1, 2, 3));
     addStep(10, Kind.REFUSED, 0, Version.INITIAL);
 
     assertThat(listMessages(12)).singleElement().asString().contains(UNEXPLAINED);
@@ -154,7 +156,8 @@ class ReplicaCheckerTest {
   @Test
   void countsAMemberThatWasHiddenFromARecoveryAsFailed() {
     crash(5, 4);
-    history.partition(5, 20, 3).recoverMembers(9, List.of(0, 1, 2));
+    history.partition(5, 20, 3);
+    steps.recoverMembers(9, List.of(0, 1, 2));
     addStep(10, Kind.REFUSED, 0, Version.INITIAL);
 
     assertThat(listMessages(12)).isEmpty();
@@ -163,10 +166,10 @@ class ReplicaCheckerTest {
   @ParameterizedTest
   @CsvSource({"5.5, 1", "8.5, 0"})
   void countsAMemberThatWasFrozenWithoutAQuorumAsFailed(double resumeSeconds, int violationCount) {
-    history.useMachines(3).pause(5, resumeSeconds, 4);
+    history.useSockets(0, 3).useReplicatedWorkload().pause(5, resumeSeconds, 4);
     crash(5, 2);
     crash(5, 3);
-    history.recoverMembers(9, List.of(0, 1, 4));
+    steps.recoverMembers(9, List.of(0, 1, 4));
     addStep(10, Kind.REFUSED, 0, Version.INITIAL);
 
     assertThat(listMessages(12)).hasSize(violationCount);
@@ -176,9 +179,9 @@ class ReplicaCheckerTest {
   @ParameterizedTest
   @CsvSource({"2, 1", "5, 0"})
   void countsTheCrashOfTheMachineWithTheQuorumAsSingle(int machineCount, int violationCount) {
-    history.useMachines(machineCount);
+    history.useSockets(0, machineCount).useReplicatedWorkload();
     IntStream.range(0, 3).forEach(node -> crash(8, node));
-    history.recoverMembers(12, List.of(3, 4));
+    steps.recoverMembers(12, List.of(3, 4));
     ReplicaStep step = new ReplicaStep(Kind.REFUSED, 7, 0, Version.INITIAL);
     history.atNode(13, 3, trace -> trace.recordReplicaStep(ScriptedHistory.toNanos(13), step));
 

@@ -21,7 +21,6 @@ import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.scenario.ClusterSpec;
 import io.kinetra.scenario.DiskState;
-import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.trace.CheckSettings;
 import io.kinetra.trace.EventType;
@@ -30,7 +29,6 @@ import io.kinetra.trace.Impairment;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.NodeTrace;
-import io.kinetra.trace.PairRecord;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RunManifest;
@@ -157,13 +155,6 @@ public final class ScriptedHistory {
     for (int node : view.listSlots(slot -> true)) {
       atNode(seconds, node, trace -> trace.recordView(toNanos(seconds), change));
     }
-    return this;
-  }
-
-  public ScriptedHistory useMachines(int machineCount) {
-    manifest =
-        RunManifest.of("scripted", RunManifest.SIMULATOR, 1, NODE_COUNT, machineCount, true)
-            .withChecks(manifest.checks());
     return this;
   }
 
@@ -340,50 +331,6 @@ public final class ScriptedHistory {
     View next = new View(number, 1_000 + number, NODE_COUNT, List.of(founder));
     view = next;
     return installView(seconds, node, View.EMPTY, next, CLUSTER_ID);
-  }
-
-  /** Gives the present generation of {@code host} the present ones of {@code holders}. */
-  public ScriptedHistory setPair(double seconds, int host, int... holders) {
-    PairRecord pair =
-        new PairRecord(
-            new PairRecord.Incarnation(host, generations[host]),
-            steps.size(),
-            IntStream.of(holders)
-                .mapToObj(node -> new PairRecord.Incarnation(node, generations[node]))
-                .toList());
-    return atNode(seconds, 0, trace -> trace.recordPairs(toNanos(seconds), List.of(pair)));
-  }
-
-  public ScriptedHistory stallStore(double startSeconds, double endSeconds) {
-    for (double seconds : List.of(startSeconds, endSeconds)) {
-      add(
-          seconds,
-          NodeAddresses.NO_NODE,
-          writer ->
-              writer.recordFault(
-                  toNanos(seconds), 0, seconds == startSeconds, FaultEffect.StoreStall.TYPE));
-    }
-    return this;
-  }
-
-  /** Replaces the present view by one of {@code members}, each with a new generation. */
-  public ScriptedHistory recoverMembers(double seconds, List<Integer> members) {
-    View previous = view;
-    int number = previous.getNumber() + 4_096;
-    members.forEach(node -> generations[node] = number);
-    view =
-        new View(
-            number,
-            1_000 + number,
-            NODE_COUNT,
-            members.stream()
-                .map(
-                    node ->
-                        new Member(
-                            node, getAddress(node), number, node, false, MemberProfile.EMPTY_HOST))
-                .toList());
-    members.forEach(node -> installView(seconds, node, previous, view, CLUSTER_ID));
-    return this;
   }
 
   public View getView() {

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A stalled store explains only the waits of a replicated name that needs it. */
 class StoreWaitsTest {
   private final ScriptedHistory history = new ScriptedHistory().useReplicatedWorkload();
+  private final ReplicationSteps steps = new ReplicationSteps(history);
 
   StoreWaitsTest() {
     history.actor(1, 1, 1, ActorEvent.STARTED);
@@ -38,7 +39,7 @@ class StoreWaitsTest {
   @CsvSource({"3, 1, true", "30, 1, false", "3, 3, false"})
   void explainsAnOutageOnlyIfTheNameHasNotAnsweredSinceItsHostAndHolderFailed(
       double outputSeconds, int crashedNode, boolean isExplained) {
-    history.setPair(1, 1, 4, 2);
+    steps.setPair(1, 1, 4, 2);
     history.process(5, crashedNode, ProcessEvent.CRASH).process(5, 4, ProcessEvent.CRASH);
     List<Integer> survivors = List.of(0, 2, 4 - crashedNode);
     history.changeView(9, survivors.stream().sorted().toList(), survivors).setWireVersion(9, 6);
@@ -85,12 +86,12 @@ class StoreWaitsTest {
   private ScriptedHistory stallMove() {
     history.changeState(1, 1, 1, StateChange.Step.INHERITED, 0);
     history.handle(2, 1, 1, 0).reply(2.1, 1, 1, 0, 1);
-    history.stallStore(4, 30);
+    steps.stallStore(4, 30);
     return history.stopActor(5, 1, 1, StopReason.MIGRATED).actor(5.1, 2, 2, ActorEvent.STARTED);
   }
 
   private boolean isOutageReported() {
-    history.stallStore(40, 65);
+    steps.stallStore(40, 65);
     for (int index = 0; index < 40; index++) {
       history.refuse(41 + index / 2.0, index, Refusal.UNAVAILABLE);
     }
