@@ -7,8 +7,8 @@ Found by an independent, model-run test.
 **Cause.** `Activations.tryKeepState` took each state with a store claim for a durable actor's, which can start from its store. A plain actor that has
 used `Checkpoints` has a claim too.
 
-**Fix.** Only a state that is a durable actor's, by its own trailer, or empty is left to the store. The kind's factory was a wrong guess for that
-test: the test kit wraps plain kinds in the same type.
+**Fix.** Only a durable kind starts from its store instead. Judging by the state's own trailer was a wrong guess: a plain actor's state then blocked
+its name for good in a release that had made the kind durable, which `CheckpointReleasesTest` showed.
 
 **Test.** `FailedDrainTest.keepsAStateThatIsAheadOfItsCheckpointAndStartsOnNoMember`.
 

@@ -30,6 +30,11 @@ class LoggedActor<M, R> implements Actor<M, R> {
     }
 
     @Override
+    public boolean isDurable() {
+      return ApplicationCatalog.isDurable(kind);
+    }
+
+    @Override
     public boolean isRestarted() {
       return ApplicationCatalog.isRestarted(kind);
     }

@@ -392,6 +392,10 @@ public final class ApplicationCatalog {
     return kind.factory() instanceof ReplicaEffects.Factory factory && factory.isReplicated();
   }
 
+  public static boolean isDurable(ActorKind<?, ?> kind) {
+    return kind.factory() instanceof ReplicaEffects.Factory factory && factory.isDurable();
+  }
+
   public static boolean isRestarted(ActorKind<?, ?> kind) {
     return kind.factory() instanceof ReplicaEffects.Factory factory && factory.isRestarted();
   }

@@ -16,6 +16,11 @@ import java.util.function.IntFunction;
 public final class ReplicaEffects {
   /** Implemented by the factory of a kind that may be replicated. */
   public interface Factory {
+    /** Returns false if it only wraps the factory of a plain kind. */
+    default boolean isDurable() {
+      return true;
+    }
+
     boolean isReplicated();
 
     /** Returns whether its actors start again without a message, until they call {@code stop}. */

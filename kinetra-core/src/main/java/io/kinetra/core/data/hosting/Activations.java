@@ -6,6 +6,7 @@ import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.HandOverRequest;
@@ -328,7 +329,10 @@ final class Activations extends DataComponent {
   private boolean tryKeepState(HostedActor actor, PendingStart start, String cause) {
     byte[] state = start.getState();
     boolean isKept =
-        state != null && start.mustKeepState() && !MovedStates.decodeContent(state).isDurable();
+        state != null
+            && start.mustKeepState()
+            && (!ApplicationCatalog.isDurable(actor.hostedKind.kind)
+                || MovedStates.decodeContent(state).claim() == null);
     if (isKept) {
       outbound.keepState(actor, start, cause);
     }

@@ -1,6 +1,5 @@
 package io.kinetra.core.data.hosting;
 
-import io.kinetra.core.actor.SelfDescribingActor;
 import io.kinetra.core.actor.StateExport;
 import io.kinetra.core.actor.StateTypes;
 import io.kinetra.core.codec.MalformedMessageException;
@@ -37,12 +36,7 @@ final class MovedStates {
       StateTypes types,
       @Nullable ReplicaRecord replica,
       byte[] sessions,
-      byte[] state) {
-    /** Returns whether the state is a durable actor's, or else adds nothing to a checkpoint. */
-    boolean isDurable() {
-      return claim != null && (state.length == 0 || SelfDescribingActor.hasMagic(state));
-    }
-  }
+      byte[] state) {}
 
   private static final byte[] NO_BYTES = {};
 
