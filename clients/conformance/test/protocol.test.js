@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { ADAPTERS } from "../lib/adapters.js";
 import { Driver } from "../lib/driver.js";
-import { STATUS } from "../lib/frames.js";
+import { STATUS, WELCOME } from "../lib/frames.js";
 import { ScriptedGateway } from "../lib/scripted-gateway.js";
 import { waitUntil } from "../lib/wait.js";
 
@@ -632,6 +632,53 @@ addRule("sends its last messages and ends its idle sessions when it is closed", 
   first.socket?.close();
   await closing;
 });
+
+addRule("reports the tells that are refused while it closes", async ({ first, client }) => {
+  await first.accept();
+  await Promise.all(["a", "b", "c"].map((body) => client.tell(ACTOR, "move", body)));
+  const closing = client.close();
+  const accepted = await first.expectFrame({ type: "REQUEST", body: "a" });
+  const refused = await first.expectFrame({ type: "REQUEST", body: "b" });
+  await first.expectFrame({ type: "REQUEST", body: "c" });
+  await first.expectFrame({ type: "LEAVE" });
+
+  first.send({ type: "RESULT", id: accepted.id });
+  first.send({ type: "RESULT", id: refused.id, status: STATUS.forbidden });
+  first.send({ type: "GOODBYE", status: STATUS.unavailable, action: RECONNECT });
+  first.socket?.close();
+  await closing;
+  await expectEvents(client, ["refused forbidden", "refused unavailable"]);
+});
+
+addRule("stops instead of continuing as another caller", async ({ first, second, client }) => {
+  await first.accept({ caller: "ann" });
+  first.stop();
+  await second.expectFrame({ type: "HELLO" });
+  const outcomes = [client.sendInput(ACTOR, "move", "a"), client.call(ACTOR, "show")];
+  assert.equal(await client.tell(ACTOR, "move"), false);
+
+  second.send({ ...WELCOME, caller: "bob" }, { type: "PING", ping_id: 7 });
+
+  await expectEvents(client, ["refused unauthenticated"]);
+  assert.deepEqual(await listStatuses(outcomes), ["unauthenticated", "unauthenticated"]);
+  assert.equal((await client.call(ACTOR, "show")).status, "unauthenticated");
+  assert.deepEqual(second.frames, []);
+});
+
+addRule(
+  "reports a gap if a connection ends before a subscription's first position",
+  async ({ first, second, client }) => {
+    client.subscribe(TOPIC, "next");
+    await first.accept();
+    await first.expectFrame({ type: "SUBSCRIBE", start: 0, cursor: "" });
+    first.stop();
+
+    await second.accept();
+    await second.expectFrame({ type: "SUBSCRIBE", start: 0, cursor: "" });
+    second.send({ type: "POSITION", channel: 1, cursor: "a" });
+    await expectEvents(client, ["61 gap"]);
+  },
+);
 
 for (const adapter of ADAPTERS) {
   describe(adapter.name, { concurrency: 3 }, () => {

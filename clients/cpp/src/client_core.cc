@@ -81,14 +81,14 @@ void ClientCore::Stop(const Outcome& refusal) {
   }
   stop_refusal_ = refusal;
   token_request_.reset();
-  requests_.EndPending(CreateOutcome(Status::kUnknown, refusal.message));
+  requests_.EndPendingExceptTells(CreateOutcome(Status::kUnknown, refusal.message));
   requests_.RefuseWaiting(refusal);
   channels_.Stop(refusal);
   if (state_ == State::kReady) {
     socket_->SendMessageBytes(EncodeLeave());
   }
   if (state_ == State::kReady || state_ == State::kLeaving) {
-    // A reset would discard the messages that the gateway has not read yet.
+    // A reset would discard the messages that the gateway has not read yet, and their refusals.
     SetState(State::kStopping, platform_.GetMillis() + options_.request_timeout.count());
   } else {
     socket_.reset();
@@ -133,7 +133,7 @@ bool ClientCore::TryHandleEvent() {
 }
 
 void ClientCore::HandleMessage(std::string_view message) {
-  for (FieldReader reader(message); reader.HasBytes() && socket_ && state_ != State::kStopping;) {
+  for (FieldReader reader(message); reader.HasBytes() && socket_;) {
     const std::optional<GatewayFrame> frame = ReadGatewayFrame(reader);
     if (!frame || !HandleFrame(*frame)) {
       const std::string cause =
@@ -155,10 +155,7 @@ bool ClientCore::HandleFrame(const GatewayFrame& frame) {
       if (limits_) {
         return false;
       }
-      limits_ = frame.limits;
-      epoch_++;
-      ticket_ = frame.ticket;
-      gateways_.HandleWelcome(frame.body);
+      HandleWelcome(frame);
       return true;
     case FrameType::kPing:
       if (limits_) {
@@ -204,6 +201,22 @@ bool ClientCore::HandleResult(const GatewayFrame& frame) {
   return true;
 }
 
+void ClientCore::HandleWelcome(const GatewayFrame& frame) {
+  if (caller_ && *caller_ != frame.caller) {
+    const Outcome refusal = CreateOutcome(Status::kUnauthenticated,
+                                          "the token is for caller=" + std::string(frame.caller) +
+                                              ", expected " + *caller_ + "; create a new client");
+    options_.on_refused(refusal);
+    Stop(refusal);
+    return;
+  }
+  caller_ = frame.caller;
+  limits_ = frame.limits;
+  epoch_++;
+  ticket_ = frame.ticket;
+  gateways_.HandleWelcome(frame.body);
+}
+
 void ClientCore::HandlePing(std::uint64_t ping_id, const Limits& limits) {
   const std::int64_t now_millis = platform_.GetMillis();
   socket_->SendMessageBytes(EncodePong(ping_id, now_millis));
@@ -232,13 +245,8 @@ void ClientCore::HandleGoodbye(const GatewayFrame& frame) {
 }
 
 void ClientCore::HandleClose(const std::string& cause) {
-  if (state_ == State::kStopping) {
-    socket_.reset();
-    SetState(State::kStopped, kNoDeadline);
-  } else {
-    last_failure_ = gateways_.GetCurrent().url + ": " + cause;
-    EndConnection(CreateOutcome(Status::kUnknown, "the connection ended: " + cause), 0);
-  }
+  last_failure_ = gateways_.GetCurrent().url + ": " + cause;
+  EndConnection(CreateOutcome(Status::kUnknown, "the connection ended: " + cause), 0);
 }
 
 void ClientCore::HandleDeadline() {
@@ -296,6 +304,11 @@ void ClientCore::HandleTokenFailure(const std::string& cause) {
 
 void ClientCore::EndConnection(const Outcome& pending_outcome, std::int64_t min_delay_millis) {
   requests_.EndPending(pending_outcome);
+  if (state_ == State::kStopping) {
+    socket_.reset();
+    SetState(State::kStopped, kNoDeadline);
+    return;
+  }
   if (state_ != State::kConnecting) {
     channels_.Detach();
   }

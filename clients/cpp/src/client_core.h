@@ -27,7 +27,7 @@ namespace kinetra::internal {
 ///     The last three    GOODBYE, the socket's end, silence, violation  kWaiting
 ///     kLeaving          Its deadline                                   kWaiting
 ///     kReady, kLeaving  Stop                                           kStopping
-///     kStopping         The socket's end, or its deadline              kStopped
+///     kStopping         GOODBYE, the socket's end, or its deadline     kStopped
 ///     Any other         Stop, or a GOODBYE that says so                kStopped
 class ClientCore {
  public:
@@ -56,6 +56,7 @@ class ClientCore {
   bool HandleFrame(const GatewayFrame& frame);
   bool HandleReadyFrame(const GatewayFrame& frame);
   bool HandleResult(const GatewayFrame& frame);
+  void HandleWelcome(const GatewayFrame& frame);
   void HandlePing(std::uint64_t ping_id, const Limits& limits);
   void HandleGoodbye(const GatewayFrame& frame);
   void HandleClose(const std::string& cause);
@@ -84,6 +85,8 @@ class ClientCore {
   std::optional<Limits> limits_;
   std::shared_ptr<TokenRequest> token_request_;
   std::optional<Outcome> stop_refusal_;
+  /// That of the first WELCOME, to whom the waiting messages and the channels belong.
+  std::optional<std::string> caller_;
   std::string token_;
   std::string last_failure_;
   std::uint64_t epoch_ = 0;

@@ -104,7 +104,7 @@ void ReadChannelFields(FieldReader& fields, GatewayFrame& frame) {
 void ReadFields(FieldReader& fields, GatewayFrame& frame) {
   switch (frame.type) {
     case FrameType::kWelcome:
-      fields.ReadText();  // The caller.
+      frame.caller = fields.ReadText();
       frame.body = fields.ReadText();
       frame.limits = {fields.ReadUint(), fields.ReadUint(), fields.ReadUint(), fields.ReadUint(),
                       fields.ReadUint()};

@@ -82,6 +82,7 @@ struct GatewayFrame {
   std::uint64_t sequence = 0;
   /// The body, the edits, the session, the message, or the URL of a WELCOME.
   std::string_view body;
+  std::string_view caller;
   std::string_view cursor;
   bool is_gap = false;
   GoodbyeAction action{};

@@ -61,13 +61,19 @@ std::string EventChannel::EncodeOpen(std::uint64_t number) const {
   return EncodeSubscribe(number, GetActor(), is_oldest_, cursor_);
 }
 
+void EventChannel::Detach() {
+  parts_.Clear();
+  is_start_lost_ = cursor_.empty() && !is_oldest_;
+}
+
 bool EventChannel::HandleFrame(const GatewayFrame& frame) {
   if (frame.type == FrameType::kPart) {
     return parts_.TryAdd(frame.body);
   }
   if (frame.type == FrameType::kPosition) {
     cursor_ = frame.cursor;
-    listener_.on_position({FormatHex(cursor_), frame.is_gap});
+    listener_.on_position({FormatHex(cursor_), frame.is_gap || is_start_lost_});
+    is_start_lost_ = false;
     return true;
   }
   std::optional<std::string> body = parts_.TakeBody(frame.body);

@@ -68,7 +68,7 @@ class EventChannel final : public ReceiverChannel {
 
   std::string EncodeOpen(std::uint64_t number) const override;
   bool HandleFrame(const GatewayFrame& frame) override;
-  void Detach() override { parts_.Clear(); }
+  void Detach() override;
   void ReportRefusal(const Outcome& refusal) const override { listener_.on_refused(refusal); }
 
  private:
@@ -76,6 +76,8 @@ class EventChannel final : public ReceiverChannel {
   Parts parts_;
   std::string cursor_;
   bool is_oldest_;
+  /// Whether a connection has ended before it told where this subscription starts.
+  bool is_start_lost_ = false;
 };
 
 }  // namespace kinetra::internal

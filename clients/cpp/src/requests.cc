@@ -52,6 +52,17 @@ void Requests::EndPending(const Outcome& outcome) {
   }
 }
 
+void Requests::EndPendingExceptTells(const Outcome& outcome) {
+  Suspend();
+  for (auto& [id, request] : std::exchange(pending_by_id_, {})) {
+    if (request.operation == Operation::kTell) {
+      pending_by_id_.emplace(id, std::move(request));
+    } else {
+      request.on_outcome(outcome);
+    }
+  }
+}
+
 void Requests::RefuseWaiting(const Outcome& refusal) {
   for (const Request& request : std::exchange(waiting_, {})) {
     request.on_outcome(refusal);

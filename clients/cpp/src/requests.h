@@ -32,6 +32,8 @@ class Requests {
   void Suspend() { socket_ = nullptr; }
   std::optional<Request> TakePending(std::uint64_t id);
   void EndPending(const Outcome& outcome);
+  /// Like EndPending, but the tells continue to wait for a refusal.
+  void EndPendingExceptTells(const Outcome& outcome);
   void RefuseWaiting(const Outcome& refusal);
   void ApplyTimeouts(std::int64_t now_millis);
 

@@ -124,8 +124,8 @@ namespace Kinetra
                     if (!_isClosing)
                     {
                         await _freeEventCount.WaitAsync(_cancellation.Token).ConfigureAwait(false);
-                        _events.Enqueue((SocketEvent.Message, message.ToArray()));
                     }
+                    _events.Enqueue((SocketEvent.Message, message.ToArray()));
                     message.SetLength(0);
                 }
             }

@@ -35,7 +35,7 @@ namespace Kinetra
 
         /// <summary>
         /// Ends the socket once the gateway has closed it, and at the latest after <paramref name="linger"/>.
-        /// Until then, queued messages are still sent, and received ones are discarded.
+        /// Until then, queued messages are still sent. All received ones stay available to <see cref="Receive"/>.
         /// </summary>
         Task CloseAsync(TimeSpan linger);
     }

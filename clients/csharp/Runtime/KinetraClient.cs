@@ -1,6 +1,7 @@
 #nullable enable
 using System;
 using System.Text.RegularExpressions;
+using System.Threading;
 using System.Threading.Tasks;
 using Kinetra.Core;
 using Kinetra.Protocol;
@@ -13,7 +14,7 @@ namespace Kinetra
     /// </summary>
     /// <remarks>
     /// Use it from one thread, and call <see cref="Pump"/> there in every frame. Callbacks run only inside
-    /// <see cref="Pump"/> and <see cref="Dispose"/>, and may call the client.
+    /// <see cref="Pump"/>, <see cref="Dispose"/> and <see cref="CloseAsync"/>, and may call the client.
     /// </remarks>
     public sealed class KinetraClient : IDisposable
     {
@@ -56,8 +57,12 @@ namespace Kinetra
         /// </summary>
         public void Pump()
         {
-            _core.Poll();
-            _callbacks.RunQueued();
+            // Without a synchronization context, CloseAsync pumps on another thread.
+            lock (_core)
+            {
+                _core.Poll();
+                _callbacks.RunQueued();
+            }
         }
 
         /// <summary>Calls a method of an actor, at most once. While disconnected, it waits for a connection.</summary>
@@ -178,19 +183,36 @@ namespace Kinetra
         /// <summary>Ends the connection, every watch and every subscription, and runs the callbacks of pending requests and inputs.</summary>
         public void Dispose()
         {
-            _isDisposed = true;
-            _core.Stop();
-            _callbacks.RunQueued();
+            lock (_core)
+            {
+                _isDisposed = true;
+                _core.Stop();
+                _callbacks.RunQueued();
+            }
         }
 
         /// <summary>
         /// Like <see cref="Dispose"/>, and completes once the gateway has read the last messages. Await it
-        /// before the process exits.
+        /// before the process exits. It then reports their refusals, in the caller's synchronization context if there is one.
         /// </summary>
         public Task CloseAsync()
         {
             Dispose();
-            return _core.LastClose;
+            return PumpAfterCloseAsync(SynchronizationContext.Current);
+        }
+
+        private async Task PumpAfterCloseAsync(SynchronizationContext? context)
+        {
+            // Awaiting the context would deadlock a caller that blocks on the result.
+            await _core.LastClose.ConfigureAwait(false);
+            if (context == null)
+            {
+                Pump();
+            }
+            else
+            {
+                context.Post(_ => Pump(), null);
+            }
         }
 
         private void SendRequest(Operation operation, string actor, string method, Body body, Action<Outcome> onOutcome) =>

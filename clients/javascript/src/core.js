@@ -37,8 +37,7 @@ import { Requests } from "./requests.js";
  * @property {(requestId: number) => void} requestToken Leads to `handleToken`, or to `handleTokenFailure`.
  * @property {(url: string) => void} openSocket Leads to `handleOpen`, `handleMessage` and `handleClose`.
  * @property {(message: Uint8Array) => void} sendMessage
- * @property {(lingerMillis: number) => void} closeSocket Passes on no further event of the socket,
- *   and closes it unless the gateway does so within `lingerMillis`.
+ * @property {() => void} closeSocket Passes on no further event of the socket.
  * @property {(isConnected: boolean) => void} onConnectionChange
  * @property {(refusal: Refused) => void} onRefused
  */
@@ -73,7 +72,9 @@ const DEFAULT_SILENCE_TIMEOUT_MILLIS = 3_000;
  * | READY          | `moveTo`                                            | LEAVING        |
  * | The last three | `GOODBYE`, the socket's end, silence or a violation | WAITING        |
  * | LEAVING        | Its deadline                                        | WAITING        |
- * | Any            | `stop`, or a `GOODBYE` that says so                 | STOPPED        |
+ * | READY, LEAVING | `stop`                                              | STOPPING       |
+ * | STOPPING       | `GOODBYE`, the socket's end or its deadline         | STOPPED        |
+ * | Any other      | `stop`, or a `GOODBYE` that says so                 | STOPPED        |
  */
 export class ClientCore {
   #options;
@@ -83,12 +84,14 @@ export class ClientCore {
   #stream;
   #channels;
   #resultParts = new Parts();
-  /** @type {"WAITING" | "AWAITING_TOKEN" | "CONNECTING" | "READY" | "LEAVING" | "STOPPED"} */
+  /** @type {"WAITING" | "AWAITING_TOKEN" | "CONNECTING" | "READY" | "LEAVING" | "STOPPING" | "STOPPED"} */
   #state = "WAITING";
   /** Ends the state. In READY it is the time of the next request for a token. */
   #deadlineMillis = 0;
   #epoch = 0;
   #ticket = 0;
+  /** @type {string | undefined} That of the first `WELCOME`. */
+  #caller;
   #failureCount = 0;
   #token = "";
   /** The only request for a token whose answer counts. */
@@ -129,7 +132,11 @@ export class ClientCore {
   }
 
   get #hasSocket() {
-    return this.#state === "CONNECTING" || this.#state === "READY" || this.#state === "LEAVING";
+    return ["CONNECTING", "READY", "LEAVING", "STOPPING"].includes(this.#state);
+  }
+
+  get #isClosed() {
+    return this.#state === "STOPPING" || this.#state === "STOPPED";
   }
 
   get #silenceTimeoutMillis() {
@@ -141,7 +148,7 @@ export class ClientCore {
 
   /** @param {Request} request */
   sendRequest(request) {
-    if (this.#state === "STOPPED") {
+    if (this.#isClosed) {
       request.onOutcome(this.#stopRefusal);
     } else {
       this.#requests.add(request, this.#environment.getMillis());
@@ -153,7 +160,7 @@ export class ClientCore {
    * @param {Input} input
    */
   sendInput(actor, input) {
-    if (this.#state === "STOPPED") {
+    if (this.#isClosed) {
       input.onOutcome(this.#stopRefusal);
     } else {
       this.#channels.addInput(actor, input);
@@ -167,7 +174,7 @@ export class ClientCore {
    * @param {Required<WatchListener<Uint8Array>>} listener
    */
   addWatch(actor, listener) {
-    if (this.#state === "STOPPED") {
+    if (this.#isClosed) {
       listener.onRefused(this.#stopRefusal);
       return () => {};
     }
@@ -182,7 +189,7 @@ export class ClientCore {
    * @param {Start} start
    */
   addSubscription(actor, listener, start) {
-    if (this.#state === "STOPPED") {
+    if (this.#isClosed) {
       listener.onRefused(this.#stopRefusal);
       return () => {};
     }
@@ -210,21 +217,26 @@ export class ClientCore {
 
   /** @param {Refused} [refusal] The outcome of the watches, and of what was never sent. */
   stop(refusal = this.#stopRefusal) {
+    if (this.#isClosed) {
+      return;
+    }
     this.#stopRefusal = refusal;
     const wasConnected = this.isConnected;
-    this.#requests.endPending(createUnknown(refusal.message));
+    this.#requests.endPendingExceptTells(createUnknown(refusal.message));
     this.#requests.refuseWaiting(refusal);
     this.#channels.stop(refusal);
     if (wasConnected) {
       this.#environment.sendMessage(encodeLeave());
       this.#environment.onConnectionChange(false);
     }
-    if (this.#hasSocket) {
-      // A reset would discard the messages that the gateway has not read yet.
-      const isLeaving = this.#state !== "CONNECTING";
-      this.#environment.closeSocket(isLeaving ? this.#options.requestTimeoutMillis : 0);
+    if (wasConnected || this.#state === "LEAVING") {
+      // A reset would discard the messages that the gateway has not read yet, and their refusals.
+      this.#state = "STOPPING";
+      this.#deadlineMillis = this.#environment.getMillis() + this.#options.requestTimeoutMillis;
+    } else {
+      this.#environment.closeSocket();
+      this.#state = "STOPPED";
     }
-    this.#state = "STOPPED";
   }
 
   /** Applies the timeouts. */
@@ -234,7 +246,7 @@ export class ClientCore {
     this.#lastPollMillis = nowMillis;
     this.#requests.poll(nowMillis);
     this.#channels.poll(nowMillis);
-    if (this.#hasSocket && this.#silenceMillis > this.#silenceTimeoutMillis) {
+    if (this.#hasSocket && !this.#isClosed && this.#silenceMillis > this.#silenceTimeoutMillis) {
       this.handleClose("the gateway is silent");
     } else if (nowMillis >= this.#deadlineMillis) {
       this.#handleDeadline();
@@ -326,10 +338,7 @@ export class ClientCore {
         `a connection must begin with its only WELCOME, but got ${frame.type}`,
       );
     } else if (frame.type === "WELCOME") {
-      this.#welcome = frame;
-      this.#epoch++;
-      this.#ticket = frame.ticket;
-      this.#gateways.handleWelcome(frame.url);
+      this.#handleWelcome(frame);
     } else if (frame.type === "PING") {
       this.#handlePing(frame.pingId);
     } else if (frame.type === "GATEWAYS") {
@@ -348,6 +357,28 @@ export class ClientCore {
     } else {
       this.#channels.handleFrame(frame);
     }
+  }
+
+  /**
+   * What waits, and each channel, belongs to the first caller.
+   *
+   * @param {Extract<GatewayFrame, { type: "WELCOME" }>} frame
+   */
+  #handleWelcome(frame) {
+    this.#caller ??= frame.caller;
+    if (frame.caller !== this.#caller) {
+      const refusal = createRefusal(
+        "unauthenticated",
+        `the token is for caller=${frame.caller}, expected ${this.#caller}; create a new client`,
+      );
+      this.#environment.onRefused(refusal);
+      this.stop(refusal);
+      return;
+    }
+    this.#welcome = frame;
+    this.#epoch++;
+    this.#ticket = frame.ticket;
+    this.#gateways.handleWelcome(frame.url);
   }
 
   /** @param {number} pingId */
@@ -402,6 +433,7 @@ export class ClientCore {
         this.#requestToken();
         break;
       case "LEAVING":
+      case "STOPPING":
         this.handleClose("no GOODBYE has answered LEAVE");
         break;
     }
@@ -442,10 +474,14 @@ export class ClientCore {
    */
   #endConnection(outcome, minDelayMillis) {
     const oldState = this.#state;
-    this.#environment.closeSocket(0);
+    this.#environment.closeSocket();
     this.#welcome = undefined;
     this.#resultParts.clear();
     this.#requests.endPending(outcome);
+    if (oldState === "STOPPING") {
+      this.#state = "STOPPED";
+      return;
+    }
     this.#scheduleReconnect(minDelayMillis);
     if (oldState !== "CONNECTING") {
       this.#channels.detach();

@@ -12,6 +12,8 @@ const HEX_PAIRS = Array.from({ length: 256 }, (_, byte) => byte.toString(16).pad
 export class EventChannel {
   parts = new Parts();
   #start;
+  /** Whether a connection has ended before it told where this subscription starts. */
+  #isStartLost = false;
 
   /**
    * @param {number} channel
@@ -46,11 +48,13 @@ export class EventChannel {
     if (frame.type === "EVENT") {
       this.listener.onEvent({ value: this.parts.takeBody(frame.body), cursor });
     } else {
-      this.listener.onPosition({ isGap: frame.isGap, cursor });
+      this.listener.onPosition({ isGap: frame.isGap || this.#isStartLost, cursor });
+      this.#isStartLost = false;
     }
   }
 
   detach() {
     this.parts.clear();
+    this.#isStartLost = this.#start.cursor === "" && !this.#start.fromOldest;
   }
 }

@@ -3,6 +3,7 @@ import { ClientCore } from "./core.js";
 import { NO_BYTES } from "./frames.js";
 import { parseJson, stringifyJson } from "./json.js";
 import { createRefusal, createUnknown } from "./outcomes.js";
+import { OPERATIONS } from "./requests.js";
 
 export { Decimal } from "./json.js";
 
@@ -29,7 +30,6 @@ export { Decimal } from "./json.js";
 /** @typedef {import("./types.js").ClientOptions} ClientOptions */
 /** @typedef {import("./types.js").InputOptions} InputOptions */
 
-const OPERATIONS = { call: 0, tell: 1, create: 2, lookup: 3 };
 const ENCODER = new TextEncoder();
 const DECODER = new TextDecoder();
 
@@ -69,7 +69,7 @@ export class KinetraClient {
         requestToken: (requestId) => queueMicrotask(() => this.#fetchToken(requestId)),
         openSocket: (url) => this.#openSocket(WebSocket, url),
         sendMessage: (message) => this.#socket?.send(message),
-        closeSocket: (lingerMillis) => this.#closeSocket(lingerMillis),
+        closeSocket: () => this.#closeSocket(),
         onConnectionChange: (isConnected) =>
           queueMicrotask(() => this.#options.onConnectionChange?.(isConnected)),
         onRefused: (refusal) => queueMicrotask(() => this.#options.onRefused?.(refusal)),
@@ -232,11 +232,14 @@ export class KinetraClient {
     );
   }
 
-  /** Ends the connection, every watch and subscription, and every pending request and input. */
+  /**
+   * Ends the connection, every watch and subscription, and every pending call and input. The
+   * refusals of the last tells still reach `onRefused`.
+   */
   close() {
     this.#isClosed = true;
     this.#core.stop();
-    clearTimeout(this.#pollTimer);
+    this.#schedulePoll();
   }
 
   /**
@@ -300,7 +303,9 @@ export class KinetraClient {
   }
 
   #schedulePoll() {
-    if (this.#core.nextPollMillis < this.#pollMillis) {
+    if (this.#core.nextPollMillis === Infinity) {
+      clearTimeout(this.#pollTimer);
+    } else if (this.#core.nextPollMillis < this.#pollMillis) {
       this.#pollMillis = this.#core.nextPollMillis;
       clearTimeout(this.#pollTimer);
       this.#pollTimer = setTimeout(
@@ -360,16 +365,13 @@ export class KinetraClient {
     listen("error", () => this.#core.handleClose("a network error"));
   }
 
-  /** @param {number} lingerMillis */
-  #closeSocket(lingerMillis) {
+  #closeSocket() {
     const socket = this.#socket;
     this.#socket = undefined;
-    const close = () => (socket?.terminate ? socket.terminate() : socket?.close());
-    if (lingerMillis === 0) {
-      close();
+    if (socket?.terminate) {
+      socket.terminate();
     } else {
-      const timer = setTimeout(close, lingerMillis);
-      socket?.addEventListener("close", () => clearTimeout(timer));
+      socket?.close();
     }
   }
 }

@@ -13,6 +13,8 @@ import { checkBodySize, checkNames, createRefusal, createUnknown } from "./outco
  * @property {(outcome: Outcome<Uint8Array | undefined>) => void} onOutcome
  */
 
+export const OPERATIONS = { call: 0, tell: 1, create: 2, lookup: 3 };
+
 const MAX_WAITING_COUNT = 256;
 
 /** The messages that are sent at most once: those that wait for a connection, and those in flight. */
@@ -84,6 +86,20 @@ export class Requests {
   endPending(outcome) {
     this.suspend();
     this.#pendingById.forEach((_, id) => this.takePending(id)?.onOutcome(outcome));
+  }
+
+  /**
+   * Like `endPending`, but the tells continue to wait for a refusal.
+   *
+   * @param {Unknown} outcome
+   */
+  endPendingExceptTells(outcome) {
+    this.suspend();
+    for (const [id, { request }] of this.#pendingById) {
+      if (request.operation !== OPERATIONS.tell) {
+        this.takePending(id)?.onOutcome(outcome);
+      }
+    }
   }
 
   /** @param {Refused} refusal */

@@ -26,10 +26,9 @@ export type Environment = {
     openSocket: (url: string) => void;
     sendMessage: (message: Uint8Array) => void;
     /**
-     * Passes on no further event of the socket,
-     * and closes it unless the gateway does so within `lingerMillis`.
+     * Passes on no further event of the socket.
      */
-    closeSocket: (lingerMillis: number) => void;
+    closeSocket: () => void;
     onConnectionChange: (isConnected: boolean) => void;
     onRefused: (refusal: Refused) => void;
 };
@@ -50,7 +49,9 @@ export type CoreOptions = {
  * | READY          | `moveTo`                                            | LEAVING        |
  * | The last three | `GOODBYE`, the socket's end, silence or a violation | WAITING        |
  * | LEAVING        | Its deadline                                        | WAITING        |
- * | Any            | `stop`, or a `GOODBYE` that says so                 | STOPPED        |
+ * | READY, LEAVING | `stop`                                              | STOPPING       |
+ * | STOPPING       | `GOODBYE`, the socket's end or its deadline         | STOPPED        |
+ * | Any other      | `stop`, or a `GOODBYE` that says so                 | STOPPED        |
  */
 export declare class ClientCore {
     #private;

@@ -104,6 +104,9 @@ export declare class KinetraClient {
     subscribe<T = unknown>(topic: string, listener: TopicListener<T>, { cursor, fromOldest, format }?: SubscribeOptions): {
         cancel(): void;
     };
-    /** Ends the connection, every watch and subscription, and every pending request and input. */
+    /**
+     * Ends the connection, every watch and subscription, and every pending call and input. The
+     * refusals of the last tells still reach `onRefused`.
+     */
     close(): void;
 }

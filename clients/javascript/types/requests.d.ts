@@ -7,6 +7,22 @@ export type Request = {
     traceparent?: string;
     onOutcome: (outcome: Outcome<Uint8Array | undefined>) => void;
 };
+/** @import { Outcome, Refused, Unknown } from "./types.js" */
+/**
+ * @typedef {object} Request
+ * @property {number} operation
+ * @property {string} actor
+ * @property {string} method
+ * @property {Uint8Array} body
+ * @property {string} [traceparent]
+ * @property {(outcome: Outcome<Uint8Array | undefined>) => void} onOutcome
+ */
+export declare const OPERATIONS: {
+    call: number;
+    tell: number;
+    create: number;
+    lookup: number;
+};
 /** The messages that are sent at most once: those that wait for a connection, and those in flight. */
 export declare class Requests {
     #private;
@@ -28,6 +44,12 @@ export declare class Requests {
     takePending(id: number): Request | undefined;
     /** @param {Refused | Unknown} outcome */
     endPending(outcome: Refused | Unknown): void;
+    /**
+     * Like `endPending`, but the tells continue to wait for a refusal.
+     *
+     * @param {Unknown} outcome
+     */
+    endPendingExceptTells(outcome: Unknown): void;
     /** @param {Refused} refusal */
     refuseWaiting(refusal: Refused): void;
     /** @param {number} nowMillis */

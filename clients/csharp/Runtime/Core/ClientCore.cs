@@ -46,10 +46,13 @@ namespace Kinetra.Core
         /// <summary>Ends the state. In Ready it is the time of the next request for a token.</summary>
         private long _deadlineMillis;
 
-        /// <summary>Set in Connecting, Ready and Leaving.</summary>
+        /// <summary>Set in Connecting, Ready and Leaving, and in Stopped until its last event.</summary>
         private ISocket? _socket;
         private WelcomeFrame? _welcome;
         private Task<string>? _tokenTask;
+
+        /// <summary>That of the first WELCOME, to whom the waiting messages and the channels belong.</summary>
+        private string? _caller;
         private string _token = "";
         private long _epoch;
         private long _ticket;
@@ -156,7 +159,11 @@ namespace Kinetra.Core
 
         public void Stop()
         {
-            _requests.EndPending(Outcomes.CreateUnknown(_stopRefusal.Message));
+            if (_state == State.Stopped)
+            {
+                return;
+            }
+            _requests.EndPendingExceptTells(Outcomes.CreateUnknown(_stopRefusal.Message));
             _requests.RefuseWaiting(_stopRefusal);
             _channels.Stop(_stopRefusal);
             if (_state == State.Ready)
@@ -164,14 +171,26 @@ namespace Kinetra.Core
                 _socket?.Send(ClientFrames.EncodeLeave());
                 _onConnectionChanged(false);
             }
-            // A reset would discard the messages that the gateway has not read yet.
-            CloseSocket(_state == State.Connecting ? TimeSpan.Zero : _options.RequestTimeout);
+            if (_state == State.Connecting)
+            {
+                CloseSocket();
+            }
+            // A reset would discard the messages that the gateway has not read yet, and their refusals.
+            LastClose = _socket?.CloseAsync(_options.RequestTimeout) ?? LastClose;
             _state = State.Stopped;
         }
 
         /// <summary>Handles the socket's events, and only then the timeouts, which those may prevent.</summary>
         public void Poll()
         {
+            if (_state == State.Stopped)
+            {
+                while (TryHandleEvent())
+                {
+                    // The socket may have ended, so no later poll can be expected.
+                }
+                return;
+            }
             long nowMillis = _clock.GetMillis();
             // A long time between two polls is a pause of the game, for which the gateway is not blamed.
             _silenceMillis += Math.Min(nowMillis - _lastPollMillis, GetSilenceTimeoutMillis() / PingsPerSilenceTimeout);
@@ -248,10 +267,9 @@ namespace Kinetra.Core
                     HandleGoodbye(goodbye);
                     break;
                 case WelcomeFrame welcome when _welcome == null:
-                    _welcome = welcome;
-                    _epoch++;
-                    _ticket = welcome.Ticket;
-                    _gateways.HandleWelcome(welcome.Url);
+                    HandleWelcome(welcome);
+                    break;
+                case PingFrame when _state == State.Stopped:
                     break;
                 case PingFrame ping when _welcome != null:
                     HandlePing(ping.PingId, socket, _welcome);
@@ -278,6 +296,22 @@ namespace Kinetra.Core
                     _channels.HandleFrame(channelFrame);
                     break;
             }
+        }
+
+        private void HandleWelcome(WelcomeFrame frame)
+        {
+            _caller ??= frame.Caller;
+            if (frame.Caller != _caller)
+            {
+                _stopRefusal = new Outcome(Status.Unauthenticated, $"the token is for caller={frame.Caller}, expected {_caller}; create a new client");
+                _onRefused(_stopRefusal);
+                Stop();
+                return;
+            }
+            _welcome = frame;
+            _epoch++;
+            _ticket = frame.Ticket;
+            _gateways.HandleWelcome(frame.Url);
         }
 
         private void HandlePing(long pingId, ISocket socket, WelcomeFrame welcome)
@@ -397,10 +431,14 @@ namespace Kinetra.Core
         private void EndConnection(Outcome pendingOutcome, long minDelayMillis)
         {
             State oldState = _state;
-            CloseSocket(TimeSpan.Zero);
+            CloseSocket();
             _welcome = null;
             _resultParts.Clear();
             _requests.EndPending(pendingOutcome);
+            if (oldState == State.Stopped)
+            {
+                return;
+            }
             ScheduleReconnect(minDelayMillis);
             if (oldState != State.Connecting)
             {
@@ -412,9 +450,9 @@ namespace Kinetra.Core
             }
         }
 
-        private void CloseSocket(TimeSpan linger)
+        private void CloseSocket()
         {
-            LastClose = _socket?.CloseAsync(linger) ?? LastClose;
+            LastClose = _socket?.CloseAsync(TimeSpan.Zero) ?? LastClose;
             _socket = null;
         }
 

@@ -27,6 +27,9 @@ namespace Kinetra.Core
         /// <summary>In hexadecimal, and empty if there is none.</summary>
         private string _cursor;
 
+        /// <summary>Whether a connection has ended before it told where this subscription starts.</summary>
+        private bool _isStartLost;
+
         public EventChannel(long number, string actor, TopicListener listener, string cursor, bool fromOldest)
             : base(number, actor, listener.OnRefused) => (_listener, _cursor, _fromOldest) = (listener, cursor, fromOldest);
 
@@ -46,14 +49,19 @@ namespace Kinetra.Core
                     break;
                 case PositionFrame position:
                     _cursor = FormatCursor(position.Cursor);
-                    _listener.OnPosition(new TopicPosition(position.IsGap, _cursor));
+                    _listener.OnPosition(new TopicPosition(position.IsGap || _isStartLost, _cursor));
+                    _isStartLost = false;
                     break;
                 default:
                     throw new ProtocolViolationException($"the subscription to actor={Actor} expects no {frame.GetType().Name}");
             }
         }
 
-        public override void Detach() => Parts.Clear();
+        public override void Detach()
+        {
+            Parts.Clear();
+            _isStartLost = _cursor.Length == 0 && !_fromOldest;
+        }
 
         private static string FormatCursor(ReadOnlyMemory<byte> cursor) =>
             string.Create(2 * cursor.Length, cursor, (digits, bytes) =>

@@ -82,6 +82,19 @@ namespace Kinetra.Core
             }
         }
 
+        /// <summary>Like <see cref="EndPending"/>, but the tells continue to wait for a refusal.</summary>
+        public void EndPendingExceptTells(Outcome outcome)
+        {
+            Suspend();
+            for (long id = _oldestId; id < _nextId; id++)
+            {
+                if (_pendingById.GetValueOrDefault(id)?.Operation != Operation.Tell)
+                {
+                    TakePending(id)?.OnOutcome(outcome);
+                }
+            }
+        }
+
         public void RefuseWaiting(Outcome refusal)
         {
             while (_waiting.TryDequeue(out Request request))

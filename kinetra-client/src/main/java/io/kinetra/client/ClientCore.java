@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The last three   GOODBYE, the socket's end, silence, violation  WAITING
  * LEAVING          Its deadline                                   WAITING
  * READY, LEAVING   stop                                           STOPPING
- * STOPPING         The socket's end, or its deadline              STOPPED
+ * STOPPING         GOODBYE, the socket's end, or its deadline     STOPPED
  * Any other        stop, or a GOODBYE that says so                STOPPED
  * </pre>
  */
@@ -91,6 +91,10 @@ final class ClientCore {
   private GatewayFrame.@Nullable Welcome welcome;
   private @Nullable CompletableFuture<String> tokenRequest;
   private @Nullable RawOutcome stopRefusal;
+
+  /** That of the first WELCOME, to whom the waiting messages and the channels belong. */
+  private @Nullable String caller;
+
   private String token = "";
   private long epoch;
   private long ticket;
@@ -151,14 +155,14 @@ final class ClientCore {
     }
     stopRefusal = refusal;
     cancelTokenRequest();
-    requests.endPending(RawOutcome.createUnknown(refusal.getMessage()));
+    requests.endPendingExceptTells(RawOutcome.createUnknown(refusal.getMessage()));
     requests.refuseWaiting(refusal);
     channels.stop(refusal);
     if (state == State.READY) {
       sendFrame(new ClientFrame.Leave());
     }
     if (state == State.READY || state == State.LEAVING) {
-      // A reset would discard the messages that the gateway has not read yet.
+      // A reset would discard the messages that the gateway has not read yet, and their refusals.
       setState(State.STOPPING, environment.getMillis() + options.requestTimeoutMillis());
     } else {
       abortSocket();
@@ -202,7 +206,7 @@ final class ClientCore {
   void handleMessage(Socket source, byte[] message) {
     try {
       FrameInput input = new FrameInput(message);
-      while (source == socket && state != State.STOPPING && input.hasFrame()) {
+      while (source == socket && input.hasFrame()) {
         silenceMillis = 0;
         GatewayFrame frame = input.readGatewayFrame();
         if (frame != null) {
@@ -217,10 +221,7 @@ final class ClientCore {
   }
 
   void handleClose(Socket source, String cause) {
-    if (source == socket && state == State.STOPPING) {
-      abortSocket();
-      setState(State.STOPPED, NO_DEADLINE);
-    } else if (source == socket) {
+    if (source == socket) {
       requests.setLastError(gateways.getCurrentUrl() + ": " + cause);
       endConnection(RawOutcome.createUnknown("the connection ended: " + cause), 0);
     }
@@ -230,10 +231,7 @@ final class ClientCore {
     if (frame instanceof GatewayFrame.Goodbye goodbye) {
       handleGoodbye(goodbye);
     } else if (frame instanceof GatewayFrame.Welcome first && welcome == null) {
-      welcome = first;
-      epoch++;
-      ticket = first.ticket();
-      gateways.handleWelcome(first.url());
+      handleWelcome(first);
     } else if (frame instanceof GatewayFrame.Ping ping && welcome != null) {
       handlePing(source, ping, welcome);
     } else if (frame instanceof GatewayFrame.Gateways named && welcome != null) {
@@ -253,6 +251,27 @@ final class ClientCore {
     } else if (frame instanceof GatewayFrame.OfChannel channelFrame) {
       channels.handleFrame(channelFrame.channel(), frame);
     }
+  }
+
+  private void handleWelcome(GatewayFrame.Welcome frame) {
+    if (caller != null && !caller.equals(frame.caller())) {
+      RawOutcome refusal =
+          RawOutcome.createRefusal(
+              Status.UNAUTHENTICATED,
+              "the token is for caller="
+                  + frame.caller()
+                  + ", expected "
+                  + caller
+                  + "; create a new client");
+      listener.onRefused(refusal.toRefused());
+      stop(refusal);
+      return;
+    }
+    caller = frame.caller();
+    welcome = frame;
+    epoch++;
+    ticket = frame.ticket();
+    gateways.handleWelcome(frame.url());
   }
 
   private void handlePing(Socket source, GatewayFrame.Ping ping, GatewayFrame.Welcome limits) {
@@ -367,6 +386,10 @@ final class ClientCore {
     welcome = null;
     resultParts.clear();
     requests.endPending(pendingOutcome);
+    if (state == State.STOPPING) {
+      setState(State.STOPPED, NO_DEADLINE);
+      return;
+    }
     if (state != State.CONNECTING) {
       channels.detach();
     }

@@ -113,6 +113,7 @@ final class ClientRuntime implements ClientCore.Environment, JdkSocket.Events {
         TimeUnit.MILLISECONDS.timedWait(core, deadlineMillis - getMillis());
       }
     }
+    callbacks.runRemaining(Math.max(0, deadlineMillis - getMillis()));
   }
 
   @Override

@@ -10,6 +10,9 @@ final class EventChannel extends ReceiverChannel {
   private final ClientFrame.Start start;
   private byte[] cursor;
 
+  /** Whether a connection has ended before it told where this subscription starts. */
+  private boolean isStartLost;
+
   EventChannel(long number, String topic, TopicStart start, TopicListener<byte[]> listener) {
     super(number, topic);
     this.listener = listener;
@@ -31,7 +34,9 @@ final class EventChannel extends ReceiverChannel {
     } else if (frame instanceof GatewayFrame.Position position) {
       cursor = position.cursor();
       listener.onPosition(
-          new TopicListener.Position(HexFormat.of().formatHex(cursor), position.isGap()));
+          new TopicListener.Position(
+              HexFormat.of().formatHex(cursor), position.isGap() || isStartLost));
+      isStartLost = false;
     } else {
       throw createViolation(frame);
     }
@@ -40,6 +45,7 @@ final class EventChannel extends ReceiverChannel {
   @Override
   void detach() {
     parts.clear();
+    isStartLost = cursor.length == 0 && start == ClientFrame.Start.NEXT;
   }
 
   @Override

@@ -96,6 +96,18 @@ final class Requests {
     pendingById.clear();
   }
 
+  /** Like {@link #endPending}, but the tells continue to wait for a refusal. */
+  void endPendingExceptTells(RawOutcome outcome) {
+    suspend();
+    for (Iterator<Entry> entries = pendingById.values().iterator(); entries.hasNext(); ) {
+      Request request = entries.next().request();
+      if (request.operation() != ClientFrame.Operation.TELL) {
+        entries.remove();
+        request.onOutcome().accept(outcome);
+      }
+    }
+  }
+
   void refuseWaiting(RawOutcome refusal) {
     waiting.forEach(entry -> entry.request().onOutcome().accept(refusal));
     waiting.clear();
