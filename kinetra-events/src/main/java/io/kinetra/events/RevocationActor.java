@@ -41,6 +41,11 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
   /** A reply that is owed delays a move of this actor. */
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
 
+  /**
+   * A crash loses unsaved versions that gateways and tickets may have, so none of them is reused.
+   */
+  private static final long SKIPPED_VERSION_COUNT = 1L << 28;
+
   private static final Duration SAVE_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_NAMED_GATEWAY_COUNT = 64;
 
@@ -50,6 +55,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
   private final Queue<PendingReply> pendingReplies = new ArrayDeque<>();
   private final Set<GatewayId> savedGateways = new LinkedHashSet<>();
   private Cancellable saveTimer = () -> {};
+  private long savedVersion;
 
   /** False while a gateway that only an earlier activation knew may still serve players. */
   private boolean knowsAllGateways;
@@ -58,9 +64,14 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
   public void onStart(DurableContext<Entries, Command, Entries> context, StartReason reason) {
     Entries state = context.getState();
     if (reason == StartReason.MIGRATED) {
-      saveGateways(context);
+      saveUntilDurable(context);
     } else {
       savedGateways.addAll(state.gateways());
+      if (state.version() > 0) {
+        context.persist(
+            new Entries(
+                state.version() + SKIPPED_VERSION_COUNT, state.entries(), state.gateways()));
+      }
     }
     knowsAllGateways = state.version() == 0 && state.gateways().isEmpty();
     if (!knowsAllGateways) {
@@ -95,6 +106,11 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
     Entries state = context.getState();
     Entry added = new Entry(state.version() + 1, context.getWallTime(), revocation);
     List<Entry> entries = new ArrayList<>(state.entries());
+    if (revocation instanceof Revocations.LiftBan lift) {
+      // The ban goes at once, because it would outlast the entry that lifts it.
+      entries.replaceAll(
+          entry -> entry.revocation().player().equals(lift.player()) ? entry.withoutBan() : entry);
+    }
     entries.removeIf(entry -> isObsolete(entry, added));
     if (sumSizes(entries, /* isBan= */ false) > COMPACTION_SIZE) {
       // A later connection has no grants.
@@ -109,7 +125,14 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
       reply.refuse(Refusal.OVERLOADED, "the list is full with entry count=" + entries.size());
       return;
     }
-    context.persist(new Entries(added.version(), entries, state.gateways()));
+    Entries changed = new Entries(added.version(), entries, state.gateways());
+    if (state.version() == 0) {
+      context.persist(changed); // A successor skips no versions after the initial state.
+    } else {
+      // A persist would hold the replies to joining gateways while the store is down.
+      context.setState(changed);
+    }
+    saveUntilDurable(context);
     context.publish(new Entries(added.version(), List.of(added), List.of()));
     if (reply.isRequest()) {
       Cancellable timer = context.schedule(CONFIRMATION_TIMEOUT, () -> failOldestReply(context));
@@ -132,14 +155,10 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
         : 0;
   }
 
-  /** A lifted ban goes at once, because it would outlast the entry that lifts it. */
   private static boolean isObsolete(Entry entry, Entry added) {
-    return entry.getBanEnd().plus(Revocations.MIN_RETENTION).isBefore(added.time())
+    return entry.isExpired(added.time())
         || (entry.revocation().equals(added.revocation())
-            && !entry.getBanEnd().isAfter(added.getBanEnd()))
-        || (added.revocation() instanceof Revocations.LiftBan lift
-            && entry.revocation() instanceof Revocations.Disconnect disconnect
-            && disconnect.player().equals(lift.player()));
+            && !entry.getBanEnd().isAfter(added.getBanEnd()));
   }
 
   private void handleConfirm(
@@ -164,7 +183,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
         // A gateway must be able to start while the store is down, which also stops revocations.
         context.setState(state);
       }
-      saveGateways(context);
+      saveUntilDurable(context);
     }
     sendConfirmedReplies(state);
     // A new gateway checks the others too, so that ended ones go without any revocation.
@@ -182,16 +201,18 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
   }
 
   /** A successor waits only for the gateways in the store, so a failed write is repeated. */
-  private void saveGateways(DurableContext<Entries, Command, Entries> context) {
-    List<GatewayId> gateways = context.getState().gateways();
+  private void saveUntilDurable(DurableContext<Entries, Command, Entries> context) {
+    Entries saved = context.getState();
     context.saveInBackground(
         failure -> {
           if (failure.isPresent()) {
             saveTimer.cancel();
-            saveTimer = context.schedule(SAVE_RETRY_DELAY, () -> saveGateways(context));
+            saveTimer = context.schedule(SAVE_RETRY_DELAY, () -> saveUntilDurable(context));
           } else {
-            savedGateways.addAll(gateways);
+            savedVersion = Math.max(savedVersion, saved.version());
+            savedGateways.addAll(saved.gateways());
             savedGateways.retainAll(new LinkedHashSet<>(context.getState().gateways()));
+            sendConfirmedReplies(context.getState());
           }
         });
   }
@@ -203,7 +224,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
   }
 
   private void sendConfirmedReplies(Entries state) {
-    long confirmedVersion = getConfirmedVersion(state);
+    long confirmedVersion = Math.min(savedVersion, getConfirmedVersion(state));
     while (!pendingReplies.isEmpty() && pendingReplies.element().version() <= confirmedVersion) {
       PendingReply pending = pendingReplies.remove();
       pending.timer().cancel();
@@ -216,7 +237,9 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
     pending
         .reply()
         .fail(
-            "the revocation is saved, but lacks the confirmation of gateway count="
-                + listLaggingGateways(context.getState(), pending.version()).size());
+            pending.version() > savedVersion
+                ? "the store has not saved the revocation yet"
+                : "the revocation is saved, but lacks the confirmation of gateway count="
+                    + listLaggingGateways(context.getState(), pending.version()).size());
   }
 }

@@ -137,6 +137,21 @@ public final class Revocations {
           : time;
     }
 
+    /** Returns what remains of this entry after a {@link LiftBan}. */
+    public Entry withoutBan() {
+      return revocation instanceof Disconnect disconnect
+          ? new Entry(
+              version,
+              time,
+              new Disconnect(disconnect.player(), disconnect.message(), Duration.ZERO))
+          : this;
+    }
+
+    /** Returns whether its ban and the {@link #MIN_RETENTION} have ended before {@code now}. */
+    public boolean isExpired(Instant now) {
+      return getBanEnd().plus(MIN_RETENTION).isBefore(now);
+    }
+
     boolean isBan() {
       return getBanEnd().isAfter(time);
     }

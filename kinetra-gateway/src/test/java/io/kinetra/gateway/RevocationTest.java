@@ -40,6 +40,9 @@ class RevocationTest implements GatewayApplication {
               Codecs.STRING,
               () -> (context, text, reply) -> reply.send(text))
           .withActivationOnDemand();
+  private static final ActorKind<String, String> LOBBY =
+      ActorKind.<String, String>of(
+          "lobby", Codecs.STRING, Codecs.STRING, () -> (context, text, reply) -> reply.send(text));
   private static final Config CONFIG =
       Config.DEFAULT.with(GatewayConfig.AUTHORIZATION_INTERVAL, "1h");
 
@@ -66,12 +69,13 @@ class RevocationTest implements GatewayApplication {
     store.configure(builder);
     Revocations.configure(builder);
     GUILD.configure(builder);
-    builder.addKind(TABLE);
+    builder.addKind(TABLE).addKind(LOBBY);
   }
 
   @Override
   public void configureRoutes(Routes routes) {
     routes.exposeTopic(GUILD).authorizeWith(access -> createDecision());
+    routes.expose(LOBBY).addMethod("block", caller -> String.valueOf(createDecision().join()));
     routes
         .expose(TABLE)
         .addMethod("say", caller -> "said")
@@ -281,5 +285,39 @@ class RevocationTest implements GatewayApplication {
     decisions.take().complete(false);
 
     assertThat(socket.takeFrame(GatewayFrame.Result.class).status()).isEqualTo(Status.FORBIDDEN);
+  }
+
+  @Test
+  void answersOnlyOnceTheIoThreadHasEndedTheConnection() throws Exception {
+    TestBinarySocket socket = TestBinarySocket.open(first, "ann", 0);
+    socket.send(
+        new ClientFrame.Request(1, ClientFrame.Operation.CALL, "lobby/a", "block", toBytes("")));
+    CompletableFuture<Boolean> unblock = decisions.take();
+
+    var answer =
+        nodes
+            .get(0)
+            .ask(Revocations.REF, new Revocations.Disconnect("ann", "", Duration.ofHours(1)));
+    Thread.sleep(500);
+    boolean isAnsweredEarly = answer.isDone();
+    unblock.complete(true);
+
+    assertThat(isAnsweredEarly).isFalse();
+    socket.expectGoodbye(Status.FORBIDDEN, Action.STOP);
+  }
+
+  @Test
+  void keepsADisconnectionWhenTheBanIsLifted() throws Exception {
+    long ticket = takeTicket(first, TestBinarySocket.createHello("ann", 0));
+    revoke(new Revocations.Disconnect("ann", "cheating", Duration.ofHours(1)));
+    revoke(new Revocations.LiftBan("ann"));
+
+    for (TestGateway gateway : List.of(first, startGateway(1, CONFIG))) {
+      TestBinarySocket resumed = new TestBinarySocket(gateway);
+      resumed.send(TestBinarySocket.createHello("ann", 1, ticket));
+      assertThat(resumed.takeFrame(frame -> true))
+          .isEqualTo(new GatewayFrame.Goodbye(Status.FORBIDDEN, Action.STOP, 0, "cheating"));
+      TestBinarySocket.open(gateway, "ann", 0).abort();
+    }
   }
 }

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revocations beside an outage of the store, and beside many others. */
 class RevocationOutageTest {
@@ -27,6 +28,7 @@ class RevocationOutageTest {
 
   private final List<Revocations.Revocation> appliedRevocations = new ArrayList<>();
   private final InMemoryCheckpointStore rows = new InMemoryCheckpointStore();
+  private final List<Integer> nodesWithRevocation = new ArrayList<>();
   private RevocationFollower follower;
   private boolean isStoreDown;
   private boolean isMuted;
@@ -148,6 +150,61 @@ class RevocationOutageTest {
     }
   }
 
+  @Test
+  void letsAGatewayJoinWhileARevocationIsUnsaved() {
+    try (SimulatedCluster cluster = startCluster()) {
+      isStoreDown = true;
+      assertThat(cluster.ask(0, Revocations.REF, REVOCATION)).isInstanceOf(Outcome.Unknown.class);
+
+      startFollower(cluster, 1);
+    }
+  }
+
+  @Test
+  void reusesNoVersionThatACrashHasLost() {
+    try (SimulatedCluster cluster = startCluster()) {
+      int host = findHost(cluster);
+      int caller = (host + 1) % 3;
+      isStoreDown = true;
+      cluster.ask(caller, Revocations.REF, REVOCATION);
+      long lostVersion = readVersion(cluster, caller);
+      cluster.crash(host);
+      isStoreDown = false;
+      cluster.runFor(TIMEOUT);
+
+      assertThat(readVersion(cluster, caller)).isGreaterThan(lostVersion);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("under available, the other side of a split serves without the ban")
+  void answersNoRevocationThatAGatewayOnAnotherSideLacks() {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.builder(1, 3)
+            .setConfig("ownership.policy", "available")
+            .addApplication(store)
+            .addApplication(Revocations::configure)
+            .start()) {
+      startFollower(cluster, 1);
+      startFollower(cluster, 0);
+      cluster.partition(new int[] {0}, new int[] {1, 2});
+      cluster.runFor(Duration.ofSeconds(10));
+      long deadlineNanos = cluster.getNowNanos() + 2 * TIMEOUT.toNanos();
+      while (!isAnswered && cluster.getNowNanos() < deadlineNanos) {
+        cluster.runFor(Duration.ofMillis(100));
+        isAnswered = cluster.ask(1, Revocations.REF, REVOCATION) instanceof Outcome.Ok;
+      }
+
+      assertThat(isAnswered && isServing() && !nodesWithRevocation.contains(0)).isFalse();
+    }
+  }
+
+  private static long readVersion(SimulatedCluster cluster, int node) {
+    Outcome<Revocations.Entries> outcome =
+        cluster.ask(node, Revocations.REF, new Revocations.Read(false));
+    return ((Outcome.Ok<Revocations.Entries>) outcome).value().version();
+  }
+
   private SimulatedCluster startCluster() {
     SimulatedCluster cluster =
         SimulatedCluster.builder(1, 3)
@@ -178,8 +235,13 @@ class RevocationOutageTest {
           @Override
           public void applyChange(Revocations.Entries change) {
             change.entries().forEach(entry -> appliedRevocations.add(entry.revocation()));
+            if (change.entries().stream()
+                .anyMatch(entry -> entry.revocation().equals(REVOCATION))) {
+              nodesWithRevocation.add(node);
+            }
           }
         };
+    follower = null;
     cluster.execute(
         node,
         system ->

@@ -11,6 +11,7 @@ import io.kinetra.events.Revocations.Entries;
 import io.kinetra.events.Revocations.GatewayId;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RevocationFollower implements Cancellable {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+  private static final Duration ENFORCEMENT_POLL_INTERVAL = Duration.ofMillis(1);
   private static final long NO_VERSION = -1;
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
   private final ActorSystem system;
   private final Supplier<ClusterState> clusterState;
   private final StateFollower.Listener<Entries> listener;
+  private final LongSupplier enforcedVersion;
   private final long instance;
   private final Cancellable follower;
   private final Cancellable retryTimer;
@@ -33,6 +36,7 @@ public final class RevocationFollower implements Cancellable {
   /** The id under which the actor waits for this gateway, and its version at that time. */
   private @Nullable GatewayId registeredId;
 
+  private Cancellable enforcementTimer = () -> {};
   private long registeredVersion;
   private long appliedVersion = NO_VERSION;
 
@@ -54,6 +58,19 @@ public final class RevocationFollower implements Cancellable {
       ActorSystem system,
       Supplier<ClusterState> clusterState,
       StateFollower.Listener<Entries> listener) {
+    this(system, clusterState, listener, () -> Long.MAX_VALUE);
+  }
+
+  /**
+   * For a {@code listener} whose effects follow later; they are complete up to {@code
+   * enforcedVersion}.
+   */
+  public RevocationFollower(
+      ActorSystem system,
+      Supplier<ClusterState> clusterState,
+      StateFollower.Listener<Entries> listener,
+      LongSupplier enforcedVersion) {
+    this.enforcedVersion = enforcedVersion;
     this.system = system;
     this.clusterState = clusterState;
     this.listener = listener;
@@ -102,6 +119,7 @@ public final class RevocationFollower implements Cancellable {
     isCancelled = true;
     currentGeneration = 0;
     follower.cancel();
+    enforcementTimer.cancel();
     isConfirmationDue = true;
     sendConfirmation();
   }
@@ -193,10 +211,18 @@ public final class RevocationFollower implements Cancellable {
     }
 
     private void confirmVersion(long version) {
-      appliedVersion = version;
-      updateCurrentGeneration();
-      isConfirmationDue = true;
-      sendConfirmation();
+      enforcementTimer.cancel();
+      long completeVersion = Math.min(version, enforcedVersion.getAsLong());
+      if (completeVersion < version) {
+        enforcementTimer =
+            system.schedule(ENFORCEMENT_POLL_INTERVAL, () -> confirmVersion(version));
+      }
+      if (completeVersion == version || completeVersion != appliedVersion) {
+        appliedVersion = completeVersion;
+        updateCurrentGeneration();
+        isConfirmationDue = true;
+        sendConfirmation();
+      }
     }
   }
 }

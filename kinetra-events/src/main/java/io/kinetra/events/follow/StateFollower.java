@@ -15,10 +15,8 @@ public final class StateFollower<M, R extends Versioned> implements Cancellable 
 
   /** The copy. */
   public interface Listener<R> {
-    /** Runs for each activation; returns how long to wait before its state is read. */
-    default long handleAttach() {
-      return 0;
-    }
+    /** Runs for each activation, before its state is read. */
+    default void handleAttach() {}
 
     void replaceState(R state);
 
@@ -97,7 +95,8 @@ public final class StateFollower<M, R extends Versioned> implements Cancellable 
     public void handleAttach() {
       attachCount++;
       publishedVersion = 0;
-      scheduleRead(listener.handleAttach());
+      listener.handleAttach();
+      scheduleRead(0);
     }
 
     @Override

@@ -2,8 +2,10 @@ package io.kinetra.gateway.server;
 
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -57,13 +59,31 @@ final class PlayerSessions {
   }
 
   void forAllSessions(Consumer<ClientSession> action) {
-    sessionsByPlayer.keySet().forEach(player -> forEachSession(player, action));
+    sessionsByPlayer
+        .keySet()
+        .forEach(
+            player -> {
+              var unused = forEachSession(player, action);
+            });
   }
 
-  /** Runs {@code action} on the I/O thread of each session of {@code player}. */
-  void forEachSession(String player, Consumer<ClientSession> action) {
+  /**
+   * Runs {@code action} on the I/O thread of each session of {@code player}, and then completes.
+   */
+  CompletableFuture<?> forEachSession(String player, Consumer<ClientSession> action) {
+    List<CompletableFuture<Boolean>> completions = new ArrayList<>();
     for (ClientSession session : sessionsByPlayer.getOrDefault(player, List.of())) {
-      session.ioThread.execute(() -> action.accept(session));
+      CompletableFuture<Boolean> completion = new CompletableFuture<>();
+      completions.add(completion);
+      session.ioThread.execute(
+          () -> {
+            try {
+              action.accept(session);
+            } finally {
+              completion.complete(true);
+            }
+          });
     }
+    return CompletableFuture.allOf(completions.toArray(CompletableFuture<?>[]::new));
   }
 }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -23,7 +24,10 @@ final class PresenceFeed {
   /** A gateway's players are offline after this many missed heartbeats. */
   private static final int LIFETIME_FACTOR = 3;
 
-  /** The time that the other gateways get to report to a new activation, which starts empty. */
+  /**
+   * The time that the other gateways get to report to a new activation, which starts empty. Until
+   * then, its predecessor's players stay online.
+   */
   private static final long RESTART_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   final PresenceTable table = new PresenceTable();
@@ -31,6 +35,9 @@ final class PresenceFeed {
   private final long heartbeatNanos;
   private final List<Shard> shards =
       IntStream.range(0, PresenceTable.SHARD_COUNT).mapToObj(Shard::new).toList();
+
+  /** Only the data loop uses it. */
+  private LongSupplier clock = () -> 0;
 
   PresenceFeed(long heartbeatNanos) {
     this.heartbeatNanos = heartbeatNanos;
@@ -44,6 +51,7 @@ final class PresenceFeed {
 
   /** Runs on the data loop, as does the result's {@code cancel}. */
   Cancellable start(ActorSystem system) {
+    clock = system::getNanoTime;
     List<Cancellable> tasks = new ArrayList<>();
     for (Shard shard : shards) {
       tasks.add(
@@ -72,8 +80,11 @@ final class PresenceFeed {
     // Only the data loop uses these.
     private boolean needsAllPlayers = true;
     private boolean isReporting;
-    private boolean isCopied;
     private long reportNanos;
+    private long attachNanos;
+
+    /** The players of earlier activations that no gateway has reported to this one yet. */
+    private LongOpenHashSet retainedPlayers = new LongOpenHashSet(0);
 
     Shard(int index) {
       this.index = index;
@@ -88,6 +99,10 @@ final class PresenceFeed {
 
     synchronized void reportIfDue(ActorSystem system) {
       long nowNanos = system.getNanoTime();
+      if (!retainedPlayers.isEmpty() && nowNanos - attachNanos >= RESTART_DELAY_NANOS) {
+        table.changeShard(index, new long[0], retainedPlayers.toLongArray());
+        retainedPlayers = new LongOpenHashSet(0);
+      }
       if (isReporting
           || (!needsAllPlayers
               && changedPlayers.isEmpty()
@@ -117,19 +132,28 @@ final class PresenceFeed {
     }
 
     @Override
-    public long handleAttach() {
+    public void handleAttach() {
       needsAllPlayers = true;
-      return isCopied ? RESTART_DELAY_NANOS : 0;
+      attachNanos = clock.getAsLong();
     }
 
     @Override
     public void replaceState(OnlinePlayers.Players state) {
-      isCopied = true;
-      table.replaceShard(index, new LongOpenHashSet(state.online()));
+      LongOpenHashSet players = new LongOpenHashSet(state.online());
+      retainedPlayers =
+          clock.getAsLong() - attachNanos < RESTART_DELAY_NANOS
+              ? table.copyShard(index)
+              : new LongOpenHashSet(0);
+      retainedPlayers.removeAll(players);
+      players.addAll(retainedPlayers);
+      table.replaceShard(index, players);
     }
 
     @Override
     public void applyChange(OnlinePlayers.Players change) {
+      for (long player : change.online()) {
+        retainedPlayers.remove(player);
+      }
       table.changeShard(index, change.online(), change.offline());
     }
   }

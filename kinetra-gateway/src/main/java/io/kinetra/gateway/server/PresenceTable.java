@@ -51,6 +51,10 @@ final class PresenceTable {
     return (int) (playerHash >>> (Long.SIZE - BUCKET_BITS));
   }
 
+  synchronized LongOpenHashSet copyShard(int shard) {
+    return playersByShard[shard] == null ? new LongOpenHashSet(0) : playersByShard[shard].clone();
+  }
+
   synchronized void replaceShard(int shard, LongOpenHashSet players) {
     copiedShardCount += playersByShard[shard] == null ? 1 : 0;
     playersByShard[shard] = players;

@@ -10,10 +10,14 @@ import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
 import io.kinetra.node.KinetraNode;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the {@link Revocations} to this gateway's players. It runs on the data loop. */
@@ -33,6 +37,10 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
     }
   }
 
+  /** A revocation that the I/O threads have yet to apply to the player's sessions. */
+  private record Enforcement(long version, CompletableFuture<?> completion) {}
+
+  private final Queue<Enforcement> enforcements = new ArrayDeque<>();
   private final KinetraNode node;
   private final PlayerSessions sessions;
   private int purgeCount = MIN_PURGE_COUNT;
@@ -52,7 +60,8 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
   }
 
   Cancellable start(ActorSystem system) {
-    RevocationFollower started = new RevocationFollower(system, node::getClusterState, this);
+    RevocationFollower started =
+        new RevocationFollower(system, node::getClusterState, this, this::getEnforcedVersion);
     follower = started;
     return started;
   }
@@ -132,7 +141,12 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
   private static void addEntry(Map<String, Disconnections> map, Revocations.Entry entry) {
     String player = entry.revocation().player();
     if (entry.revocation() instanceof Revocations.LiftBan) {
-      map.remove(player);
+      map.computeIfPresent(
+          player,
+          (unused, found) -> {
+            Revocations.Entry lifted = found.latest().withoutBan();
+            return lifted.isExpired(entry.time()) ? null : new Disconnections(lifted, lifted);
+          });
     } else if (entry.revocation() instanceof Revocations.Disconnect) {
       map.merge(player, new Disconnections(entry, entry), Disconnections::addLater);
     }
@@ -146,12 +160,25 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
       }
       if (entry.revocation() instanceof Revocations.Disconnect disconnect) {
         Result.Refused refusal = new Result.Refused(Reason.FORBIDDEN, getMessage(entry));
-        sessions.forEachSession(disconnect.player(), session -> session.disconnect(refusal));
+        enforce(entry, session -> session.disconnect(refusal));
       } else if (entry.revocation() instanceof Revocations.RevokeGrant grant) {
         grantCounters.incrementAndGet(getCounterIndex(grant.player(), grant.actor()));
-        sessions.forEachSession(grant.player(), session -> session.revokeGrants(grant.actor()));
+        enforce(entry, session -> session.revokeGrants(grant.actor()));
       }
     }
     appliedVersion = entries.version();
+  }
+
+  private void enforce(Revocations.Entry entry, Consumer<ClientSession> action) {
+    enforcements.add(
+        new Enforcement(
+            entry.version(), sessions.forEachSession(entry.revocation().player(), action)));
+  }
+
+  private long getEnforcedVersion() {
+    while (!enforcements.isEmpty() && enforcements.element().completion().isDone()) {
+      enforcements.remove();
+    }
+    return enforcements.isEmpty() ? Long.MAX_VALUE : enforcements.element().version() - 1;
   }
 }
