@@ -24,9 +24,14 @@ class SubscriberGroupTest implements SubscriberGroup.Environment<Cursor> {
 
   private final SubscriberGroup<Cursor> group = new SubscriberGroup<>(this);
   private int readCount;
+  private boolean isTopicUnavailable;
 
   private final class Client implements SubscriberGroup.Sink<Cursor> {
     final List<String> entries = new ArrayList<>();
+
+    Client() {
+      group.addSubscriber(TopicMessage.Read.END, this);
+    }
 
     Client(long offset) {
       group.addSubscriber(new TopicMessage.Read(new Cursor(TOKEN, offset), false), this);
@@ -65,7 +70,7 @@ class SubscriberGroupTest implements SubscriberGroup.Environment<Cursor> {
   @Override
   public void requestPage(TopicMessage.Read read, Consumer<@Nullable EventPage> callback) {
     readCount++;
-    EventPage page = log.readPage(read);
+    EventPage page = isTopicUnavailable ? null : log.readPage(read);
     replies.add(() -> callback.accept(page));
   }
 
@@ -139,5 +144,27 @@ class SubscriberGroupTest implements SubscriberGroup.Environment<Cursor> {
 
     assertThat(guessing.entries).containsExactly("gap 0");
     assertThat(honest.entries).containsExactly("at 1");
+  }
+
+  @Test
+  void startsBeforeAnUpdateThatPrecedesTheNextPass() {
+    group.handleUpdate(appendEvent());
+    Client client = new Client();
+    group.handleUpdate(appendEvent());
+    runTasksAndReplies();
+
+    assertThat(client.entries).containsExactly("at 1", "2");
+  }
+
+  @Test
+  void beginsWithAGapIfTheFirstReadHasFailed() {
+    isTopicUnavailable = true;
+    Client client = new Client();
+    runTasks();
+    isTopicUnavailable = false;
+    appendEvent();
+    runTasksAndReplies();
+
+    assertThat(client.entries).containsExactly("gap 1");
   }
 }

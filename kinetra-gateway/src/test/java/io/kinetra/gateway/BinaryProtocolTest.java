@@ -309,4 +309,30 @@ class BinaryProtocolTest implements GatewayApplication {
     withoutHello.abort();
     assertThat(socket.call("room/a", "name", "").status()).isEqualTo(Status.OK);
   }
+
+  @Test
+  void decodesARoutesOwnBytesFromBase64InJson() throws Exception {
+    TestWebSocket json = gateway.openWebSocket("'player':'ann'");
+    String call = "'op':'call','actor':'echo/a','method':'hex','body':";
+    String request = "POST /v1/actors/echo/a/hex";
+
+    assertThat(json.request(call + "'CJYB'").path("value").binaryValue())
+        .asString()
+        .endsWith(" 089601");
+    assertThat(gateway.send(request, "\"CJYB\"").parseBody().path("value").binaryValue())
+        .asString()
+        .endsWith(" 089601");
+    assertThat(
+            gateway
+                .send(request, "\"AB\"", "Content-Type", "Application/Octet-Stream")
+                .parseBody()
+                .path("value")
+                .binaryValue())
+        .asString()
+        .endsWith(" 22414222");
+    for (String body : List.of("'C*YB'", "{}", "1234", "null")) {
+      assertThat(json.request(call + body).path("reason").asText()).isEqualTo("malformed");
+    }
+    assertThat(gateway.send(request, "\"C*YB\"").status()).isEqualTo(400);
+  }
 }

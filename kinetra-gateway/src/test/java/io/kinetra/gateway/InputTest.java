@@ -176,4 +176,20 @@ class InputTest {
 
     socket.expectGoodbye(Status.MALFORMED, GatewayFrame.Action.STOP);
   }
+
+  @Test
+  void tellsALeavingClientWhichInputsNoActorHasHad() throws Exception {
+    socket.send(createInput(1, false, "say", "'a'"), new ClientFrame.Leave());
+
+    socket.expectGoodbye(Status.UNAVAILABLE, GatewayFrame.Action.RECONNECT);
+    assertThat(socket.getSkippedFrames())
+        .filteredOn(GatewayFrame.Closed.class::isInstance)
+        .extracting(
+            frame ->
+                ((GatewayFrame.Closed) frame).status()
+                    + " "
+                    + ((GatewayFrame.Closed) frame).firstUnapplied())
+        .containsExactly("SESSION_ENDED 2");
+    assertThat(takeOutcomes(socket, 1)).isEmpty();
+  }
 }

@@ -30,6 +30,9 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
   /** No pause makes the time between the starts of two passes longer than this. */
   private static final long MAX_CYCLE_NANOS = 45_000_000;
 
+  /** A subscriber whose start takes longer, or a repeated read, begins with a gap. */
+  private static final long MAX_START_DELAY_NANOS = 1_000_000_000;
+
   /** All that a group needs from outside. Callbacks run later, on the group's thread. */
   public interface Environment<T> {
     long getNanoTime();
@@ -72,6 +75,7 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
   private @Nullable ReadResult<T> readResult;
   private long attachCount;
   private long readCount;
+  private long failedReadCount;
   private long nextPassNanos;
   private int remainingCost;
   private boolean hasUpdate;
@@ -181,6 +185,7 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
         new TopicMessage.Read(requested, reader.isFromOldest),
         page -> {
           if (page == null) {
+            failedReadCount++;
             environment.scheduleTask(backoff.takeDelayNanos(), this::finishRead);
             return;
           }
@@ -201,6 +206,8 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
   public final class Subscriber extends LinkedQueue.Node<Subscriber> {
     private final Sink<T> sink;
     private final boolean isFromOldest;
+    private final long startNanos = environment.getNanoTime();
+    private final long priorFailedReadCount = failedReadCount;
     private @Nullable Cursor cursor;
 
     /** The reads that had begun when it got its cursor. */
@@ -214,8 +221,16 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
 
     private Subscriber(TopicMessage.Read start, Sink<T> sink) {
       this.sink = sink;
-      cursor = start.cursor();
       isFromOldest = start.isFromOldest();
+      cursor =
+          start.cursor() == null && !isFromOldest && liveRun != null
+              ? liveRun.getEnd()
+              : start.cursor();
+    }
+
+    /** Returns whether it is unknown yet where "the next event" is. */
+    public boolean isStartPending() {
+      return cursor == null && !isFromOldest;
     }
 
     /** Continues after its sink was full; otherwise it has no effect. */
@@ -257,8 +272,10 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
     private boolean trySendPage(ReadResult<T> result) {
       EventPage page = result.page();
       if (cursor == null) {
-        if (isFromOldest ? page.isFirst() : page.isLast()) {
-          sendPosition(isFromOldest ? page.start() : result.run().getEnd(), /* isGap= */ false);
+        if (isFromOldest && page.isFirst()) {
+          sendPosition(page.start(), /* isGap= */ false);
+        } else if (!isFromOldest && page.isLast()) {
+          startAtEnd(result.run().getEnd());
         }
       } else if (isMissingFromLog(cursor, result)) {
         sendPosition(page.start(), /* isGap= */ true);
@@ -278,8 +295,8 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
       if (liveRun == null) {
         return true;
       }
-      if (cursor == null && !isFromOldest) {
-        sendPosition(liveRun.getEnd(), /* isGap= */ false);
+      if (isStartPending()) {
+        startAtEnd(liveRun.getEnd());
       }
       return trySendRun(liveRun, attachCount);
     }
@@ -310,6 +327,14 @@ public final class SubscriberGroup<T> implements ActorFollower.Listener<EventPag
       }
       currentAttachCount = endAttachCount;
       return true;
+    }
+
+    /** A log that has never had an entry has no gap. */
+    private void startAtEnd(Cursor end) {
+      boolean isLate =
+          failedReadCount > priorFailedReadCount
+              || environment.getNanoTime() - startNanos > MAX_START_DELAY_NANOS;
+      sendPosition(end, isLate && end.offset() > 0);
     }
 
     private void sendPosition(Cursor position, boolean isGap) {

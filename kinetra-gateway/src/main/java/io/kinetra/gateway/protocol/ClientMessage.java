@@ -92,7 +92,12 @@ public final class ClientMessage {
       case "body" -> {
         int start = (int) parser.currentTokenLocation().getByteOffset();
         parser.skipChildren().finishToken();
-        body = new Payload(json, start, (int) parser.currentLocation().getByteOffset() - start);
+        body =
+            new Payload(
+                json,
+                start,
+                (int) parser.currentLocation().getByteOffset() - start,
+                /* isJson= */ true);
       }
       default -> parser.skipChildren();
     }

@@ -127,18 +127,29 @@ final class ActorCalls {
     submitTask(callback, system -> system.lookup(target.ref(), handler));
   }
 
-  /** Runs {@code callback} after any outcome of a lookup, also while the node drains. */
-  void probeHost(ActorRef<?, ?> target, Runnable callback) {
+  /**
+   * Looks {@code target} up, also while the node drains. {@code callback} gets whether its host has
+   * answered, or it has none.
+   */
+  void probeHost(ActorRef<?, ?> target, Consumer<Boolean> callback) {
     ioThread.submitToNode(
         new IoThread.NodeTask() {
           @Override
           public void accept(ActorSystem system) {
-            system.lookup(target, outcome -> ioThread.execute(callback));
+            system.lookup(
+                target,
+                outcome -> {
+                  boolean isAnswered =
+                      outcome instanceof Outcome.Ok
+                          || (outcome instanceof Outcome.Refused<Owner> refused
+                              && refused.reason() == Refusal.NOT_FOUND);
+                  ioThread.execute(() -> callback.accept(isAnswered));
+                });
           }
 
           @Override
           public void handleRefusal() {
-            callback.run();
+            callback.accept(false);
           }
         });
   }

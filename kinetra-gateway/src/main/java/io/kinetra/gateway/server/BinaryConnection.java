@@ -47,11 +47,12 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   private static final long MIN_READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MAX_IGNORED_INPUT_RATE = 8 * InputWindow.MAX_COUNT;
   private static final int RENEWAL_DIVISOR = 5;
-  private static final long RATE_LIMIT_DELAY_MILLIS = 1_000;
 
   final Fences fences = new Fences();
   final ClientClock clientClock = new ClientClock();
   final InputWindow inputWindow;
+  final SubscriptionGate subscriptionGate = new SubscriptionGate(ioThread, this::handleHeldFrame);
+  final InputHandover inputHandover = new InputHandover(this);
   final AcceptedInputs acceptedInputs = new AcceptedInputs(MAX_CHANNEL_COUNT);
 
   private final Queue<InputChannel> unconfirmedChannels = new ArrayDeque<>(0);
@@ -106,13 +107,31 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
       }
       for (FrameInput input = new FrameInput(bytes);
           input.hasFrame() && !hasLeft && !isClosing(); ) {
-        handleFrame(input.readClientFrame());
+        ClientFrame frame = input.readClientFrame();
+        if (!subscriptionGate.tryHold(frame)) {
+          handleFrame(frame);
+        }
       }
-    } catch (MalformedFrameException e) {
-      refuseConnection(new Result.Refused(Reason.MALFORMED, String.valueOf(e.getMessage())));
     } catch (Throwable e) {
-      refuseConnection(gateway.failures.toRefusal(e));
+      handleFrameFailure(e);
     }
+  }
+
+  private void handleHeldFrame(ClientFrame frame) {
+    try {
+      if (!hasLeft && !isClosing()) {
+        handleFrame(frame);
+      }
+    } catch (Throwable e) {
+      handleFrameFailure(e);
+    }
+  }
+
+  private void handleFrameFailure(Throwable failure) {
+    refuseConnection(
+        failure instanceof MalformedFrameException
+            ? new Result.Refused(Reason.MALFORMED, String.valueOf(failure.getMessage()))
+            : gateway.failures.toRefusal(failure));
   }
 
   /** Handles {@code frame}, or throws what ends the connection. */
@@ -527,6 +546,11 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   }
 
   @Override
+  boolean tryFinishInputs() {
+    return isClosing() || inputHandover.tryEndSessions(channels.values());
+  }
+
+  @Override
   boolean canDeferClose() {
     return true;
   }
@@ -537,7 +561,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     Runnable close =
         () -> {
           if (cause != null) {
-            writer.writeMessage(createGoodbye(cause));
+            writer.writeMessage(Goodbyes.createGoodbye(cause));
           }
           writer.writeFrame(new CloseWebSocketFrame(code, explanation));
         };
@@ -550,19 +574,6 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
       close.run();
     }
     return isDeferred;
-  }
-
-  private static GatewayFrame createGoodbye(Result.Refused cause) {
-    Reason reason = cause.reason();
-    GatewayFrame.Action action =
-        switch (reason) {
-          case UNAUTHENTICATED -> GatewayFrame.Action.RECONNECT_WITH_NEW_TOKEN;
-          case UNAVAILABLE, OVERLOADED, RATE_LIMITED, INTERNAL_ERROR ->
-              GatewayFrame.Action.RECONNECT;
-          default -> GatewayFrame.Action.STOP;
-        };
-    long delayMillis = reason == Reason.RATE_LIMITED ? RATE_LIMIT_DELAY_MILLIS : 0;
-    return new GatewayFrame.Goodbye(reason.getStatus(), action, delayMillis, cause.message());
   }
 
   @Override

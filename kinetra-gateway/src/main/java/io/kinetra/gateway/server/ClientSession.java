@@ -58,6 +58,10 @@ final class ClientSession {
   private Credential credential;
   private long revocationVersion;
   private int pendingRequestCount;
+
+  /** Those of the pending requests that are tells in the node's task queue, which bounds them. */
+  private int queuedTellCount;
+
   private boolean isClosed;
 
   /** The latest target, because most messages of a client go to one actor. */
@@ -174,9 +178,7 @@ final class ClientSession {
   void handleUnknownRevocations() {
     if (!gateway.canServePlayers()) {
       disconnect(
-          new Result.Refused(
-              hasPendingRequest() ? Reason.INTERNAL_ERROR : Reason.UNAVAILABLE,
-              "this gateway may lack a ban; try another gateway"));
+          new Result.Refused(getCloseReason(), "this gateway may lack a ban; try another gateway"));
     }
   }
 
@@ -191,11 +193,20 @@ final class ClientSession {
   }
 
   /**
-   * Returns whether no request is pending and the hosts have the one-way messages. Otherwise {@link
-   * Output#handleIdle} follows.
+   * Returns whether no request is pending and {@link #hasUnconfirmedTell} is final. Otherwise
+   * {@link Output#handleIdle} follows.
    */
   boolean tryFlush() {
     return tellBarrier.tryFlush() && pendingRequestCount == 0;
+  }
+
+  boolean hasUnconfirmedTell() {
+    return !tellBarrier.isConfirmed();
+  }
+
+  /** {@code unavailable} says that no unanswered request was handled, and that no tell was lost. */
+  Reason getCloseReason() {
+    return hasPendingRequest() || hasUnconfirmedTell() ? Reason.INTERNAL_ERROR : Reason.UNAVAILABLE;
   }
 
   boolean hasPendingRequest() {
@@ -280,7 +291,13 @@ final class ClientSession {
       case LOOKUP -> startRequest(callback, end -> calls.lookup(caller, target, end));
       case TELL -> {
         if (request.isResultExpected()) {
-          startRequest(callback, end -> sendTell(target, request, end));
+          trackRequest(
+              result -> {
+                queuedTellCount--;
+                callback.accept(result);
+              },
+              end -> sendTell(target, request, end));
+          queuedTellCount++;
         } else {
           sendTell(target, request, callback);
         }
@@ -288,11 +305,15 @@ final class ClientSession {
     }
   }
 
+  private void startRequest(Consumer<Result> callback, Consumer<Consumer<Result>> starter) {
+    checkPendingLimit();
+    trackRequest(callback, starter);
+  }
+
   /**
    * Counts a request as pending until it has passed its result to the argument of {@code starter}.
    */
-  private void startRequest(Consumer<Result> callback, Consumer<Consumer<Result>> starter) {
-    checkPendingLimit();
+  private void trackRequest(Consumer<Result> callback, Consumer<Consumer<Result>> starter) {
     starter.accept(
         result -> {
           pendingRequestCount--;
@@ -315,7 +336,7 @@ final class ClientSession {
   }
 
   private void checkPendingLimit() {
-    if (pendingRequestCount >= gateway.limits.maxPendingRequestCount()) {
+    if (pendingRequestCount - queuedTellCount >= gateway.limits.maxPendingRequestCount()) {
       throw new RefusedException(
           Reason.OVERLOADED,
           "the limit is "

@@ -22,9 +22,19 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
   private final ClientFrame.Subscribe frame;
   private @Nullable Membership membership;
 
+  /** Whether a later message of the client was handled before this subscription had its start. */
+  private boolean isOvertaken;
+
   EventChannel(BinaryConnection connection, ClientSession session, ClientFrame.Subscribe frame) {
     super(connection, session, frame.channel(), frame.actor());
     this.frame = frame;
+    if (frame.cursor().length == 0 && frame.start() == ClientFrame.Start.NEXT) {
+      connection.subscriptionGate.addSubscription(this);
+    }
+  }
+
+  void markOvertaken() {
+    isOvertaken = true;
   }
 
   @Override
@@ -46,6 +56,9 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
     EventFanOut<?> fanOut =
         gateway.eventFeeds.acquireFanOut(access, target.ref().getName(), connection.ioThread);
     membership = new Membership(target, fanOut, fanOut.group.addSubscriber(start, this));
+    if (!membership.subscriber().isStartPending()) {
+      connection.subscriptionGate.removeSubscription(this);
+    }
   }
 
   private @Nullable Cursor parseCursor() {
@@ -63,6 +76,7 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
 
   @Override
   void releaseResources() {
+    connection.subscriptionGate.removeSubscription(this);
     if (membership != null) {
       membership.subscriber().cancel();
       connection.gateway.eventFeeds.releaseFanOut(membership.fanOut());
@@ -92,7 +106,10 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
   }
 
   @Override
-  public void sendPosition(Cursor cursor, boolean isGap) {
+  public void sendPosition(Cursor cursor, boolean isGapInLog) {
+    boolean isGap = isGapInLog || (isOvertaken && cursor.offset() > 0);
+    isOvertaken = false;
+    connection.subscriptionGate.removeSubscription(this);
     if (isGap) {
       connection.gateway.metrics.gapCount.increment();
     }

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
@@ -28,6 +29,7 @@ import java.net.URLDecoder;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -39,6 +41,8 @@ final class HttpApi {
 
   private static final String READINESS_PATH = "/health/ready";
   private static final String METRICS_PATH = "/metrics";
+  private static final List<String> BINARY_TYPES =
+      List.of("application/octet-stream", "application/protobuf", "application/x-protobuf");
   private static final String ACTORS_PREFIX = "/v1/actors/";
   private static final String PATH_REFUSAL = "the name must be percent-encoded UTF-8";
   private static final String BEARER_PREFIX = "Bearer ";
@@ -167,11 +171,17 @@ final class HttpApi {
                 findKeyStamp(request, caller, segments[2], body),
                 TraceParent.parse(request.headers().get(TRACE_HEADER)))
             : null;
+    boolean isJson = isJsonString(request, body);
     Runnable action =
         () -> {
           if (isCall) {
             calls.ask(
-                caller, target, segments[2], new Payload(body, 0, body.length), stamp, callback);
+                caller,
+                target,
+                segments[2],
+                new Payload(body, 0, body.length, isJson),
+                stamp,
+                callback);
           } else if (method.equals(HttpMethod.PUT)) {
             calls.create(caller, target, callback);
           } else {
@@ -361,5 +371,16 @@ final class HttpApi {
         .add(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, ANY_ORIGIN)
         .add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
     return response;
+  }
+
+  /** A route's own bytes come in such a string, or else as they are. */
+  private static boolean isJsonString(FullHttpRequest request, byte[] body) {
+    if (body.length == 0 || body[0] != '"') {
+      return false;
+    }
+    CharSequence type = HttpUtil.getMimeType(request);
+    return (type == null
+            || !BINARY_TYPES.contains(type.toString().strip().toLowerCase(Locale.ROOT)))
+        && new String(body, StandardCharsets.ISO_8859_1).stripTrailing().endsWith("\"");
   }
 }

@@ -235,6 +235,9 @@ final class InputChannel extends ClientChannel {
   /** {@code result} is null for an applied input without a reply, which may share a later frame. */
   void handleOutcome(long sequence, @Nullable BinaryResult result) {
     connection.inputWindow.removeInput(bodyLengths.remove());
+    if (!hasRelayedInput()) {
+      connection.inputHandover.handleSettledChannel();
+    }
     if (result != null) {
       unreportedSequence = 0;
       connection.sendReply(
@@ -247,6 +250,19 @@ final class InputChannel extends ClientChannel {
       if (isFirst) {
         connection.deferConfirmation(this);
       }
+    }
+  }
+
+  /** Returns whether an input without an outcome may have reached the actor from this gateway. */
+  boolean hasRelayedInput() {
+    return bodyLengths.size() > waitingInputs.size();
+  }
+
+  /** Lets the client continue in a new session, if no gateway has relayed an unconfirmed input. */
+  void endSettledSession() {
+    long firstWaiting = nextSequence - waitingInputs.size();
+    if (hasSession && !hasRelayedInput() && firstWaiting >= position.firstUnsent()) {
+      handleEnd(firstWaiting, null);
     }
   }
 
@@ -292,6 +308,7 @@ final class InputChannel extends ClientChannel {
     bodyLengths.forEach(connection.inputWindow::removeInput);
     bodyLengths.clear();
     waitingInputs.clear();
+    connection.inputHandover.handleSettledChannel();
     if (relay != null) {
       relay.stop(/* endsSession= */ isClosedByClient);
     }

@@ -165,7 +165,11 @@ final class JsonConnection extends WebSocketConnection<JsonWriter> implements Wa
   @Override
   public void handleIdle() {
     if (pendingFlush != null && session != null && session.tryFlush()) {
-      sendResult(pendingFlush.getId(), Result.DONE);
+      sendResult(
+          pendingFlush.getId(),
+          session.hasUnconfirmedTell()
+              ? new Result.Unknown("a host has not confirmed the tells of this connection")
+              : Result.DONE);
       pendingFlush = null;
     }
     super.handleIdle();

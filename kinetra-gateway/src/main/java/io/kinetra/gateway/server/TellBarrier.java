@@ -19,6 +19,9 @@ final class TellBarrier {
   private final Set<ActorRef<?, ?>> toldActors = new LinkedHashSet<>(0);
   private int pendingLookupCount;
 
+  /** It stays set, because a later lookup does not prove that the earlier messages arrived. */
+  private boolean hasFailedLookup;
+
   /** {@code listener} runs whenever the last pending lookup has ended. */
   TellBarrier(ActorCalls calls, Runnable listener) {
     this.calls = calls;
@@ -45,7 +48,13 @@ final class TellBarrier {
     return pendingLookupCount == 0;
   }
 
-  private void handleLookupEnd() {
+  /** Returns whether the hosts have every message so far. */
+  boolean isConfirmed() {
+    return toldActors.isEmpty() && pendingLookupCount == 0 && !hasFailedLookup;
+  }
+
+  private void handleLookupEnd(boolean isAnswered) {
+    hasFailedLookup |= !isAnswered;
     if (--pendingLookupCount == 0) {
       listener.run();
     }

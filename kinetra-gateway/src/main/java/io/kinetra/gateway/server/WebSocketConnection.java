@@ -80,6 +80,11 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
    */
   abstract boolean writeClose(int code, String explanation, Result.@Nullable Refused cause);
 
+  /** Runs before an orderly close. After false, {@link #handleIdle} must follow. */
+  boolean tryFinishInputs() {
+    return true;
+  }
+
   /** Returns whether the gateway has begun the close, after which it handles no message. */
   final boolean isClosing() {
     return isClosing;
@@ -217,9 +222,7 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
   private void closeWithoutFlush() {
     sendClose(
         new Result.Refused(
-            session != null && session.hasPendingRequest()
-                ? Reason.INTERNAL_ERROR
-                : Reason.UNAVAILABLE,
+            session == null ? Reason.UNAVAILABLE : session.getCloseReason(),
             "this node has stopped"));
   }
 
@@ -229,7 +232,7 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
   }
 
   private void closeIfLeaving() {
-    if (isLeaving && (session == null || session.tryFlush())) {
+    if (isLeaving && (session == null || (session.tryFlush() && tryFinishInputs()))) {
       if (session != null) {
         sendGatewaysIfOutdated();
         List<FrameWriter.UnrenderedUpdates> unsentUpdates = session.watches.sendLastUpdates();
@@ -238,7 +241,12 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
         }
       }
       sendClose(
-          new Result.Refused(Reason.UNAVAILABLE, "this connection ends; try another gateway"));
+          session != null && session.hasUnconfirmedTell()
+              ? new Result.Refused(
+                  Reason.INTERNAL_ERROR,
+                  "a host has not confirmed the tells of this connection; try another gateway")
+              : new Result.Refused(
+                  Reason.UNAVAILABLE, "this connection ends; try another gateway"));
     }
   }
 

@@ -1,0 +1,73 @@
+package io.kinetra.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kinetra.core.config.Config;
+import io.kinetra.node.EmbeddedCluster;
+import io.kinetra.node.KinetraNode;
+import io.kinetra.protocol.ClientFrame;
+import io.kinetra.protocol.GatewayFrame;
+import io.kinetra.protocol.Status;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** One-way messages from a gateway to a room on another node. */
+@Timeout(60)
+class TellDeliveryTest {
+  private final EmbeddedCluster cluster = new EmbeddedCluster(3, new TestApplication());
+  private final List<KinetraNode> nodes = cluster.startAll(builder -> builder);
+  private final TestGateway gateway =
+      new TestGateway(
+          nodes.get(1),
+          Gateway.builder().config(Config.DEFAULT.with(GatewayConfig.MAX_PENDING_REQUESTS, "2")));
+
+  TellDeliveryTest() throws Exception {
+    new TestGateway(nodes.get(0), Gateway.builder()).createRoom("a");
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  private static ClientFrame createTell(int id) {
+    return new ClientFrame.Request(id, ClientFrame.Operation.TELL, "room/a", "name", new byte[0]);
+  }
+
+  @Test
+  void acceptsMoreTellsInOneMessageThanRequestsMayBePending() throws Exception {
+    TestBinarySocket socket = TestBinarySocket.open(gateway, "ann", 0);
+    socket.send(
+        IntStream.range(0, 20).mapToObj(TellDeliveryTest::createTell).toArray(ClientFrame[]::new));
+    socket.send(new ClientFrame.Leave());
+
+    for (int count = 0; count < 20; count++) {
+      assertThat(socket.takeFrame(GatewayFrame.Result.class).status()).isEqualTo(Status.OK);
+    }
+    socket.expectGoodbye(Status.UNAVAILABLE, GatewayFrame.Action.RECONNECT);
+  }
+
+  @Test
+  void confirmsNoTellWhileTheHostIsUnreachable() throws Exception {
+    TestWebSocket json = gateway.openWebSocket("'player':'ann'");
+    TestBinarySocket binary = TestBinarySocket.open(gateway, "bob", 0);
+    json.request("'op':'tell','actor':'room/a','method':'name'");
+    binary.send(createTell(1));
+    binary.takeFrame(GatewayFrame.Result.class);
+
+    nodes.get(0).abort();
+    nodes.get(2).abort();
+    json.send("{\"op\":\"flush\",\"id\":99}");
+
+    JsonNode message = json.takeMessage();
+    for (; !message.path("op").asText().equals("close"); message = json.takeMessage()) {
+      assertThat(message.path("outcome").asText()).isEqualTo("unknown");
+    }
+    assertThat(message.path("code").asInt()).isEqualTo(4500);
+    binary.expectGoodbye(Status.INTERNAL_ERROR, GatewayFrame.Action.RECONNECT);
+  }
+}
