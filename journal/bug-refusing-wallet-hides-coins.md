@@ -4,7 +4,7 @@
 
 **Fix.** Once the cluster has converged after the load, one node reads all wallets until every debited coin is credited or refunded, and reports the rest after 15 s. No failed call extends that time.
 A payer's refund counts once its callback has run, because a read would start the payer and so hide a lost wake-up.
-The check is skipped while a network fault lasts, or if the cluster does not converge within 30 s, which P5 judges. The check during the load always applies.
+The run is [inconclusive](restored-checks.md) if a network fault lasts, or if the cluster does not converge within 30 s. The check during the load always applies.
 
 **A first version left permanent network faults on.** It was skipped in a run of 24 of 120 seeds, and reported seed 41000001001 of `transfers.yaml`. That cluster never settled:
 behind routers with 579 ms of jitter, two coins of one stream arrived 20 s apart. They all arrive once the jitter ends.

@@ -18,6 +18,7 @@ They use the deployment of `durability`, because `cluster restart` connects to a
 A third run did not complete. The rollback's `cluster restart` stopped at an actor whose reminder always throws, which `durability` has on purpose.
 That is the command's documented guard. Removing those actors avoided the stop, but left their retries across releases unchecked, so they are back.
 Both runs now require that a stop has status 3 and names such an actor and its exception, and then restart the remaining nodes with the same guard.
+That resumption has since been [removed](restored-checks.md), as has the rule for several cores below.
 
 ## The heap
 
