@@ -158,7 +158,7 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
       if (entry.version() <= appliedVersion) {
         continue;
       }
-      if (entry.revocation() instanceof Revocations.Disconnect disconnect) {
+      if (entry.revocation() instanceof Revocations.Disconnect) {
         Result.Refused refusal = new Result.Refused(Reason.FORBIDDEN, getMessage(entry));
         enforce(entry, session -> session.disconnect(refusal));
       } else if (entry.revocation() instanceof Revocations.RevokeGrant grant) {
