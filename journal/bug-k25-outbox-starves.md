@@ -11,10 +11,10 @@
 
 **Wrong guess.** A delay that counts from the start never ends for an actor whose activations are all shorter. It now ends at the next full second of the wall clock.
 
-**Open.**
+**Open.** The first two have expected failures in `OutboxProgressTest`.
 
 - An `onDeliveryFailure` that always throws fails a busy sender once a second. A growing delay needs a count in the stored stream, which is a format change.
-- Twice the limit suffices if each message has one answer. Handlers that multiply messages in a cycle can still fill any limit.
+- Twice the limit suffices if each message has one answer. Two actors that answer each message several times can still fill both outboxes, and deadlock.
 - A request that finds the outbox full still throws, as documented. `getUndeliveredCount` lets a handler refuse it instead.
 
 **Test.** `OutboxProgressTest`. Two of its cases guard the delay that remains, and pass without the fix too.

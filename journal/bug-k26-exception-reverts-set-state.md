@@ -11,5 +11,13 @@ The handler of an input, a keyed call or a durable message needs no such encodin
 
 **Test.** `DurableExceptionTest`, durable and replicated.
 
-**Cost.** One encoding for each such callback, into a pooled array, and the encoded state's size in memory until the next write. An exception after a `setState` costs one write or copy.
+**Cost.** One encoding for each such callback, into a pooled array, and the encoded state's size in memory until the next write.
+A message that only calls `setState` took this much CPU time in `ActorTestKit`, in three alternating runs:
+
+| Encoded state | 0.4.0 | Now |
+|---|---|---|
+| 50 bytes | 0.12 to 0.13 µs | 0.42 to 0.47 µs |
+| 6,105 bytes, in 400 records | 0.45 to 0.48 µs | 13.5 to 14.6 µs |
+
+An exception after a `setState` costs one write or copy.
 A codec's exception now fails the callback that has set the state, and not a later write.

@@ -11,3 +11,5 @@ A key is still freed by an exception in `onMessage`, or in a timer before any wr
 and refuse as `UNAVAILABLE`, which frees the key too.
 
 **Test.** `DeferredOutputTest.keepsAKeyWhoseContinuationThrowsAfterAPayment`. The finder's reproduction, which expects the repeat to be handled, still fails.
+
+**Open.** Two HTTP bodies with one 31-bit hash share the outcome of a key. A longer hash changes the input's header and the stored key. `HttpApiTest` has the expected failure.

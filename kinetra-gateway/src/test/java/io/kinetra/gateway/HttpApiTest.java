@@ -15,6 +15,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -53,6 +54,16 @@ class HttpApiTest {
     assertThat(postWithKey("eve", "k3", "Aa").status()).isEqualTo(200);
     assertThat(postWithKey("eve", "k3", "BB").status()).isEqualTo(409);
     assertThat(postWithKey("joe", "k".repeat(256), "fifth").status()).isEqualTo(400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K27: the two bodies have one 31-bit hash",
+      withExceptions = AssertionError.class)
+  void refusesAnotherBodyWithTheSameHashForAKey() throws Exception {
+    postWithKey("ida", "k", "t26109");
+
+    assertThat(postWithKey("ida", "k", "t65200").status()).isEqualTo(409);
   }
 
   private TestGateway.Response postWithKey(String player, String key, String text)

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A confirmed durable message is delivered or reported, whatever else its sender does. */
 class OutboxProgressTest {
@@ -93,6 +94,40 @@ class OutboxProgressTest {
 
     assertThat(actors.readBalance("ledger")).isEqualTo(500);
     assertThat(callbackCount).isBetween(2, 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K25: no stored stream counts the failures of onDeliveryFailure",
+      withExceptions = AssertionError.class)
+  void backsOffFurtherWhileARefundKeepsThrowing() {
+    start(false);
+    actors.deliveryFailureScript =
+        context -> {
+          callbackCount++;
+          THROW.accept(context);
+        };
+    actors.tell("shop", createSender("ann", createRefusal(), 1));
+
+    tellRepeatedly("shop", context -> {}, 100, 60);
+
+    assertThat(callbackCount).isLessThan(15);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K25: a handler throws at any limit, and only it makes room in the other outbox",
+      withExceptions = AssertionError.class)
+  void answersEachMessageOfTwoFullOutboxesSeveralTimes() {
+    start(false);
+    actors.readBalance("ann");
+    actors.readBalance("bob");
+
+    actors.tell("ann", createSender("bob", createSender("ann", CREDIT, 8), OUTBOX_LIMIT));
+    actors.tell("bob", createSender("ann", createSender("bob", CREDIT, 8), OUTBOX_LIMIT));
+    actors.runSeconds(20);
+
+    assertThat(actors.readBalance("ann")).isEqualTo(8 * OUTBOX_LIMIT);
   }
 
   @Test
