@@ -1,0 +1,53 @@
+# Checks that had been weakened
+
+An independent, model-run review compared 0.4.0 with its predecessors, and listed 17 checks and promises that had become weaker. None of its rows was wrong, except for half of row 16.
+*Expected failure* means that the test asserts the promised behaviour again, and that the product still fails it.
+
+| Row | What was weak | Outcome | Test |
+|---|---|---|---|
+| 1 | S11 accepted any announced loss after a recovery | Restored. A survivor has not failed, and the host outside a machine is sought before its crash. The trace of the review's schedule on 0.4.0 went from PASS to 48 violations | `ReplicaCheckerTest` |
+| 5 | Any two failures excused every name | Restored. A loss, and a wait for the store, need the failure of the name's host and one of its heirs, or a recovery | `ReplicaCheckerTest`, `StoreWaitsTest` |
+| 7 | Any fault or stall excused a failed drain | Restored, and one bug fixed | `DrainCheckerTest` |
+| 14 | The final check of the coins was skipped with PASS | Such a run is inconclusive, so the search repeats it with the faults ended. A failed call restarts only the timeouts of its wallet's coins, and of the payers', which no call observes | `FinalTransfersTest`, `TransferCheckerTest` |
+| 16 | A move behind an endless stall was dropped | The run is inconclusive. Skipping a successor without a state hides nothing: the first later one is compared with the origin | `StoreWaitsTest`, `MoveCheckerTest` |
+| 6 | `unknown` without a fault | Two expected failures, and S12 no longer excuses the timeout. **The search still has no calls, long timers or ignored inputs** | `NumberedInputTest` |
+| 3 | The generations of founders without the store | Expected failure | `ReplacedSeedTest` |
+| 4 | A restart after a graceful stop | Two expected failures | `AutomaticRecoveryTest` |
+| 10 | S6 for SIGTERM | The guarantees state 67,000 small states a second. The simulator tests that the pacing allows it; [the hardware's rate](drain-rate.md#on-an-idle-machine) is a benchmark. A state over 256 MiB is an expected failure | `DrainTest` |
+| 11 | A frozen writer of SQLite | Expected failure | `AbandonedLockTest` |
+| 17 | A single row that is set back | Expected failure | `StandaloneStoreTest` |
+| 15 | `cluster.max_pause` above 2 s | Five schedules at 4,666 ms are an expected failure, because **the value is still refused**. The two that were deleted pass at 2 s with their own seeds | `HighMaxPauseTest` |
+| 8 | `durability` ran on wire version 4 | It has the defaults, and `durability-old-wire` is the former schedule. Without a previous package the upgrades exit with status 3 | |
+| 12 | HTTP calls went unjudged with several cores | The application logs the gateway thread of each call, and a thread serves one core. A call that reached no thread is judged by its gateway | `streams.test.js` |
+| 13 | A stopped `cluster restart` was resumed | A stop fails the run. **The guard is unchanged:** it compares with the running processes, which have forgotten the exceptions from before their own start | |
+| 2 | The deadlines of 0.3.0's clients | The five cases are back, four as expected failures | `LateMessageTest` |
+| 9 | The loss of a quorum with its disks | Expected failure with a store that answers. **The checker still accepts that refusal,** if the offered state has every confirmed change | `ReplicatedRecoveryTest` |
+
+## The path of a replicated name
+
+Traces have a new event, `pairs`. A name depends on its host, and on each predecessor until a successor's output has been received.
+Losing one heir beside the host is enough, because either heir's ack confirms a record.
+A recovery after a greater failure is on every name's path: the failed quorum may have moved the name in views that no survivor has seen.
+In a trace without pairs, such as one of 0.4.0, the host must have failed. A refusal of an untraced name still needs only some greater failure.
+
+**A false report.** `move-to-a-host-without-backups` failed at first. One machine crashes there while another is frozen for 15 s. With a quorum the frozen one
+would have been evicted, and so counted; without one, only the recovery ended its generation. A member now counts as failed if it was frozen or cut off while no quorum existed.
+
+**A remaining report.** Seed 20 of `replicated.yaml` and its two variants is [an open failure](open-failures/README.md) of K8.
+
+## The path of a drain
+
+Any 15 s of a drain must suffice, not only its last. A new fault excuses them only if it impairs the draining node or a host. The trace does not name a move's target or primary,
+so every host counts. A stall excuses them only if the node has an actor that may need the store, or holds the last host's copies. Every actor that is not a session may need it.
+
+**The bug that it found.** In `leaving-before-effects-1`, 21 commanded drains failed at their timeout after their actors had gone. Each waited until no effect was pending,
+but the node's polls of the stalled store left no such moment. Those polls hold no data, so a drain ignores them once it has closed the effects, after 1 s.
+That schedule fails without the fix. A first guess was that they waited for the leader, because all members were draining.
+
+## Runs
+
+| Search, with the stricter checkers | Seeds | Failed |
+|---|---|---|
+| `small.yaml`, 3 to 50 nodes | 1 to 160 | None |
+| `replicated.yaml`, `replicated-inputs.yaml` and `replicated-events.yaml`, 3 to 20 nodes | 1 to 30 each | Seed 20 of each |
+| `transfers.yaml`, 3 to 20 nodes | 1 to 30 | None |
