@@ -51,3 +51,6 @@ That schedule fails without the fix. A first guess was that they waited for the 
 | `small.yaml`, 3 to 50 nodes | 1 to 160 | None |
 | `replicated.yaml`, `replicated-inputs.yaml` and `replicated-events.yaml`, 3 to 20 nodes | 1 to 30 each | Seed 20 of each |
 | `transfers.yaml`, 3 to 20 nodes | 1 to 30 | None |
+
+One run each of the independent check's `durability` (163,653 confirmed saves) and `moves-cores` (8,965 calls of bystanders) kept every promise, on three cores.
+`durability-old-wire` and the upgrades were not run.
