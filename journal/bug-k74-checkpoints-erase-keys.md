@@ -14,5 +14,6 @@ everything.
 
 **Test.** `CheckpointReleasesTest.keepsKeysAndRemindersThroughTheSaveOfAPlainRelease` and `writesTheUnsavedChangesThatAPlainReleaseCannotTake`.
 
-**Cost.** The drain of such a deploy waits up to 15 s for a member that accepts the state. The input of a first save without a restore has a new flag,
-which is never stored; a member of 0.4.0 that runs a forwarded one ignores it and keeps nothing.
+**Cost.** The drain of such a deploy waits up to 15 s for a member that accepts the state. A member of 0.4.0 that runs a forwarded first save keeps nothing.
+
+**Wrong guess.** A flag in that save's input first told it from a durable actor's. Recordings of earlier releases then replayed as inconclusive. The missing wake-up already tells them apart.

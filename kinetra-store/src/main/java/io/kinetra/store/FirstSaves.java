@@ -65,6 +65,10 @@ final class FirstSaves {
       isFinished = !loaded.isOwner();
       result = loaded;
       StoredState state = StoredState.fromBytes(Objects.requireNonNull(write.state()));
+      if (write.wakeUp() == null) {
+        // Only Checkpoints has none: a durable actor's first save always replaces the wake-up.
+        state = state.withStreams(state.streams().toPartial());
+      }
       try {
         StateRewriter rewriter =
             StateRewriter.createForFirstSave(

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param isStopped whether the actor has called {@code stop}, so that only its streams need it
  *     started
  * @param isPartial whether a save of {@link Checkpoints} has yet to get the stored reminders and
- *     streams; see {@link StateRewriter#rewrite}
+ *     streams; see {@link StateRewriter#rewrite}. It is not encoded
  */
 record StoredStreams(
     byte[] sessions, byte[] outbox, boolean isDeleted, boolean isStopped, boolean isPartial) {
@@ -22,7 +22,6 @@ record StoredStreams(
 
   private static final int DELETED_FLAG = 1;
   private static final int STOPPED_FLAG = 2;
-  private static final int PARTIAL_FLAG = 4;
 
   StoredStreams(byte[] sessions, byte[] outbox, boolean isDeleted, boolean isStopped) {
     this(sessions, outbox, isDeleted, isStopped, /* isPartial= */ false);
@@ -42,16 +41,12 @@ record StoredStreams(
         reader.readBytes(),
         reader.readBytes(),
         (flags & DELETED_FLAG) != 0,
-        (flags & STOPPED_FLAG) != 0,
-        (flags & PARTIAL_FLAG) != 0);
+        (flags & STOPPED_FLAG) != 0);
   }
 
   WireWriter write(WireWriter writer) {
     return writer
-        .writeByte(
-            (isDeleted ? DELETED_FLAG : 0)
-                | (isStopped ? STOPPED_FLAG : 0)
-                | (isPartial ? PARTIAL_FLAG : 0))
+        .writeByte((isDeleted ? DELETED_FLAG : 0) | (isStopped ? STOPPED_FLAG : 0))
         .writeBytes(sessions)
         .writeBytes(outbox);
   }
@@ -62,7 +57,7 @@ record StoredStreams(
 
   /** Returns whether a checkpoint needs this part. */
   boolean hasContent() {
-    return getLength() > 0 || isStopped || isPartial;
+    return getLength() > 0 || isStopped;
   }
 
   /** Returns the checkpoint that keeps only these streams, or null if there is nothing to keep. */
