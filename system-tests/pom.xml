@@ -16,7 +16,7 @@
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>match-backend</artifactId><scope>test</scope></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-testkit</artifactId><scope>test</scope></dependency>
-    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId><version>${protobuf.version}</version><scope>test</scope></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>test</scope></dependency>
   </dependencies>
 
