@@ -147,6 +147,15 @@ class BadReleaseTest {
         output = deployToOneNode(WalletReleases.Renamed.class);
         assertThat(output).contains("no longer has durable kind 'wallet'", "--remove-kind wallet");
         rollBack(output, load);
+        runCommand(
+            ExitStatus.SUCCESS,
+            "restart 0 --watch=0s --remove-kind=wallet --app="
+                + writeRelease(WalletReleases.Renamed.class));
+        assertThat(queryMembers().findValuesAsText("application_version")).contains("Renamed");
+        runCommand(
+            ExitStatus.SUCCESS,
+            "restart 0 --watch=0s --app=" + writeRelease(WalletReleases.Good.class));
+        waitForCompleteRounds(load);
 
         output = deployToOneNode(WalletReleases.Reordered.class);
         assertThat(output).contains("messages of kind 'wallet'", "'coins'", "'fee'");
