@@ -314,6 +314,9 @@ final class CoreRuntime {
         boolean isFirst = state.view().getGeneration(state.view().getOldestSlot()) > lastGeneration;
         readyNanos = isFirst ? state.fenceNanos() : readyNanos;
         lastGeneration = state.generation();
+        if (dataDirectory != null) {
+          dataDirectory.discardFinalView();
+        }
       }
       // A caller that sees the new state then queues its task behind it.
       data.submitClusterState(state);

@@ -4,6 +4,7 @@ import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.actor.StoreEpochLink.Acceptance;
 import io.kinetra.core.actor.StoreMembership;
 import io.kinetra.core.model.StoreEpoch;
+import io.kinetra.core.model.StoreIdentity;
 import io.kinetra.store.EpochRules.Verdict;
 import io.kinetra.store.EpochTable.Reading;
 import io.kinetra.store.EpochTable.Witnesses;
@@ -272,7 +273,9 @@ final class EpochGuard implements StoreEpochLink.Guard {
     }
     EpochRow row = Objects.requireNonNull(reading.row());
     StoreEpoch epoch = row.toViewEpoch(store.getStoreId(), known.foundingId());
-    acceptance = new Acceptance(row.id(), row.acceptedNumber(), acceptance.takeoverCount());
+    acceptance =
+        new Acceptance(
+            row.id(), row.acceptedNumber(), acceptance.takeoverCount(), row.server().toIdentity());
     if (verdict instanceof EpochRules.Serve) {
       table.activate(reading, membership);
       activation = new Activation(membership.epoch(), membership.hasViewEpochs());
@@ -350,11 +353,12 @@ final class EpochGuard implements StoreEpochLink.Guard {
                 + "); "
                 + firstAdvice
                 + reason.getAdvice(),
-            server.dataId() + "/" + server.instance());
+            server.dataId() + "/" + server.instance(),
+            server.toIdentity());
     table.setRefused(true);
     if (reason.isTakeover() && !isTakenOver) {
       isTakenOver = true;
-      acceptance = new Acceptance(0, 0, acceptance.takeoverCount() + 1);
+      acceptance = new Acceptance(0, 0, acceptance.takeoverCount() + 1, StoreIdentity.NONE);
     }
     return new StoreFailure(reason.getPredicate());
   }

@@ -365,6 +365,16 @@ class StoreAcceptanceTest {
       store.promoteStandby();
       runSeconds(3);
     }
+    restartWithFinalStates();
+
+    acceptStandby();
+    runSeconds(15);
+
+    assertThat(askAll(READ)).containsOnly(isRefusedAtStop ? 15L : 10L);
+    assertThat(lostStates).hasSize(isRefusedAtStop ? 0 : NAME_COUNT);
+  }
+
+  private void restartWithFinalStates() {
     cluster.forceLeave(0, 1, 2);
     runSeconds(3);
     List<List<FinalState>> states =
@@ -373,11 +383,44 @@ class StoreAcceptanceTest {
     IntStream.range(0, 3)
         .forEach(node -> cluster.getProcess(node).getDataLoop().addFinalStates(states.get(node)));
     runSeconds(15);
+  }
+
+  @Test
+  void createsNoActorThatARestoredDatabaseLacks() throws Exception {
+    definition = definition.withReplication();
+    store.isStandbyLagging = true;
+    startCluster(3);
+    store.isDown = true;
+    restartWithFinalStates();
 
     acceptStandby();
     runSeconds(15);
 
-    assertThat(askAll(READ)).containsOnly(isRefusedAtStop ? 15L : 10L);
-    assertThat(lostStates).hasSize(isRefusedAtStop ? 0 : NAME_COUNT);
+    assertThat(askAll(READ)).containsOnly(0L);
+    assertThat(lostStates).isEmpty();
+  }
+
+  /** Node 2 has the file of an earlier stop, with copies whose hosts have run on. */
+  @Test
+  void reportsNoLossForTheOldCopiesOfAHolder() throws Exception {
+    definition = definition.withReplication();
+    startCluster(3);
+    store.isDown = true;
+    cluster.forceLeave(2);
+    List<FinalState> states = cluster.getProcess(2).getDataLoop().listFinalStates();
+    cluster.crash(2);
+    store.isDown = false;
+    runSeconds(10);
+    acceptStandby();
+    runSeconds(5);
+    assertThat(askAll(5)).containsOnly(15L);
+    askAll(STOP);
+    runSeconds(3);
+
+    cluster.restart(2).getProcess(2).getDataLoop().addFinalStates(states);
+    runSeconds(20);
+
+    assertThat(askAll(READ)).containsOnly(15L);
+    assertThat(lostStates).isEmpty();
   }
 }

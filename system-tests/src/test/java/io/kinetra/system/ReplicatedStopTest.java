@@ -50,6 +50,7 @@ class ReplicatedStopTest {
           .toKind();
 
   private volatile boolean isParallel = true;
+  private String storeUrl;
 
   private final CompletableFuture<String> blockedHost = new CompletableFuture<>();
   private final CompletableFuture<Void> handlerRelease = new CompletableFuture<>();
@@ -81,7 +82,9 @@ class ReplicatedStopTest {
   private final List<KinetraNode> nodes = new ArrayList<>();
   @TempDir private Path directory;
 
-  ReplicatedStopTest() throws Exception {}
+  ReplicatedStopTest() throws Exception {
+    storeUrl = database.getUrl();
+  }
 
   private void startNodes(int coreCount) throws IOException {
     nodes.clear();
@@ -96,7 +99,7 @@ class ReplicatedStopTest {
                           Config.DEFAULT
                               .with(NodeConfig.ALL_KEYS, "node.drain_timeout", "3s")
                               .with(NodeConfig.ALL_KEYS, "node.cores", Integer.toString(coreCount)))
-                      .addApplication(JdbcCheckpointStore.open(database.getUrl()))
+                      .addApplication(JdbcCheckpointStore.open(storeUrl))
                       .dataDirectory(dataDirectory)));
     }
   }
@@ -153,13 +156,62 @@ class ReplicatedStopTest {
   @Test
   void usesNoFinalStateOnARestoredDatabase() throws Exception {
     startActors(1);
-    String backup = database.getDirectory().resolve("backup.dump").toString();
-    database.runClient("pg_dump", "--format=custom", "--table=kinetra_*", "--file=" + backup);
+    String backup = takeBackup();
     database.crash();
     waitForStates(2, 2);
     stopNodes();
     database.start();
+
+    assertLossesAfterRestore(backup);
+  }
+
+  @Test
+  void usesNoFinalStateOnADatabaseThatIsRestoredAfterARefusal() throws Exception {
+    startActors(1);
+    String backup = takeBackup();
+    restoreBackup(backup);
+    waitUntil(() -> nodes.stream().allMatch(ReplicatedStopTest::isStoreRefused));
+    waitForStates(2, 2);
+    stopNodes();
+
+    assertLossesAfterRestore(backup);
+  }
+
+  @Test
+  void usesTheFinalStatesOnAPromotedStandby() throws Exception {
+    try (PostgresServer standby = new PostgresServer(database)) {
+      startActors(1);
+      standby.waitForCommitsOf(database);
+      database.crash();
+      waitForStates(2, 2);
+      stopNodes();
+      standby.promote();
+      storeUrl = standby.getUrl();
+      startNodes(1);
+
+      waitUntil(() -> tryAcceptStore(nodes.get(0)));
+
+      waitForStates(0, 2);
+      stopNodes();
+    }
+  }
+
+  private static boolean isStoreRefused(KinetraNode node) {
+    return node.findServiceProblems().toString().contains("store accept");
+  }
+
+  private String takeBackup() throws Exception {
+    String backup = database.getDirectory().resolve("backup.dump").toString();
+    database.runClient("pg_dump", "--format=custom", "--table=kinetra_*", "--file=" + backup);
+    return backup;
+  }
+
+  private void restoreBackup(String backup) throws Exception {
     database.runClient("pg_restore", "--clean", "--if-exists", "--single-transaction", backup);
+  }
+
+  private void assertLossesAfterRestore(String backup) throws Exception {
+    restoreBackup(backup);
     startNodes(1);
 
     waitUntil(() -> tryAcceptStore(nodes.get(0)));

@@ -21,6 +21,7 @@ import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.Core;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.StoreEpoch;
+import io.kinetra.core.model.StoreIdentity;
 import io.kinetra.core.model.ViewNumbers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.charset.StandardCharsets;
@@ -50,9 +51,13 @@ public final class ApplicationCatalog {
             return values;
           });
 
-  /** What a {@link FencedStore} reports. Release 0.4.0 omits the {@code acceptedNumber}. */
+  /** What a {@link FencedStore} reports. Release 0.4.0 omits what follows the epoch. */
   public record StoreSummary(
-      long storeId, long highestToken, StoreEpoch epoch, long acceptedNumber) {
+      long storeId,
+      long highestToken,
+      StoreEpoch epoch,
+      long acceptedNumber,
+      StoreIdentity identity) {
     public StoreSummary {
       int unusedViewNumber =
           ViewNumbers.toViewFloor(highestToken); // It throws for an invalid token.
@@ -79,15 +84,24 @@ public final class ApplicationCatalog {
           Codecs.of(
               (summary, writer) ->
                   summary
-                      .epoch()
-                      .write(writer.writeLong(summary.storeId()).writeLong(summary.highestToken()))
-                      .writeVarLong(summary.acceptedNumber()),
+                      .identity()
+                      .write(
+                          summary
+                              .epoch()
+                              .write(
+                                  writer
+                                      .writeLong(summary.storeId())
+                                      .writeLong(summary.highestToken()))
+                              .writeVarLong(summary.acceptedNumber())),
               reader ->
                   new StoreSummary(
                       reader.readLong(),
                       reader.readLong(),
                       StoreEpoch.read(reader),
-                      reader.getRemaining() == 0 ? 0 : reader.readVarLong())));
+                      reader.getRemaining() == 0 ? 0 : reader.readVarLong(),
+                      reader.getRemaining() == 0
+                          ? StoreIdentity.NONE
+                          : StoreIdentity.read(reader))));
 
   private record Binding<I, O>(Effect<I, O> effect, EffectHandler<I, O> handler) {
     @Nullable CompletionStage<?> execute(

@@ -67,8 +67,10 @@ public final class FencedStores implements FencedStore {
     long storeId = getStoreId();
     StoreEpochLink link = findEpochLink();
     StoreEpoch epoch = link == null ? StoreEpoch.NONE : link.guard.verifyEpoch(mayTakeOver);
-    long acceptedNumber = link == null ? 0 : link.guard.getAcceptance().acceptedNumber();
-    return new StoreSummary(storeId, getHighestToken(), epoch, acceptedNumber);
+    StoreEpochLink.Acceptance acceptance =
+        link == null ? StoreEpochLink.Acceptance.NONE : link.guard.getAcceptance();
+    return new StoreSummary(
+        storeId, getHighestToken(), epoch, acceptance.acceptedNumber(), acceptance.identity());
   }
 
   /** Returns false if the checkpoint store does not implement wake-ups. */

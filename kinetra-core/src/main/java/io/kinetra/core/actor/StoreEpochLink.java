@@ -2,6 +2,7 @@ package io.kinetra.core.actor;
 
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.StoreEpoch;
+import io.kinetra.core.model.StoreIdentity;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,9 @@ public final class StoreEpochLink {
    * @param acceptedNumber the latest epoch that began without the earlier ones' saves
    * @param takeoverCount how often the node has begun to refuse the store because of another user
    */
-  public record Acceptance(long epochId, long acceptedNumber, int takeoverCount) {
-    public static final Acceptance NONE = new Acceptance(0, 0, 0);
+  public record Acceptance(
+      long epochId, long acceptedNumber, int takeoverCount, StoreIdentity identity) {
+    public static final Acceptance NONE = new Acceptance(0, 0, 0, StoreIdentity.NONE);
   }
 
   /**
@@ -58,7 +60,7 @@ public final class StoreEpochLink {
    *
    * @param server identifies the database that the node has reached
    */
-  public record Refusal(String message, String server) {}
+  public record Refusal(String message, String server, StoreIdentity identity) {}
 
   public final Guard guard;
 

@@ -3,6 +3,7 @@ package io.kinetra.core.data;
 import io.kinetra.core.actor.ApplicationCatalog.StoreSummary;
 import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.model.StoreEpoch;
+import io.kinetra.core.model.StoreIdentity;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ public final class AcceptanceTracker extends DataComponent {
   private StoreEpochLink.Acceptance ownReading = StoreEpochLink.Acceptance.NONE;
   private long peerEpochId;
   private long acceptedNumber;
+  private long readAcceptedNumber;
+  private StoreIdentity identity = StoreIdentity.NONE;
 
   /** False at the start, and from a takeover on, after which claims are checked instead. */
   private boolean hasEarlierSaves;
@@ -73,6 +76,7 @@ public final class AcceptanceTracker extends DataComponent {
     poll();
     if (epoch.id() != ownReading.epochId()) {
       peerEpochId = epoch.id();
+      recordReading(summary.acceptedNumber(), summary.identity());
       raiseAcceptedNumber(
           summary.acceptedNumber() == 0 ? epoch.number() : summary.acceptedNumber());
     }
@@ -81,6 +85,19 @@ public final class AcceptanceTracker extends DataComponent {
   /** Returns the latest epoch that began without the earlier ones' saves, or 0 if none is known. */
   public long getAcceptedNumber() {
     return acceptedNumber;
+  }
+
+  /**
+   * Returns {@link #getAcceptedNumber} without the epochs of release 0.4.0's members. Those are a
+   * reason to save again, but not to discard a state or to report a loss.
+   */
+  public long getReadAcceptedNumber() {
+    return readAcceptedNumber;
+  }
+
+  /** Returns the database in which {@link #getReadAcceptedNumber} was last read. */
+  public StoreIdentity getIdentity() {
+    return identity;
   }
 
   /** Returns the epoch of a call that starts now. Before wire version 6, the view has none. */
@@ -145,7 +162,15 @@ public final class AcceptanceTracker extends DataComponent {
     if (!reading.equals(ownReading)) {
       hasEarlierSaves &= reading.takeoverCount() == ownReading.takeoverCount();
       ownReading = reading;
+      recordReading(reading.acceptedNumber(), reading.identity());
       raiseAcceptedNumber(reading.acceptedNumber());
+    }
+  }
+
+  private void recordReading(long number, StoreIdentity readIdentity) {
+    if (number != 0 && number >= readAcceptedNumber) {
+      readAcceptedNumber = number;
+      identity = readIdentity;
     }
   }
 

@@ -187,6 +187,11 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  /** Must precede the first view of this process, with which it can get newer copies. */
+  public void discardFinalView() {
+    finalStateFile.discardView();
+  }
+
   public Path getStoreIdFile() {
     return storeIdFile;
   }
@@ -227,10 +232,14 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /** Waits up to two seconds for the last hint, then releases the lock. */
+  /**
+   * Waits up to two seconds for the last hint, then releases the lock. A process that has had no
+   * view leaves the final view as it has found it.
+   */
   @Override
   public void close() throws IOException {
     DaemonThreads.shutDown(writer, 2);
+    finalStateFile.restoreView(hintFile::syncDirectory);
     lock.close();
   }
 }

@@ -8,6 +8,7 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.data.ledger.FinalView;
+import io.kinetra.core.data.ledger.LastStore;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.ledger.Remnant.LastWrite;
 import io.kinetra.core.data.ledger.Remnant.Source;
@@ -33,6 +34,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +61,9 @@ final class FinalStateFile {
   /** The files of which {@link #read} has left out entries, which {@link #write} must keep. */
   private final Set<Path> incompleteFiles = new HashSet<>();
 
+  /** The content of the view's file, from its deletion until it is void or replaced. */
+  private volatile byte @Nullable [] deletedView;
+
   FinalStateFile(Path directory) {
     file = directory.resolve("final_states");
     unreadFile = directory.resolve("final_states.unread");
@@ -81,7 +86,10 @@ final class FinalStateFile {
                     ? Optional.of(FinalView.read(entry))
                     : Optional.empty());
     try {
-      if (Files.deleteIfExists(viewFile)) {
+      if (Files.exists(viewFile)) {
+        byte[] content = Files.readAllBytes(viewFile);
+        Files.delete(viewFile);
+        deletedView = content;
         directorySyncer.sync();
         views.forEach(view -> states.replaceAll(state -> state.withView(view.orElse(null))));
       }
@@ -90,6 +98,25 @@ final class FinalStateFile {
     }
     states.addAll(readEntries(unreadFile, FinalStateFile::decodeEntry));
     return states;
+  }
+
+  /** Must precede the first copy that this process gets. */
+  void discardView() {
+    deletedView = null;
+  }
+
+  /** Undoes the deletion by {@link #read}, unless the view has been discarded or replaced. */
+  void restoreView(DirectorySyncer directorySyncer) {
+    byte[] content = deletedView;
+    deletedView = null;
+    try {
+      if (content != null) {
+        PrivateFiles.replace(viewFile, content);
+        directorySyncer.sync();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot write {} back: {}", viewFile, e.toString());
+    }
   }
 
   /** Skips a damaged entry by its length. */
@@ -127,6 +154,7 @@ final class FinalStateFile {
    */
   void write(List<FinalState> states) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    discardView();
     Files.deleteIfExists(temporaryFile);
     Files.deleteIfExists(viewFile);
     // An interrupted append must not lose what the replaced file had.
@@ -192,7 +220,7 @@ final class FinalStateFile {
     entry.writeVarLong(record.token()).writeVarLong(record.sequence());
     entry.writeBoolean(state.isProven()).writeBytes(record.state());
     LastWrite last = remnant.lastWrite();
-    entry.writeBytes(record.metadata()).writeVarLong(state.epochNumber());
+    state.store().write(entry.writeBytes(record.metadata()));
     entry.writeByte(SOURCES.indexOf(remnant.source())).writeBoolean(last != null);
     if (last != null) {
       entry.writeInt(last.claimId()).writeVarLong(last.writeNumber()).writeBytes(last.wakeUp());
@@ -221,7 +249,7 @@ final class FinalStateFile {
     boolean hasMore = entry.getRemaining() > 0;
     byte[] metadata =
         hasMore ? entry.readBytes() : new CopyHeader(CopyHeader.Use.ASK_STORE, 0).encode();
-    long epochNumber = hasMore ? entry.readVarLong() : 0;
+    LastStore store = hasMore ? LastStore.read(entry) : LastStore.NONE;
     source = hasMore ? entry.readChoice(SOURCES) : source;
     LastWrite last =
         hasMore && entry.readBoolean()
@@ -229,10 +257,7 @@ final class FinalStateFile {
             : null;
     ReplicaRecord record = new ReplicaRecord(token, sequence, metadata, state);
     return new FinalState(
-        clusterId,
-        epochNumber,
-        null,
-        new Remnant(key, record, source, /* isResumable= */ false, last));
+        clusterId, store, null, new Remnant(key, record, source, /* isResumable= */ false, last));
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

@@ -8,11 +8,13 @@ import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.data.ledger.FinalView;
+import io.kinetra.core.data.ledger.LastStore;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.StoreEpoch;
+import io.kinetra.core.model.StoreIdentity;
 import io.kinetra.core.model.View;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.process.JvmLauncher;
@@ -55,7 +57,7 @@ class DataDirectoryTest {
     byte[] metadata = new CopyHeader(CopyHeader.Use.CONTINUE, 7).encode();
     return new FinalState(
         1,
-        4,
+        new LastStore(4, LastStore.Status.REFUSED, new StoreIdentity(8, 9)),
         null,
         new Remnant(
             ActorKey.of("counter", name),
@@ -121,6 +123,24 @@ class DataDirectoryTest {
           .extracting(FinalState::view)
           .containsOnlyNulls();
     }
+  }
+
+  @Test
+  void keepsTheFinalViewUntilAProcessHasJoined() throws IOException {
+    FinalView view = new FinalView(View.EMPTY, NodeAddress.parse("127.0.0.1:1"));
+    try (DataDirectory stopped = new DataDirectory(path)) {
+      stopped.writeFinalStates(List.of(createFinalState("c0", Remnant.Source.HOST).withView(view)));
+    }
+    try (DataDirectory failed = new DataDirectory(path)) {
+      assertThat(failed.readFinalStates(List.of())).hasSize(1);
+    }
+
+    try (DataDirectory joined = new DataDirectory(path)) {
+      assertThat(joined.readFinalStates(List.of()).get(0).view()).isNotNull();
+      joined.discardFinalView();
+    }
+
+    assertThat(path.resolve("final_view")).doesNotExist();
   }
 
   @Test

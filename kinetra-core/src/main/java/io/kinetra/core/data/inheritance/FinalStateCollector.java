@@ -1,9 +1,11 @@
 package io.kinetra.core.data.inheritance;
 
 import io.kinetra.core.actor.StoreEpochLink;
+import io.kinetra.core.data.AcceptanceTracker;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.data.ledger.FinalView;
+import io.kinetra.core.data.ledger.LastStore;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.model.View;
 import java.util.ArrayList;
@@ -15,7 +17,7 @@ final class FinalStateCollector {
   private final long clusterId;
   private final View lastView;
   private final int selfSlot;
-  private final long epochNumber;
+  private final LastStore store;
   private final FinalView finalView;
   private final List<FinalState> states = new ArrayList<>();
 
@@ -23,23 +25,36 @@ final class FinalStateCollector {
   private boolean isComplete = true;
 
   FinalStateCollector(
-      long clusterId, View lastView, int selfSlot, StoreEpochLink.@Nullable Guard guard) {
+      long clusterId,
+      View lastView,
+      int selfSlot,
+      StoreEpochLink.@Nullable Guard guard,
+      AcceptanceTracker acceptances) {
     this.clusterId = clusterId;
     this.lastView = lastView;
     this.selfSlot = selfSlot;
     finalView = new FinalView(lastView, lastView.getAddress(selfSlot));
-    // An actor that has run beside a refused database saves again once that is accepted.
-    epochNumber =
-        guard == null || guard.findRefusal() != null
-            ? 0
-            : Math.max(lastView.getStoreEpoch().number(), guard.getAcceptance().acceptedNumber());
+    store = guard == null ? LastStore.NONE : describeStore(guard, acceptances);
+  }
+
+  private LastStore describeStore(StoreEpochLink.Guard guard, AcceptanceTracker acceptances) {
+    long acceptedNumber = acceptances.getReadAcceptedNumber();
+    long epochNumber = Math.max(lastView.getStoreEpoch().number(), acceptedNumber);
+    StoreEpochLink.Refusal refusal = guard.findRefusal();
+    if (refusal != null) {
+      return new LastStore(epochNumber, LastStore.Status.REFUSED, refusal.identity());
+    }
+    return new LastStore(
+        epochNumber,
+        acceptedNumber == 0 ? LastStore.Status.UNREAD : LastStore.Status.VERIFIED,
+        acceptances.getIdentity());
   }
 
   /** A host keeps the row complete while a holder lacks the kind. */
   void addRemnant(Remnant remnant) {
     isComplete &= remnant.getUse() != CopyHeader.Use.DISCARD;
     if (remnant.hasState() && lastView.getProfile(selfSlot).canHost(remnant.key().getKindId())) {
-      states.add(new FinalState(clusterId, epochNumber, finalView, remnant));
+      states.add(new FinalState(clusterId, store, finalView, remnant));
     }
   }
 
@@ -50,7 +65,7 @@ final class FinalStateCollector {
     if (earlier == null) {
       addRemnant(remnant);
     } else {
-      states.add(new FinalState(earlier.clusterId(), earlier.epochNumber(), finalView, remnant));
+      states.add(new FinalState(earlier.clusterId(), earlier.store(), finalView, remnant));
     }
   }
 

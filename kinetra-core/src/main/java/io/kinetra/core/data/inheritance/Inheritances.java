@@ -219,7 +219,8 @@ public final class Inheritances extends DataComponent {
       return finalStates;
     }
     FinalStateCollector collector =
-        new FinalStateCollector(lastClusterId, lastView, selfSlot, actorHost.findStoreGuard());
+        new FinalStateCollector(
+            lastClusterId, lastView, selfSlot, actorHost.findStoreGuard(), replicas.acceptances);
     replicas.streamRemnants().forEach(collector::addRemnant);
     ownStates.forEach(collector::addRemnant);
     moved.streamRemnants().forEach(collector::addRemnant);

@@ -3,13 +3,14 @@ package io.kinetra.core.data.inheritance;
 import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireVersions;
+import io.kinetra.core.data.AcceptanceTracker;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.IncrementalTask;
 import io.kinetra.core.data.ShardedMap;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
-import io.kinetra.core.data.ledger.Origin;
+import io.kinetra.core.data.ledger.LastStore;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.ledger.Remnant.Source;
 import io.kinetra.core.data.migration.ActorHost;
@@ -325,12 +326,14 @@ final class RetainedCopies extends DataComponent {
     if (proof != null && proof.getState(time.getNowNanos()) == SurvivorProof.State.AWAITED) {
       return false;
     }
-    long epochNumber = copy.finalState == null ? 0 : copy.finalState.epochNumber();
-    long acceptedNumber = owner.replicas.acceptances.getAcceptedNumber();
-    if (epochNumber != 0 && acceptedNumber == 0) {
-      return false;
+    if (copy.finalState != null) {
+      AcceptanceTracker acceptances = owner.replicas.acceptances;
+      LastStore store = copy.finalState.store();
+      if (store.epochNumber() != 0 && acceptances.getAcceptedNumber() == 0) {
+        return false;
+      }
+      copy.age = store.deriveAge(acceptances.getReadAcceptedNumber(), acceptances.getIdentity());
     }
-    copy.age = epochNumber != 0 && acceptedNumber > epochNumber ? Origin.Age.SUPERSEDED : copy.age;
     if (!copy.remnant.hasState()
         && (proof == null || copy.remnant.getUse() == CopyHeader.Use.DISCARD)) {
       // Its reservation only keeps the older copies of a moved actor from passing as proven.

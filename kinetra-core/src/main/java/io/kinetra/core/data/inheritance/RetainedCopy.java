@@ -56,7 +56,6 @@ final class RetainedCopy {
             ? finalState.remnant().withoutConditionalProof()
             : finalState.remnant();
     isWriteOnly = true;
-    age = finalState.epochNumber() == 0 ? Origin.Age.UNKNOWN : age;
   }
 
   static RetainedCopy createWriteOnly(Remnant remnant) {
@@ -100,12 +99,17 @@ final class RetainedCopy {
       byte[] metadata = new CopyHeader(CopyHeader.Use.FINISH, groupHash).encode();
       record = new ReplicaRecord(record.token(), record.sequence(), metadata, record.state());
     }
+    // A superseded copy never continues, and only that of a host is known to be its last state.
+    boolean isFinal =
+        age == Origin.Age.SUPERSEDED
+            ? isProven || (finalState != null && finalState.remnant().source() == Source.HOST)
+            : isProven && age != Origin.Age.AMBIGUOUS;
     return new Origin(
         record,
-        isProven && age != Origin.Age.SUPERSEDED ? Evidence.FINAL : Evidence.DOUBTFUL,
+        isFinal ? Evidence.FINAL : Evidence.DOUBTFUL,
         /* isReturned= */ !isResumed,
         releaser,
-        remnant.lastWrite(),
+        age == Origin.Age.SUPERSEDED ? null : remnant.lastWrite(),
         isWriteOnly,
         age);
   }

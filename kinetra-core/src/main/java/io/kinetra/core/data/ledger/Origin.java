@@ -31,9 +31,13 @@ public record Origin(
   /** How the copy relates to the acceptances of the store before this process. */
   public enum Age {
     CURRENT,
-    /** Its process has stopped beside a refused store, or has not recorded the epoch. */
+    /** The database may lack saves, but is not known to be restored. */
     UNKNOWN,
-    /** After its process had stopped, an operator has chosen a database. It only proves a loss. */
+    /** A database was accepted, and may be restored. The copy is offered as a lost state. */
+    AMBIGUOUS,
+    /**
+     * After its process had stopped, an operator has restored a database. It only proves a loss.
+     */
     SUPERSEDED
   }
 

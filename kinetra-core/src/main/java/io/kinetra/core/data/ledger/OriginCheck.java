@@ -64,7 +64,7 @@ final class OriginCheck {
     boolean isRowOlder = priorToken != UNKNOWN_TOKEN && priorToken < originToken;
     boolean hasRowGoneBack =
         origin.age() == Origin.Age.SUPERSEDED
-            || acceptances.getAcceptedNumber() > startEpochNumber
+            || acceptances.getReadAcceptedNumber() > startEpochNumber
             || (isRowOlder && mayFollowAcceptance());
     Remnant remnant = new Remnant(key, copy, Remnant.Source.DOUBTFUL);
     if (stored.isOpen()
@@ -76,7 +76,12 @@ final class OriginCheck {
     }
     boolean isCopyNewer =
         isRowOlder || (priorToken == originToken && origin.evidence() == Evidence.FINAL);
-    if (isCopyNewer && origin.age() != Origin.Age.SUPERSEDED) {
+    if (origin.age() == Origin.Age.SUPERSEDED) {
+      // The backup lacks the actor, or the copy's host may have run on and written the row.
+      if (stored.state().length == 0 || (priorToken == originToken && !isCopyNewer)) {
+        return null;
+      }
+    } else if (isCopyNewer) {
       return remnant;
     }
     // No copy of an earlier activation continues a row with this token.
