@@ -37,3 +37,6 @@ and deploys and rolls back each with 12 storages. Without the fixes of K29 to K3
 **Cost.** The scan about doubles the time of a Protobuf codec; records are unaffected. In three alternating runs on a shared machine, a message of three fields took 48 to 71 ns to encode and 88 to 144 ns to decode before,
 and 121 to 142 and 153 to 177 after. A map of 50 messages took 3.0 and at most 6.0 µs before, and at most 5.4 and 10.9 µs after. A message with an enum value has 4 more bytes, and a schema about 22 more for each message type and default.
 Each Protobuf schema has changed, so a history file of `SchemaAssertions` needs one more line.
+
+**A regression, found by an independent, model-run test of this fix.** Protobuf writes each unpaired surrogate as `?`, so two keys of a map could become equal: the state was confirmed, and then refused for good.
+Encoding now refuses such keys. Decoding accepts equal keys that contain `?`, because rows of 0.4.0 can have them; a repeated field that becomes a map therefore still loses an entry if its equal keys contain that byte.

@@ -85,6 +85,17 @@ class ProtobufValueTest {
   }
 
   @Test
+  void refusesToWriteKeysThatEncodeAlikeAndReadsThoseOfEarlierReleases() {
+    Struct initials =
+        createStruct("\ud83d", 1).toBuilder().mergeFrom(createStruct("\ud83e", 2)).build();
+
+    assertThatThrownBy(() -> Codecs.toBytes(Codecs.forType(Struct.class), initials))
+        .hasMessageContaining("unpaired surrogates");
+    assertThat(decodeMessage(Struct.class, initials.toByteString()).getFieldsMap())
+        .containsOnlyKeys("?");
+  }
+
+  @Test
   void refusesToWriteAMessageWithoutARequiredField() {
     NamePart partial = NamePart.newBuilder().setNamePart("a").buildPartial();
 

@@ -5,6 +5,7 @@ import io.kinetra.core.codec.ProtobufLayout.Field;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +74,7 @@ final class ProtobufScan {
           writerUnknownConstantCount = reader.readVarInt();
         }
       } else {
-        long keyRange = isDecoding && field.isMap() ? findKeyRange() : NO_RANGE;
+        long keyRange = field.isMap() ? findKeyRange() : NO_RANGE;
         // A closed enum's unknown value, or its map entry, stays among the unknown fields.
         boolean isParsed = scanValue(field, messageDepth);
         if (isParsed && keyRange != NO_RANGE) {
@@ -148,8 +149,15 @@ final class ProtobufScan {
     long other = rangesByHash.getOrDefault(hash, NO_RANGE);
     if (other != NO_RANGE
         && Arrays.equals(buffer, start, end, buffer, (int) (other >>> Integer.SIZE), (int) other)) {
-      throw new UnsupportedValueException(
-          map.fullName() + " has two entries with one key, but is a map in this release");
+      if (!isDecoding) {
+        throw new MalformedMessageException(
+            map.fullName() + " has keys that differ only in unpaired surrogates");
+      }
+      // Release 0.4.0 wrote each unpaired surrogate as '?', and read such entries as one.
+      if (IntStream.range(start, end).noneMatch(index -> buffer[index] == '?')) {
+        throw new UnsupportedValueException(
+            map.fullName() + " has two entries with one key, but is a map in this release");
+      }
     }
     rangesByHash.put(hash, range);
   }
