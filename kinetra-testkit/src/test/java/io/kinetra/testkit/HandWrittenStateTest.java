@@ -138,10 +138,6 @@ class HandWrittenStateTest {
       }
       if (command.equals("fill")) {
         state = type.cast(WALLET);
-      } else if (command.equals("encode another")) {
-        Codecs.toBytes(Codecs.forType(Wallet.class), new Wallet(1, 2));
-        reply.send("");
-        return;
       }
       if (encoding == Encoding.UNTYPED) {
         WireWriter writer = new WireWriter();
@@ -240,14 +236,7 @@ class HandWrittenStateTest {
 
   /** The other release still has the sender's class, so only its handler shows the conflict. */
   @ParameterizedTest
-  @CsvSource({
-    "OPAQUE, 4",
-    "OPAQUE, 6",
-    "UNTYPED, 4",
-    "UNTYPED, 6",
-    "OPAQUE_COMPRESSED, 4",
-    "OPAQUE_COMPRESSED, 7"
-  })
+  @CsvSource({"OPAQUE, 4", "OPAQUE, 6", "UNTYPED, 4", "UNTYPED, 6"})
   void holdsBytesThatAHandlerIsAboutToMisread(Encoding encoding, String wireVersion) {
     maxWireVersion = wireVersion;
     ActorKind<String, String> kind = createKind(Wallet.class, encoding);
@@ -256,15 +245,13 @@ class HandWrittenStateTest {
     assertHandlerHoldsState(encoding);
   }
 
-  /** A sender records only the latest value of each type. */
   @Test
-  @ExpectedToFail("K32: an earlier value in transformed bytes is not recognized")
-  void holdsAnEarlierCompressedValueThatAHandlerIsAboutToMisread() {
+  @ExpectedToFail("K32: a value in transformed bytes is not recognized")
+  void holdsACompressedValueThatAHandlerIsAboutToMisread() {
     maxWireVersion = "7";
     ActorKind<String, String> kind = createKind(Wallet.class, Encoding.OPAQUE_COMPRESSED);
     Arrays.fill(kindsByNode, kind);
     startCluster(kind);
-    askWallet(0, "encode another");
     assertHandlerHoldsState(Encoding.OPAQUE_COMPRESSED);
   }
 

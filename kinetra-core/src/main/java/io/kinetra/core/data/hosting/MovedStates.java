@@ -50,8 +50,7 @@ final class MovedStates {
     WireWriter header =
         new WireWriter(64).writeBytes(content.claim() == null ? NO_BYTES : content.claim());
     if (wireVersion >= WireVersions.V6) {
-      StateTypes sentTypes = wireVersion >= WireVersions.V7 ? types : types.withoutFingerprints();
-      sentTypes.write(header.writeBytes(VERSION_6_MARKER)).writeBytes(content.sessions());
+      types.write(header.writeBytes(VERSION_6_MARKER)).writeBytes(content.sessions());
       header.writeBoolean(content.replica() != null);
       if (content.replica() != null) {
         Layouts.write(content.replica(), header);
