@@ -21,3 +21,6 @@ A passivation dropped the callback of `saveInBackground` in the same way, and no
 **Test.** `RetryCompletionTest`. Its test of a polling loop in `onStart` guards against the reason for which the wait was a plain timer, and passes without the fix too.
 
 **Cost.** A drain takes up to 15 s longer while a callee refuses. An endless loop of retries outside `runAsStart` fails a commanded drain, as any other endless chain of calls does.
+
+**A regression, found by an independent, model-run test of this fix.** A waiting retry first kept all of its actor's timers running, so a tick that starts retries never became idle, and the drain failed.
+Now only the retry's own timers run (`Timer.isForRetry`). `RetryCompletionTest.defersATickThatWouldStartFurtherRetries` shows it.

@@ -115,6 +115,30 @@ class RetryCompletionTest {
   }
 
   @Test
+  void defersATickThatWouldStartFurtherRetries() {
+    RetryPolicy policy = RetryPolicy.REFUSALS.withTimeout(Duration.ofSeconds(2));
+    int[] startedCount = {0};
+    start();
+    actors.ask(
+        "a",
+        context ->
+            context.scheduleAtFixedRate(
+                Duration.ofMillis(200),
+                (skippedCount, latenessNanos) -> {
+                  startedCount[0]++;
+                  context
+                      .retry(policy, () -> context.ask(payee.getRef("p"), 1L))
+                      .onComplete(outcomes::add);
+                }));
+
+    actors.cluster.runFor(Duration.ofSeconds(1)).leave(HOST).runFor(Duration.ofSeconds(12));
+
+    assertThat(actors.cluster.isRunning(HOST)).isFalse();
+    assertThat(outcomes).hasSize(startedCount[0]);
+    assertThat(actors.drainLosses).isEmpty();
+  }
+
+  @Test
   void completesARetryAtTheClustersStop() {
     start();
     payOrRefund();

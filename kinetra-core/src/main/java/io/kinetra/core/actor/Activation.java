@@ -11,6 +11,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.StreamStamp;
+import io.kinetra.core.codec.ValueFormats;
 import io.kinetra.core.random.SeededRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,7 +35,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     @Nullable HandOver handOver;
     @Nullable StoreClaim claim;
     StateImport.@Nullable Remainder importRemainder;
-    List<HandlerTypes.UsedType> handlerTypes = List.of();
+    List<ValueFormats.Provider> handlerCodecs = List.of();
 
     /** Passes to the data loop with {@link Output.Stopped}. */
     @Nullable StateExport stateExport;
@@ -332,19 +333,19 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
    * move.
    */
   boolean isOwingReply() {
-    return hasHoldOrCaller(0);
+    return hasHoldOrCaller(0) || isAwaitingRetry();
   }
 
-  /** Like {@link #isOwingReply()}, except for a hold that only the store's answer ends. */
+  /**
+   * Like {@link #isOwingReply()}, except for retries, and a hold that only the store's answer ends.
+   */
   boolean mayNeedTimers() {
     return hasHoldOrCaller(
         extras != null && extras.claim != null && extras.claim.isHoldingMigration ? 1 : 0);
   }
 
   private boolean hasHoldOrCaller(int ignoredHoldCount) {
-    return (extras != null && extras.holdCount > ignoredHoldCount)
-        || hasWaitingCaller()
-        || isAwaitingRetry();
+    return (extras != null && extras.holdCount > ignoredHoldCount) || hasWaitingCaller();
   }
 
   boolean isAwaitingRetry() {

@@ -106,7 +106,7 @@ public final class HandOver extends Input {
 
   boolean tryDeferInput(Activation<?, ?> activation, Input input) {
     boolean isDeferred =
-        ((input instanceof Input.Expiry && !input.isForStore())
+        ((input instanceof Input.Expiry expiry && !expiry.timer.isForRetry && !input.isForStore())
                 || input instanceof Input.Update
                 || input instanceof Input.WatchChange
                 || refusedCalls.contains(input))

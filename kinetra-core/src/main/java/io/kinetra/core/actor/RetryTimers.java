@@ -37,7 +37,17 @@ public final class RetryTimers {
     void scheduleAbort() {
       if (!isAborted) {
         isAborted = true;
-        context.schedule(ABORT_DELAY_NANOS, () -> finishWith(abortTask));
+        Cancellable unused = startTimer(ABORT_DELAY_NANOS, abortTask);
+      }
+    }
+
+    /** The context may wrap the task, so the timer learns of its purpose from the activation. */
+    Cancellable startTimer(long delayNanos, Runnable task) {
+      isScheduling = true;
+      try {
+        return context.schedule(delayNanos, () -> finishWith(task));
+      } finally {
+        isScheduling = false;
       }
     }
   }
@@ -48,6 +58,7 @@ public final class RetryTimers {
 
   private long nextNumber;
   private boolean hasNewBackoff;
+  private boolean isScheduling;
 
   private RetryTimers() {}
 
@@ -69,9 +80,17 @@ public final class RetryTimers {
     RetryTimers timers = Objects.requireNonNullElseGet(extras.retryTimers, RetryTimers::new);
     extras.retryTimers = timers;
     Backoff backoff = timers.new Backoff(context, abortTask);
-    backoff.timer = context.schedule(delayNanos, () -> backoff.finishWith(attempt));
+    backoff.timer = backoff.startTimer(delayNanos, attempt);
     timers.backoffs.put(backoff.number, backoff);
     timers.hasNewBackoff = true;
+  }
+
+  /** Returns whether a timer that {@code scope} starts now is that of a backoff. */
+  static boolean isSchedulingIn(Scope scope) {
+    return scope instanceof Activation<?, ?> activation
+        && activation.extras != null
+        && activation.extras.retryTimers != null
+        && activation.extras.retryTimers.isScheduling;
   }
 
   boolean isEmpty() {

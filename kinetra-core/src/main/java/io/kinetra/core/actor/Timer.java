@@ -18,8 +18,12 @@ public final class Timer extends Subscription {
   /** By how much the latest expiry was late. */
   public long latenessNanos;
 
+  /** Whether a retry waits for it, so that a hand-over must not defer it. */
+  final boolean isForRetry;
+
   Timer(Scope scope, long periodNanos, Object callback) {
     super(scope);
+    isForRetry = RetryTimers.isSchedulingIn(scope);
     this.periodNanos = periodNanos;
     this.callback = callback;
   }
