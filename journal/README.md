@@ -14,6 +14,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | 5c0f94f | Release 0.1.0, second build |
 | 40f2d225 | Release 0.2.0 |
 | 487b573f | Release 0.3.0 |
+| fab154de | Release 0.4.0 |
 
 ## Membership and ownership
 
@@ -168,5 +169,6 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [replay-speed](replay-speed.md), [clock-time](clock-time.md) | A replay runs in parallel, and states its clocks' error | Yes |
 | [build](build.md) | The launcher builds into a directory named by a hash | Yes |
 | [parallel-ci](parallel-ci.md) | The parts of the test suite run concurrently | Yes |
+| [restored-checks](restored-checks.md) | A checker excuses only failures on the path of what it judges | Yes |
 | [missing-evidence](missing-evidence.md) | A check without its evidence is inconclusive | Yes |
 | [design-review](design-review.md) | The core has almost no dead code; only fewer mechanisms would shrink it much | Yes |
