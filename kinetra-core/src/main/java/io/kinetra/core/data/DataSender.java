@@ -91,7 +91,7 @@ public final class DataSender {
 
   /** Writes what precedes the body of a message. */
   private WireWriter writeType(DataMessageType type, WireWriter target) {
-    target.setWireVersion(cluster.getView().getWireVersion());
+    target.setWireVersion(type.selectWireVersion(cluster.getView().getWireVersion()));
     if (type == DataMessageType.ASK) {
       QueueTime.writeWithType(target, time.getNowNanos());
       return target;

@@ -2,6 +2,7 @@ package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -120,6 +121,16 @@ public enum DataMessageType {
    */
   public boolean isViewStamped() {
     return isViewStamped;
+  }
+
+  /**
+   * Returns the version to encode with. A request proves that its version is active, although the
+   * answering member's view may still have the older {@code viewVersion}.
+   */
+  public int selectWireVersion(int viewVersion) {
+    return this == COPIES_DEMOTED || this == COPY_SUPERSEDED
+        ? Math.max(viewVersion, WireVersions.V7)
+        : viewVersion;
   }
 
   /** Returns whether a message that begins with {@code firstByte} has this type. */
