@@ -27,6 +27,9 @@ final class EventConnection implements SubscriberGroup.Sink<EventPage.Entry> {
   /** Reads are a second apart. */
   private static final int MAX_STALLED_READ_COUNT = 10;
 
+  /** A later start at the next event may begin with a gap, by docs/reference/protocol.md. */
+  private static final long MAX_START_DELAY_NANOS = 1_000_000_000;
+
   final EventLoad.Feed feed;
   private final EventLoad events;
   private final ActorSystem system;
@@ -36,6 +39,8 @@ final class EventConnection implements SubscriberGroup.Sink<EventPage.Entry> {
   private final Consumer<String> reporter;
   private final SubscriberGroup<EventPage.Entry>.Subscriber subscription;
   private final Queue<Runnable> downlink = new ArrayDeque<>();
+  private final long startNanos;
+  private final long priorFailedReadCount;
   private long stallEndNanos;
   private long tickCount;
   private boolean hasPosition;
@@ -52,6 +57,8 @@ final class EventConnection implements SubscriberGroup.Sink<EventPage.Entry> {
     this.client = client;
     this.feed = feed;
     topic = client.topic;
+    startNanos = system.getNanoTime();
+    priorFailedReadCount = feed.failedReadCount;
     epoch = ++client.epoch;
     reporter =
         problem ->
@@ -61,7 +68,7 @@ final class EventConnection implements SubscriberGroup.Sink<EventPage.Entry> {
                 topic.getName(),
                 "subscriber=" + client.index + ": " + problem);
     subscription =
-        feed.group.addSubscriber(new TopicMessage.Read(client.cursor, client.index % 2 == 0), this);
+        feed.group.addSubscriber(new TopicMessage.Read(client.cursor, isFromOldest()), this);
   }
 
   /** Returns false once this connection has ended. */
@@ -135,7 +142,23 @@ final class EventConnection implements SubscriberGroup.Sink<EventPage.Entry> {
   public void sendPosition(Cursor cursor, boolean isGap) {
     // Events that are appended while the downlink stalls do not explain this gap.
     boolean isRetentionFilled = topic.checker().isRetentionFilledAfter(cursor);
-    downlink.add(() -> handlePosition(client.cursor, cursor, isGap, isRetentionFilled));
+    boolean isLateStart = isGap && !isFromOldest() && cursor.offset() > 0 && isStartLate();
+    downlink.add(
+        () ->
+            handlePosition(
+                client.cursor,
+                cursor,
+                isGap && !(isLateStart && client.cursor == null),
+                isRetentionFilled));
+  }
+
+  private boolean isFromOldest() {
+    return client.index % 2 == 0;
+  }
+
+  private boolean isStartLate() {
+    return feed.failedReadCount > priorFailedReadCount
+        || system.getNanoTime() - startNanos > MAX_START_DELAY_NANOS;
   }
 
   private void handlePosition(

@@ -31,6 +31,7 @@ final class EventLoad {
     private final EventChecker checker;
     private final Cancellable follower;
     private int connectionCount;
+    long failedReadCount;
 
     private Feed(ActorSystem system, Topic topic) {
       this.system = system;
@@ -59,6 +60,8 @@ final class EventLoad {
             EventPage page = outcome instanceof Outcome.Ok<EventPage> ok ? ok.value() : null;
             if (page != null) {
               checker.recordPage(page);
+            } else {
+              failedReadCount++;
             }
             callback.accept(page);
           });
