@@ -11,6 +11,9 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 11130207743, 51319900303 | S7 | Behind 45% bursty loss, or 1.4 s of jitter, a member passes just enough trials to stay. 12 and 43 of 60 seeds fail. [Unreachable names](../bug-unreachable-names.md) has the causes of all S7 rows |
 | 11100204523 | S7 | A name moves from one very slow host to the next, and each eviction takes 7 to 10 s. 1 of 100 seeds fails |
 | `empty-node-stops-beside-machine-crash` | S11 | Seed 20 of `replicated.yaml`. A draining node without actors exits once the quorum's machine has crashed, and the recovery counts it as a second failure. The simulator writes no `final_view`, which may cover this on real nodes. 3 of 10 seeds fail |
+| `empty-nodes-stop-before-demotion` | S11 | All nodes exit at a timeout of 100 ms, before a view has let the hosts demote their holders. Most have no state, and so write no `final_view`. By the code, the recovery counts those as failed; no experiment has confirmed it. 8 of 8 seeds fail, and with a timeout of 1 s the schedule's own seed does not |
+| `crash-after-stop-with-timeout` | S11 | After such a stop of two hosts, one crashes 2 s after its restart. By the code, its second start lacks the `final_view`, which the first has deleted. Shrunk, not traced. 3 of 8 seeds fail |
+| `finished-successor-after-stall` | S6 | An actor without a backup moves in a store outage of 30 s. Its successor finishes after 1 s without running `onStart`. This may be a false report for a match that had ended |
 | `high-max-pause/` | P2, S2, S7 | A `cluster.max_pause` of 4,666 ms is refused, although [no proof excludes it](../max-pause.md#above-2-s). `HighMaxPauseTest` runs them |
 | `dense-731889` | S7 | Under `available`, one of two members is behind a size filter, and stays until a third node has joined. Only its own seed of 261 fails |
 | `idle-minority-behind-size-filter` | S7 | 56 of 140 members receive only small datagrams. Each notices that only once it is called, so a name can move to another of them. 4 of 4 seeds fail |

@@ -107,10 +107,14 @@ public final class SocketRun {
       if (effect instanceof FaultEffect.Wire
           || effect instanceof FaultEffect.MaxPause
           || effect instanceof FaultEffect.StoreStall
+          || effect instanceof FaultEffect.StoreFailure
           || effect instanceof FaultEffect.ReadOnlyDisk
           || effect instanceof FaultEffect.SlowHandler) {
         throw new BadInputException(
             "faults of type " + effect.getType() + " run only in the simulator");
+      }
+      if (effect instanceof FaultEffect.Leave leave && leave.timeoutNanos() != Fault.UNBOUNDED) {
+        throw new BadInputException("the timeout of a leave runs only in the simulator");
       }
     }
     RelaySpec relay = scenario.workload().relay();

@@ -116,6 +116,29 @@ public sealed interface FaultEffect {
     }
   }
 
+  /** Fails calls of the selected nodes to the checkpoint store until the condition ends. */
+  record StoreFailure(Selection nodes, Mode mode) implements OnNodes {
+    public static final String TYPE = "store_failure";
+
+    /** What fails. Of overlapping conditions, the one with the last constant holds. */
+    public enum Mode {
+      /** Each save takes effect, and then throws. */
+      CONFIRMATIONS,
+      SAVES,
+      CALLS
+    }
+
+    @Override
+    public StoreFailure withNodes(Selection newNodes) {
+      return new StoreFailure(newNodes, mode);
+    }
+
+    @Override
+    public String getType() {
+      return TYPE;
+    }
+  }
+
   /**
    * Makes the nodes call one actor whose handler takes {@code handlerNanos} of CPU time.
    *
@@ -217,8 +240,23 @@ public sealed interface FaultEffect {
     }
   }
 
-  /** Stops processes gracefully; {@code restartAfterNanos} may be {@link Fault#UNBOUNDED}. */
-  record Leave(Selection nodes, long restartAfterNanos, boolean isForced) implements OnNodes {
+  /**
+   * Stops processes gracefully; {@code restartAfterNanos} may be {@link Fault#UNBOUNDED}.
+   *
+   * @param timeoutNanos the time after which a forced drain exits with its final states, or {@link
+   *     Fault#UNBOUNDED}
+   */
+  record Leave(Selection nodes, long restartAfterNanos, boolean isForced, long timeoutNanos)
+      implements OnNodes {
+    /** Creates a drain without a timeout. */
+    public Leave(Selection nodes, long restartAfterNanos, boolean isForced) {
+      this(nodes, restartAfterNanos, isForced, Fault.UNBOUNDED);
+    }
+
+    public Leave withRestart(long newRestartAfterNanos) {
+      return new Leave(nodes, newRestartAfterNanos, isForced, timeoutNanos);
+    }
+
     /** Creates a commanded drain. */
     public Leave(Selection nodes, long restartAfterNanos) {
       this(nodes, restartAfterNanos, /* isForced= */ false);
@@ -226,7 +264,7 @@ public sealed interface FaultEffect {
 
     @Override
     public Leave withNodes(Selection newNodes) {
-      return new Leave(newNodes, restartAfterNanos, isForced);
+      return new Leave(newNodes, restartAfterNanos, isForced, timeoutNanos);
     }
 
     @Override

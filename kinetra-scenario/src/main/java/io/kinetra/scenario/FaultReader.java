@@ -36,12 +36,13 @@ final class FaultReader {
     BANDWIDTH("rate"),
     PARTITION("groups"),
     STORE_STALL(""),
+    STORE_FAILURE("nodes mode"),
     SLOW_HANDLER("length busy_share parallel"),
     PAUSE("nodes length"),
     SLOW("nodes factor"),
     READ_ONLY_DISK("nodes"),
     CRASH("nodes restart_after disk witnessed"),
-    LEAVE("nodes restart_after force"),
+    LEAVE("nodes restart_after force timeout"),
     RECOVER("nodes token_floor"),
     MAX_PAUSE("nodes value"),
     WIRE("nodes max_version activate"),
@@ -152,16 +153,13 @@ final class FaultReader {
               value.getRequired("factor").parse(createNumberParser(1, MAX_CPU_FACTOR)));
       case READ_ONLY_DISK -> new FaultEffect.ReadOnlyDisk(readNodes(value));
       case CRASH -> readCrash(value);
-      case LEAVE ->
-          new FaultEffect.Leave(
-              readNodes(value),
-              readRestartDelay(value),
-              value.parseOrDefault("force", ValueParsers::parseBoolean, false));
+      case LEAVE -> readLeave(value);
       case RECOVER ->
           new FaultEffect.Recover(
               selections.readOptional(value, "nodes"),
               value.parseOrDefault("token_floor", FaultReader::parseTokenFloor, 0L));
       case STORE_STALL -> new FaultEffect.StoreStall();
+      case STORE_FAILURE -> readStoreFailure(value);
       case SLOW_HANDLER -> readSlowHandler(value);
       case CLOCK -> readClock(value);
       case MAX_PAUSE ->
@@ -198,6 +196,22 @@ final class FaultReader {
         readRestartDelay(value),
         disk,
         value.parseOrDefault("witnessed", ValueParsers::parseBoolean, false));
+  }
+
+  private FaultEffect readLeave(YamlValue value) {
+    boolean isForced = value.parseOrDefault("force", ValueParsers::parseBoolean, false);
+    long timeoutNanos = value.parseOrDefault("timeout", POSITIVE_TIME, Fault.UNBOUNDED);
+    if (!isForced && timeoutNanos != Fault.UNBOUNDED) {
+      throw value.getRequired("timeout").createError("is accepted only with force: true");
+    }
+    return new FaultEffect.Leave(readNodes(value), readRestartDelay(value), isForced, timeoutNanos);
+  }
+
+  private FaultEffect readStoreFailure(YamlValue value) {
+    FaultEffect.StoreFailure.Mode defaultMode = FaultEffect.StoreFailure.Mode.CALLS;
+    return new FaultEffect.StoreFailure(
+        selections.readOptional(value, "nodes"),
+        value.parseOrDefault("mode", ValueParsers.createEnumParser(defaultMode), defaultMode));
   }
 
   private FaultEffect readClock(YamlValue value) {

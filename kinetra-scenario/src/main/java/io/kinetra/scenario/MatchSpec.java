@@ -9,6 +9,7 @@ package io.kinetra.scenario;
  * @param fastShare the share of matches that tick {@link #FAST_FACTOR} times as often
  * @param isReplicated whether every name of the workload is a replicated actor
  * @param stateBytes the size of a replicated state
+ * @param growthBytes the most that such a state grows, before it returns to {@code stateBytes}
  */
 public record MatchSpec(
     int size,
@@ -16,7 +17,8 @@ public record MatchSpec(
     Mode placement,
     double fastShare,
     boolean isReplicated,
-    int stateBytes) {
+    int stateBytes,
+    int growthBytes) {
   public static final int DEFAULT_STATE_BYTES = 4_096;
   public static final int FAST_FACTOR = 10;
 
@@ -30,6 +32,11 @@ public record MatchSpec(
     AUTOMATIC,
     /** No actor moves, except in a drain. */
     NONE
+  }
+
+  public MatchSpec withGrowth(int newGrowthBytes) {
+    return new MatchSpec(
+        size, tickRate, placement, fastShare, isReplicated, stateBytes, newGrowthBytes);
   }
 
   /** Returns the number of actors of one match, including itself. */

@@ -78,18 +78,17 @@ final class ProcessSchedule {
         leave.isForced()
             || IntStream.range(0, processes.length)
                 .allMatch(node -> nodes.get(node) || processes[node].state != State.RUNNING);
-    nodes.stream()
-        .forEach(
-            node -> leaveNode(nowNanos, node, leave.restartAfterNanos(), isExternal, isForced));
+    nodes.stream().forEach(node -> leaveNode(nowNanos, node, leave, isExternal, isForced));
   }
 
   private void leaveNode(
-      long nowNanos, int node, long restartAfterNanos, boolean isExternal, boolean isForced) {
+      long nowNanos, int node, FaultEffect.Leave leave, boolean isExternal, boolean isForced) {
     PlannedProcess process = processes[node];
     if (process.state == State.RUNNING) {
       process.state = State.LEAVING;
-      steps.emit(new TimelineEvent.Leave(nowNanos, node, isExternal, isForced));
-      planRestart(nowNanos, node, restartAfterNanos, DiskState.INTACT, isExternal);
+      steps.emit(
+          new TimelineEvent.Leave(nowNanos, node, isExternal, isForced, leave.timeoutNanos()));
+      planRestart(nowNanos, node, leave.restartAfterNanos(), DiskState.INTACT, isExternal);
     }
   }
 

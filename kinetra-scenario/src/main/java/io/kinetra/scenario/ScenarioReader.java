@@ -256,7 +256,14 @@ public final class ScenarioReader {
       return null;
     }
     match.checkKeys(
-        List.of("size", "tick_rate", "placement", "fast_share", "replicated", "state_size"));
+        List.of(
+            "size",
+            "tick_rate",
+            "placement",
+            "fast_share",
+            "replicated",
+            "state_size",
+            "state_growth"));
     double tickRate = match.getRequired("tick_rate").parse(createNumberParser(0, MAX_TICK_RATE));
     if (tickRate < MIN_TICK_RATE) {
       throw match.getRequired("tick_rate").createError("must be at least 0.01");
@@ -273,7 +280,8 @@ public final class ScenarioReader {
         match
             .parseOrDefault(
                 "state_size", createSizeParser("0B", "16MiB"), (long) MatchSpec.DEFAULT_STATE_BYTES)
-            .intValue());
+            .intValue(),
+        match.parseOrDefault("state_growth", createSizeParser("0B", "16MiB"), 0L).intValue());
   }
 
   private static @Nullable RelaySpec readRelay(@Nullable YamlValue relay) {

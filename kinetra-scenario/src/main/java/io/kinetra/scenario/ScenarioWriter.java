@@ -168,6 +168,10 @@ public final class ScenarioWriter {
     } else if (effect instanceof FaultEffect.Leave leave) {
       addRestartDelay(mapping, leave.restartAfterNanos());
       mapping.addIf(leave.isForced(), "force", true);
+      mapping.addIf(
+          leave.timeoutNanos() != Fault.UNBOUNDED, "timeout", formatTime(leave.timeoutNanos()));
+    } else if (effect instanceof FaultEffect.StoreFailure failure) {
+      mapping.add("mode", failure.mode().name().toLowerCase(Locale.ROOT));
     } else if (effect instanceof FaultEffect.Recover recover) {
       mapping.addIf(recover.tokenFloor() > 0, "token_floor", recover.tokenFloor());
     } else if (effect instanceof FaultEffect.MaxPause change) {
@@ -288,7 +292,11 @@ public final class ScenarioWriter {
         .addIf(
             match.stateBytes() != MatchSpec.DEFAULT_STATE_BYTES,
             "state_size",
-            formatQuantity(match.stateBytes(), SIZE_UNITS));
+            formatQuantity(match.stateBytes(), SIZE_UNITS))
+        .addIf(
+            match.growthBytes() > 0,
+            "state_growth",
+            formatQuantity(match.growthBytes(), SIZE_UNITS));
   }
 
   private static String formatSelection(Selection selection) {

@@ -1,5 +1,7 @@
 package io.kinetra.scenario;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One step that a driver performs. A driver ignores a step that does not apply, such as the pause
  * of a process that has already finished leaving. {@code isExternal} is that of the step's fault.
@@ -28,8 +30,13 @@ public sealed interface TimelineEvent {
     }
   }
 
-  /** Begins a graceful stop. */
-  record Leave(long timeNanos, int node, boolean isExternal, boolean isForced) implements OnNode {
+  /** Begins a graceful stop; see {@link FaultEffect.Leave}. */
+  record Leave(long timeNanos, int node, boolean isExternal, boolean isForced, long timeoutNanos)
+      implements OnNode {
+    public Leave(long timeNanos, int node, boolean isExternal, boolean isForced) {
+      this(timeNanos, node, isExternal, isForced, Fault.UNBOUNDED);
+    }
+
     public Leave(long timeNanos, int node, boolean isExternal) {
       this(timeNanos, node, isExternal, /* isForced= */ false);
     }
@@ -49,6 +56,10 @@ public sealed interface TimelineEvent {
 
   /** Sets whether any {@code read_only_disk} is active, which outlasts a restart. */
   record SetDiskReadOnly(long timeNanos, int node, boolean isReadOnly) implements OnNode {}
+
+  /** Sets the mode of the active {@code store_failure}, or null; it outlasts a restart. */
+  record SetStoreFailure(long timeNanos, int node, FaultEffect.StoreFailure.@Nullable Mode mode)
+      implements OnNode {}
 
   /** A step of {@link FaultEffect.Wire}. */
   record SetWireVersion(long timeNanos, int node, int version, boolean isActivation)

@@ -141,6 +141,18 @@ final class TimelineResolver {
   }
 
   private TimelineEvent combineConditions(long nowNanos, int node, FaultEffect changed) {
+    if (changed instanceof FaultEffect.StoreFailure) {
+      return new TimelineEvent.SetStoreFailure(
+          nowNanos,
+          node,
+          nodeConditions.values().stream()
+              .filter(active -> active.nodes().get(node))
+              .map(NodeCondition::effect)
+              .filter(FaultEffect.StoreFailure.class::isInstance)
+              .map(effect -> ((FaultEffect.StoreFailure) effect).mode())
+              .max(Comparator.naturalOrder())
+              .orElse(null));
+    }
     double factor = 1;
     int driftPpm = 0;
     boolean isReadOnly = false;

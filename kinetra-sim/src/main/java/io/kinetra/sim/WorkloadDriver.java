@@ -52,12 +52,15 @@ final class WorkloadDriver implements NodeSoftware {
   private final @Nullable InputClients inputClients;
   private final TransferChecker transferChecker = new TransferChecker();
   private final List<Fault> storeStalls;
+  private final boolean hasStoreFailure;
   private final CheckpointStore store = new InMemoryCheckpointStore();
 
   /** The applications are production code, so their own implementations of a store are live too. */
   private final SimulatedStoreScope storeScope =
       new SimulatedStoreScope(
-          store, configured -> !(configured instanceof InMemoryCheckpointStore));
+          store,
+          configured ->
+              !(configured instanceof InMemoryCheckpointStore || configured instanceof NodeStore));
 
   /** The workload of each node's latest process; only that node's thread writes an element. */
   private final @Nullable Workload[] workloads;
@@ -82,6 +85,9 @@ final class WorkloadDriver implements NodeSoftware {
         scenario.faults().stream()
             .filter(fault -> fault.effect() instanceof FaultEffect.StoreStall)
             .toList();
+    hasStoreFailure =
+        scenario.faults().stream()
+            .anyMatch(fault -> fault.effect() instanceof FaultEffect.StoreFailure);
     workloads = new Workload[scenario.cluster().nodeCount()];
   }
 
@@ -152,7 +158,7 @@ final class WorkloadDriver implements NodeSoftware {
     List<Application> all = new ArrayList<>(options.applications());
     all.add(workload);
     if (scenario.workload().needsStore()) {
-      all.add(store);
+      all.add(hasStoreFailure ? new NodeStore(store, process.getNode()) : store);
     }
     return all;
   }

@@ -158,6 +158,23 @@ public final class NodeTrace implements EventSink {
     writer.commit();
   }
 
+  @Override
+  public void onBackupsFull(long nowNanos) {
+    begin(EventType.NOTE, nowNanos).writeString(Records.BACKUPS_FULL_NOTE);
+    writer.commit();
+  }
+
+  @Override
+  public void onCopyRefusal(long nowNanos, ActorKey key) {
+    long nameId = WorkloadNames.parse(key.getName());
+    nameId = nameId == WorkloadNames.NO_ID ? WorkloadNames.parseInputActor(key.getName()) : nameId;
+    if (nameId != WorkloadNames.NO_ID) {
+      recordReplicaStep(
+          nowNanos,
+          new ReplicaStep(ReplicaStep.Kind.UNCOPIED, nameId, 0, ReplicaStep.Version.INITIAL));
+    }
+  }
+
   /** Records {@code step} at the time of the previous event. */
   public void recordReplicaStep(ReplicaStep step) {
     step.write(writer.begin(EventType.REPLICA, writer.getLastNanos(), node));

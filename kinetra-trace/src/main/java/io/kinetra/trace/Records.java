@@ -79,6 +79,12 @@ public final class Records {
   /** The note of a simulation that could not check whether all durable messages had arrived. */
   public static final String UNCHECKED_TRANSFERS_NOTE = "the final transfers are unchecked";
 
+  /** The note of a stopping process that has written its final states, just before its exit. */
+  public static final String FINAL_STATES_NOTE = "its final states are written";
+
+  /** The note of a host that plans to have no holder, because one was full. */
+  public static final String BACKUPS_FULL_NOTE = "its backups are full";
+
   public static String readNote(TraceEvent event) {
     return event.openBody().readString();
   }

@@ -22,7 +22,9 @@ public record ReplicaStep(Kind kind, long nameId, long fencingToken, Version ver
     /** An {@code onStateLoss} has refused the name. */
     REFUSED,
     /** A caller or another actor has received an output. */
-    RECEIVED
+    RECEIVED,
+    /** The holders have refused a state, so that the name needs the store. */
+    UNCOPIED
   }
 
   /**

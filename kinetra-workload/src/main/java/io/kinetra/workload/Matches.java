@@ -149,7 +149,7 @@ final class Matches {
     TickMessage message =
         new TickMessage(node, id, targetId, context.getFencingToken(), tick, member, padding);
     if (spec.isReplicated()) {
-      ReplicatedSession.replicateTick(context, tick);
+      ReplicatedSession.replicateTick(context, spec, tick);
       context.tell(target, message);
     } else {
       ledger.sendMessage(context, nowNanos, target, message);

@@ -7,6 +7,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.scenario.MatchSpec;
 import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
@@ -28,6 +29,9 @@ final class ReplicatedSession
   /** Each change replaces this share of the content. */
   private static final int CHANGED_SHARE_DIVISOR = 20;
 
+  /** The ticks after which a growing state returns to its initial size. */
+  private static final int GROWTH_TICK_COUNT = 32;
+
   /**
    * The replicated state.
    *
@@ -38,17 +42,19 @@ final class ReplicatedSession
   record State(Version version, long requestCount, int contentHash, byte[] content) {}
 
   private final Sessions sessions;
+  private final MatchSpec spec;
   private final SessionActor actor;
   private long nameId;
   private boolean hasAcceptedLoss;
 
-  private ReplicatedSession(Sessions sessions) {
+  private ReplicatedSession(Sessions sessions, MatchSpec spec) {
+    this.spec = spec;
     this.sessions = sessions;
     actor = new SessionActor(sessions);
   }
 
-  static ActorKind<WorkloadMessage, SessionReply> createKind(Sessions sessions, int stateBytes) {
-    byte[] content = new byte[stateBytes];
+  static ActorKind<WorkloadMessage, SessionReply> createKind(Sessions sessions, MatchSpec spec) {
+    byte[] content = new byte[spec.stateBytes()];
     State initial = new State(Version.INITIAL, 0, Arrays.hashCode(content), content);
     return DurableKind.<State, WorkloadMessage, SessionReply>of(
             WorkloadNames.KIND_NAME,
@@ -56,7 +62,7 @@ final class ReplicatedSession
             () -> initial,
             WorkloadMessage.CODEC,
             SessionReply.CODEC,
-            () -> new ReplicatedSession(sessions))
+            () -> new ReplicatedSession(sessions, spec))
         .withoutIdleTimeout()
         .withReplication()
         .toKind();
@@ -64,20 +70,20 @@ final class ReplicatedSession
 
   /** Makes the outputs of {@code tick} wait for a copy; {@code context} belongs to this kind. */
   @SuppressWarnings("unchecked")
-  static void replicateTick(ActorContext<?, ?> context, long tick) {
+  static void replicateTick(ActorContext<?, ?> context, MatchSpec spec, long tick) {
     DurableContext<State, ?, ?> durable = (DurableContext<State, ?, ?>) context;
     Version version = durable.getState().version();
     if (tick >= version.tickCount() || version.writerToken() != context.getFencingToken()) {
-      replicateChange(durable, Math.max(version.tickCount(), tick + 1), 0);
+      replicateChange(durable, spec, Math.max(version.tickCount(), tick + 1), 0);
     }
   }
 
   private static void replicateChange(
-      DurableContext<State, ?, ?> context, long tickCount, int addedRequestCount) {
+      DurableContext<State, ?, ?> context, MatchSpec spec, long tickCount, int addedRequestCount) {
     State state = context.getState();
     long token = context.getFencingToken();
     long replyCount = state.version().writerToken() == token ? state.version().replyCount() : 0;
-    byte[] content = state.content().clone();
+    byte[] content = Arrays.copyOf(state.content(), computeContentLength(context, spec, tickCount));
     ByteBuffer words = ByteBuffer.wrap(content);
     int wordCount = content.length / Integer.BYTES;
     long random = state.contentHash() + tickCount;
@@ -91,6 +97,13 @@ final class ReplicatedSession
             state.requestCount() + addedRequestCount,
             Arrays.hashCode(content),
             content));
+  }
+
+  /** Each name has its own phase. */
+  private static int computeContentLength(
+      ActorContext<?, ?> context, MatchSpec spec, long tickCount) {
+    long phase = (tickCount + WorkloadNames.parse(context.getSelf().getName())) % GROWTH_TICK_COUNT;
+    return spec.stateBytes() + (int) (spec.growthBytes() * phase / (GROWTH_TICK_COUNT - 1));
   }
 
   @Override
@@ -140,7 +153,7 @@ final class ReplicatedSession
           isInput ? nameId + tick.member() : nameId - tick.member(),
           new Version(tick.fencingToken(), tick.tick() + 1, 0));
     } else {
-      replicateChange(context, context.getState().version().tickCount(), 1);
+      replicateChange(context, spec, context.getState().version().tickCount(), 1);
     }
     actor.onMessage(context, message, reply);
   }

@@ -83,7 +83,7 @@ final class Sessions {
     this.nextUntracedSequence = nextTracedSequence;
     ActorKind<WorkloadMessage, SessionReply> plainKind =
         match != null && isReplicated
-            ? ReplicatedSession.createKind(this, match.stateBytes())
+            ? ReplicatedSession.createKind(this, match)
             : ActorKind.<WorkloadMessage, SessionReply>of(
                     WorkloadNames.KIND_NAME,
                     WorkloadMessage.CODEC,

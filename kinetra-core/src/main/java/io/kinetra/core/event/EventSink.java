@@ -121,6 +121,12 @@ public interface EventSink {
   /** Reports that an activation has failed before it could serve. */
   default void onStartFailure(long nowNanos, String kindName, ActorKey key, String cause) {}
 
+  /** Reports that the holders have refused a state of {@code key}, which then needs the store. */
+  default void onCopyRefusal(long nowNanos, ActorKey key) {}
+
+  /** Reports that this host plans to have no holder, while it excludes one that was full. */
+  default void onBackupsFull(long nowNanos) {}
+
   /** Reports an exception from application code; {@code subject} names the actor or callback. */
   default void onApplicationFailure(long nowNanos, String subject, Throwable failure) {}
 

@@ -15,10 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes that are the cores of one process, and so start, drain and restart together. */
 final class NodeGroup implements DrainListener, DrainBarrier.Cores {
+  /** The interval at which an expired timeout checks whether its process has resumed. */
+  private static final long PAUSE_POLL_NANOS = 10_000_000;
+
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private DrainBarrier barrier = new DrainBarrier(1, this, this);
   private @Nullable DiskState pendingRestart;
   private boolean isLeaving;
+  private boolean hasTimeout;
   private @Nullable DrainFailure drainFailure;
 
   void addNode(SimulatedNode node) {
@@ -33,6 +37,7 @@ final class NodeGroup implements DrainListener, DrainBarrier.Cores {
     }
     pendingRestart = null;
     isLeaving = false;
+    hasTimeout = false;
     barrier = new DrainBarrier(nodes.size(), this, this);
     nodes.forEach(node -> node.start(diskState));
   }
@@ -59,6 +64,34 @@ final class NodeGroup implements DrainListener, DrainBarrier.Cores {
       pendingRestart = null;
       drainFailure = null;
       submitDrains(isForced);
+    }
+  }
+
+  /** Makes the draining process write its final states when it exits, by {@code timeNanos}. */
+  void scheduleTimeout(long timeNanos) {
+    hasTimeout = true;
+    int startCount = nodes.get(0).getStartCount();
+    nodes.get(0).schedule(timeNanos, () -> expireTimeout(startCount));
+  }
+
+  boolean hasTimeout() {
+    return hasTimeout;
+  }
+
+  private void expireTimeout(int startCount) {
+    SimulatedNode first = nodes.get(0);
+    if (first.getStartCount() != startCount || !isRunning()) {
+      return;
+    }
+    if (nodes.stream()
+        .map(SimulatedNode::getProcess)
+        .anyMatch(process -> process != null && process.isPaused())) {
+      scheduleTimeout(first.getNowNanos() + PAUSE_POLL_NANOS);
+      return;
+    }
+    nodes.forEach(SimulatedNode::exitAtTimeout);
+    if (pendingRestart != null) {
+      start(pendingRestart);
     }
   }
 

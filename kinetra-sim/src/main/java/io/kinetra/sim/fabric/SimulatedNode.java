@@ -12,8 +12,11 @@ import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.scenario.DiskState;
+import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.Records;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,7 @@ public final class SimulatedNode {
   private long eventCounter;
   private long endedCpuNanos;
   private int startCount;
+  private FaultEffect.StoreFailure.@Nullable Mode storeFailure;
 
   /** The newest wire version of the build that later processes run, or 0 for the configured one. */
   private int maxWireVersion;
@@ -80,6 +84,11 @@ public final class SimulatedNode {
   /** Returns the number of processes started here, the present one included. */
   public int getStartCount() {
     return startCount;
+  }
+
+  /** Returns which of this node's calls to the store fail at present, or null. */
+  public FaultEffect.StoreFailure.@Nullable Mode getStoreFailure() {
+    return storeFailure;
   }
 
   public long getNowNanos() {
@@ -114,6 +123,9 @@ public final class SimulatedNode {
       endProcess(ProcessEvent.CRASH);
     } else if (step instanceof TimelineEvent.Leave leave && isLastCore) {
       group.startDrain(leave.isForced());
+      if (leave.timeoutNanos() != Fault.UNBOUNDED) {
+        group.scheduleTimeout(getNowNanos() + leave.timeoutNanos());
+      }
     } else if (step instanceof TimelineEvent.Restart restart && isLastCore) {
       group.start(restart.disk());
     } else if (step instanceof TimelineEvent.Recover recover && process != null) {
@@ -132,6 +144,8 @@ public final class SimulatedNode {
       process.sendCommand(new ControlCommand.SetMaxPause(change.valueNanos()));
     } else if (step instanceof TimelineEvent.SetDiskReadOnly condition) {
       disk.setReadOnly(condition.isReadOnly());
+    } else if (step instanceof TimelineEvent.SetStoreFailure failure) {
+      storeFailure = failure.mode();
     } else if (step instanceof TimelineEvent.SetCpuFactor slow) {
       setCpuFactor(Math.min(MAX_CPU_FACTOR, slow.factor()));
     } else if (step instanceof TimelineEvent.SetClockDrift drift) {
@@ -155,6 +169,7 @@ public final class SimulatedNode {
     try {
       byte[] hint = disk.restore(diskState);
       process.start(identity, disk.getLockId(), createConfig(), hint, fabric.getSoftware());
+      process.getDataLoop().addFinalStates(disk.readFinalStates());
     } catch (RuntimeException e) {
       failProcess(e);
     }
@@ -168,8 +183,26 @@ public final class SimulatedNode {
   void completeLeave(SimulatedProcess leaver) {
     if (process == leaver) {
       fabric.getSoftware().onGracefulStop(leaver);
+      if (group.hasTimeout()) {
+        writeFinalStates(leaver);
+      }
       endProcess(ProcessEvent.STOP);
       group.handleLeft(this);
+    }
+  }
+
+  /** Ends a forced drain at its timeout. To the other members, that is a crash. */
+  void exitAtTimeout() {
+    if (process != null) {
+      writeFinalStates(process);
+      endProcess(ProcessEvent.CRASH);
+    }
+  }
+
+  private void writeFinalStates(SimulatedProcess leaver) {
+    if (!disk.isReadOnly()) {
+      disk.storeFinalStates(leaver.getDataLoop().listFinalStates());
+      machine.trace().recordNote(getNowNanos(), index, Records.FINAL_STATES_NOTE);
     }
   }
 

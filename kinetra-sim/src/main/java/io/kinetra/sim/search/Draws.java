@@ -1,6 +1,7 @@
 package io.kinetra.sim.search;
 
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.scenario.Fault;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +24,21 @@ final class Draws {
     random = new SeededRandom(SeededRandom.deriveSeed(seed, STREAM_LABEL));
     forceRandom = new SeededRandom(SeededRandom.deriveSeed(seed, STREAM_LABEL + 1));
     anchorRandom = new SeededRandom(SeededRandom.deriveSeed(seed, STREAM_LABEL + 2));
+  }
+
+  /** Returns draws that change no choice of {@code seed} under another {@code streamName}. */
+  static Draws derive(long seed, String streamName) {
+    return new Draws(SeededRandom.deriveSeed(seed, streamName.hashCode()));
+  }
+
+  /**
+   * Returns a time within 3 s of the start of one of {@code faults}, or any before {@code
+   * endNanos}.
+   */
+  long drawTimeNear(List<Fault> faults, long endNanos) {
+    return faults.isEmpty() || drawChance(30)
+        ? drawTimeBefore(endNanos)
+        : Math.max(0, drawElement(faults).atNanos() + drawMillis(-3_000, 3_000));
   }
 
   /** Returns true for half of the seeds, from a stream that changes no other choice of the seed. */

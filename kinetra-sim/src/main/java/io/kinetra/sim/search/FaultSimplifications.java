@@ -69,10 +69,9 @@ final class FaultSimplifications {
       listSimplerLengths(crash.restartAfterNanos())
           .forEach(nanos -> simpler.add(crash.withRestart(nanos, crash.disk())));
     } else if (effect instanceof FaultEffect.Leave leave) {
-      simpler.add(new FaultEffect.Leave(leave.nodes(), Fault.UNBOUNDED, leave.isForced()));
+      simpler.add(leave.withRestart(Fault.UNBOUNDED));
       listSimplerLengths(leave.restartAfterNanos())
-          .forEach(
-              nanos -> simpler.add(new FaultEffect.Leave(leave.nodes(), nanos, leave.isForced())));
+          .forEach(nanos -> simpler.add(leave.withRestart(nanos)));
     } else if (effect instanceof FaultEffect.Pause pause) {
       listSimplerLengths(pause.lengthNanos())
           .forEach(nanos -> simpler.add(new FaultEffect.Pause(pause.nodes(), nanos)));

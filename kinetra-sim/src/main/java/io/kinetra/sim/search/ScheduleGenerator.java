@@ -9,6 +9,7 @@ import io.kinetra.scenario.Selection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Adds random faults to a scenario. */
@@ -27,7 +28,7 @@ public final class ScheduleGenerator {
           FaultKind.ONE_WAY_CUT,
           FaultKind.DELAY);
 
-  /** The default {@code node.drain_timeout}, which the simulator does not enforce. */
+  /** The default {@code node.drain_timeout}, which only a leave with a timeout enforces. */
   private static final long DRAIN_TIMEOUT_NANOS = 30 * SECOND;
 
   private static final int MAX_FAULT_COUNT = 12;
@@ -96,7 +97,7 @@ public final class ScheduleGenerator {
       return fault.withEffect(crash.withRestart(lengthNanos, crash.disk()));
     } else if (fault.effect() instanceof FaultEffect.Leave leave
         && leave.restartAfterNanos() == Fault.UNBOUNDED) {
-      return fault.withEffect(new FaultEffect.Leave(leave.nodes(), lengthNanos, leave.isForced()));
+      return fault.withEffect(leave.withRestart(lengthNanos));
     }
     boolean isPermanent =
         fault.forNanos() == Fault.UNBOUNDED
@@ -114,7 +115,11 @@ public final class ScheduleGenerator {
     } else if (fault.effect() instanceof FaultEffect.Crash crash) {
       recoveryNanos = crash.restartAfterNanos();
     } else if (fault.effect() instanceof FaultEffect.Leave leave) {
-      recoveryNanos = leave.restartAfterNanos();
+      recoveryNanos =
+          LongStream.of(leave.restartAfterNanos(), leave.timeoutNanos())
+              .filter(nanos -> nanos != Fault.UNBOUNDED)
+              .max()
+              .orElse(0);
     } else if (fault.effect() instanceof FaultEffect.Recover) {
       recoveryNanos = FaultEffect.Recover.LENGTH_NANOS;
     }

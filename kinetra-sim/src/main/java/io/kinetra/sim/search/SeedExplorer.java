@@ -55,6 +55,17 @@ public final class SeedExplorer {
   }
 
   static Scenario generateSchedule(SearchSpace space, long seed, Draws draws) {
+    long faultPeriodNanos = space.base().durationNanos();
+    Scenario scenario = generateBaseSchedule(space, seed, draws);
+    scenario =
+        UpgradeGenerator.varyUpgrade(scenario, faultPeriodNanos, Draws.derive(seed, "upgrade"));
+    scenario =
+        StoreFaultGenerator.addFailures(scenario, faultPeriodNanos, Draws.derive(seed, "store"));
+    scenario = StopGenerator.addStop(scenario, faultPeriodNanos, Draws.derive(seed, "stop"));
+    return CopyLimitGenerator.varyCopySizes(scenario, Draws.derive(seed, "copies"));
+  }
+
+  private static Scenario generateBaseSchedule(SearchSpace space, long seed, Draws draws) {
     Scenario scenario =
         new ScheduleGenerator(SetupGenerator.generateSetup(space, seed, draws), draws)
             .generateSchedule();

@@ -165,7 +165,8 @@ final class SetupGenerator {
                 mode,
                 0,
                 false,
-                MatchSpec.DEFAULT_STATE_BYTES))
+                MatchSpec.DEFAULT_STATE_BYTES,
+                /* growthBytes= */ 0))
         .build();
   }
 }

@@ -18,7 +18,7 @@ public final class DrainVariants {
   }
 
   private static Fault forceDrain(Fault fault) {
-    return fault.effect() instanceof FaultEffect.Leave leave
+    return fault.effect() instanceof FaultEffect.Leave leave && !leave.isForced()
         ? fault.withEffect(
             new FaultEffect.Leave(leave.nodes(), leave.restartAfterNanos(), /* isForced= */ true))
         : fault;

@@ -105,6 +105,7 @@ class SearchTest {
             "blocked_port",
             "read_only_disk",
             "slow_handler",
+            "store_failure",
             "leave",
             "clock");
     assertThat(faults.stream().map(Fault::effect).filter(FaultEffect.Leave.class::isInstance))
@@ -116,6 +117,44 @@ class SearchTest {
         .contains(3, 4, 50);
     assertThat(schedules.stream().map(schedule -> schedule.config().get(ControlConfig.POLICY)))
         .contains(OwnershipPolicy.values());
+  }
+
+  @Test
+  void generatesStopsUpgradesAndCopyLimitsForReplicatedActors() {
+    SearchSpace space =
+        new SearchSpace(
+            readScenario(SCENARIOS.resolve("search/replicated.yaml")),
+            new SearchSpace.NodeCountRange(3, 20),
+            true);
+    List<Scenario> schedules =
+        LongStream.range(0, 200)
+            .mapToObj(seed -> SeedExplorer.generateSchedule(space, seed, new Draws(seed)))
+            .toList();
+    for (Scenario schedule : schedules) {
+      Scenario reread = ScenarioReader.readText(ScenarioWriter.write(schedule));
+      assertThat(reread.faults()).isEqualTo(schedule.faults());
+      assertThat(reread.workload()).isEqualTo(schedule.workload());
+    }
+    List<FaultEffect> effects =
+        schedules.stream()
+            .flatMap(schedule -> schedule.faults().stream())
+            .map(Fault::effect)
+            .toList();
+    assertThat(effects)
+        .anyMatch(
+            effect ->
+                effect instanceof FaultEffect.Leave leave
+                    && leave.timeoutNanos() != Fault.UNBOUNDED);
+    assertThat(effects.stream().filter(FaultEffect.StoreFailure.class::isInstance))
+        .extracting(effect -> ((FaultEffect.StoreFailure) effect).mode())
+        .contains(FaultEffect.StoreFailure.Mode.values());
+    assertThat(schedules)
+        .extracting(schedule -> schedule.createInitialConfig().get(ControlConfig.MAX_WIRE_VERSION))
+        .contains(4, 6, 7);
+    assertThat(schedules)
+        .anyMatch(schedule -> schedule.workload().match().growthBytes() > 0)
+        .anyMatch(
+            schedule -> schedule.config().getOverrides().containsKey("replication.max_copy_size"));
   }
 
   /** Node 11 resumes with its actors after the others have restarted, and only then drains. */

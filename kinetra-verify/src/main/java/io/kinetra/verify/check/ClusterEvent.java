@@ -24,6 +24,12 @@ sealed interface ClusterEvent {
   /** A real process has opened its sockets. */
   record SocketsOpen(long timeNanos, int node) implements ClusterEvent {}
 
+  /** A process that is about to exit has written its final states. */
+  record FinalStates(long timeNanos, int node) implements ClusterEvent {}
+
+  /** A host plans to have no holder, because one was full. */
+  record BackupsFull(long timeNanos, int node) implements ClusterEvent {}
+
   record Pairs(long timeNanos, int node, List<PairRecord> pairs) implements ClusterEvent {}
 
   record Drain(long timeNanos, int node, DrainStep step) implements ClusterEvent {}

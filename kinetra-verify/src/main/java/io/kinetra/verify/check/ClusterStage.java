@@ -280,6 +280,13 @@ final class ClusterStage {
     } else if (event instanceof ClusterEvent.SocketsOpen) {
       changes.onSocketsOpen(event.timeNanos(), event.node());
       truth.disturb();
+    } else if (event instanceof ClusterEvent.FinalStates) {
+      failures.onFinalStates(
+          event.timeNanos(), event.node(), processes.getGeneration(event.node()));
+    } else if (event instanceof ClusterEvent.BackupsFull) {
+      pairs.onBackupsFull(
+          event.timeNanos(),
+          ViewHistory.toKey(event.node(), processes.getGeneration(event.node())));
     } else if (event instanceof ClusterEvent.Gap) {
       endObserver(event.timeNanos(), event.node());
       processes.beginGap(event.node());
@@ -296,7 +303,8 @@ final class ClusterStage {
         }
         disks.onOperator();
         truth.invalidate();
-      } else if (fault.faultType().equals(FaultEffect.StoreStall.TYPE)) {
+      } else if (fault.faultType().equals(FaultEffect.StoreStall.TYPE)
+          || fault.faultType().equals(FaultEffect.StoreFailure.TYPE)) {
         failures.onStoreStall(event.timeNanos(), fault.isStart());
       }
       truth.disturb();
@@ -314,6 +322,7 @@ final class ClusterStage {
         processes.setLeaving(node, true);
         truth.invalidate();
       } else {
+        failures.onLostDisk(node);
         disks.onStart(
             nowNanos, node, step.kind() == Impairment.Kind.EMPTY_DISK, views.listLatestVoters());
         truth.invalidate();

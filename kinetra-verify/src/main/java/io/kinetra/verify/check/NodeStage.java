@@ -301,6 +301,10 @@ final class NodeStage {
     String note = Records.readNote(event);
     if (note.equals(Records.SOCKETS_OPEN_NOTE)) {
       outbox.add(new ClusterEvent.SocketsOpen(nowNanos, node));
+    } else if (note.equals(Records.FINAL_STATES_NOTE)) {
+      outbox.add(new ClusterEvent.FinalStates(nowNanos, node));
+    } else if (note.equals(Records.BACKUPS_FULL_NOTE)) {
+      outbox.add(new ClusterEvent.BackupsFull(nowNanos, node));
     } else if (note.equals(Records.UNFLUSHED_NOTE)) {
       state.process.beginUnflushed(nowNanos);
     } else if (note.equals(Records.UNRECORDED_ACTIVATIONS_NOTE)) {

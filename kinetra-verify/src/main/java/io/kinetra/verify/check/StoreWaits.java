@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 /**
  * Finds what a stalled store explains for one shard's replicated names. A name needs the store to
  * begin and to end, after a recovery or a greater failure of its own host and holder, and while its
- * host has no backup. Otherwise it must answer, move and fail over without the store.
+ * host has no backup or its holders refuse its state. Otherwise it must answer, move and fail over
+ * without the store.
  */
 final class StoreWaits {
   /** A failed store call is repeated within this time. */
@@ -22,12 +23,20 @@ final class StoreWaits {
   /** A name opens its row within this time after its first output. */
   private static final long OPEN_NANOS = Limits.SECOND;
 
+  /**
+   * Within a second, a host repeats a refused copy or its search for a holder. Then a row opens.
+   */
+  private static final long OFFER_NANOS = Limits.SECOND + OPEN_NANOS;
+
   private static final class NameState {
     /** When the first output arrived since the name's last stop that needs the store. */
     long servingNanos = Limits.NEVER;
 
     /** When its latest output arrived outside a stall. */
     long lastOutputNanos = Limits.LONG_AGO;
+
+    /** When its holders last refused a state. */
+    long refusalNanos = Limits.LONG_AGO;
 
     long stoppedToken;
   }
@@ -49,6 +58,9 @@ final class StoreWaits {
   void onStep(NameEvent.Replica event) {
     ReplicaStep step = event.step();
     NameState state = getState(step.nameId());
+    if (step.kind() == ReplicaStep.Kind.UNCOPIED) {
+      state.refusalNanos = event.timeNanos();
+    }
     if (step.kind() == ReplicaStep.Kind.RECEIVED
         && step.version().writerToken() > state.stoppedToken) {
       state.servingNanos = Math.min(state.servingNanos, event.timeNanos());
@@ -133,6 +145,7 @@ final class StoreWaits {
             state.servingNanos,
             Math.min(state.lastOutputNanos, stall.startNanos()) - Disturbances.AFTERMATH_NANOS);
     return state.servingNanos > stall.startNanos() - OPEN_NANOS
+        || lacksRoomForCopies(nameId, stall, timeNanos)
         || cluster
             .getFailures()
             .hasOldWireVersionSince(stall.startNanos() - Disturbances.AFTERMATH_NANOS)
@@ -145,6 +158,26 @@ final class StoreWaits {
                     situation.hosts().stream().filter(cluster.getViews()::isHost).limit(2).count()
                         > 1)
         || hasLostCopies(nameId, intactNanos, timeNanos);
+  }
+
+  private boolean lacksRoomForCopies(long nameId, Stall stall, long timeNanos) {
+    return lastsUntil(getState(nameId).refusalNanos, stall)
+        || hosts.listHostKeys(nameId).stream()
+            .map(hostKey -> cluster.getPairs().findLastFullNanos(hostKey, timeNanos))
+            .anyMatch(fullNanos -> lastsUntil(fullNanos, stall));
+  }
+
+  /** A name that has needed the store needs it again to open its row, so earlier stalls count. */
+  private boolean lastsUntil(long startNanos, Stall stall) {
+    long endNanos = startNanos + OFFER_NANOS;
+    for (Stall earlier : cluster.getFailures().getStalls()) {
+      if (earlier.endNanos() < stall.startNanos()
+          && earlier.startNanos() <= endNanos
+          && earlier.endNanos() >= startNanos - RETRY_NANOS) {
+        endNanos = Math.max(endNanos, earlier.endNanos() + RETRY_NANOS + OFFER_NANOS);
+      }
+    }
+    return endNanos >= stall.startNanos();
   }
 
   /** A recovery begins a new epoch of the store, in which every open row is written again. */

@@ -35,6 +35,10 @@ public final class FailureHistory {
     private final Map<Integer, Long> removalNanosByInstaller = new TreeMap<>();
     private boolean hasLeft;
     private boolean hasCrashed;
+    private boolean hasFinalStates;
+
+    /** When the node's next process started with the final states. */
+    private long returnNanos = Limits.NEVER;
 
     private Failure(int node, int generation, long startNanos) {
       this.node = node;
@@ -138,12 +142,34 @@ public final class FailureHistory {
     }
   }
 
+  /**
+   * Notes that a process writes its final states; its {@code generation} is 0 if it never joined.
+   */
+  public void onFinalStates(long nowNanos, int node, int generation) {
+    if (generation != 0) {
+      getFailure(nowNanos, node, generation).hasFinalStates = true;
+    }
+  }
+
+  /** Notes that the node's next start finds an empty or stale disk, without its final states. */
+  public void onLostDisk(int node) {
+    Failure exit = lastExitsByNode.get(node);
+    if (exit != null) {
+      exit.hasFinalStates = false;
+      exit.returnNanos = Limits.NEVER;
+    }
+  }
+
   /** Notes a start. If a node's first one {@code isDuringLoad}, its earlier events are missing. */
   public void onStart(long nowNanos, int node, boolean isDuringLoad) {
     if (isDuringLoad && !startedNodes.get(node)) {
       onGap(Limits.LONG_AGO, node);
     }
     startedNodes.set(node);
+    Failure exit = lastExitsByNode.get(node);
+    if (exit != null && exit.hasFinalStates) {
+      exit.returnNanos = nowNanos;
+    }
     Failure gap = openGapsByNode.remove(node);
     if (gap != null) {
       gap.endNanos = nowNanos;
@@ -191,15 +217,15 @@ public final class FailureHistory {
   }
 
   /**
-   * Returns whether only a recovery ended the generation: it did not crash, no earlier view evicted
-   * it, and it was not hidden from that recovery.
+   * Returns whether only a recovery ended the generation: it did not crash, or had returned with
+   * its final states, no earlier view evicted it, and it was not hidden from that recovery.
    */
   public boolean isEndedByRecovery(Failure failure) {
-    return !failure.hasCrashed
-        && failure.generation != 0
+    return failure.generation != 0
         && recoveries.stream()
             .filter(recovery -> recovery.viewNumber() > failure.generation)
             .findFirst()
+            .filter(recovery -> !failure.hasCrashed || failure.returnNanos <= recovery.timeNanos())
             .filter(recovery -> recovery.timeNanos() <= failure.firstRemovalNanos)
             .filter(recovery -> failure.node < 0 || !recovery.hiddenNodes().get(failure.node))
             .isPresent();

@@ -110,6 +110,7 @@ final class RecordWriter implements CopyListener {
     if (record.token() == token && !isRefused && !isClosed) {
       isRefused = true;
       copies.addOmittedCount(1);
+      owner.reportRefusal(key);
       ReplicaRecord acknowledged = copies.findConfirmed(key);
       substitute = acknowledged != null && acknowledged.token() == token ? acknowledged : null;
       sentHeader = null; // The refused record may have had the header that the heirs must get.

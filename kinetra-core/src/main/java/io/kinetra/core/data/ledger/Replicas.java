@@ -390,4 +390,8 @@ public final class Replicas extends DataComponent {
     replicas.forEach(Replica::advance);
     return replicas.size();
   }
+
+  void reportRefusal(ActorKey key) {
+    events.onCopyRefusal(time.getNowNanos(), key);
+  }
 }

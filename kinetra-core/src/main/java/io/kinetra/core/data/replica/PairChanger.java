@@ -69,6 +69,7 @@ final class PairChanger extends DataComponent {
   private int attemptCount;
   private long unleasedNanos;
   private long retryRefusedNanos;
+  private long fullExclusionEndNanos = Long.MIN_VALUE;
 
   PairChanger(
       DataContext context,
@@ -226,7 +227,8 @@ final class PairChanger extends DataComponent {
         planner.raiseHostCount(slot, answer.hostCount());
         becomeStable();
       }
-      case NO_CAPACITY, DRAINING -> exclude(stream);
+      case NO_CAPACITY -> excludeFull(stream);
+      case DRAINING -> exclude(stream);
     }
     advance();
   }
@@ -241,7 +243,7 @@ final class PairChanger extends DataComponent {
       boolean isRefused = remaining == 1 && ack.isLastRefused();
       HostedCopy copy = stream.handleAck(isRefused);
       if (isRefused) {
-        exclude(stream);
+        excludeFull(stream);
       }
       if (copy != null) {
         copies.update(copy);
@@ -262,6 +264,9 @@ final class PairChanger extends DataComponent {
     if ((state == State.STABLE || awaitsStore) && planner.isReviewDue()) {
       List<MemberRef> holders = planner.planHolders(pair, copies.getCount() > 0);
       hasPlanned = true;
+      if (holders.isEmpty() && time.getNowNanos() < fullExclusionEndNanos) {
+        events.onBackupsFull(time.getNowNanos());
+      }
       if (awaitsStore && !holders.isEmpty()) {
         becomeStable();
       }
@@ -322,6 +327,11 @@ final class PairChanger extends DataComponent {
       MemberRef self = MemberRef.of(cluster.getView(), cluster.getSelfSlot());
       output.sendCommand(new ControlCommand.RequestPair(new PairChange(self, nextPair)));
     }
+  }
+
+  private void excludeFull(CopyStream stream) {
+    fullExclusionEndNanos = time.getNowNanos() + PairPlanner.EXCLUSION_NANOS;
+    exclude(stream);
   }
 
   private void exclude(CopyStream stream) {
