@@ -57,6 +57,8 @@ final class DurableActivation<S, M, R>
   /** Whether an acceptance has preceded the end of the restore. */
   private boolean hasSeenAcceptance;
 
+  private boolean isAcceptanceCertain;
+
   /** What a replay starts from, in place of the store. */
   private byte @Nullable [] snapshot;
 
@@ -232,8 +234,9 @@ final class DurableActivation<S, M, R>
       StoreClaim claim = context.getLocal(StoreClaim.class, StoreClaim::new);
       claim.isSaveInDoubt = isMigratedStateSaved;
       claim.acceptanceListener =
-          () -> {
+          isCertain -> {
             hasSeenAcceptance = true;
+            isAcceptanceCertain |= isCertain;
             clearSavedMark();
           };
       inputGate = new InputGate(context, this::stopUnlessStateIsUnsaved);
@@ -376,7 +379,8 @@ final class DurableActivation<S, M, R>
           accepted.ifPresent(restored::replicate);
           restored.start(reason);
           if (hasSeenAcceptance && (definition.isReplicated() || reason == StartReason.MIGRATED)) {
-            restored.handleAcceptance(); // The state may come from memory.
+            // The state may come from memory. One from the row is as old as its senders.
+            restored.handleAcceptance(isAcceptanceCertain && reason == StartReason.MIGRATED);
           }
         }
         confirmRefusableStart();

@@ -84,13 +84,15 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     claim.isWrittenAtShutdown = true;
   }
 
-  void handleAcceptance() {
-    runCallback(this::saveAgain);
+  void handleAcceptance(boolean areSendersInDoubt) {
+    runCallback(() -> saveAgain(areSendersInDoubt));
   }
 
   /** No output of a replicated actor waits for this write, because its copies have the state. */
-  private void saveAgain() {
-    state.markSendersInDoubt(getWallTime().getEpochSecond());
+  private void saveAgain(boolean areSendersInDoubt) {
+    if (areSendersInDoubt) {
+      state.markSendersInDoubt(getWallTime().getEpochSecond());
+    }
     if (definition.isReplicated()) {
       state.markSessionsChanged();
       writer.requestStore(state.getVersion());

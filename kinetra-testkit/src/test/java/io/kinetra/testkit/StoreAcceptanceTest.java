@@ -279,6 +279,34 @@ class StoreAcceptanceTest {
     assertThat(deliveryFailures).singleElement().isInstanceOf(Outcome.Unknown.class);
   }
 
+  @ParameterizedTest(name = "isReplicated={0}")
+  @ValueSource(booleans = {false, true})
+  void repeatsNoDurableMessageAfterRestartsBeforeTheAcceptance(boolean isReplicated)
+      throws Exception {
+    definition = isReplicated ? definition.withReplication() : definition;
+    startCluster(3);
+    store.lastReplicatedName = "payer";
+    ask("payer", PAY);
+    cluster.runFor(Duration.ofMillis(300));
+    store.isStandbyLagging = true;
+    ask("payer", STOP);
+    runSeconds(3);
+    store.isDown = true;
+    runSeconds(2);
+    for (int node : new int[] {2, 1, 0}) {
+      cluster.leave(node);
+      cluster.runUntil("the drain", Duration.ofSeconds(15), () -> !cluster.isRunning(node));
+      cluster.restart(node);
+      runSeconds(8);
+    }
+
+    acceptStandby();
+    runSeconds(20);
+
+    assertThat(ask("w0", READ)).isEqualTo(15);
+    assertThat(deliveryFailures).singleElement().isInstanceOf(Outcome.Unknown.class);
+  }
+
   /** Lets another cluster take the store over, leave each wallet with 110 coins, and stop. */
   private void saveInSecondCluster() {
     SimulatedCluster first = cluster;

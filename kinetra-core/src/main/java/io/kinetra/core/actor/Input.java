@@ -139,6 +139,8 @@ public abstract class Input {
       PERIOD,
       /** An operator has accepted a database that may lack saves. */
       ACCEPTANCE,
+      /** A member of release 0.4.0 has reported an epoch, which may be an acceptance. */
+      POSSIBLE_ACCEPTANCE,
       /** An acceptance may follow, and the activation is about to be asked to move. */
       DOUBT
     }
@@ -159,7 +161,8 @@ public abstract class Input {
       switch (cause) {
         case MERGE -> claim.checker.run();
         case PERIOD -> claim.periodicChecker.run();
-        case ACCEPTANCE -> claim.acceptanceListener.run();
+        case ACCEPTANCE, POSSIBLE_ACCEPTANCE ->
+            claim.acceptanceListener.accept(cause == Cause.ACCEPTANCE);
         case DOUBT -> claim.doubtListener.run();
       }
     }

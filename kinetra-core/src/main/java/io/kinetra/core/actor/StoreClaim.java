@@ -8,6 +8,7 @@ import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.StoreTimeouts;
 import io.kinetra.core.config.Timeouts;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,8 +39,11 @@ public final class StoreClaim implements ActorLocal {
 
   public Runnable periodicChecker = () -> {};
 
-  /** Runs after an operator has accepted a database that may lack this activation's saves. */
-  public Runnable acceptanceListener = () -> {};
+  /**
+   * Runs after an operator has accepted a database that may lack this activation's saves. Its
+   * argument is false if the node only guesses that.
+   */
+  public BooleanConsumer acceptanceListener = isCertain -> {};
 
   /** Runs before a request to move while the store is down or refused. */
   public Runnable doubtListener = () -> {};

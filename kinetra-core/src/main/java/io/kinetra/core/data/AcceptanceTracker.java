@@ -4,6 +4,7 @@ import io.kinetra.core.actor.ApplicationCatalog.StoreSummary;
 import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.StoreIdentity;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ public final class AcceptanceTracker extends DataComponent {
 
   private final StoreEpochLink.@Nullable Guard guard;
   private final LongSet pendingIds = new LongOpenHashSet(0);
-  private Runnable listener = () -> {};
+  private BooleanConsumer listener = isCertain -> {};
 
   /** The latest success, or the start of the first call after it. */
   private long silenceStartNanos;
@@ -46,8 +47,11 @@ public final class AcceptanceTracker extends DataComponent {
     guard = link == null ? null : link.guard;
   }
 
-  /** {@code newListener} runs for each acceptance that may have discarded saves of this node. */
-  public void setListener(Runnable newListener) {
+  /**
+   * {@code newListener} runs for each acceptance that may have discarded saves of this node. Its
+   * argument is false if the acceptance is only guessed.
+   */
+  public void setListener(BooleanConsumer newListener) {
     listener = newListener;
   }
 
@@ -76,9 +80,11 @@ public final class AcceptanceTracker extends DataComponent {
     poll();
     if (epoch.id() != ownReading.epochId()) {
       peerEpochId = epoch.id();
-      recordReading(summary.acceptedNumber(), summary.identity());
-      raiseAcceptedNumber(
-          summary.acceptedNumber() == 0 ? epoch.number() : summary.acceptedNumber());
+      if (summary.acceptedNumber() == 0) {
+        recordGuess(epoch.number());
+      } else {
+        recordReading(summary.acceptedNumber(), summary.identity());
+      }
     }
   }
 
@@ -163,23 +169,32 @@ public final class AcceptanceTracker extends DataComponent {
       hasEarlierSaves &= reading.takeoverCount() == ownReading.takeoverCount();
       ownReading = reading;
       recordReading(reading.acceptedNumber(), reading.identity());
-      raiseAcceptedNumber(reading.acceptedNumber());
     }
   }
 
+  /** Before its first reading, a process can only have saves that other members have passed on. */
   private void recordReading(long number, StoreIdentity readIdentity) {
-    if (number != 0 && number >= readAcceptedNumber) {
-      readAcceptedNumber = number;
-      identity = readIdentity;
+    if (number == 0 || number < readAcceptedNumber) {
+      return;
     }
+    boolean endsSaves =
+        readAcceptedNumber == 0
+            ? firstEpochNumber != 0 && number > firstEpochNumber && getTakeoverCount() == 0
+            : hasEarlierSaves && number > readAcceptedNumber;
+    readAcceptedNumber = number;
+    identity = readIdentity;
+    raiseAcceptedNumber(number, endsSaves, /* isCertain= */ true);
   }
 
-  private void raiseAcceptedNumber(long number) {
-    boolean endsSaves = hasEarlierSaves && number > acceptedNumber;
+  private void recordGuess(long number) {
+    raiseAcceptedNumber(number, hasEarlierSaves && number > acceptedNumber, /* isCertain= */ false);
+  }
+
+  private void raiseAcceptedNumber(long number, boolean endsSaves, boolean isCertain) {
     hasEarlierSaves |= number != 0;
     acceptedNumber = Math.max(acceptedNumber, number);
     if (endsSaves) {
-      listener.run();
+      listener.accept(isCertain);
     }
   }
 }

@@ -7,6 +7,8 @@ import io.kinetra.core.data.ledger.LastStore;
 import io.kinetra.core.data.ledger.Origin;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.StoreIdentity;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What the summaries of a peer say about the final states of a stop in epoch 3. */
@@ -36,6 +38,18 @@ class AcceptanceTrackerTest {
     handleSummary(1, PRIMARY);
 
     assertThat(deriveAge(LastStore.Status.VERIFIED)).isEqualTo(Origin.Age.CURRENT);
+  }
+
+  @Test
+  void reportsTheEpochOfAPeerOfRelease040AsAGuessUntilItIsRead() {
+    List<Boolean> certainties = new ArrayList<>();
+    tracker.setListener(certainties::add);
+    handleSummary(1, PRIMARY);
+
+    handleSummary(0, StoreIdentity.NONE);
+    handleSummary(5, PRIMARY);
+
+    assertThat(certainties).containsExactly(false, true);
   }
 
   @Test

@@ -51,7 +51,8 @@ public record RecordedInput(
     /** A numbered input, or a client's message to an actor that checks its epoch. */
     STAMPED,
     STORE_ACCEPTED,
-    SAVES_IN_DOUBT;
+    SAVES_IN_DOUBT,
+    STORE_POSSIBLY_ACCEPTED;
 
     boolean isCallback() {
       return this == RESULT || this == EXPIRY || this == WATCH_CHANGE || this == UPDATE;
@@ -127,6 +128,8 @@ public record RecordedInput(
       case CLAIM_CHECK -> new ClaimCheck(ClaimCheck.Cause.MERGE, stores::openSession);
       case PERIODIC_CLAIM_CHECK -> new ClaimCheck(ClaimCheck.Cause.PERIOD, stores::openSession);
       case STORE_ACCEPTED -> new ClaimCheck(ClaimCheck.Cause.ACCEPTANCE, stores::openSession);
+      case STORE_POSSIBLY_ACCEPTED ->
+          new ClaimCheck(ClaimCheck.Cause.POSSIBLE_ACCEPTANCE, stores::openSession);
       case SAVES_IN_DOUBT -> new ClaimCheck(ClaimCheck.Cause.DOUBT, stores::openSession);
       case HAND_OVER -> null;
       case RESULT, EXPIRY, WATCH_CHANGE, UPDATE ->
@@ -201,6 +204,7 @@ public record RecordedInput(
         case MERGE -> Type.CLAIM_CHECK;
         case PERIOD -> Type.PERIODIC_CLAIM_CHECK;
         case ACCEPTANCE -> Type.STORE_ACCEPTED;
+        case POSSIBLE_ACCEPTANCE -> Type.STORE_POSSIBLY_ACCEPTED;
         case DOUBT -> Type.SAVES_IN_DOUBT;
       };
     }

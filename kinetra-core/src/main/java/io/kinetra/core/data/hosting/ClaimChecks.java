@@ -78,6 +78,9 @@ final class ClaimChecks extends DataComponent {
   /** Whether the round of an acceptance must follow that of a merge. */
   private boolean isAcceptanceDue;
 
+  /** Whether an acceptance of the running or due round was read, and not only guessed. */
+  private boolean isAcceptanceCertain;
+
   private long nextRoundNanos;
   private @Nullable Cancellable stepTimer;
 
@@ -123,7 +126,9 @@ final class ClaimChecks extends DataComponent {
     return takeoverCount != previousCount;
   }
 
-  private void handleAcceptance() {
+  private void handleAcceptance(boolean isCertain) {
+    boolean isUnfinished = isAcceptanceDue || (cause == Cause.ACCEPTANCE && !isRoundComplete());
+    isAcceptanceCertain = isCertain || (isAcceptanceCertain && isUnfinished);
     isAcceptanceDue = cause == Cause.MERGE && !isRoundComplete();
     if (!isAcceptanceDue) {
       startRound(Cause.ACCEPTANCE);
@@ -206,7 +211,7 @@ final class ClaimChecks extends DataComponent {
     if (tryObserveTakeover()) {
       startRound(Cause.MERGE);
     } else if (isAcceptanceDue) {
-      handleAcceptance();
+      handleAcceptance(isAcceptanceCertain);
     }
     if (cluster.getState().isMember() && acceptances.areSavesInDoubt()) {
       forwarder.probeOwnStore(); // An idle node would otherwise stay in doubt.
@@ -235,7 +240,10 @@ final class ClaimChecks extends DataComponent {
 
   private void addCheck(@Nullable HostedActor actor) {
     if (actor != null && !actor.isEnded() && actor.activation.hasStoreClaim()) {
-      mailboxes.addFirst(actor, new Input.ClaimCheck(cause, stores::openSession));
+      boolean isGuess = cause == Cause.ACCEPTANCE && !isAcceptanceCertain;
+      mailboxes.addFirst(
+          actor,
+          new Input.ClaimCheck(isGuess ? Cause.POSSIBLE_ACCEPTANCE : cause, stores::openSession));
     }
   }
 
