@@ -285,7 +285,6 @@ class StoreAcceptanceTest {
       throws Exception {
     definition = isReplicated ? definition.withReplication() : definition;
     startCluster(3);
-    store.lastReplicatedName = "payer";
     ask("payer", PAY);
     cluster.runFor(Duration.ofMillis(300));
     store.isStandbyLagging = true;

@@ -244,7 +244,7 @@ final class RetainedCopies extends DataComponent {
     copies.add(copy);
     copy.ownedNanos = RetainedCopy.NEVER;
     copy.isClaiming = false;
-    Reserve reservation = copy.createReservation();
+    Reserve reservation = copy.createReservation(!canQueryOwner());
     copy.reservation = reservation;
     schedulePoll();
     return reservation;
@@ -436,7 +436,7 @@ final class RetainedCopies extends DataComponent {
   private void lowerReservation(RetainedCopy copy) {
     Reserve replaced = Objects.requireNonNull(copy.reservation);
     copy.discardProofs();
-    copy.reservation = copy.createReservation();
+    copy.reservation = copy.createReservation(!canQueryOwner());
     owner.reserver.add(copy.reservation);
     owner.reserver.remove(replaced);
   }

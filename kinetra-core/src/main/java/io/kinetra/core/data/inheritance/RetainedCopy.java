@@ -70,10 +70,13 @@ final class RetainedCopy {
 
   /**
    * Survivors compete under the record's token. Any other copy ranks below an heir's reservation of
-   * the same activation.
+   * the same activation. Release 0.4.0 reserves its final states without a rank, and drops them if
+   * they lose for long, so a doubtful one ranks below those while {@code mayHaveUnrankedRival}.
    */
-  Reserve createReservation() {
-    long token = remnant.record().token() - (survivorProof == null ? 1 : 0);
+  Reserve createReservation(boolean mayHaveUnrankedRival) {
+    boolean isYielding =
+        mayHaveUnrankedRival && finalState != null && remnant.source() == Source.DOUBTFUL;
+    long token = remnant.record().token() - (survivorProof != null ? 0 : isYielding ? 2 : 1);
     return new Reserve(getKey(), token, /* isTakeover= */ false, remnant.getRank());
   }
 
