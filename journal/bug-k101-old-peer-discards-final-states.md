@@ -8,6 +8,9 @@
 
 **Fix.** `AcceptanceTracker` keeps the number that was read apart from the guessed one. Only the former supersedes a final state. With a guess alone, the state is used, as release 0.4.0 uses its own.
 
-**Test.** `AcceptanceTrackerTest.supersedesNoStateForTheEpochOfAPeerOfRelease040`.
+**A second cause.** The script then lost the states of the old nodes. The upgraded node's copies outranked their unranked reservations while it waited for its store, and they dropped their proven states after 10 s.
+Before wire version 7, a doubtful final state now ranks below them.
+
+**Tests.** `AcceptanceTrackerTest.supersedesNoStateForTheEpochOfAPeerOfRelease040` and `RetainedCopyTest`.
 
 **Rejected on paper.** Waiting for a reading: a node that only reaches the store through old peers would block its names for good.
