@@ -40,3 +40,6 @@ Each Protobuf schema has changed, so a history file of `SchemaAssertions` needs 
 
 **A regression, found by an independent, model-run test of this fix.** Protobuf writes each unpaired surrogate as `?`, so two keys of a map could become equal: the state was confirmed, and then refused for good.
 Encoding now refuses such keys. Decoding accepts equal keys that contain `?`, because rows of 0.4.0 can have them; a repeated field that becomes a map therefore still loses an entry if its equal keys contain that byte.
+
+**A second regression (K115), found by the same test.** The name of an unset enum's default was compared for rows of 0.4.0 too, which that release opens after the constant was renamed. Upgrading only Kinetra then refused them.
+Such a row now needs only the default's number. `ProtobufValueTest.opensARowOfRelease040WhoseUnsetEnumHasARenamedDefault` fails without that.

@@ -183,13 +183,7 @@ class ProtobufValueTest {
   @ParameterizedTest
   @MethodSource("listFixtureMessages")
   void agreesWithTheSchemaOfRelease040(Message message) throws IOException {
-    Properties fixtures = new Properties();
-    try (InputStream input =
-        getClass().getResourceAsStream("/release-0.4.0/protobuf-schemas.properties")) {
-      fixtures.load(input);
-    }
-    byte[] stored =
-        HexFormat.of().parseHex(fixtures.getProperty(message.getClass().getSimpleName()));
+    byte[] stored = readSchemaFixture(message.getClass());
     Codec<?> codec = Codecs.forType(message.getClass());
     Schema own = ((Schema.Provider) codec).getSchema();
 
@@ -201,5 +195,39 @@ class ProtobufValueTest {
     assertThat(StoredValues.isFullyReadable(wrapMessage(message.toByteString()), stored, codec))
         .isTrue();
     assertThat(decodeMessage(message.getClass(), message.toByteString())).isEqualTo(message);
+  }
+
+  @Test
+  void opensARowOfRelease040WhoseUnsetEnumHasARenamedDefault() throws IOException {
+    Codec<Field> codec = Codecs.forType(Field.class);
+    byte[] stored = renameDefaultConstant(readSchemaFixture(Field.class));
+    byte[] current = renameDefaultConstant(StoredValues.getSchema(codec));
+    byte[] row = wrapMessage(Field.newBuilder().setNumber(7).build().toByteString());
+
+    assertThat(StoredValues.findConflict(row, stored, codec)).isNull();
+    assertThat(StoredValues.findConflict(row, current, codec)).contains("'UNSPECIFIED'");
+  }
+
+  private static byte[] renameDefaultConstant(byte[] encodedSchema) {
+    Schema schema = Schema.fromBytes(encodedSchema);
+    for (Schema.Node node : schema.nodes()) {
+      node.members()
+          .replaceAll(
+              member ->
+                  member.name().equals("TYPE_UNKNOWN")
+                      ? new Schema.Member(
+                          "UNSPECIFIED", member.formerName(), member.nodeIndex(), false)
+                      : member);
+    }
+    return schema.toBytes();
+  }
+
+  private static byte[] readSchemaFixture(Class<?> type) throws IOException {
+    Properties fixtures = new Properties();
+    try (InputStream input =
+        ProtobufValueTest.class.getResourceAsStream("/release-0.4.0/protobuf-schemas.properties")) {
+      fixtures.load(input);
+    }
+    return HexFormat.of().parseHex(fixtures.getProperty(type.getSimpleName()));
   }
 }

@@ -396,9 +396,10 @@ final class ProtobufSchema {
           !recordsDefaults(written) && ownConstant.equals(ownEnum.members().get(0))
               ? writtenEnum.members().get(0)
               : findByNumber(writtenEnum, getNumber(ownConstant));
+      // It has also opened its states after that constant was renamed.
       return constant != null
               && getNumber(constant) == getNumber(ownConstant)
-              && findCounterpart(ownEnum, constant) != null
+              && (!recordsDefaults(written) || findCounterpart(ownEnum, constant) != null)
           ? null
           : describeDefaults(
               field.name(),
