@@ -37,3 +37,9 @@ Both of its tests fail on the parent commit.
 
 A player's first input to an on-demand actor without `allowCreate` takes two more round trips to the gateway, and two more of the rate's requests.
 If the connection breaks during them and resumes on a gateway of 0.4.0, those inputs end as `unknown`.
+
+## A regression (K117)
+
+An independent, model-run test of this fix found that the route's method ran twice for that first input, so a method that refuses a repeated id refused it.
+`AcceptedInputs` now keeps the message until the client repeats the input on the same connection, up to the size of the input window. A resumed channel keeps it too.
+A reconnect still runs the method again, as on 0.4.0. `AccessTableTest.runsTheMethodOnceForTheFirstInputOfAChannel` fails without the fix.

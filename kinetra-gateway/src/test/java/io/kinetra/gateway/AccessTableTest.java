@@ -29,6 +29,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,7 @@ class AccessTableTest implements GatewayApplication {
   private final KeyRing tokenKeys = KeyRing.generate();
   private final EmbeddedCluster cluster = new EmbeddedCluster(1, this);
   private final TestGateway gateway;
+  private final AtomicInteger methodRunCount = new AtomicInteger();
   private int actorCount;
   private long channel;
   private String token = "";
@@ -128,7 +130,9 @@ class AccessTableTest implements GatewayApplication {
 
   @Override
   public void configureRoutes(Routes routes) {
-    routes.expose(KINDS.get("open")).addMethod(METHOD, Caller::id);
+    routes
+        .expose(KINDS.get("open"))
+        .addMethod(METHOD, caller -> "run " + methodRunCount.incrementAndGet());
     routes.expose(KINDS.get("creatable")).allowCreate();
     routes.expose(KINDS.get("watchable")).allowWatch();
     routes
@@ -216,6 +220,15 @@ class AccessTableTest implements GatewayApplication {
     assertThat(binary.takeFrame(GatewayFrame.Outcome.class).status())
         .isEqualTo(Status.UNKNOWN_METHOD);
     assertThat(binary.takeFrame(GatewayFrame.Outcome.class).status()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void runsTheMethodOnceForTheFirstInputOfAChannel() throws Exception {
+    binary = TestBinarySocket.open(gateway, issueToken("player"), 0);
+
+    assertThat(sendInput("open/a", METHOD, new byte[0])).isEqualTo("ok");
+
+    assertThat(methodRunCount).hasValue(1);
   }
 
   private String issueToken(String role) {

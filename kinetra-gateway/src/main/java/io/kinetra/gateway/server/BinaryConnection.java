@@ -185,9 +185,9 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
       handleWatch(openSession, watch);
     } else if (frame instanceof ClientFrame.Begin begin) {
       if (tryAdmitChannel(begin.channel(), begin.firstUnsent())) {
-        boolean hasAcceptedInput = acceptedInputs.tryRemoveChannel(begin);
-        controlFrameBudget += hasAcceptedInput ? 1 : 0; // The gateway has caused this frame.
-        openChannel(new InputChannel(this, openSession, begin, hasAcceptedInput));
+        AcceptedInputs.Input accepted = acceptedInputs.takeInput(begin);
+        controlFrameBudget += accepted != null ? 1 : 0; // The gateway has caused this frame.
+        openChannel(new InputChannel(this, openSession, begin, accepted));
       }
     } else if (frame instanceof ClientFrame.Subscribe subscribe) {
       if (tryAdmitChannel(subscribe.channel(), 0)) {

@@ -40,7 +40,9 @@ final class InputChannel extends ClientChannel {
   private @Nullable InputRelay<?, ?> relay;
   private boolean hasSession;
   private boolean isProvisional;
-  private boolean hasAcceptedInput;
+
+  /** The input that lets this channel reach the actor, until the relay has its message. */
+  private AcceptedInputs.@Nullable Input acceptedInput;
 
   /** How many of {@link #waitingInputs} the route has refused before the relay's start. */
   private int refusedInputCount;
@@ -51,12 +53,12 @@ final class InputChannel extends ClientChannel {
   /** The last of the applied inputs that the client has not been told of, or 0. */
   private long unreportedSequence;
 
-  /** {@code hasAcceptedInput} is true if this channel's provisional session has ended for one. */
+  /** {@code acceptedInput} is the one for which this channel's provisional session has ended. */
   InputChannel(
       BinaryConnection connection,
       ClientSession session,
       ClientFrame.Begin frame,
-      boolean hasAcceptedInput) {
+      AcceptedInputs.@Nullable Input acceptedInput) {
     super(connection, session, frame.channel(), frame.actor());
     hasSession = frame.session().length > 0;
     if ((hasSession && frame.session().length != Long.BYTES)
@@ -76,7 +78,7 @@ final class InputChannel extends ClientChannel {
             frame.firstUnsent());
     nextSequence = frame.firstUnconfirmed();
     isProvisional = position.sessionId() == PROVISIONAL_SESSION_ID;
-    this.hasAcceptedInput = hasAcceptedInput;
+    this.acceptedInput = acceptedInput;
   }
 
   /** Takes the next input, or throws what ends the connection. */
@@ -123,9 +125,18 @@ final class InputChannel extends ClientChannel {
     while (!waitingInputs.isEmpty()) {
       session.admitRequest();
       WaitingInput input = waitingInputs.remove();
-      relay.addInput(input.frame(), input.options());
+      relay.addInput(input.frame(), takeAcceptedMessage(input.frame()), input.options());
     }
     session.grants.renewGrant(target);
+  }
+
+  private @Nullable Object takeAcceptedMessage(ClientFrame.Input frame) {
+    AcceptedInputs.Input accepted = acceptedInput;
+    if (accepted == null || frame.sequence() < accepted.frame().sequence()) {
+      return null;
+    }
+    acceptedInput = null;
+    return accepted.isRepeatedBy(frame) ? accepted.message() : null;
   }
 
   /** Returns whether the actor may get this channel's transmissions, or throws a refusal. */
@@ -135,7 +146,7 @@ final class InputChannel extends ClientChannel {
     }
     if (isProvisional) {
       decideProvisionalInputs(target);
-    } else if (hasAcceptedInput
+    } else if (acceptedInput != null
         || !target.route().kind().isActivatedOnDemand()
         || connection.calls.canCreate(session.getCaller(), target)) {
       return true;
@@ -156,9 +167,10 @@ final class InputChannel extends ClientChannel {
   private void decideProvisionalInputs(Target<?, ?> target) {
     while (!waitingInputs.isEmpty()) {
       ClientFrame.Input input = waitingInputs.element().frame();
-      Result.Refused refusal = findRefusal(target, input);
+      Result.Refused refusal = acceptInput(target, input);
       if (refusal == null) {
-        connection.acceptedInputs.addChannel(number, actor);
+        connection.acceptedInputs.addInput(
+            Objects.requireNonNull(acceptedInput), connection.inputWindow.getMaxSize());
         handleEnd(input.sequence(), null);
         return;
       }
@@ -174,8 +186,7 @@ final class InputChannel extends ClientChannel {
    */
   private boolean tryAcceptResumedInput(Target<?, ?> target) {
     for (WaitingInput input : waitingInputs.stream().skip(refusedInputCount).toList()) {
-      if (findRefusal(target, input.frame()) == null) {
-        hasAcceptedInput = true;
+      if (acceptInput(target, input.frame()) == null) {
         return true;
       }
       refusedInputCount++;
@@ -186,15 +197,18 @@ final class InputChannel extends ClientChannel {
     return false;
   }
 
-  /** Returns the route's refusal of {@code input}, or throws that of the caller's rate. */
-  private Result.@Nullable Refused findRefusal(Target<?, ?> target, ClientFrame.Input input) {
+  /**
+   * Sets {@link #acceptedInput}, returns the route's refusal, or throws that of the caller's rate.
+   */
+  private Result.@Nullable Refused acceptInput(Target<?, ?> target, ClientFrame.Input input) {
     session.admitRequest();
     try {
-      var unused =
+      Object message =
           target.createMessage(
               session.getCaller(),
               input.method(),
               new Payload(input.body(), 0, input.body().length));
+      acceptedInput = new AcceptedInputs.Input(actor, input, message);
       return null;
     } catch (Throwable e) {
       return connection.gateway.failures.toRefusal(e);

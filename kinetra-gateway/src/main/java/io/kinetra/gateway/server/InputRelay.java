@@ -51,13 +51,18 @@ final class InputRelay<M, R> implements IoThread.NodeTask, InputSender.Listener 
     ioThread.submitInBatch(this);
   }
 
-  void addInput(ClientFrame.Input frame, InputSender.Options options) {
+  /** {@code acceptedMessage} is what the route has already returned for {@code frame}, or null. */
+  @SuppressWarnings("unchecked") // That was the route of the same actor.
+  void addInput(
+      ClientFrame.Input frame, @Nullable Object acceptedMessage, InputSender.Options options) {
     try {
       M message =
-          target.createMessage(
-              channel.session.getCaller(),
-              frame.method(),
-              new Payload(frame.body(), 0, frame.body().length));
+          acceptedMessage != null
+              ? (M) acceptedMessage
+              : target.createMessage(
+                  channel.session.getCaller(),
+                  frame.method(),
+                  new Payload(frame.body(), 0, frame.body().length));
       submitCommand(started -> started.addInput(message, options));
     } catch (Throwable e) {
       // The wire name is in lower case, which tells it from a refusal by the actor.
