@@ -19,3 +19,15 @@ and a changed message whose key 0.4.0 has last written with trailing unset compo
 **Tests.** `StoredMessageTest.repeatsTheOutcomeOfAKeyWhoseMessageHasGainedOrLostAnUnsetComponent` fails without the fix. `CanonicalBytesTest` and `EventLogTest.givesAnAppendTheKeyHashOfRelease040` pin the forms.
 
 **Cost.** Two passes over the message of a new key, and up to 9 bytes for each key.
+
+## Regressions across the upgrade (K116)
+
+An independent, model-run test of K30's and K31's fixes found both.
+
+- A host of 0.4.0 hashes the whole payload, with an append's schema and a message's count of constants, so a repeat from another release or at a later host was `Unknown`.
+  Below wire version 7 the sender now transmits a keyed call in the plain form. Accepting the raw hash at new hosts would not have helped an old host that gets both forms.
+  The cost: until `cluster upgrade`, a keyed call is checked only as 0.4.0 checked it, so the host records its own schema for such an append.
+- After a rollback, 0.4.0 relabelled the retained reply of an append with its own schema, which does not describe the empty `otherSchemas`. The next upgrade discarded that reply.
+  A page without other schemas now has the bytes of 0.4.0.
+
+`TopicDeployTest.sendsAKeyedAppendWithoutItsSchemaWhileAHostMayBeOfRelease040` and `EventLogTest.keepsAReplyThatRelease040HasRelabelledWithItsSchema` fail without these fixes.

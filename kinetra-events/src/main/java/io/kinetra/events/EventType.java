@@ -83,13 +83,29 @@ final class EventType {
             .toList();
   }
 
+  /**
+   * An {@link EventPage} as release 0.4.0 encodes it. That release relabels a key's retained reply
+   * with its own schema, and a reply with bytes beyond its schema is discarded.
+   */
+  record PlainPage(
+      Cursor start, List<EventPage.Entry> entries, boolean isGap, boolean isFirst, boolean isLast) {
+    static final Codec<PlainPage> CODEC = Codecs.forType(PlainPage.class);
+  }
+
   /** A derived codec, which checks the event schemas in each value that it decodes. */
   private record CheckedCodec<T>(
       EventType eventType, Codec<T> derived, Function<T, List<byte[]>> schemaGetter)
       implements Codec<T>, Schema.Provider, CanonicalBytes.Provider {
     @Override
     public void encode(T value, WireWriter writer) {
-      derived.encode(value, writer);
+      if (value instanceof EventPage page && page.otherSchemas().isEmpty()) {
+        PlainPage.CODEC.encode(
+            new PlainPage(
+                page.start(), page.entries(), page.isGap(), page.isFirst(), page.isLast()),
+            writer);
+      } else {
+        derived.encode(value, writer);
+      }
     }
 
     @Override

@@ -167,4 +167,13 @@ class EventLogTest {
     assertThat(CanonicalBytes.convertValue(append, codec, CanonicalBytes.Form.PLAIN))
         .isEqualTo(readFixture("append"));
   }
+
+  @Test
+  void keepsAReplyThatRelease040HasRelabelledWithItsSchema() throws IOException {
+    Codec<EventPage> codec = new EventType(Codecs.forType(First.class)).createPageCodec();
+    byte[] reply = Codecs.toBytes(codec, decodeFixture("page", codec));
+
+    assertThat(StoredValues.isFullyReadable(reply, readFixture("page_schema"), codec)).isTrue();
+    assertThat(reply).isEqualTo(readFixture("page"));
+  }
 }

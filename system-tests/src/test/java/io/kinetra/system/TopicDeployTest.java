@@ -7,6 +7,7 @@ import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.RenamedFrom;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.events.EventPage;
 import io.kinetra.events.TopicKind;
 import io.kinetra.events.TopicMessage;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deploys change the event type of a topic that has events, or an undelivered append. */
 class TopicDeployTest {
@@ -43,9 +45,21 @@ class TopicDeployTest {
     REPLICATED
   }
 
+  /** Answers whether an append has arrived with a schema. */
+  private static final ActorKind<TopicMessage, Boolean> PROBE =
+      ActorKind.<TopicMessage, Boolean>of(
+              "probe",
+              TopicKind.of("inbox", Codecs.forType(Gift.class)).getActorKind().messageCodec(),
+              Codecs.BOOLEAN,
+              () ->
+                  (context, message, reply) ->
+                      reply.send(((TopicMessage.Append) message).schema() != null))
+          .withActivationOnDemand();
+
   private Storage storage = Storage.PERSISTENT;
   private Class<?>[] typesByNode;
   private SimulatedCluster cluster;
+  private int maxWireVersion = WireVersions.NEWEST;
 
   /** While false, no node has the topic, so a durable append stays in its outbox. */
   private boolean hasTopic = true;
@@ -78,6 +92,7 @@ class TopicDeployTest {
 
   private void configureNode(int node, ApplicationBuilder builder) {
     builder.addKind(createSenderKind(typesByNode[node]));
+    builder.addKind(PROBE);
     if (hasTopic) {
       createTopicKind(typesByNode[node]).configure(builder);
     }
@@ -87,6 +102,7 @@ class TopicDeployTest {
     typesByNode = types;
     cluster =
         SimulatedCluster.builder(1, types.length)
+            .setConfig("wire.max_version", Integer.toString(maxWireVersion))
             .addApplication(new InMemoryCheckpointStore())
             .addNodeApplication(node -> builder -> configureNode(node, builder))
             .start()
@@ -217,5 +233,21 @@ class TopicDeployTest {
     assertThat(tryRestartNode(1, WithDebt.class)).isTrue();
 
     assertThat(readEvents(1)).contains("would misread", "'keys'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {WireVersions.V6, WireVersions.V7})
+  void sendsAKeyedAppendWithoutItsSchemaWhileAHostMayBeOfRelease040(int wireVersion) {
+    maxWireVersion = wireVersion;
+    startCluster(Gift.class, Gift.class);
+    TopicMessage append = createTopicKind(Gift.class).createAppend(new Gift(500, 0));
+
+    for (int node = 0; node < 2; node++) {
+      String key = "key" + node;
+      Outcome<Boolean> outcome =
+          cluster.call(
+              node, (system, callback) -> system.askOnce(PROBE.getRef("a"), key, append, callback));
+      assertThat(((Outcome.Ok<Boolean>) outcome).value()).isEqualTo(wireVersion == WireVersions.V7);
+    }
   }
 }

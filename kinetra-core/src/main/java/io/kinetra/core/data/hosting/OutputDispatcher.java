@@ -18,6 +18,9 @@ import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.CanonicalBytes;
+import io.kinetra.core.codec.InputHeader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
@@ -180,6 +183,9 @@ final class OutputDispatcher extends DataComponent {
 
   /** See {@link NodeRequestSender#trySend}. */
   boolean trySendNodeRequest(Call<?> request, WireWriter payload) {
+    if (needsPlainPayload(request)) {
+      return false;
+    }
     request.listener = outcomeListener;
     runtime.nodeBatch.flushIfFull();
     return nodeRequests.trySend(request, payload);
@@ -341,11 +347,25 @@ final class OutputDispatcher extends DataComponent {
         && kinds.canHost(call.getTarget().key())) {
       new LocalCreation(context, kinds, router, call).tryClaim();
     } else {
+      if (needsPlainPayload(call)) {
+        call.payload =
+            CanonicalBytes.convertValue(
+                call.payload, call.getTarget().kind().messageCodec(), CanonicalBytes.Form.PLAIN);
+      }
       router.sendRequest(call, placement.starts.takeFlags(source));
       if (call.type == Call.Type.ASK) {
         observe(source, call.getTarget());
       }
     }
+  }
+
+  /** A host of release 0.4.0 hashes the whole payload of a keyed call without a caller's hash. */
+  private boolean needsPlainPayload(Call<?> call) {
+    InputHeader header = call.stamp == null ? null : call.stamp.input();
+    return header != null
+        && header.origin() == InputHeader.Origin.KEY
+        && header.sessionId() >> Integer.SIZE == 0
+        && cluster.getView().getWireVersion() < WireVersions.V7;
   }
 
   /** An actor has no replica, which could note its anchor, before it restores. */
