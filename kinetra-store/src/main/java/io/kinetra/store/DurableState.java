@@ -7,6 +7,7 @@ import io.kinetra.core.codec.ArrayPool;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ final class DurableState<S> {
   /** Null until the first durable message. */
   private @Nullable Outbox outbox;
 
+  /** The checkpoint of the restore, until {@link #takeRestored}. */
+  private @Nullable StoredState restored;
+
   private StopState stopState = StopState.RUNNING;
 
   private S value;
@@ -55,6 +59,23 @@ final class DurableState<S> {
         stored == null || isAbsent ? initialState.get() : Codecs.fromBytes(codec, stored.value());
     reminders = new Reminders(stored == null ? new byte[0] : stored.reminders());
     setStreams(stored == null ? StoredStreams.NONE : stored.streams());
+    restored = stored;
+  }
+
+  /** Returns the checkpoint of the restore once, and null if there was none. */
+  @Nullable StoredState takeRestored() {
+    StoredState taken = restored;
+    restored = null;
+    return taken;
+  }
+
+  /** Returns whether {@code stored} has this value and reminders with these names. */
+  boolean hasSameContent(@Nullable StoredState stored) {
+    Reminders storedReminders = new Reminders(stored == null ? new byte[0] : stored.reminders());
+    return storedReminders.copyDueTimes().keySet().equals(reminders.copyDueTimes().keySet())
+        && (stored == null || stored.streams().isDeleted()
+            ? isAbsent
+            : !isAbsent && Arrays.equals(stored.value(), encodeInThreadBuffer()));
   }
 
   S getValue() {

@@ -82,7 +82,10 @@ final class OutboxSender {
   /** Holds the actor's messages during the first round of the restored streams. */
   private @Nullable Cancellable startHold;
 
-  /** Whether that round has confirmed a message. */
+  /** Runs after that round, and after the messages that have waited for it. */
+  private @Nullable Runnable firstRoundTask;
+
+  /** Whether that round has confirmed a message, or found that a session has ended. */
   private boolean hasProgress;
 
   /** Whether the restored messages may not yet run one of this actor's own callbacks. */
@@ -112,12 +115,7 @@ final class OutboxSender {
    * first.
    */
   void resumeStreams(boolean isReplicated, StartReason reason) {
-    long writeSeconds = (state.getOutbox().wakeMillis - Outbox.WAKE_UP_DELAY_MILLIS) / 1_000;
-    for (OutboxStream stream : state.getOutbox().getStreams()) {
-      stream.restoredSeconds =
-          stream.sessionId == 0 && !stream.messages.isEmpty() ? writeSeconds : 0;
-    }
-    if (reason == StartReason.ON_DEMAND) {
+    if (reason == StartReason.ON_DEMAND || (reason != StartReason.MIGRATED && needsRoom())) {
       resumeAfterFailure();
     }
     if (isReplicated) {
@@ -155,6 +153,19 @@ final class OutboxSender {
     }
   }
 
+  /**
+   * Runs {@code start} after the first round if the outbox is short of room, and otherwise returns
+   * false. An {@code onStart} or a timer that sends could otherwise fail before every delivery.
+   */
+  boolean tryDelayStart(Runnable start) {
+    firstRoundTask = startHold != null && needsRoom() ? start : null;
+    return firstRoundTask != null;
+  }
+
+  private boolean needsRoom() {
+    return state.getOutbox().getStreams().stream().anyMatch(OutboxStream::isHalfFull);
+  }
+
   private boolean isSending() {
     return state.getOutbox().getStreams().stream()
         .anyMatch(stream -> !stream.messages.isEmpty() && !stream.isWaiting);
@@ -179,6 +190,10 @@ final class OutboxSender {
     if (startHold != null) {
       startHold.cancel();
       startHold = null;
+      Runnable task = firstRoundTask;
+      if (task != null) {
+        activation.runAsStart(() -> activation.schedule(0, task));
+      }
     }
   }
 
@@ -334,9 +349,7 @@ final class OutboxSender {
     InputHeader header =
         new InputHeader(
             type,
-            type == InputHeader.Type.OPEN
-                ? stream.restoredSeconds << Integer.SIZE
-                : stream.sessionId,
+            stream.sessionId,
             message == null ? stream.getFirstSequence() : message.sequence(),
             stream.getFirstSequence(),
             false,
@@ -359,8 +372,12 @@ final class OutboxSender {
 
   private void handleOutcome(OutboxStream stream, InputHeader header, Outcome<byte[]> outcome) {
     stream.pendingCount--;
-    if (outcome instanceof Outcome.Ok<byte[]> ok) {
-      handleAck(stream, header, InputAck.decode(ok.value()));
+    InputAck ack = outcome instanceof Outcome.Ok<byte[]> ok ? InputAck.decode(ok.value()) : null;
+    if (header.sessionId() != 0 && (ack == null || ack.type() != InputAck.Type.ENDED)) {
+      stream.lastSentSequence = Math.max(stream.lastSentSequence, header.sequence());
+    }
+    if (ack != null) {
+      handleAck(stream, header, ack);
     } else {
       stream.isWaiting = true;
       boolean isFailure =
@@ -386,7 +403,6 @@ final class OutboxSender {
     switch (ack.type()) {
       case OPENED -> {
         stream.sessionId = ack.sessionId();
-        stream.restoredSeconds = 0;
         stream.barrierVersion = saveChange();
       }
       case DECIDED -> handleDecision(stream, header.sequence(), ack.outcome());
@@ -434,18 +450,14 @@ final class OutboxSender {
   }
 
   private void handleSessionEnd(OutboxStream stream, InputOutcome outcome) {
-    boolean wasOpening = stream.restoredSeconds != 0;
-    boolean isInDoubt =
-        (stream.sessionId != 0 || wasOpening) && outcome.type() == InputOutcome.Type.UNKNOWN;
+    boolean isInDoubt = stream.sessionId != 0 && outcome.type() == InputOutcome.Type.UNKNOWN;
     if (isInDoubt && tryDelayCallback(stream)) {
       return;
     }
     stream.sessionId = 0;
-    stream.restoredSeconds = 0;
     stream.isWaiting = true;
-    while (isInDoubt
-        && !stream.messages.isEmpty()
-        && stream.messages.element().version() <= (wasOpening ? 0 : writer.getStoredVersion())) {
+    hasProgress = true;
+    while (isInDoubt && stream.mayHaveAppliedFirstMessage()) {
       failFirstMessage(stream, outcome);
     }
   }

@@ -63,11 +63,8 @@ final class OutboxStream {
   /** Nothing is sent until this version of the sender's state is in the store. */
   long barrierVersion;
 
-  /**
-   * When the checkpoint that had this stream without a session was written, or 0. The store may
-   * have lost the later writes, which had a session.
-   */
-  long restoredSeconds;
+  /** The highest sequence of a finished transmission that may have found the session, or 0. */
+  long lastSentSequence;
 
   int pendingCount;
 
@@ -107,6 +104,16 @@ final class OutboxStream {
 
   long getFirstSequence() {
     return nextSequence - messages.size();
+  }
+
+  boolean isHalfFull() {
+    return messages.size() >= MAX_MESSAGE_COUNT / 2 || byteCount >= MAX_BYTE_COUNT / 2;
+  }
+
+  /** Returns whether a session that has ended may have applied the first message. */
+  boolean mayHaveAppliedFirstMessage() {
+    Message first = messages.peek();
+    return first != null && (first.isRestored() || first.sequence() <= lastSentSequence);
   }
 
   /**

@@ -47,10 +47,16 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
   private long armedWakeUpVersion = -1;
   private long lastActivityNanos;
 
-  /** Whether the actor had stopped, and runs only for its streams, without {@code onStart}. */
+  /**
+   * Whether the actor runs only for its streams, without {@code onStart}. It had stopped, or its
+   * outbox must first make room.
+   */
   private boolean isDormant;
 
-  /** The version before an {@code onStart} on demand, during its callback; or else -1. */
+  /** What {@code onStart} gets at the end of the dormancy. */
+  private StartReason delayedStartReason = StartReason.ON_DEMAND;
+
+  /** During an {@code onStart} on demand, the version that has the restored content; or -1. */
   private long demandStartVersion = -1;
 
   /** Whether such an {@code onStart} has only stopped, so that the waiting messages are refused. */
@@ -119,6 +125,10 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
             && (state.hasOutbox() || reason != StartReason.CREATED);
     if (state.hasOutbox()) {
       getOutboxSender().resumeStreams(definition.isReplicated(), reason);
+      if (!isDormant && getOutboxSender().tryDelayStart(this::endDormancy)) {
+        isDormant = true;
+        delayedStartReason = reason;
+      }
     }
     // A wake-up with nothing to do is left over from another release, and would repeat for ever.
     if (definition.isRestarted() || (reason == StartReason.CREATED && !isReminderNear())) {
@@ -139,7 +149,11 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     isPersistRequested |= state.isStopped() && definition.isReplicated();
     state.setStopState(StopState.RUNNING);
     demandStartVersion = reason == StartReason.ON_DEMAND ? state.getVersion() : -1;
+    StoredState restored = state.takeRestored();
     actor.onStart(this, reason);
+    if (phase == Phase.STOPPING && demandStartVersion >= 0 && state.hasSameContent(restored)) {
+      demandStartVersion = state.getVersion();
+    }
   }
 
   void endDormancy() {
@@ -148,7 +162,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
       if (definition.isRestarted()) {
         persistWakeUp();
       }
-      runCallback(() -> runAsStart(() -> runStartCallback(StartReason.ON_DEMAND)));
+      runCallback(() -> runAsStart(() -> runStartCallback(delayedStartReason)));
     }
   }
 

@@ -397,8 +397,8 @@ final class StateWriter {
   private void armCopyTimer() {
     if (!isCopyTimerArmed) {
       isCopyTimerArmed = true;
-      context.runAsStart(
-          () -> context.schedule(COPY_DELAY_NANOS, () -> guard.accept(this::copyChanges)));
+      StoreClaim.Task copy = () -> guard.accept(this::copyChanges);
+      context.runAsStart(() -> context.schedule(COPY_DELAY_NANOS, copy));
     }
   }
 

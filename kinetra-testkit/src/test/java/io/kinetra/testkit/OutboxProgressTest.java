@@ -12,6 +12,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -65,6 +66,30 @@ class OutboxProgressTest {
     tellRepeatedly("shop", THROW, 2, 2);
 
     assertThat(actors.readBalance("ledger")).isEqualTo(OUTBOX_LIMIT);
+  }
+
+  @ParameterizedTest(name = "isReplicated={0}, isTick={1}")
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void drainsAFullOutboxAlthoughItsStartSendsMore(boolean isReplicated, boolean isTick) {
+    start(isReplicated);
+    boolean[] isReceiverFailing = {true};
+    Script credit = context -> (isReceiverFailing[0] ? THROW : CREDIT).accept(context);
+    actors.ask("shop", createSender("ledger", credit, OUTBOX_LIMIT));
+    Script notice = createSender("ledger", context -> {}, 1);
+    Script onStart = isTick ? context -> context.schedule(0, () -> notice.accept(context)) : notice;
+    actors.startScript =
+        context -> {
+          if (context.getSelf().getName().equals("shop")) {
+            onStart.accept(context);
+          }
+        };
+    tellRepeatedly("shop", notice, 500, 2);
+
+    isReceiverFailing[0] = false;
+    actors.runSeconds(20);
+
+    assertThat(actors.readBalance("ledger")).isEqualTo(OUTBOX_LIMIT);
+    assertThat(actors.tryAsk("shop", notice)).isInstanceOf(Outcome.Ok.class);
   }
 
   @Test
@@ -158,11 +183,51 @@ class OutboxProgressTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void backsOffAndReportsAReceiverThatStopsInItsStart(boolean isReplicated) {
+    assertBackoffAfterStopInStart(isReplicated, context -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backsOffAReceiverThatDeletesItsStateAndStopsInItsStart(boolean isReplicated) {
+    assertBackoffAfterStopInStart(isReplicated, DurableContext::deleteState);
+  }
+
+  @Test
+  void backsOffAReceiverThatSavesTheSameStateAndStopsInItsStart() {
+    assertBackoffAfterStopInStart(false, context -> context.persist(new long[1]));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K132: nothing counts the successors to which a waiting message has passed",
+      withExceptions = AssertionError.class)
+  void backsOffAReceiverThatSavesAnotherStateAndStopsInEachStart() {
+    assertBackoffAfterStopInStart(false, context -> context.persist(new long[] {0, callbackCount}));
+  }
+
+  @Test
+  void passesAMessageToTheSuccessorOfAStartThatDeletesAnExpiredState() {
+    start(false);
+    actors.ask("match", CREDIT.andThen(CREDIT).andThen(DurableContext::stop)::accept);
+    actors.runSeconds(1);
+    actors.startScript =
+        context -> {
+          if (context.getState()[0] == 2) {
+            context.deleteState();
+            context.stop();
+          }
+        };
+
+    assertThat(actors.ask("match", CREDIT).value()).isOne();
+  }
+
+  private void assertBackoffAfterStopInStart(boolean isReplicated, Script change) {
     start(isReplicated);
     actors.startScript =
         context -> {
           if (context.getSelf().getName().equals("match")) {
             callbackCount++;
+            change.accept(context);
             context.stop();
           }
         };

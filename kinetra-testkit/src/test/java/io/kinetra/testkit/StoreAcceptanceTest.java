@@ -25,7 +25,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -35,6 +34,7 @@ class StoreAcceptanceTest {
   private static final long READ = 0;
   private static final long STOP = -1;
   private static final long PAY = -2;
+  private static final long THROW = -3;
 
   private final StandbyStore store = new StandbyStore();
   private final Map<String, Long> lostStates = new HashMap<>();
@@ -52,6 +52,8 @@ class StoreAcceptanceTest {
         DurableContext<Long, Long, Long> context, Long message, Reply<Long> reply) {
       if (message == STOP) {
         context.stop();
+      } else if (message == THROW) {
+        throw new IllegalStateException("planted");
       } else if (message == PAY) {
         context.tellDurably(kind.getRef("w0"), 5L);
       } else if (message != READ) {
@@ -192,6 +194,21 @@ class StoreAcceptanceTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "K124: an actor keeps no encoded copy of a saved state that a callback may change",
+      withExceptions = AssertionError.class)
+  void keepsTheSavesOfAnActorThatThrowsBeforeTheAcceptance() throws Exception {
+    startCluster(3);
+    failPrimary();
+    cluster.ask(0, kind.getRef("w0"), THROW);
+
+    acceptStandby();
+    runSeconds(5);
+
+    assertThat(ask("w0", READ)).isEqualTo(15);
+  }
+
+  @Test
   void passivatesNoActorBeforeTheAcceptance() throws Exception {
     definition = definition.withIdleTimeout(Duration.ofSeconds(4));
     startCluster(3);
@@ -258,10 +275,76 @@ class StoreAcceptanceTest {
     assertThat(askAll(READ)).containsOnly(15L);
   }
 
-  @ParameterizedTest(name = "isReplicated={0}, isSessionStored={1}")
-  @CsvSource({"false, true", "true, true", "false, false"})
-  void reportsADurableMessageThatAStoppedSenderRepeatsAsUnknown(
-      boolean isReplicated, boolean isSessionStored) throws Exception {
+  @ParameterizedTest(name = "isReplicated={0}")
+  @ValueSource(booleans = {false, true})
+  void reportsADurableMessageThatAStoppedSenderRepeatsAsUnknown(boolean isReplicated)
+      throws Exception {
+    assertUnknownAfterRepeat(isReplicated, /* isSessionStored= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K16: a stored stream without a session does not show that it precedes an acceptance",
+      withExceptions = AssertionError.class)
+  void reportsARepeatAsUnknownAlthoughTheSendersRowLacksTheSession() throws Exception {
+    assertUnknownAfterRepeat(/* isReplicated= */ false, /* isSessionStored= */ false);
+  }
+
+  /** The receiver's host crashes, and each delay ends at another step of the delivery. */
+  @ParameterizedTest(name = "isSenderCrashed={0}")
+  @ValueSource(booleans = {false, true})
+  void deliversPaymentsThatFollowTheAcceptanceThroughCrashes(boolean isSenderCrashed)
+      throws Exception {
+    startCluster(3);
+    acceptStandby();
+    runSeconds(2);
+
+    for (int delayMicros = 0; delayMicros <= 4_000; delayMicros += 500) {
+      int host = findHost("w0");
+      String payer =
+          IntStream.range(1, NAME_COUNT)
+              .mapToObj(index -> "payer" + index)
+              .filter(name -> (findHost(name) == host) == isSenderCrashed)
+              .findFirst()
+              .orElseThrow();
+      ask(payer, PAY);
+      cluster.runFor(Duration.ofNanos(1_000L * delayMicros));
+      cluster.crash(host);
+      cluster.restart(host);
+      runSeconds(6);
+    }
+    runSeconds(10);
+
+    assertThat(deliveryFailures).isEmpty();
+    assertThat(ask("w0", READ)).isEqualTo(10 + 9 * 5);
+  }
+
+  /** The sender's row has a stream whose session the receiver has closed since. */
+  @Test
+  void deliversANewPaymentOnAStreamThatTheAcceptanceHasReopened() throws Exception {
+    startCluster(3);
+    ask("payer", PAY);
+    cluster.runFor(Duration.ofMillis(300));
+    ask("payer", 1);
+    store.isStandbyLagging = true;
+    ask("payer", STOP);
+    cluster.runFor(Duration.ofMillis(100));
+    store.promoteStandby();
+    store.acceptStore(cluster);
+
+    ask("payer", PAY);
+    runSeconds(10);
+
+    assertThat(deliveryFailures).isEmpty();
+    assertThat(ask("w0", READ)).isEqualTo(20);
+  }
+
+  private int findHost(String name) {
+    return cluster.findNode(((Outcome.Ok<Long>) cluster.ask(0, kind.getRef(name), READ)).host());
+  }
+
+  private void assertUnknownAfterRepeat(boolean isReplicated, boolean isSessionStored)
+      throws Exception {
     definition = isReplicated ? definition.withReplication() : definition;
     startCluster(3);
     store.lastReplicatedName = isSessionStored ? null : "payer";

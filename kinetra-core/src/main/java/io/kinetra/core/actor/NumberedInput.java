@@ -296,10 +296,6 @@ public final class NumberedInput<M, R> implements Reply<R> {
 
   private void openSession(long nowSeconds) {
     host.markChanged();
-    if (isFromActor() && host.getSessions().getSenders().mayHaveClosed(streamId, header)) {
-      sendWhenSaved(InputAck.Type.ENDED, EVICTED);
-      return;
-    }
     // No id repeats for a stream, so an input of an ended session never fits a later one.
     long newId =
         SeededRandom.deriveSeed(

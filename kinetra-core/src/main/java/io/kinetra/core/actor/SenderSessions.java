@@ -29,7 +29,7 @@ final class SenderSessions implements SessionTable {
 
   private static final int MAX_DETAIL_BYTES = 200;
 
-  /** The least recently used first. The upper half of a session's id is the time of its open. */
+  /** The least recently used first. */
   private final Long2ObjectLinkedOpenHashMap<InputSession> sessions =
       new Long2ObjectLinkedOpenHashMap<>(0);
 
@@ -44,22 +44,19 @@ final class SenderSessions implements SessionTable {
     return !sessions.isEmpty();
   }
 
-  /** Treats each session that was opened until {@code nowSeconds}, and is missing, as evicted. */
+  /** Treats each session that has been opened so far, and is missing, as evicted. */
   void markInDoubt(long nowSeconds) {
-    long lastId = (nowSeconds + CLOCK_MARGIN_SECONDS) << Integer.SIZE;
-    highestEvictedId = mayBeEvicted(lastId) ? highestEvictedId : lastId;
+    highestEvictedId = (getIdSeconds(nowSeconds + CLOCK_MARGIN_SECONDS) + 1) << Integer.SIZE;
+  }
+
+  /** Returns the upper half of a new session's id, which exceeds {@link #highestEvictedId}. */
+  private long getIdSeconds(long nowSeconds) {
+    return Math.max(nowSeconds, (highestEvictedId >>> Integer.SIZE) + 1);
   }
 
   /** Returns whether a session that is missing may have applied messages. */
   boolean mayBeEvicted(long sessionId) {
     return Long.compareUnsigned(sessionId, highestEvictedId) <= 0;
-  }
-
-  /** Returns whether the restored sender of {@code open} may have had a session that is missing. */
-  boolean mayHaveClosed(long streamId, InputHeader open) {
-    return open.sessionId() != 0
-        && !sessions.containsKey(streamId)
-        && mayBeEvicted(open.sessionId());
   }
 
   /** Returns whether the handler would get the input with {@code header}. */
@@ -84,8 +81,8 @@ final class SenderSessions implements SessionTable {
       if (sessions.size() >= MAX_COUNT && !tryEvictOldest(nowSeconds)) {
         return null;
       }
-      session =
-          new InputSession(nowSeconds << Integer.SIZE | Integer.toUnsignedLong((int) newId), 0);
+      long id = getIdSeconds(nowSeconds) << Integer.SIZE | Integer.toUnsignedLong((int) newId);
+      session = new InputSession(id, 0);
       sessions.put(streamId, session);
     }
     session.lastUseSeconds = nowSeconds;

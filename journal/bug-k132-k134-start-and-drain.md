@@ -1,0 +1,17 @@
+# K132 to K134: a start that blocks durable messages, and a drain that stops copies
+
+**Found by** an independent, model-run test. 0.4.0 has all three.
+
+| Id | How it showed | Cause | Fix |
+|---|---|---|---|
+| K132 | An `onStart` with `deleteState(); stop()` ran 878 times in 30 s for one durable message, without a log line | Waiting messages were refused only if `onStart` had counted no version | They are also refused if it leaves the restored value, and reminders with the same names |
+| K133 | A full outbox never drained if `onStart` or a fast tick called `tellDurably` | That call failed each activation before a stream had made room | If a stream is half full, the actor is dormant during the first round, and `onStart` follows it |
+| K134 | A crash during a drain lost 5.9 s of a busy replicated actor's `setState` | The drain deferred the timer of the copies like the application's | That timer is a `StoreClaim.Task` |
+
+**Wrong guess.** K133 stayed broken for a receiver that had lost its unused session. Each first round only learned that, and forgot it. The end of a session now counts as progress, which is saved.
+
+**Open.** An `onStart` that saves another value each time and stops still restarts for good. The runtime would have to count the successors to which a message has passed. `OutboxProgressTest` has the expected failure.
+
+**Test.** `OutboxProgressTest` and `DrainCopyTest`.
+
+**Cost.** Such an `onStart` waits for up to 0.2 s. A dormant actor keeps its encoded value until `onStart`. No format changes.
