@@ -134,7 +134,7 @@ final class CoreRuntime {
    */
   private void addFinalStates(List<FinalState> states, @Nullable CoreRuntime firstCore) {
     Predicate<FinalState> isHosted =
-        state -> identity.profile().canHost(state.remnant().key().getKindId());
+        state -> !state.hasState() || identity.profile().canHost(state.remnant().key().getKindId());
     if (states.stream().allMatch(isHosted)) {
       data.addFinalStates(states);
       return;

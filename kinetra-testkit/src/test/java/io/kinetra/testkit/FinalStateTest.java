@@ -165,7 +165,7 @@ class FinalStateTest {
       cluster.forceLeave(nodes);
       awaitExit(nodes);
 
-      loops.forEach(loop -> assertThat(loop.listFinalStates()).isEmpty());
+      loops.forEach(loop -> assertThat(loop.listFinalStates()).noneMatch(FinalState::hasState));
     }
   }
 

@@ -172,6 +172,8 @@ public final class DataDirectory implements Closeable {
       finalStateFile.write(states);
       if (!states.isEmpty()) {
         hintFile.syncDirectory();
+      }
+      if (states.stream().anyMatch(FinalState::hasState)) {
         LOGGER.warn(
             "The checkpoint store may lack {} replicated states and copies. Restart this node with its data"
                 + " directory, which has them",

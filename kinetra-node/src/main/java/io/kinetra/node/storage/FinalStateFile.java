@@ -92,6 +92,9 @@ final class FinalStateFile {
         deletedView = content;
         directorySyncer.sync();
         views.forEach(view -> states.replaceAll(state -> state.withView(view.orElse(null))));
+        if (count == 0) {
+          views.forEach(view -> view.map(FinalState::ofView).ifPresent(states::add));
+        }
       }
     } catch (IOException e) {
       LOGGER.warn("Cannot delete {}, so the node does not use it: {}", viewFile, e.toString());
@@ -152,7 +155,8 @@ final class FinalStateFile {
    * Replaces the file, or deletes it if there are no {@code states}. An unread one is renamed. The
    * proven states are on the disk before the others are written, because a supervisor may not wait.
    */
-  void write(List<FinalState> states) throws IOException {
+  void write(List<FinalState> entries) throws IOException {
+    List<FinalState> states = entries.stream().filter(FinalState::hasState).toList();
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     discardView();
     Files.deleteIfExists(temporaryFile);
@@ -178,22 +182,22 @@ final class FinalStateFile {
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
       appendEntries(
           file, Objects.requireNonNull(statesByIsAppended.get(true)), FinalStateFile::encodeEntry);
-      writeView(states);
     }
+    writeView(entries, states.size());
     if (!incompleteFiles.contains(unreadFile)) {
       Files.deleteIfExists(unreadFile);
     }
   }
 
-  private void writeView(List<FinalState> states) throws IOException {
-    FinalView view = states.get(0).view();
+  private void writeView(List<FinalState> states, int stateCount) throws IOException {
+    FinalView view = states.isEmpty() ? null : states.get(0).view();
     if (view != null && states.stream().allMatch(state -> state.view() != null)) {
-      long length = Files.size(file);
+      long length = file.toFile().length();
       PrivateFiles.createFile(viewFile).close();
       appendEntries(
           viewFile,
           List.of(view),
-          (value, entry) -> value.write(entry.writeVarLong(states.size()).writeLong(length)));
+          (value, entry) -> value.write(entry.writeVarLong(stateCount).writeLong(length)));
     }
   }
 

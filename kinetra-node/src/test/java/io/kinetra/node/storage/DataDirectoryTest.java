@@ -144,6 +144,20 @@ class DataDirectoryTest {
   }
 
   @Test
+  void keepsTheFinalViewOfAMemberWithoutStates() throws IOException {
+    FinalView view = new FinalView(View.EMPTY, NodeAddress.parse("127.0.0.1:1"));
+    try (DataDirectory directory = new DataDirectory(path)) {
+      directory.writeFinalStates(List.of(FinalState.ofView(view)));
+
+      assertThat(path.resolve("final_states")).doesNotExist();
+      assertThat(directory.readFinalStates(List.of()))
+          .singleElement()
+          .matches(state -> !state.hasState() && state.view().address().equals(view.address()));
+      assertThat(directory.readFinalStates(List.of())).isEmpty();
+    }
+  }
+
+  @Test
   void readsTheFinalStatesOfRelease040() throws IOException {
     Files.copy(Path.of("src/test/resources/final-states-0.4.0"), path.resolve("final_states"));
     try (DataDirectory directory = new DataDirectory(path)) {

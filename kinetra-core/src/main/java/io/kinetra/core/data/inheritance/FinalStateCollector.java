@@ -85,7 +85,11 @@ final class FinalStateCollector {
         .forEachCopy((key, record) -> addRemnant(held.toRemnant(key, record, selfSlot, null)));
   }
 
+  /** A member without states counts as a survivor too. */
   List<FinalState> listStates() {
+    if (states.isEmpty() && isComplete && !lastView.getPair(selfSlot).isEmpty()) {
+      return List.of(FinalState.ofView(finalView));
+    }
     return isComplete ? states : states.stream().map(state -> state.withView(null)).toList();
   }
 }

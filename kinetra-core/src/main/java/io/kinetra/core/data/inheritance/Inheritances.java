@@ -190,7 +190,7 @@ public final class Inheritances extends DataComponent {
     for (boolean isProven : new boolean[] {false, true}) {
       retained.addAll(
           finalStates.stream()
-              .filter(state -> state.isProven() == isProven)
+              .filter(state -> state.hasState() && state.isProven() == isProven)
               .map(state -> new RetainedCopy(state, state.view() == null ? null : newProof)));
     }
     finalStates = List.of();

@@ -1,5 +1,7 @@
 package io.kinetra.core.data.ledger;
 
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.replica.ReplicaRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,19 @@ import org.jspecify.annotations.Nullable;
  */
 public record FinalState(
     long clusterId, LastStore store, @Nullable FinalView view, Remnant remnant) {
+  /** Returns the only entry of a member that had no state. It just carries {@code view}. */
+  public static FinalState ofView(FinalView view) {
+    byte[] metadata = new CopyHeader(CopyHeader.Use.IN_STORE, 0).encode();
+    ReplicaRecord record = new ReplicaRecord(0, 0, metadata, new byte[0]);
+    Remnant remnant = new Remnant(ActorKey.of("view", "view"), record, Remnant.Source.DOUBTFUL);
+    return new FinalState(0, LastStore.NONE, view, remnant);
+  }
+
+  /** Returns false for the result of {@link #ofView}. */
+  public boolean hasState() {
+    return remnant.record().token() != 0;
+  }
+
   public FinalState withView(@Nullable FinalView newView) {
     return new FinalState(clusterId, store, newView, remnant);
   }
