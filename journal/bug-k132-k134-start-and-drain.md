@@ -10,6 +10,9 @@
 
 **Wrong guess.** K133 stayed broken for a receiver that had lost its unused session. Each first round only learned that, and forgot it. The end of a session now counts as progress, which is saved.
 
+**The other timers.** A drain also deferred the retry of an overdue check of a claim, so a busy actor refused requests after the store had recovered. It is a `StoreClaim.Task` too
+(`DrainClaimCheckTest`). The rest were read, not tested: they run under a hold of messages, which suspends the deferral, or their work continues after the move.
+
 **Open.** An `onStart` that saves another value each time and stops still restarts for good. The runtime would have to count the successors to which a message has passed. `OutboxProgressTest` has the expected failure.
 
 **Test.** `OutboxProgressTest` and `DrainCopyTest`.

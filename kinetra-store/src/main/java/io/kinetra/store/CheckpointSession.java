@@ -183,7 +183,7 @@ final class CheckpointSession implements ActorLocal {
   }
 
   private void attemptCheck(long retryNanos, WriteCallback callback) {
-    Runnable retry =
+    StoreClaim.Task retry =
         () -> attemptCheck(Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS), callback);
     boolean isStarted =
         tryCheckClaim(

@@ -15,6 +15,9 @@ final class FailingStore implements CheckpointStore {
   /** The name of an actor whose saves fail, or null. */
   String failingSaveName;
 
+  /** The name of an actor whose transfers and checks of its claim fail, or null. */
+  String failingTransferName;
+
   long clockErrorMillis;
   long storeId;
   int transferCount;
@@ -57,6 +60,9 @@ final class FailingStore implements CheckpointStore {
   @Override
   public List<Boolean> transferAll(List<Transfer> transfers) throws IOException {
     transferCount += transfers.size();
+    if (transfers.stream().anyMatch(next -> next.writer().name().equals(failingTransferName))) {
+      throw new IOException("the store refuses transfers");
+    }
     return getWritableRows().transferAll(transfers);
   }
 
