@@ -18,4 +18,9 @@ Both components are appended, so release 0.4.0 ignores them, and they need no wi
 **Tests.** `TopicDeployTest.keepsADurableAppendThatAReleaseWouldMisread`, `recordsTheSchemaOfTheSenderInsteadOfTheHosts` and `refusesAPageThatOnlyItsHostCanRead` fail without the fix.
 `EventLogTest` reads a log, an append and a page that release 0.4.0 has written.
 
-**Cost.** Each append grows by its schema, also in an outbox: 24 bytes for a record of two numbers, and about 20 bytes for each field and constant of a Protobuf type.
+**Cost.** Each transmitted append grows by its schema: 24 bytes for a record of two numbers, and about 20 bytes for each field and constant of a Protobuf type.
+
+**A regression (K113), found by an independent, model-run test of this fix.** An outbox counted and stored each append's schema, so a sender failed at 61 appends of a Protobuf type with a schema of 4.4 KB, where 0.4.0 took 1,000.
+The outbox now stores an append in the bytes of 0.4.0, and the event's schema once, behind the message's schema (`MessageSchema`). Release 0.4.0 ignores those bytes, so after a rollback it delivers the append without a schema, as it does its own.
+Not counting the copies would still have saved 4.4 MB for 1,000 appends. Each transmission still has the schema; sending a hash instead needs a new exchange with the host.
+`TopicDeployTest.countsTheSchemaOfNoDurableAppendAgainstTheOutboxLimit` fails without the fix, and `EventLogTest.storesAnAppendInAnOutboxAsRelease040Does` pins the bytes.

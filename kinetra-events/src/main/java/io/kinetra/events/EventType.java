@@ -4,6 +4,7 @@ import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.core.codec.CanonicalBytes;
 import io.kinetra.core.codec.CanonicalBytes.Form;
+import io.kinetra.core.codec.MessageSchema;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.codec.SchemaComparison;
 import io.kinetra.core.codec.StoredValues;
@@ -25,12 +26,20 @@ final class EventType {
   private final Codec<?> eventCodec;
   private final byte[] schema;
 
+  /** Makes an outbox store {@link #schema} once, instead of in each append. */
+  private final MessageSchema appendSchema;
+
   /** The latest schemas of other releases that had no conflict. All threads share it. */
   private volatile List<byte[]> compatibleSchemas = List.of();
 
   EventType(Codec<?> eventCodec) {
     this.eventCodec = eventCodec;
     schema = StoredValues.getSchema(eventCodec);
+    appendSchema =
+        MessageSchema.withSuffix(
+            StoredValues.getSchema(Codecs.forType(TopicMessage.class)),
+            /* lengthOffset= */ Integer.BYTES, // The alternative's tag precedes it.
+            new WireWriter().writeBoolean(true).writeBytes(schema).toByteArray());
   }
 
   /** Returns no bytes for a hand-written codec. */
@@ -95,7 +104,7 @@ final class EventType {
   /** A derived codec, which checks the event schemas in each value that it decodes. */
   private record CheckedCodec<T>(
       EventType eventType, Codec<T> derived, Function<T, List<byte[]>> schemaGetter)
-      implements Codec<T>, Schema.Provider, CanonicalBytes.Provider {
+      implements Codec<T>, Schema.Provider, CanonicalBytes.Provider, MessageSchema.Provider {
     @Override
     public void encode(T value, WireWriter writer) {
       if (value instanceof EventPage page && page.otherSchemas().isEmpty()) {
@@ -125,6 +134,14 @@ final class EventType {
       byte[] event = CanonicalBytes.convertValue(append.event(), eventType.eventCodec, form);
       return CanonicalBytes.convertValue(
           Codecs.toBytes(codec, new TopicMessage.Append(event)), codec, Form.MINIMAL);
+    }
+
+    @Override
+    public MessageSchema getMessageSchema(Object message) {
+      return message instanceof TopicMessage.Append append
+              && Arrays.equals(append.schema(), eventType.schema)
+          ? eventType.appendSchema
+          : MessageSchema.of(derived, message);
     }
 
     @Override

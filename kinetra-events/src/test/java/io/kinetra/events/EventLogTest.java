@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.core.codec.CanonicalBytes;
+import io.kinetra.core.codec.MessageSchema;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.codec.SchemaComparison;
 import io.kinetra.core.codec.StoredValues;
@@ -175,5 +176,19 @@ class EventLogTest {
 
     assertThat(StoredValues.isFullyReadable(reply, readFixture("page_schema"), codec)).isTrue();
     assertThat(reply).isEqualTo(readFixture("page"));
+  }
+
+  @Test
+  void storesAnAppendInAnOutboxAsRelease040Does() throws IOException {
+    TopicKind<First> kind = TopicKind.of("chat", Codecs.forType(First.class));
+    Codec<TopicMessage> codec = kind.getActorKind().messageCodec();
+    TopicMessage append = kind.createAppend(new First("hi"));
+    MessageSchema schema = MessageSchema.of(codec, append);
+
+    byte[] stored = schema.removeSuffix(Codecs.toBytes(codec, append));
+
+    assertThat(stored).isEqualTo(readFixture("append"));
+    assertThat(MessageSchema.fromBytes(schema.toBytes()).restoreSuffix(stored))
+        .isEqualTo(Codecs.toBytes(codec, append));
   }
 }

@@ -1,6 +1,7 @@
 package io.kinetra.store;
 
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.MessageSchema;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ final class Outbox {
     Outbox outbox = new Outbox();
     WireReader reader = new WireReader().wrap(bytes);
     outbox.wakeMillis = reader.readSignedVarLong();
-    List<byte[]> schemas = new ArrayList<>(1);
+    List<MessageSchema> schemas = new ArrayList<>(1);
     while (reader.getRemaining() > 0) {
       outbox.addStream(OutboxStream.read(reader, schemas));
     }

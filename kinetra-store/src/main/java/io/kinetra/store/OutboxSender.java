@@ -13,7 +13,7 @@ import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.Tracing;
 import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.InputOutcome;
-import io.kinetra.core.codec.StoredValues;
+import io.kinetra.core.codec.MessageSchema;
 import io.kinetra.core.codec.StreamStamp;
 import java.util.ArrayList;
 import java.util.List;
@@ -230,11 +230,9 @@ final class OutboxSender {
       state.getOutbox().addStream(stream);
     }
     stream.checkRoom(isInDurableMessage || isReportingFailure);
+    MessageSchema schema = MessageSchema.of(target.kind().messageCodec(), message);
     stream.addMessage(
-        payload,
-        StoredValues.getSchema(target.kind().messageCodec()),
-        persistChange(),
-        Tracing.getTrace(activation));
+        schema.removeSuffix(payload), schema, persistChange(), Tracing.getTrace(activation));
     armSweep();
   }
 
@@ -363,7 +361,7 @@ final class OutboxSender {
         new StreamStamp(stream.id, 0, 0, header, message == null ? null : message.trace()),
         message == null
             ? NO_PAYLOAD
-            : message.isRestored() ? message.encodeWithSchema() : message.payload(),
+            : message.isRestored() ? message.encodeWithSchema() : message.getPayload(),
         outcome -> {
           claim.backgroundCallCount--;
           runStep(() -> handleOutcome(stream, header, outcome));
@@ -468,23 +466,23 @@ final class OutboxSender {
    */
   private void failFirstMessage(OutboxStream stream, InputOutcome outcome) {
     OutboxStream.Message message = stream.removeFirstMessage();
+    byte[] payload = message.getPayload();
     stream.isWaiting = true;
     stream.barrierVersion = persistChange();
     Outcome<?> failure = InputAck.toFailure(outcome);
     Refusal reason =
         failure instanceof Outcome.Refused<?> refused ? refused.reason() : Refusal.UNAVAILABLE;
     gate.addOutput(
-        () ->
-            activation.dropMessage(stream.target, message.payload(), reason, outcome.getMessage()),
+        () -> activation.dropMessage(stream.target, payload, reason, outcome.getMessage()),
         null,
-        message.payload().length);
+        payload.length);
     isReportingFailure = true;
     host.handleDeliveryFailure(
         new DeliveryFailure(
             stream.target.kind().name(),
             stream.target.getName(),
-            message.payload(),
-            message.schema(),
+            payload,
+            message.schema().getSchema(),
             failure));
     isReportingFailure = false;
   }

@@ -3,6 +3,7 @@ package io.kinetra.store;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.core.actor.RawCodec;
+import io.kinetra.core.codec.MessageSchema;
 import io.kinetra.core.codec.TraceParent;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -17,18 +18,27 @@ import org.jspecify.annotations.Nullable;
 final class OutboxStream {
   /**
    * {@code version} is that of the sender's state which first contains the message, or 0 if it was
-   * restored. The trace is not stored.
+   * restored. The trace is not stored. {@code storedPayload} lacks the suffix of {@code schema}.
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record Message(
-      long sequence, byte[] payload, byte[] schema, long version, @Nullable TraceParent trace) {
+      long sequence,
+      byte[] storedPayload,
+      MessageSchema schema,
+      long version,
+      @Nullable TraceParent trace) {
     /** Returns whether another release may have encoded it. */
     boolean isRestored() {
       return version == 0;
     }
 
+    byte[] getPayload() {
+      return schema.restoreSuffix(storedPayload);
+    }
+
     byte[] encodeWithSchema() {
-      WireWriter writer = new WireWriter().writeBytes(schema);
+      byte[] payload = getPayload();
+      WireWriter writer = new WireWriter().writeBytes(schema.getSchema());
       writer.writeRawBytes(payload, 0, payload.length);
       return writer.toByteArray();
     }
@@ -137,17 +147,18 @@ final class OutboxStream {
     }
   }
 
-  void addMessage(byte[] payload, byte[] schema, long version, @Nullable TraceParent trace) {
-    Message message = new Message(nextSequence++, payload, schema, version, trace);
+  void addMessage(
+      byte[] storedPayload, MessageSchema schema, long version, @Nullable TraceParent trace) {
+    Message message = new Message(nextSequence++, storedPayload, schema, version, trace);
     messages.add(message);
     unsentMessages.add(message);
-    byteCount += payload.length;
+    byteCount += storedPayload.length;
     isIdle = false;
   }
 
   Message removeFirstMessage() {
     Message message = messages.remove();
-    byteCount -= message.payload().length;
+    byteCount -= message.storedPayload().length;
     return message;
   }
 
@@ -164,18 +175,19 @@ final class OutboxStream {
         .writeVarLong(messages.size());
     for (Message message : messages) {
       int index = 0;
-      while (index < schemas.size() && !Arrays.equals(schemas.get(index), message.schema())) {
+      while (index < schemas.size()
+          && !Arrays.equals(schemas.get(index), message.schema().toBytes())) {
         index++;
       }
-      writer.writeBytes(message.payload()).writeVarLong(index);
+      writer.writeBytes(message.storedPayload()).writeVarLong(index);
       if (index == schemas.size()) {
-        schemas.add(message.schema());
-        writer.writeBytes(message.schema());
+        schemas.add(message.schema().toBytes());
+        writer.writeBytes(message.schema().toBytes());
       }
     }
   }
 
-  static OutboxStream read(WireReader reader, List<byte[]> schemas) {
+  static OutboxStream read(WireReader reader, List<MessageSchema> schemas) {
     OutboxStream stream =
         new OutboxStream(reader.readString(), reader.readString(), reader.readLong());
     stream.sessionId = reader.readLong();
@@ -186,7 +198,7 @@ final class OutboxStream {
       byte[] payload = reader.readBytes();
       int index = reader.readVarInt("schema index", schemas.size());
       if (index == schemas.size()) {
-        schemas.add(reader.readBytes());
+        schemas.add(MessageSchema.fromBytes(reader.readBytes()));
       }
       stream.addMessage(payload, schemas.get(index), 0, null);
     }

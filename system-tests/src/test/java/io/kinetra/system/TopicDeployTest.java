@@ -16,6 +16,8 @@ import io.kinetra.store.DurableKind;
 import io.kinetra.store.InMemoryCheckpointStore;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +41,15 @@ class TopicDeployTest {
 
   record WithDebt(long coins, long gems, long debt) {}
 
+  /** Its schema has more than 256 bytes, a full outbox's share of each message. */
+  record LongNamedGift(
+      long coins,
+      long gems,
+      long firstComponentWithAVeryLongNameThatMakesTheEncodedSchemaLarger,
+      long secondComponentWithAVeryLongNameThatMakesTheEncodedSchemaLarger,
+      long thirdComponentWithAVeryLongNameThatMakesTheEncodedSchemaLarger,
+      long fourthComponentWithAVeryLongNameThatMakesTheEncodedSchemaLarger) {}
+
   enum Storage {
     MEMORY,
     PERSISTENT,
@@ -59,6 +70,7 @@ class TopicDeployTest {
   private Storage storage = Storage.PERSISTENT;
   private Class<?>[] typesByNode;
   private SimulatedCluster cluster;
+  private List<?> durableEvents = List.of(new Gift(500, 0));
   private int maxWireVersion = WireVersions.NEWEST;
 
   /** While false, no node has the topic, so a durable append stays in its outbox. */
@@ -83,8 +95,9 @@ class TopicDeployTest {
             Codecs.BOOLEAN,
             () ->
                 (context, message, reply) -> {
-                  context.tellDurably(
-                      topic.getRef("ann"), topic.createAppend(type.cast(new Gift(500, 0))));
+                  for (Object event : durableEvents) {
+                    context.tellDurably(topic.getRef("ann"), topic.createAppend(type.cast(event)));
+                  }
                   reply.send(true);
                 })
         .toKind();
@@ -249,5 +262,21 @@ class TopicDeployTest {
               node, (system, callback) -> system.askOnce(PROBE.getRef("a"), key, append, callback));
       assertThat(((Outcome.Ok<Boolean>) outcome).value()).isEqualTo(wireVersion == WireVersions.V7);
     }
+  }
+
+  @Test
+  void countsTheSchemaOfNoDurableAppendAgainstTheOutboxLimit() {
+    durableEvents = Collections.nCopies(1_000, new LongNamedGift(500, 0, 0, 0, 0, 0));
+    hasTopic = false;
+    startCluster(LongNamedGift.class);
+
+    assertThat(cluster.ask(0, createSenderKind(LongNamedGift.class).getRef("match"), true))
+        .isInstanceOf(Outcome.Ok.class);
+    hasTopic = true;
+    restartCluster(LongNamedGift.class);
+
+    TopicKind<?> kind = createTopicKind(LongNamedGift.class);
+    var end = (Outcome.Ok<EventPage>) cluster.ask(0, kind.getRef("ann"), TopicMessage.Read.END);
+    assertThat(end.value().start().offset()).isEqualTo(1_000);
   }
 }

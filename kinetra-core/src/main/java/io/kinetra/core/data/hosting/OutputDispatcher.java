@@ -347,15 +347,19 @@ final class OutputDispatcher extends DataComponent {
         && kinds.canHost(call.getTarget().key())) {
       new LocalCreation(context, kinds, router, call).tryClaim();
     } else {
-      if (needsPlainPayload(call)) {
-        call.payload =
-            CanonicalBytes.convertValue(
-                call.payload, call.getTarget().kind().messageCodec(), CanonicalBytes.Form.PLAIN);
-      }
+      convertKeyedPayload(call);
       router.sendRequest(call, placement.starts.takeFlags(source));
       if (call.type == Call.Type.ASK) {
         observe(source, call.getTarget());
       }
+    }
+  }
+
+  private void convertKeyedPayload(Call<?> call) {
+    if (needsPlainPayload(call)) {
+      call.payload =
+          CanonicalBytes.convertValue(
+              call.payload, call.getTarget().kind().messageCodec(), CanonicalBytes.Form.PLAIN);
     }
   }
 
