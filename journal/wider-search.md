@@ -30,8 +30,8 @@ Independent tests found K1 to K16 on paths that no generated schedule reached. T
 **A node crashed during the upgrade from 6 to 7.** A holder got its host's demotion before the view that activates version 7, and the encoding of its answer threw. The answer to a successor query had the same defect, and has no test.
 Both answers are now encoded with the version that their request proves. `scenarios/regressions/demotion-precedes-wire-version.yaml` failed 8 of 8 seeds without the fix.
 
-**Three schedules report states lost after a stop at its timeout**; see [the open failures](open-failures/README.md). The generator first drew timeouts from 2 ms, which no node accepts, and seed 2 of `replicated-inputs.yaml` failed at 12 ms.
-It now draws from the lowest `node.drain_timeout`, 100 ms, with which that seed passes. Its loss also occurs at 100 ms with 5 ms of latency, and stays open as `empty-nodes-stop-before-demotion`.
+**Three schedules reported states lost after a stop at its timeout**; see [the open failures](open-failures/README.md). The generator first drew timeouts from 2 ms, which no node accepts, and seed 2 of `replicated-inputs.yaml` failed at 12 ms.
+It now draws from the lowest `node.drain_timeout`, 100 ms, with which that seed passes. Its loss also occurs at 100 ms with 5 ms of latency, as `scenarios/regressions/empty-nodes-stop-before-demotion.yaml`, which has since been fixed.
 
 A host whose only possible holder is full loses its whole pair, and then needs the store for every name. One traced run stayed so for 29 s.
 
