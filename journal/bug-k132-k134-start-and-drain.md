@@ -13,8 +13,9 @@
 **The other timers.** A drain also deferred the retry of an overdue check of a claim, so a busy actor refused requests after the store had recovered. It is a `StoreClaim.Task` too
 (`DrainClaimCheckTest`). The rest were read, not tested: they run under a hold of messages, which suspends the deferral, or their work continues after the move.
 
-**Open.** An `onStart` that saves another value each time and stops still restarts for good. The runtime would have to count the successors to which a message has passed. `OutboxProgressTest` has the expected failure.
+**Another value in each start.** That `onStart` still ran 877 times in 30 s. Now any stop in an `onStart` on demand refuses the waiting durable messages, so their senders back off and log it.
+Other messages still pass to the successor, which may accept them. A first attempt refused only in a dormant actor, which missed the receiver that has yet to open a session.
 
 **Test.** `OutboxProgressTest` and `DrainCopyTest`.
 
-**Cost.** Such an `onStart` waits for up to 0.2 s. A dormant actor keeps its encoded value until `onStart`. No format changes.
+**Cost.** Such an `onStart` waits for up to 0.2 s. A dormant actor keeps its encoded value until `onStart`. A durable message arrives 0.5 s later if one `onStart` changes the state and stops, and the next does not. No format changes.

@@ -1,5 +1,7 @@
 package io.kinetra.store;
 
+import static io.kinetra.core.actor.StoreClaim.STOPPED_AT_START;
+
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
@@ -30,8 +32,6 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     /** A callback has thrown, and only the changes of earlier ones are still written. */
     FAILING
   }
-
-  private static final String STOPPED_AT_START = "the actor has stopped in onStart";
 
   private record HeldMessage<M, R>(M message, Reply<R> reply) {}
 
@@ -264,6 +264,10 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
   void handleInput(NumberedInput<M, R> input) {
     if (isDormant && input.needsActor(state.getSessions())) {
       endDormancy();
+      if (claim.hasStoppedInStart && input.isFromActor()) {
+        input.refuseTransmission(Refusal.START_FAILED, STOPPED_AT_START);
+        return;
+      }
       if (isHoldingMessages()) {
         input.refuseTransmission(Refusal.UNAVAILABLE, "the actor is starting");
         return;
@@ -353,6 +357,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
       if (state.getVersion() == demandStartVersion) {
         stopAfterRefusals();
       } else {
+        claim.hasStoppedInStart = demandStartVersion >= 0;
         getStopSequence().addStopOutput();
       }
     }

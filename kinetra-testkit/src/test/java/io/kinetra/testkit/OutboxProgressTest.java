@@ -197,12 +197,65 @@ class OutboxProgressTest {
     assertBackoffAfterStopInStart(false, context -> context.persist(new long[1]));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backsOffAReceiverThatSavesAnotherStateAndStopsInEachStart(boolean isReplicated) {
+    assertBackoffAfterStopInStart(
+        isReplicated, context -> context.persist(new long[] {0, callbackCount}));
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "K132: nothing counts the successors to which a waiting message has passed",
-      withExceptions = AssertionError.class)
-  void backsOffAReceiverThatSavesAnotherStateAndStopsInEachStart() {
-    assertBackoffAfterStopInStart(false, context -> context.persist(new long[] {0, callbackCount}));
+  void backsOffAReceiverThatAlsoSetsANearReminderInEachStart() {
+    assertBackoffAfterStopInStart(
+        false,
+        context -> {
+          context.persist(new long[] {0, callbackCount});
+          context.setReminder("next", context.getWallTime().plusSeconds(1));
+        },
+        /* wakeUpCount= */ 30);
+  }
+
+  @Test
+  void backsOffAStoppedReceiverWithASessionThatSavesAndStopsInEachStart() {
+    start(false);
+    Script finish =
+        context -> {
+          CREDIT.accept(context);
+          context.stop();
+          actors.startScript =
+              successor -> {
+                callbackCount++;
+                successor.persist(new long[] {1, callbackCount});
+                successor.stop();
+              };
+        };
+
+    actors.ask("ann", createSender("match", finish, 2));
+    actors.runSeconds(30);
+
+    assertThat(callbackCount).isBetween(1, 9);
+    assertThat(actors.cluster.getEvents().getApplicationFailures().toString())
+        .contains("has failed a durable message", "has stopped in onStart");
+  }
+
+  @Test
+  void deliversADurableMessageAfterAStartThatDeletesAnExpiredState() {
+    start(false);
+    actors.ask("match", CREDIT.andThen(CREDIT).andThen(DurableContext::stop)::accept);
+    actors.runSeconds(1);
+    actors.startScript =
+        context -> {
+          if (context.getState()[0] == 2) {
+            context.deleteState();
+            context.stop();
+          }
+        };
+
+    actors.ask("ann", createSender("match", CREDIT, 1));
+    actors.runSeconds(1);
+
+    assertThat(actors.readBalance("match")).isOne();
+    assertThat(actors.cluster.getEvents().getApplicationFailures()).isEmpty();
   }
 
   @Test
@@ -222,6 +275,11 @@ class OutboxProgressTest {
   }
 
   private void assertBackoffAfterStopInStart(boolean isReplicated, Script change) {
+    assertBackoffAfterStopInStart(isReplicated, change, /* wakeUpCount= */ 0);
+  }
+
+  /** {@code wakeUpCount} is the most starts that the receiver's own reminders cause in 30 s. */
+  private void assertBackoffAfterStopInStart(boolean isReplicated, Script change, int wakeUpCount) {
     start(isReplicated);
     actors.startScript =
         context -> {
@@ -235,7 +293,7 @@ class OutboxProgressTest {
     actors.ask("ann", createSender("match", CREDIT, 1));
     actors.runSeconds(30);
 
-    assertThat(callbackCount).isLessThan(10);
+    assertThat(callbackCount).isLessThan(10 + wakeUpCount);
     assertThat(actors.cluster.getEvents().getApplicationFailures().toString())
         .contains("has failed a durable message", "has stopped in onStart");
     actors.startScript = context -> {};

@@ -192,7 +192,7 @@ public final class NumberedInput<M, R> implements Reply<R> {
     return activation.equals(scope);
   }
 
-  boolean isFromActor() {
+  public boolean isFromActor() {
     return header.origin() == InputHeader.Origin.ACTOR;
   }
 

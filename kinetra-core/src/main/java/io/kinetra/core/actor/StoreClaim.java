@@ -22,6 +22,12 @@ public final class StoreClaim implements ActorLocal {
   /** The callback of a timer that may passivate the actor. It waits while saves are in doubt. */
   public interface IdleTask extends Runnable {}
 
+  /** The detail of a refusal after an {@code onStart} on demand has stopped the actor. */
+  public static final String STOPPED_AT_START = "the actor has stopped in onStart";
+
+  /** Whether such an {@code onStart} has also changed the state, so that a successor may run. */
+  public boolean hasStoppedInStart;
+
   /** Whether one of the activation's migration holds waits for a write. */
   public boolean isHoldingMigration;
 

@@ -14,6 +14,8 @@ import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.StateArrival;
 import io.kinetra.core.actor.StateTypes;
+import io.kinetra.core.actor.StoreClaim;
+import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.IncrementalTask;
@@ -342,6 +344,27 @@ final class Activations extends DataComponent {
   /** Refuses what is left in the mailbox of an actor that has ended. */
   void refuseMessages(HostedActor actor, Outcome.Refused<?> refusal) {
     takeMessages(actor).forEach(message -> inbound.refuse(message, refusal));
+  }
+
+  /**
+   * Refuses the durable messages that wait for {@code actor}, which has stopped in {@code onStart}.
+   * Each successor may stop too, so their senders must back off before they start the next.
+   */
+  void refuseDurableMessages(HostedActor actor) {
+    ActorMailbox mailbox = actor.mailbox;
+    if (mailbox != null) {
+      mailbox.removeMessages(
+          message -> {
+            InputHeader header = message.getInputHeader();
+            return header != null && header.origin() == InputHeader.Origin.ACTOR;
+          },
+          message -> {
+            mailboxes.release(actor, message);
+            inbound.refuse(
+                ((Delivery) message).toBuffered(cluster.getState(), message.queuedNanos),
+                new Outcome.Refused<>(Refusal.START_FAILED, StoreClaim.STOPPED_AT_START));
+          });
+    }
   }
 
   /** Empties the mailbox of an actor that has ended, and returns the messages among its inputs. */

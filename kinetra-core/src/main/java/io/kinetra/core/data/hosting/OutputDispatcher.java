@@ -291,6 +291,9 @@ final class OutputDispatcher extends DataComponent {
       state = export.getSentState();
       types = export.getTypes();
     }
+    if (claim.hasStoppedInStart) {
+      activations.refuseDurableMessages(actor);
+    }
     activations.end(
         actor,
         stopped.reason(),
