@@ -343,11 +343,7 @@ final class OutputDispatcher extends DataComponent {
       inheritances.decideLoss(call);
     } else if (call.type == Call.Type.EFFECT) {
       effects.start(call);
-    } else if (call.type == Call.Type.CREATE_LOCALLY
-        && cluster.isLeased()
-        && !cluster.isDraining()
-        && router.canEncode(call.getTarget().key())
-        && kinds.canHost(call.getTarget().key())) {
+    } else if (call.type == Call.Type.CREATE_LOCALLY && canCreateLocally(call.getTarget().key())) {
       new LocalCreation(context, kinds, router, call).tryClaim();
     } else {
       convertKeyedPayload(call);
@@ -356,6 +352,13 @@ final class OutputDispatcher extends DataComponent {
         observe(source, call.getTarget());
       }
     }
+  }
+
+  private boolean canCreateLocally(ActorKey key) {
+    return cluster.isLeased()
+        && !cluster.isDraining()
+        && router.canEncode(key)
+        && kinds.canHost(key);
   }
 
   private void convertKeyedPayload(Call<?> call) {
