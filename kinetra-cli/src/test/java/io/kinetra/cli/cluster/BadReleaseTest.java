@@ -108,6 +108,21 @@ class BadReleaseTest {
     waitForCompleteRounds(load);
   }
 
+  private void removeKind(CompletableFuture<Void> load) throws Exception {
+    String output = deployToOneNode(WalletReleases.Renamed.class);
+    assertThat(output).contains("no longer has durable kind 'wallet'", "--remove-kind wallet");
+    rollBack(output, load);
+    runCommand(
+        ExitStatus.SUCCESS,
+        "restart 0 --watch=0s --remove-kind=wallet --app="
+            + writeRelease(WalletReleases.Renamed.class));
+    assertThat(queryMembers().findValuesAsText("application_version")).contains("Renamed");
+    runCommand(
+        ExitStatus.SUCCESS,
+        "restart 0 --watch=0s --app=" + writeRelease(WalletReleases.Good.class));
+    waitForCompleteRounds(load);
+  }
+
   @Test
   void stopsEachAtItsFirstNodeAndLosesNothingInTheRollback() throws Exception {
     try {
@@ -144,18 +159,7 @@ class BadReleaseTest {
             .containsPattern("kinetra_kind_failed_starts_total.kind=.wallet.. [1-9]");
         rollBack(output, load);
 
-        output = deployToOneNode(WalletReleases.Renamed.class);
-        assertThat(output).contains("no longer has durable kind 'wallet'", "--remove-kind wallet");
-        rollBack(output, load);
-        runCommand(
-            ExitStatus.SUCCESS,
-            "restart 0 --watch=0s --remove-kind=wallet --app="
-                + writeRelease(WalletReleases.Renamed.class));
-        assertThat(queryMembers().findValuesAsText("application_version")).contains("Renamed");
-        runCommand(
-            ExitStatus.SUCCESS,
-            "restart 0 --watch=0s --app=" + writeRelease(WalletReleases.Good.class));
-        waitForCompleteRounds(load);
+        removeKind(load);
 
         output = deployToOneNode(WalletReleases.Reordered.class);
         assertThat(output).contains("messages of kind 'wallet'", "'coins'", "'fee'");
