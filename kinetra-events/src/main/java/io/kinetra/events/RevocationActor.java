@@ -46,6 +46,12 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
    */
   private static final long SKIPPED_VERSION_COUNT = 1L << 28;
 
+  /**
+   * The state's version exceeds the published one by this, because a successor of release 0.4.0
+   * skips no versions.
+   */
+  private static final long RESERVED_VERSION_COUNT = 1L << 20;
+
   private static final Duration SAVE_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_NAMED_GATEWAY_COUNT = 64;
 
@@ -64,12 +70,16 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
   public void onStart(DurableContext<Entries, Command, Entries> context, StartReason reason) {
     Entries state = context.getState();
     if (reason == StartReason.MIGRATED) {
+      if (state.version() > 0) {
+        // A predecessor of release 0.4.0 has published the state's own version.
+        context.setState(createState(state.version(), state.entries(), state.gateways()));
+      }
       saveUntilDurable(context);
     } else {
       savedGateways.addAll(state.gateways());
       if (state.version() > 0) {
         context.persist(
-            new Entries(
+            createState(
                 state.version() + SKIPPED_VERSION_COUNT, state.entries(), state.gateways()));
       }
     }
@@ -84,6 +94,15 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
     }
   }
 
+  private static Entries createState(
+      long publishedVersion, List<Entry> entries, List<GatewayId> gateways) {
+    return new Entries(publishedVersion + RESERVED_VERSION_COUNT, entries, gateways);
+  }
+
+  private static long getPublishedVersion(Entries state) {
+    return state.version() == 0 ? 0 : state.version() - RESERVED_VERSION_COUNT;
+  }
+
   @Override
   public void onMessage(
       DurableContext<Entries, Command, Entries> context, Command command, Reply<Entries> reply) {
@@ -91,7 +110,9 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
       Entries state = context.getState();
       reply.send(
           new Entries(
-              state.version(), read.includesEntries() ? state.entries() : List.of(), List.of()));
+              getPublishedVersion(state),
+              read.includesEntries() ? state.entries() : List.of(),
+              List.of()));
     } else if (command instanceof Confirm confirm) {
       handleConfirm(context, confirm, reply);
     } else {
@@ -104,7 +125,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
       Revocations.Revocation revocation,
       Reply<Entries> reply) {
     Entries state = context.getState();
-    Entry added = new Entry(state.version() + 1, context.getWallTime(), revocation);
+    Entry added = new Entry(getPublishedVersion(state) + 1, context.getWallTime(), revocation);
     List<Entry> entries = new ArrayList<>(state.entries());
     if (revocation instanceof Revocations.LiftBan lift) {
       // The ban goes at once, because it would outlast the entry that lifts it.
@@ -125,7 +146,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
       reply.refuse(Refusal.OVERLOADED, "the list is full with entry count=" + entries.size());
       return;
     }
-    Entries changed = new Entries(added.version(), entries, state.gateways());
+    Entries changed = createState(added.version(), entries, state.gateways());
     if (state.version() == 0) {
       context.persist(changed); // A successor skips no versions after the initial state.
     } else {
@@ -151,7 +172,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
         ? state.gateways().stream()
             .mapToLong(gateway -> confirmedVersions.getOrDefault(gateway, 0L))
             .min()
-            .orElse(state.version())
+            .orElse(getPublishedVersion(state))
         : 0;
   }
 
@@ -175,7 +196,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
       confirm.endedGateways().forEach(confirmedVersions::remove);
       if (state.version() == 0) {
         // So the initial state shows that no gateway has an unsaved registration.
-        state = new Entries(1, state.entries(), gateways);
+        state = createState(1, state.entries(), gateways);
         context.persist(state);
         context.publish(new Entries(1, List.of(), List.of()));
       } else {
@@ -188,7 +209,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
     sendConfirmedReplies(state);
     // A new gateway checks the others too, so that ended ones go without any revocation.
     List<GatewayId> suspects =
-        isNew ? state.gateways() : listLaggingGateways(state, state.version());
+        isNew ? state.gateways() : listLaggingGateways(state, getPublishedVersion(state));
     int firstIndex =
         context.getRandom().nextInt(Math.max(1, suspects.size() - MAX_NAMED_GATEWAY_COUNT + 1));
     List<GatewayId> namedGateways =
@@ -197,7 +218,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
     if (!savedGateways.contains(confirm.gateway())) {
       namedGateways.add(confirm.gateway());
     }
-    reply.send(new Entries(state.version(), List.of(), namedGateways));
+    reply.send(new Entries(getPublishedVersion(state), List.of(), namedGateways));
   }
 
   /** A successor waits only for the gateways in the store, so a failed write is repeated. */
@@ -209,7 +230,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
             saveTimer.cancel();
             saveTimer = context.schedule(SAVE_RETRY_DELAY, () -> saveUntilDurable(context));
           } else {
-            savedVersion = Math.max(savedVersion, saved.version());
+            savedVersion = Math.max(savedVersion, getPublishedVersion(saved));
             savedGateways.addAll(saved.gateways());
             savedGateways.retainAll(new LinkedHashSet<>(context.getState().gateways()));
             sendConfirmedReplies(context.getState());

@@ -124,6 +124,15 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
       appliedVersion = state.version(); // No player has been admitted so far.
     }
     applyToSessions(state);
+    // A ban at or below appliedVersion returns if a crash has lost the LiftBan after it.
+    replacement.forEach(
+        (player, found) -> {
+          if (isActive(found.longest())) {
+            Result.Refused refusal =
+                new Result.Refused(Reason.FORBIDDEN, getMessage(found.longest()));
+            enforce(state.version(), player, session -> session.disconnect(refusal));
+          }
+        });
   }
 
   @Override
@@ -160,19 +169,18 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
       }
       if (entry.revocation() instanceof Revocations.Disconnect) {
         Result.Refused refusal = new Result.Refused(Reason.FORBIDDEN, getMessage(entry));
-        enforce(entry, session -> session.disconnect(refusal));
+        enforce(
+            entry.version(), entry.revocation().player(), session -> session.disconnect(refusal));
       } else if (entry.revocation() instanceof Revocations.RevokeGrant grant) {
         grantCounters.incrementAndGet(getCounterIndex(grant.player(), grant.actor()));
-        enforce(entry, session -> session.revokeGrants(grant.actor()));
+        enforce(entry.version(), grant.player(), session -> session.revokeGrants(grant.actor()));
       }
     }
     appliedVersion = entries.version();
   }
 
-  private void enforce(Revocations.Entry entry, Consumer<ClientSession> action) {
-    enforcements.add(
-        new Enforcement(
-            entry.version(), sessions.forEachSession(entry.revocation().player(), action)));
+  private void enforce(long version, String player, Consumer<ClientSession> action) {
+    enforcements.add(new Enforcement(version, sessions.forEachSession(player, action)));
   }
 
   private long getEnforcedVersion() {
