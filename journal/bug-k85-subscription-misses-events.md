@@ -13,3 +13,11 @@
 **Cost.** Requests and inputs directly after a subscription wait for one read of the topic, and for its hook.
 
 **Rejected.** Times in the log. Two machines cannot compare them exactly, so an event that precedes the subscription would be delivered, or cause a gap. An unrelated writer's event within the first round trip is concurrent, and may still precede the start.
+
+## Later finds
+
+An independent, model-run test found both, and `SubscriptionStartTest` shows them.
+
+**Held tells were dropped** if the socket ended, because the close passed the gate. The gate now releases its frames on `LEAVE`, before the client's close frame, and when the socket ends.
+
+**A slow hook hid a late start.** The 1 s began after the hook. `EventChannel` now counts it from the `SUBSCRIBE`.

@@ -12,10 +12,13 @@ import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.protocol.ClientFrame;
 import io.kinetra.protocol.GatewayFrame;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client subscribes, and causes an event without waiting for the position. */
 @Timeout(60)
@@ -24,6 +27,7 @@ class SubscriptionStartTest implements GatewayApplication {
   private static final TopicKind<String> GUILD = TopicKind.of("guild", Codecs.STRING);
 
   private final CompletableFuture<Boolean> decision = new CompletableFuture<>();
+  private final CompletableFuture<String> saidText = new CompletableFuture<>();
   private final EmbeddedCluster cluster = new EmbeddedCluster(1, this);
   private final KinetraNode node = cluster.startAll(builder -> builder).get(0);
   private final TestBinarySocket socket =
@@ -40,7 +44,15 @@ class SubscriptionStartTest implements GatewayApplication {
 
   @Override
   public void configureRoutes(Routes routes) {
-    routes.exposeTopic(CHAT).addJsonMethod("say", String.class, (call, text) -> text);
+    routes
+        .exposeTopic(CHAT)
+        .addJsonMethod(
+            "say",
+            String.class,
+            (call, text) -> {
+              saidText.complete(text);
+              return text;
+            });
     routes.exposeTopic(GUILD).authorizeWith(access -> decision);
   }
 
@@ -69,6 +81,35 @@ class SubscriptionStartTest implements GatewayApplication {
         assertThat(socket.takeFrame(GatewayFrame.Event.class).channel()).isEqualTo(channel);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handlesAHeldTellIfTheSocketEnds(boolean hasCloseFrame) throws Exception {
+    socket.send(
+        createSubscribe(1, "guild/a"),
+        new ClientFrame.Request(1, ClientFrame.Operation.TELL, "chat/a", "say", toBytes("'bye'")));
+    if (hasCloseFrame) {
+      socket.sendClose();
+    } else {
+      socket.abort();
+    }
+
+    assertThat(saidText).succeedsWithin(Duration.ofSeconds(20)).isEqualTo("bye");
+  }
+
+  @Test
+  void beginsWithAGapAfterASlowHook() throws Exception {
+    socket.send(createSubscribe(1, "guild/a"));
+    EmbeddedCluster.waitUntil(() -> decision.getNumberOfDependents() > 0);
+    EmbeddedCluster.waitUntil(
+        () ->
+            node.ask(GUILD.getRef("a"), GUILD.createAppend("invitation")).join()
+                instanceof Outcome.Ok);
+    Thread.sleep(1_100);
+    decision.complete(true);
+
+    assertThat(socket.takeFrame(GatewayFrame.Position.class).isGap()).isTrue();
   }
 
   @Test

@@ -148,6 +148,10 @@ final class TestBinarySocket implements WebSocket.Listener {
     return frames.remove();
   }
 
+  void sendClose() {
+    socket.sendClose(WebSocket.NORMAL_CLOSURE, "").join();
+  }
+
   void abort() {
     socket.abort();
   }

@@ -117,6 +117,11 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     }
   }
 
+  @Override
+  void handleInputEnd() {
+    subscriptionGate.releaseFrames(/* isForced= */ true);
+  }
+
   private void handleHeldFrame(ClientFrame frame) {
     try {
       if (!hasLeft && !isClosing()) {

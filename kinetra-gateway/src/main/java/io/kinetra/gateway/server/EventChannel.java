@@ -10,10 +10,16 @@ import io.kinetra.gateway.route.TopicAccess;
 import io.kinetra.protocol.ClientFrame;
 import io.kinetra.protocol.GatewayFrame;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One subscription to a topic. Its events wait in the topic's log for the socket and the grant. */
 final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<EventFanOut.Event> {
+  /** A later start is a gap, because other clients' events may precede it. */
+  private static final long MAX_START_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
+
   private record Membership(
       Target<?, ?> target,
       EventFanOut<?> fanOut,
@@ -22,14 +28,17 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
   private final ClientFrame.Subscribe frame;
   private @Nullable Membership membership;
 
-  /** Whether a later message of the client was handled before this subscription had its start. */
+  /** Whether the start came late, or after a later message of the client was handled. */
   private boolean isOvertaken;
+
+  private long startDeadlineNanos = NO_DEADLINE;
 
   EventChannel(BinaryConnection connection, ClientSession session, ClientFrame.Subscribe frame) {
     super(connection, session, frame.channel(), frame.actor());
     this.frame = frame;
     if (frame.cursor().length == 0 && frame.start() == ClientFrame.Start.NEXT) {
       connection.subscriptionGate.addSubscription(this);
+      startDeadlineNanos = connection.gateway.node.getNanoTime() + MAX_START_DELAY_NANOS;
     }
   }
 
@@ -57,8 +66,14 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
         gateway.eventFeeds.acquireFanOut(access, target.ref().getName(), connection.ioThread);
     membership = new Membership(target, fanOut, fanOut.group.addSubscriber(start, this));
     if (!membership.subscriber().isStartPending()) {
-      connection.subscriptionGate.removeSubscription(this);
+      handleStart();
     }
+  }
+
+  private void handleStart() {
+    isOvertaken |= connection.gateway.node.getNanoTime() > startDeadlineNanos;
+    startDeadlineNanos = NO_DEADLINE;
+    connection.subscriptionGate.removeSubscription(this);
   }
 
   private @Nullable Cursor parseCursor() {
@@ -107,9 +122,9 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
 
   @Override
   public void sendPosition(Cursor cursor, boolean isGapInLog) {
+    handleStart();
     boolean isGap = isGapInLog || (isOvertaken && cursor.offset() > 0);
     isOvertaken = false;
-    connection.subscriptionGate.removeSubscription(this);
     if (isGap) {
       connection.gateway.metrics.gapCount.increment();
     }

@@ -62,7 +62,7 @@ final class SubscriptionGate {
     }
     heldFrames.add(frame);
     heldSize += FRAME_OVERHEAD + getSize(frame);
-    if (heldSize > MAX_HELD_SIZE) {
+    if (heldSize > MAX_HELD_SIZE || frame instanceof ClientFrame.Leave) {
       releaseFrames(/* isForced= */ true);
     }
     return true;
@@ -84,7 +84,7 @@ final class SubscriptionGate {
             || frame instanceof ClientFrame.Leave);
   }
 
-  private void releaseFrames(boolean isForced) {
+  void releaseFrames(boolean isForced) {
     while (!heldFrames.isEmpty()) {
       if (isBlocked(heldFrames.element())) {
         if (!isForced) {

@@ -85,6 +85,9 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
     return true;
   }
 
+  /** Runs before the client's close frame or the end of the socket is handled. */
+  void handleInputEnd() {}
+
   /** Returns whether the gateway has begun the close, after which it handles no message. */
   final boolean isClosing() {
     return isClosing;
@@ -95,6 +98,7 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
     if (!frame.isFinalFragment() || frame instanceof ContinuationWebSocketFrame) {
       addAggregator(context, frame);
     } else if (frame instanceof CloseWebSocketFrame) {
+      handleInputEnd();
       sendClose(WebSocketCloseStatus.NORMAL_CLOSURE.code(), "", /* cause= */ null);
       closeChannel();
     } else if (!isClosing) {
@@ -321,6 +325,7 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
+    handleInputEnd();
     super.handlerRemoved(context);
     writer.releaseBudgets();
     isClosing = true;
