@@ -13,3 +13,5 @@
 **Cost.** A raw HTTP body that begins and ends with a quote needs one of those types. A binary method no longer gets JSON text over the JSON protocol.
 
 **Rejected.** Requiring the type for every raw body. It broke an existing test, and so would break programs that follow the Javadoc of `addBinaryMethod`.
+
+**A later find.** An independent, model-run test showed that whitespace or a BOM before the quote prevented the decoding. A body of type `application/json` may now begin with them; the same test covers it. In other types they may be data: a Protobuf message often begins with 0x0A.

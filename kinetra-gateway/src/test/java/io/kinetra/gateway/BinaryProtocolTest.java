@@ -330,6 +330,16 @@ class BinaryProtocolTest implements GatewayApplication {
                 .binaryValue())
         .asString()
         .endsWith(" 22414222");
+    for (String prefix : List.of(" ", "\r\n", "\uFEFF")) { // The last is a BOM.
+      assertThat(
+              gateway
+                  .send(request, prefix + "\"CJYB\"", "Content-Type", "application/json")
+                  .parseBody()
+                  .path("value")
+                  .binaryValue())
+          .asString()
+          .endsWith(" 089601");
+    }
     for (String body : List.of("'C*YB'", "{}", "1234", "null")) {
       assertThat(json.request(call + body).path("reason").asText()).isEqualTo("malformed");
     }

@@ -30,6 +30,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -373,14 +374,29 @@ final class HttpApi {
     return response;
   }
 
+  /** Returns the index after a UTF-8 BOM and whitespace. */
+  private static int findJsonStart(byte[] body) {
+    boolean hasBom =
+        body.length >= 3
+            && body[0] == (byte) 0xEF
+            && body[1] == (byte) 0xBB
+            && body[2] == (byte) 0xBF;
+    int index = hasBom ? 3 : 0;
+    while (index < body.length && Character.isWhitespace(body[index])) {
+      index++;
+    }
+    return index;
+  }
+
   /** A route's own bytes come in such a string, or else as they are. */
   private static boolean isJsonString(FullHttpRequest request, byte[] body) {
-    if (body.length == 0 || body[0] != '"') {
-      return false;
-    }
-    CharSequence type = HttpUtil.getMimeType(request);
-    return (type == null
-            || !BINARY_TYPES.contains(type.toString().strip().toLowerCase(Locale.ROOT)))
+    String type =
+        Objects.toString(HttpUtil.getMimeType(request), "").strip().toLowerCase(Locale.ROOT);
+    // In another type, such as Protobuf without a header, leading whitespace may be data.
+    int start = type.equals("application/json") ? findJsonStart(body) : 0;
+    return start < body.length
+        && body[start] == '"'
+        && !BINARY_TYPES.contains(type)
         && new String(body, StandardCharsets.ISO_8859_1).stripTrailing().endsWith("\"");
   }
 }
