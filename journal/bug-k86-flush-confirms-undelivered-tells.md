@@ -11,3 +11,5 @@
 **Test.** `TellDeliveryTest.confirmsNoTellWhileTheHostIsUnreachable`.
 
 **Cost.** When a gateway loses its lease, a client with unconfirmed tells gets `internal_error`, and requests that the gateway has not read end as `unknown` instead of refused.
+
+**Still open.** An independent, model-run test showed that a failed host's successor answers the lookup, which confirms tells that were lost with the host (`TellDeliveryTest.confirmsNoTellToAHostThatHasFailed`, an expected failure). A fix needs the member that each tell was sent to, which the gateway does not learn. None has been tried.

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One-way messages from a gateway to a room on another node. */
 @Timeout(60)
@@ -49,6 +50,21 @@ class TellDeliveryTest {
       assertThat(socket.takeFrame(GatewayFrame.Result.class).status()).isEqualTo(Status.OK);
     }
     socket.expectGoodbye(Status.UNAVAILABLE, GatewayFrame.Action.RECONNECT);
+  }
+
+  @Test
+  @ExpectedToFail("the lookup of a flush is answered by the failed host's successor")
+  void confirmsNoTellToAHostThatHasFailed() throws Exception {
+    TestWebSocket json = gateway.openWebSocket("'player':'ann'");
+    nodes.get(0).abort();
+    json.request("'op':'tell','actor':'room/a','method':'name'");
+    EmbeddedCluster.waitUntil(
+        () ->
+            List.of(200, 404)
+                .contains(
+                    gateway.send("GET /v1/actors/room/a", "", "Kinetra-Player", "ann").status()));
+
+    assertThat(json.request("'op':'flush'").path("outcome").asText()).isEqualTo("unknown");
   }
 
   @Test
