@@ -6,8 +6,8 @@ Found by an independent, model-run test.
 
 **Cause.** The command refused only if the peers shared no kind at all with the node, and compared only the kinds of the new release.
 
-**Fix.** `RemovedKindCheck` stops at the first node that has lost a durable kind, unless `--remove-kind` names it. The printed rollback passes,
-because it names its nodes and returns to kinds that another member has. The store is not searched for states: a node of 0.4.0 or a custom store could
+**Fix.** `RemovedKindCheck` stops at the first node that has lost a durable kind, unless `--remove-kind` names it. The printed rollback has that option
+for each kind that the release has added (K125). The store is not searched for states: a node of 0.4.0 or a custom store could
 not answer.
 
 **Test.** The release `Renamed` in `BadReleaseTest`.

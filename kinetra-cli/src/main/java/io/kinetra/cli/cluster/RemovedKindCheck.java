@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
  * Stops a restart at a node that has lost a durable kind. After a renaming, all of its actors would
@@ -16,18 +18,12 @@ import java.util.Map;
 final class RemovedKindCheck {
   private final ClusterClient client;
   private final List<String> confirmedKinds;
-  private final boolean hasNamedNodes;
   private final Map<NodeAddress, JsonNode> previousSchemasByAddress = new HashMap<>();
 
   /** {@code members} run the releases from before the restart. */
-  RemovedKindCheck(
-      ClusterClient client,
-      List<NodeAddress> members,
-      List<String> confirmedKinds,
-      boolean hasNamedNodes) {
+  RemovedKindCheck(ClusterClient client, List<NodeAddress> members, List<String> confirmedKinds) {
     this.client = client;
     this.confirmedKinds = confirmedKinds;
-    this.hasNamedNodes = hasNamedNodes;
     List<JsonNode> responses = client.queryNodes(members, StateCommands.LIST_SCHEMAS, "");
     for (int index = 0; index < members.size(); index++) {
       if (responses.get(index).has("schemas")) {
@@ -43,9 +39,6 @@ final class RemovedKindCheck {
       return;
     }
     JsonNode schemas = queryNode(address, StateCommands.LIST_SCHEMAS, "").path("schemas");
-    if (hasNamedNodes && previousSchemasByAddress.containsValue(schemas)) {
-      return; // It is a rollback to the kinds that another member has kept.
-    }
     JsonNode status = queryNode(address, AdminCommands.STATUS, AdminCommands.WITHOUT_MEMBERS);
     List<String> kinds = status.at("/profile/kinds").valueStream().map(JsonNode::asText).toList();
     if (!ClusterClient.isReachable(status)) {
@@ -63,6 +56,23 @@ final class RemovedKindCheck {
                 + " continues without them");
       }
     }
+  }
+
+  /** Returns the durable kinds that a rollback of the {@code restarted} nodes would remove. */
+  SortedSet<String> listAddedKinds(List<NodeAddress> restarted) {
+    SortedSet<String> kinds = new TreeSet<>();
+    List<JsonNode> responses = client.queryNodes(restarted, StateCommands.LIST_SCHEMAS, "");
+    for (int index = 0; index < restarted.size(); index++) {
+      JsonNode previous = previousSchemasByAddress.get(restarted.get(index));
+      for (Map.Entry<String, JsonNode> entry : responses.get(index).path("schemas").properties()) {
+        if (previous == null
+            ? previousSchemasByAddress.values().stream().noneMatch(old -> old.has(entry.getKey()))
+            : !previous.has(entry.getKey())) {
+          kinds.add(entry.getKey());
+        }
+      }
+    }
+    return kinds;
   }
 
   private JsonNode queryNode(NodeAddress address, String command, String argument) {

@@ -25,6 +25,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -97,6 +98,7 @@ final class RestartCommand implements Callable<Integer> {
   private Duration timeout = Duration.ZERO;
   private Duration watchPeriod = Duration.ZERO;
   private boolean hasDrainFailed;
+  private @Nullable RemovedKindCheck kindCheck;
 
   /** The nodes that have been given the new release. */
   private final List<NodeAddress> restarted = new ArrayList<>();
@@ -155,12 +157,15 @@ final class RestartCommand implements Callable<Integer> {
   }
 
   private IOException addRollback(IOException failure, String advice) {
+    Stream<String> addedKinds =
+        kindCheck == null ? Stream.empty() : kindCheck.listAddedKinds(restarted).stream();
     return new IOException(
         failure.getMessage()
             + "\nThe restart has stopped after "
             + restarted.size()
             + (restarted.size() == 1 ? " node. " : " nodes. ")
             + advice
+            + addedKinds.map(kind -> " --remove-kind " + kind).collect(Collectors.joining())
             + restarted.stream()
                 .map(NodeAddress::toString)
                 .collect(Collectors.joining(" ", " ", "`")),
@@ -264,10 +269,8 @@ final class RestartCommand implements Callable<Integer> {
   }
 
   private NewComponentCheck createComponentCheck(ClusterClient client, List<NodeAddress> members) {
-    return new NewComponentCheck(
-        client,
-        discardsNewComponents ? List.of() : members,
-        new RemovedKindCheck(client, members, removedKinds, /* hasNamedNodes= */ !nodes.isEmpty()));
+    kindCheck = new RemovedKindCheck(client, members, removedKinds);
+    return new NewComponentCheck(client, discardsNewComponents ? List.of() : members, kindCheck);
   }
 
   private void recordDiscard(ClusterClient client) throws IOException {

@@ -119,8 +119,17 @@ class BadReleaseTest {
     assertThat(queryMembers().findValuesAsText("application_version")).contains("Renamed");
     runCommand(
         ExitStatus.SUCCESS,
-        "restart 0 --watch=0s --app=" + writeRelease(WalletReleases.Good.class));
+        "restart 0 --watch=0s --remove-kind=purse --app="
+            + writeRelease(WalletReleases.Good.class));
     waitForCompleteRounds(load);
+  }
+
+  /** Another member has the new kinds already, as in a rollback. */
+  private void assertNamedRestartKeepsKind() throws IOException {
+    String renamedOptions = " --watch=0s --app=" + writeRelease(WalletReleases.Renamed.class);
+    runCommand(ExitStatus.SUCCESS, "restart 0 --remove-kind=wallet" + renamedOptions);
+    assertThat(runCommand(ExitStatus.FAILURE, "restart 1" + renamedOptions))
+        .contains("no longer has durable kind 'wallet'");
   }
 
   @Test
@@ -181,6 +190,7 @@ class BadReleaseTest {
       runCommand(ExitStatus.SUCCESS, "down");
       assertThat(runCommand(ExitStatus.SUCCESS, "up --base-port=0"))
           .contains("wallet (3)", "z/local-0");
+      assertNamedRestartKeepsKind();
     } finally {
       isStopped = true;
 
