@@ -110,7 +110,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
   /** The node of a replicated actor keeps or passes on its state. */
   private void markSaveInDoubt() {
     if (!definition.isReplicated() && !isFailing() && !state.isUnused()) {
-      claim.isSaveInDoubt = true;
+      writer.markSaveInDoubt();
     }
   }
 

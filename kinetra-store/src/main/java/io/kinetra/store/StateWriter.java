@@ -58,6 +58,9 @@ final class StateWriter {
   /** What the latest callback with a {@code setState} has left, unless a later write has that. */
   private @Nullable EncodedVersion completed;
 
+  /** The saved state as a further version, if the store may lack it and nothing has changed it. */
+  private @Nullable EncodedVersion doubted;
+
   private @Nullable WriteSpans spans;
   private String failure = NO_ANSWER;
   private long requiredVersion;
@@ -148,7 +151,7 @@ final class StateWriter {
 
   /** Returns whether an exception of the running callback would have to wait for a write. */
   boolean hasUnsavedCallback() {
-    return pending != null || completed != null;
+    return pending != null || completed != null || doubted != null;
   }
 
   /** Makes the current version one that is written until it is durable; throws if none can be. */
@@ -171,6 +174,14 @@ final class StateWriter {
   void keepCurrentVersion() {
     if (state.getVersion() > Math.max(requiredVersion, durableVersion)) {
       setCompleted(new EncodedVersion(state.getVersion(), state.encode(), findWakeUp()));
+    }
+  }
+
+  /** Makes a move or an exception write the state again, although it is saved. */
+  void markSaveInDoubt() {
+    claim.isSaveInDoubt = true;
+    if (doubted == null && !isFrozen && isSaved()) {
+      doubted = new EncodedVersion(durableVersion + 1, state.encode(), findWakeUp());
     }
   }
 
@@ -232,6 +243,8 @@ final class StateWriter {
 
   /** Requires what the completed callbacks have left, and excludes all else from further writes. */
   void freeze() {
+    completed = completed == null && pending == null ? doubted : completed;
+    doubted = null;
     if (completed != null && isWritable(completed)) {
       setPending(completed);
       requiredVersion = completed.version();
@@ -312,6 +325,7 @@ final class StateWriter {
   }
 
   private void startNeededWrites() {
+    doubted = isSaved() ? doubted : null;
     boolean isRequired = requiredVersion > durableVersion;
     if (isRequired && migrationHold == null) {
       migrationHold = context.holdMigration();
@@ -502,7 +516,11 @@ final class StateWriter {
     durableVersion = snapshot.readVarLong();
     backgroundCallbacks = List.of();
     int flags = snapshot.readUnsignedByte();
-    claim.isSaveInDoubt = (flags & DOUBT_FLAG) != 0;
+    claim.isSaveInDoubt = false;
+    doubted = null;
+    if ((flags & DOUBT_FLAG) != 0) {
+      markSaveInDoubt();
+    }
     if ((flags & TIMER_FLAG) != 0) {
       waitStartNanos = context.getNanoTime();
       armTimer();
@@ -534,6 +552,7 @@ final class StateWriter {
       setPending(null);
     }
     claim.isSaveInDoubt = false;
+    doubted = null;
     failure = NO_ANSWER;
     isOverdue = false;
     retryNanos = Checkpoints.MIN_RETRY_NANOS;

@@ -194,9 +194,6 @@ class StoreAcceptanceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K124: an actor keeps no encoded copy of a saved state that a callback may change",
-      withExceptions = AssertionError.class)
   void keepsTheSavesOfAnActorThatThrowsBeforeTheAcceptance() throws Exception {
     startCluster(3);
     failPrimary();

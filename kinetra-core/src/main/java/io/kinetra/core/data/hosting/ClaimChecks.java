@@ -70,6 +70,9 @@ final class ClaimChecks extends DataComponent {
   /** The names that the running round has yet to check, unless a message has caused that. */
   private final ArrayDeque<ActorKey> uncheckedKeys = new ArrayDeque<>(0);
 
+  /** The actors that have been told of the doubt before an input since the last step. */
+  private final ObjectLinkedOpenHashSet<ActorKey> doubtingKeys = new ObjectLinkedOpenHashSet<>(0);
+
   /** That of the running round. Unless it is periodic, each check precedes the next message. */
   private Cause cause = Cause.PERIOD;
 
@@ -118,6 +121,13 @@ final class ClaimChecks extends DataComponent {
       mailboxes.add(actor, new Input.ClaimCheck(Cause.DOUBT, stores::openSession));
     }
     return isInDoubt;
+  }
+
+  /** The input's callback may throw, and so end the only copy of a save. */
+  private void reportDoubtBeforeInput(HostedActor actor) {
+    if (actor.activation.hasStoreClaim() && doubtingKeys.add(actor.getKey())) {
+      var unused = tryReportDoubt(actor);
+    }
   }
 
   private boolean tryObserveTakeover() {
@@ -213,6 +223,9 @@ final class ClaimChecks extends DataComponent {
     } else if (isAcceptanceDue) {
       handleAcceptance(isAcceptanceCertain);
     }
+    doubtingKeys.clear();
+    doubtingKeys.trim();
+    mailboxes.doubtListener = areSavesInDoubt() ? this::reportDoubtBeforeInput : null;
     if (cluster.getState().isMember() && acceptances.areSavesInDoubt()) {
       forwarder.probeOwnStore(); // An idle node would otherwise stay in doubt.
     }

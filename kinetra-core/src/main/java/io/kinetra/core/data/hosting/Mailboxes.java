@@ -28,6 +28,9 @@ final class Mailboxes extends DataComponent {
   /** Whether {@link #messageListener} also runs before other inputs than messages. */
   boolean isReportingAllInputs;
 
+  /** Runs before any input is queued for an actor, while the store may lack its saves. */
+  @Nullable Consumer<HostedActor> doubtListener;
+
   /** Runs before a turn is filled from the mailbox of an actor. */
   @Nullable Consumer<HostedActor> turnListener;
 
@@ -67,6 +70,9 @@ final class Mailboxes extends DataComponent {
     if (messageListener != null && (isReportingAllInputs || input instanceof Delivery)) {
       messageListener.accept(actor);
     }
+    if (doubtListener != null) {
+      doubtListener.accept(actor);
+    }
     accept(actor, input, queuedNanos);
     if (canJoinBatch(actor, input)) {
       runQueues.getBatch(actor).add(actor, input);
@@ -98,6 +104,7 @@ final class Mailboxes extends DataComponent {
   /** Returns whether a message would join the batch, and find no input of {@code queue} ahead. */
   boolean canRunAtOnce(HostedActor actor, RunQueue queue) {
     return messageListener == null
+        && doubtListener == null
         && queue.count == 0
         && runQueues.getBatch(actor).count == 0
         && actor.mailbox == null
