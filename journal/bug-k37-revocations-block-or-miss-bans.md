@@ -30,7 +30,7 @@ cannot be told from a new login, and still needs a ban.
 
 ## Test
 
-`RevocationOutageTest.acceptsABanBehindAnyNumberOfOtherRevocations` and `stopsTheGatewayBeforeAnAnswerIfTheHostEndsDuringTheOutage`, and
+`RevocationOutageTest.acceptsABanBehindAnyNumberOfOtherRevocations` and `stopsTheGatewayBeforeAnAnswerIfTheHostCrashesDuringTheOutage`, and
 `RevocationTest.disconnectsAJsonClientThatIsBetweenTwoGateways`; all fail on the parent commit. `UnsavedRegistrationTest` covers the closing of connections.
 
 The second replaces an expected failure, which required `unknown` for a gateway that never spoke again. Such a gateway now stops serving, so the answer is right.
@@ -41,3 +41,6 @@ The new test runs a real follower, and requires that it has stopped when the ans
 - After a move or a failover of the actor, revocations are applied at once, but answered up to 1.5 s later.
 - A gateway that has joined during an outage serves no player while the actor is unreachable. If the actor's host crashes, that lasts until the database returns.
 - Disconnections without a ban are limited to about 7,000 in 2 minutes. That was 15,000 without any ban, and 3,800 beside a full list of bans.
+
+**Open.** A second, model-run review found that these tests had gained a saved revocation in their setup. If only a read has preceded the outage, the actor refuses reads during it,
+and a gateway that joins does not serve within 30 s. `UnsavedRevocationOutageTest` runs every case with that setup, four of them as further expected failures.

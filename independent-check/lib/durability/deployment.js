@@ -15,7 +15,7 @@ export const listNames = (nodes) => nodes.map((node) => `node-${node}`);
 
 export class Deployment {
   version = 1;
-  /** False sets `wire.max_version` to 4; all other settings are the defaults. */
+  /** False sets `wire.max_version` to 4; all other settings but `gateway.development_mode` are the defaults. */
   hasNextWireVersion = true;
   applicationJar = APPLICATION_JAR;
   #directory;

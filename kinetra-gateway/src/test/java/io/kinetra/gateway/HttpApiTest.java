@@ -61,7 +61,10 @@ class HttpApiTest {
       value = "K27: the two bodies have one 31-bit hash",
       withExceptions = AssertionError.class)
   void refusesAnotherBodyWithTheSameHashForAKey() throws Exception {
-    postWithKey("ida", "k", "t26109");
+    TestGateway.Response first = postWithKey("ida", "k", "t26109");
+    if (first.status() != 200) {
+      throw new IllegalStateException("the first POST has status=" + first.status());
+    }
 
     assertThat(postWithKey("ida", "k", "t65200").status()).isEqualTo(409);
   }

@@ -161,6 +161,21 @@ class IssuerTokenTest {
   }
 
   @Test
+  void repeatsAFailedFirstFetchOnTheSystemClock() throws Exception {
+    publishedKeys = null;
+    builder.tokenIssuer(ISSUER, url);
+    TestGateway gateway = startGateway();
+    String token = signWithCurve(curveKey);
+    waitUntil(() -> fetchCount.get() > 0);
+    assertThat(getStatus(gateway, CALL, token)).isEqualTo(503);
+
+    publishedKeys = List.of(curveKey);
+
+    waitUntil(() -> getStatus(gateway, CALL, token) == 200);
+    assertThat(getStatus(gateway, CALL, signWithRsa(createClaims("rsa")))).isEqualTo(401);
+  }
+
+  @Test
   void ignoresAKeyThatIsPublishedForAnotherAlgorithm() throws Exception {
     publishedKeys = List.of(new RSAKey.Builder(rsaKey).algorithm(JWSAlgorithm.PS256).build());
 

@@ -278,6 +278,13 @@ class SecurityTest {
     new TestGateway(node, monitor, monitor::bindMonitoring).close();
 
     TestGateway gateway = startWithoutTokens();
+    gateway.createRoom("a");
+    assertThat(gateway.send("PUT /v1/actors/room/b", "", "Kinetra-Player", "ann").status())
+        .isEqualTo(403);
+    assertThat(gateway.send("PUT /v1/actors/room/b", "").status()).isEqualTo(200);
+    assertThat(gateway.send("GET /v1/actors/room/a", "", "Kinetra-Player", "ann").body())
+        .contains("ok")
+        .doesNotContain("host");
     for (String operation : List.of("drain", "recover", "init")) {
       assertThat(gateway.send("POST /v1/admin/" + operation, "").status()).isEqualTo(403);
     }

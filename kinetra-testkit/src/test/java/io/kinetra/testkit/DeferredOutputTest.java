@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An output of a later callback waits for the key or the session that has caused it. */
 class DeferredOutputTest {
@@ -27,9 +28,15 @@ class DeferredOutputTest {
               "bank", Codecs.LONG, Codecs.LONG, () -> (context, amount, reply) -> paymentCount++)
           .withActivationOnDemand();
 
+  private final ActorKind<Long, Long> absentKind =
+      ActorKind.of(
+          "absent", Codecs.LONG, Codecs.LONG, () -> (context, amount, reply) -> paymentCount++);
+  private int attemptCount;
+  private Outcome<?> stepOutcome;
+
   private void start(boolean isReplicated) {
     actors.definition = isReplicated ? actors.definition.withReplication() : actors.definition;
-    actors.overrides = builder -> builder.addKind(bank);
+    actors.overrides = builder -> builder.addKind(bank).addKind(absentKind);
     actors.startScript =
         context ->
             context.scheduleAtFixedRate(
@@ -121,6 +128,51 @@ class DeferredOutputTest {
 
     assertThat(askOnce(order)).asString().startsWith("Unknown").contains("no reply is retained");
     assertThat(paymentCount).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K27: an exception uses up the key, although the lookup had no effect",
+      withExceptions = AssertionError.class)
+  void freesAKeyWhoseContinuationThrowsAfterALookup() {
+    assertKeyIsFreed(/* isLookup= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K27: an exception uses up the key, although the ask had no effect",
+      withExceptions = AssertionError.class)
+  void freesAKeyWhoseContinuationThrowsAfterARefusedAsk() {
+    assertKeyIsFreed(/* isLookup= */ false);
+  }
+
+  private void assertKeyIsFreed(boolean isLookup) {
+    start(false);
+    long order =
+        actors.createMessage(
+            context -> {
+              var reply = actors.takeReply();
+              if (attemptCount++ > 0) {
+                reply.send(1L);
+              } else if (isLookup) {
+                context.lookup(bank.getRef("bank"), this::failContinuation);
+              } else {
+                context.ask(
+                    absentKind.getRef("none"), 1L, Duration.ofMillis(500), this::failContinuation);
+              }
+            });
+    askOnce(order);
+    actors.runSeconds(3);
+    if (!(isLookup ? stepOutcome instanceof Outcome.Ok : stepOutcome instanceof Outcome.Refused)) {
+      throw new IllegalStateException("unexpected stepOutcome=" + stepOutcome);
+    }
+
+    assertThat(askOnce(order)).isInstanceOf(Outcome.Ok.class);
+  }
+
+  private void failContinuation(Outcome<?> outcome) {
+    stepOutcome = outcome;
+    throw new IllegalStateException("planted");
   }
 
   @Test

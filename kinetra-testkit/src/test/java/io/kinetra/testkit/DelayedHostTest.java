@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replicated actor with a timer from a handler, on a host whose links are delayed. */
 class DelayedHostTest {
@@ -58,8 +59,34 @@ class DelayedHostTest {
     assertThat(actors.drainLosses).isEmpty();
   }
 
+  /** The delay ends within the 15 s of S7, so waiting would keep both S6 and S7. */
   @Test
-  void reportsTheTimerOfAnActorThatWouldStayUnreachable() {
+  @ExpectedToFail(
+      value = "K67: late acks move the actor after 7 s, although the delay ends in time",
+      withExceptions = AssertionError.class)
+  void keepsTheTimerThroughADelayOfTenSeconds() {
+    replicateDuringDelay(1_000, 10, () -> {});
+    actors.runSeconds(40);
+
+    assertThat(expiryCount).isOne();
+  }
+
+  @Test
+  void runsOrReportsTheTimerAfterADelayOfTenSeconds() {
+    replicateDuringDelay(1_000, 10, () -> {});
+    actors.runSeconds(40);
+
+    assertTimerRanOrWasReported();
+  }
+
+  private void assertTimerRanOrWasReported() {
+    assertThat(actors.drainLosses)
+        .hasSize(1 - expiryCount)
+        .allSatisfy(loss -> assertThat(loss).asString().contains("timers or watches ended"));
+  }
+
+  @Test
+  void answersFromAnotherHostDuringALastingDelay() {
     replicateDuringDelay(
         1_000,
         14,
@@ -68,7 +95,8 @@ class DelayedHostTest {
                 .isInstanceOfSatisfying(
                     Outcome.Ok.class,
                     ok -> assertThat(actors.cluster.findNode(ok.host())).isNotEqualTo(HOST)));
+    actors.runSeconds(40);
 
-    assertThat(actors.drainLosses).singleElement().asString().contains("timers or watches ended");
+    assertTimerRanOrWasReported();
   }
 }

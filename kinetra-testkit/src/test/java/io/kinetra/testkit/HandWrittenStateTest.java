@@ -246,7 +246,9 @@ class HandWrittenStateTest {
   }
 
   @Test
-  @ExpectedToFail("K32: a value in transformed bytes is not recognized")
+  @ExpectedToFail(
+      value = "K32: a value in transformed bytes is not recognized",
+      withExceptions = AssertionError.class)
   void holdsACompressedValueThatAHandlerIsAboutToMisread() {
     maxWireVersion = "7";
     ActorKind<String, String> kind = createKind(Wallet.class, Encoding.OPAQUE_COMPRESSED);

@@ -3,6 +3,7 @@ package io.kinetra.system;
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static io.kinetra.system.StoreFaultTest.save;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.store.JdbcCheckpointStore;
 import java.io.IOException;
@@ -13,8 +14,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +29,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Execution(ExecutionMode.CONCURRENT)
 class AbandonedLockTest {
   private static final String NAME = "locked-name";
+  private static final String LOCK_ERROR = "SQLITE_BUSY";
   private static final String SYNC_MESSAGE = "S\0\0\0\4";
   private static final String OPEN_COUNT_SQL =
       "SELECT count(*) FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND wait_event = 'ClientRead'";
@@ -86,7 +90,7 @@ class AbandonedLockTest {
       try (Connection frozen = DriverManager.getConnection(url)) {
         frozen.createStatement().execute("BEGIN IMMEDIATE");
 
-        assertThat(StoreFaultTest.trySave(store, "other", 2)).isFalse();
+        assertThatThrownBy(() -> save(store, "other", 2)).hasStackTraceContaining(LOCK_ERROR);
       }
       assertThat(save(store, "other", 3)).isTrue();
     }
@@ -103,8 +107,19 @@ class AbandonedLockTest {
       try (Connection frozen = DriverManager.getConnection(url)) {
         frozen.createStatement().execute("BEGIN IMMEDIATE");
 
-        assertThat(StoreFaultTest.trySave(store, "other", 2)).isTrue();
+        assertThat(saveUnlessLocked(store)).isTrue();
       }
+    }
+  }
+
+  private static boolean saveUnlessLocked(JdbcCheckpointStore store) throws SQLException {
+    try {
+      return save(store, "other", 2);
+    } catch (SQLException e) {
+      if (Throwables.getStackTrace(e).contains(LOCK_ERROR)) {
+        return false;
+      }
+      throw e;
     }
   }
 }

@@ -17,8 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revocations beside an outage of the store, and beside many others. */
@@ -79,10 +77,18 @@ class RevocationOutageTest {
     }
   }
 
+  @Test
+  void stopsTheGatewayBeforeAnAnswerIfTheHostCrashesDuringTheOutage() {
+    assertGatewayStopsBeforeAnAnswer(/* isKill= */ false);
+  }
+
+  @Test
+  void stopsTheGatewayBeforeAnAnswerIfTheHostIsKilledDuringTheOutage() {
+    assertGatewayStopsBeforeAnAnswer(/* isKill= */ true);
+  }
+
   /** The successor restores a list without the gateway, whose requests do not reach it. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void stopsTheGatewayBeforeAnAnswerIfTheHostEndsDuringTheOutage(boolean isKill) {
+  private void assertGatewayStopsBeforeAnAnswer(boolean isKill) {
     try (SimulatedCluster cluster = startCluster()) {
       int host = findHost(cluster);
       int node = (host + 1) % 3;
@@ -177,7 +183,9 @@ class RevocationOutageTest {
   }
 
   @Test
-  @ExpectedToFail("under available, the other side of a split serves without the ban")
+  @ExpectedToFail(
+      value = "under available, the other side of a split serves without the ban",
+      withExceptions = AssertionError.class)
   void answersNoRevocationThatAGatewayOnAnotherSideLacks() {
     try (SimulatedCluster cluster =
         SimulatedCluster.builder(1, 3)
@@ -202,7 +210,13 @@ class RevocationOutageTest {
   private static long readVersion(SimulatedCluster cluster, int node) {
     Outcome<Revocations.Entries> outcome =
         cluster.ask(node, Revocations.REF, new Revocations.Read(false));
+    assertThat(outcome).isInstanceOf(Outcome.Ok.class);
     return ((Outcome.Ok<Revocations.Entries>) outcome).value().version();
+  }
+
+  /** Returns the request that starts the actor before the outage. This one saves its row. */
+  Revocations.Command createFirstRequest() {
+    return new Revocations.LiftBan("first");
   }
 
   private SimulatedCluster startCluster() {
@@ -211,8 +225,10 @@ class RevocationOutageTest {
             .addApplication(store)
             .addApplication(Revocations::configure)
             .start();
-    assertThat(cluster.ask(0, Revocations.REF, new Revocations.LiftBan("first")))
-        .isInstanceOf(Outcome.Ok.class);
+    Outcome<?> outcome = cluster.ask(0, Revocations.REF, createFirstRequest());
+    if (!(outcome instanceof Outcome.Ok)) {
+      throw new IllegalStateException("the first request has outcome=" + outcome);
+    }
     return cluster;
   }
 

@@ -23,6 +23,7 @@ class StoreRollbackTest {
   private static final String OUTDATED = "is a former primary or an older copy";
   private static final String UNCONFIRMED = "has restarted or failed over";
   private static final String LOST_SAVES = "has lost confirmed saves";
+  private static final long LASTING_REFUSAL_NANOS = 20_000_000_000L;
 
   @AutoClose private final PostgresServer primary = new PostgresServer();
   @AutoClose private WalletNode node;
@@ -319,13 +320,29 @@ class StoreRollbackTest {
       snapshot.startInPlaceOf(primary);
       KinetraNode restarted = node.start(primary.getUrl());
 
-      waitUntil(
-          () ->
-              restarted.getStatus().isReady()
-                  || restarted.getStatus().blocker().contains(UNCONFIRMED));
-
-      assertThat(restarted.getStatus().isReady()).isFalse();
+      assertThat(isReadyBeforeLastingRefusal(restarted)).isFalse();
     }
+  }
+
+  /**
+   * A node reports {@link #UNCONFIRMED} for a moment even if a witness then confirms the server.
+   */
+  private static boolean isReadyBeforeLastingRefusal(KinetraNode restarted)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    long refusalStartNanos = startNanos;
+    for (var status = restarted.getStatus(); !status.isReady(); status = restarted.getStatus()) {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - startNanos > 3 * LASTING_REFUSAL_NANOS) {
+        throw new IllegalStateException("neither ready nor refused, with status=" + status);
+      } else if (!String.valueOf(status.blocker()).contains(UNCONFIRMED)) {
+        refusalStartNanos = nowNanos;
+      } else if (nowNanos - refusalStartNanos > LASTING_REFUSAL_NANOS) {
+        return false;
+      }
+      Thread.sleep(20);
+    }
+    return true;
   }
 
   @Test
