@@ -12,6 +12,25 @@
 | `onStateLoss` got an older state, and the node with the file came too late | Only the host wrote each state | Holders write their copies too, so the newest state that is left has the confirmed changes | `offersTheHoldersCopiesIfAHostsFinalStatesAreMissing` |
 | One damaged entry lost all later ones | The reader stopped there, and nothing read `final_states.unread` | It skips the entry, and reads that file too | Two in `DataDirectoryTest` |
 
+## An exit between the drain's view and the demotion
+
+An independent, model-run reader found that an exit 104.5 ms after the stop lost 3,952 of 6,000 states, and exits at 103 and 105 ms none.
+Until its holders have answered the demotion, a host depends on the survivors' proof. That needed one view number in every `hint` and every `final_view`, and the drain's own view separates them:
+a node may exit before it installs that view, its `hint` is written in the background, and its data loop installs views after its control loop.
+
+**Fix.** A host survives if it remembers any view with the members of the last one, and no later view has weakened the separation of copies. The steps in `hint` show both, so no message or file changes.
+`models/survivors.pml` lets each survivor judge by its own view; its mutant `IGNORE_MISSED_REMOVAL` shows that the members must be equal.
+
+**Tests.** Three in `RetainedStateTest` begin with `provesTheStatesOfAFullStopWhose`, one for each lag. Two sweep the exit in steps of 200 µs; without the fix, 10 of their 24 cases fail.
+`scenarios/regressions/stop-at-timeout-in-store-outage.yaml` failed for 4 of 33 seeds, and now for none of 150.
+
+**Wrong guess.** A sweep that began with `runUntil` passed almost everywhere without the fix, because one of its steps skips most of the window.
+
+**Open.** Nodes still disagree if the missed view adds or removes a member. In `open-failures/crash-after-stop-with-timeout.yaml`, a host crashes after the restart, before the final states are in the store.
+The survivors' proof is only in memory, so it ends with that generation. A fix must store it with the states; it was not attempted.
+
+## Both fixes
+
 **Rejected.** To match a complete row by a hash of its bytes: a later activation may persist the same bytes, and a file that is read again would then revert that (`leavesACompleteRowOfALaterActivationUnchanged`).
 To stop confirming by copies after the demotion: a demoted heir still has every confirmed change, so that is unnecessary.
 

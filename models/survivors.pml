@@ -88,7 +88,7 @@ inline installView(n) {
   fi
 }
 
-#define IS_BROKEN(h) (HAS(lost, h) && (PAIR(lastKnown, h) & ~members[lastKnown]) != 0)
+#define IS_BROKEN(h) (HAS(lost, h) && (PAIR(known[i], h) & ~members[known[i]]) != 0)
 #define IS_ONE_PROCESS ((lost & (lost - 1)) == 0)
 #define IS_ONE_MACHINE ((lost & ~MACHINE(0)) == 0 || (lost & ~MACHINE(2)) == 0 || (lost & ~MACHINE(3)) == 0)
 
@@ -105,16 +105,23 @@ inline recover() {
       lastKnown = (HAS(survivors & everAdmitted, i) && known[i] > lastKnown -> known[i] : lastKnown)
     }
     for (i : 0 .. NODE_COUNT - 1) {
-      survivors = (known[i] == lastKnown && HAS(members[lastKnown], i) -> survivors : survivors & ~BIT(i))
+#ifndef MUTATE_IGNORE_MISSED_REMOVAL
+      survivors = (members[known[i]] == members[lastKnown] -> survivors : survivors & ~BIT(i));
+#endif
+      survivors = (syncedView <= known[i] && HAS(members[lastKnown], i) -> survivors : survivors & ~BIT(i))
     }
     lost = members[lastKnown] & ~survivors;
-    isTrusted = survivors != 0 && syncedView <= lastKnown;
+    /* Each survivor judges by its own view. */
+    for (i : 0 .. NODE_COUNT - 1) {
+      isTrusted = isTrusted || (HAS(survivors, i)
 #ifndef MUTATE_IGNORE_SPREAD
-    isTrusted = isTrusted && (IS_ONE_PROCESS || (IS_ONE_MACHINE && !HAS_LOCAL_PAIR(lastKnown)));
+        && (IS_ONE_PROCESS || (IS_ONE_MACHINE && !HAS_LOCAL_PAIR(known[i])))
 #endif
 #ifndef MUTATE_IGNORE_BROKEN_PAIR
-    isTrusted = isTrusted && !(IS_BROKEN(0) || IS_BROKEN(1) || IS_BROKEN(2) || IS_BROKEN(3));
+        && !(IS_BROKEN(0) || IS_BROKEN(1) || IS_BROKEN(2) || IS_BROKEN(3))
 #endif
+        )
+    }
     /* An heir of a removed host needs the other heir too. */
     for (i : 0 .. NODE_COUNT - 1) {
       doubtful = doubtful | (!HAS(members[lastKnown], source[i]) && (PAIR(lastKnown, source[i]) & lost) != 0 -> BIT(i) : 0)

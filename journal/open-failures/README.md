@@ -11,9 +11,8 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 11130207743, 51319900303 | S7 | Behind 45% bursty loss, or 1.4 s of jitter, a member passes just enough trials to stay. 12 and 43 of 60 seeds fail. [Unreachable names](../bug-unreachable-names.md) has the causes of all S7 rows |
 | 11100204523 | S7 | A name moves from one very slow host to the next, and each eviction takes 7 to 10 s. 1 of 100 seeds fails |
 | `empty-node-stops-beside-machine-crash` | S11 | Seed 20 of `replicated.yaml`. A draining node without actors exits once the quorum's machine has crashed, and the recovery counts it as a second failure. The simulator writes `final_view` only in a stop with a `timeout`, and with one the schedule passes. A real node writes it after every drain. 3 of 10 seeds fail |
-| `crash-after-stop-with-timeout` | S11 | After such a stop of two hosts, one crashes 2 s after its restart. By the code, its second start lacks the `final_view`, which the first has deleted. Shrunk, not traced. 3 of 8 seeds fail |
+| `crash-after-stop-with-timeout` | S11 | After such a stop of two hosts, one crashes 2 s after its restart. By the code, its second start lacks the `final_view`, which the first has deleted. The other's proof ends with that recovery's generation. A crash up to 4 s after the restart fails, and one after 6 s passes |
 | `finished-successor-after-stall` | S6 | An actor without a backup moves in a store outage of 30 s. Its successor finishes after 1 s without running `onStart`. This may be a false report for a match that had ended |
-| `stop-at-timeout-in-store-outage` | S11 | From seed 8300000452. Five nodes on two machines exit at a timeout of 204 ms, with 3% loss and a failing store. 2 of 6 seeds fail, under wire version 6 or 7. Keeping the view despite a discarded copy does not help. Not traced |
 | 8300000604 | S6 | A commanded drain fails during an upgrade's forced stops, beside two read-only disks. Neither shrunk nor traced |
 | `high-max-pause/` | P2, S2, S7 | A `cluster.max_pause` of 4,666 ms is refused, although [no proof excludes it](../max-pause.md#above-2-s). `HighMaxPauseTest` runs them |
 | `dense-731889` | S7 | Under `available`, one of two members is behind a size filter, and stays until a third node has joined. Only its own seed of 261 fails |

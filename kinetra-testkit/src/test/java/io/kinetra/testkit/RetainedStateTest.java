@@ -10,6 +10,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A node keeps the newest state that it has through evictions, recoveries and stops. */
 class RetainedStateTest {
@@ -183,6 +186,64 @@ class RetainedStateTest {
     cluster.runUntil("half of the stops", Duration.ofSeconds(5), () -> counters.stopCount >= 3_000);
     assertThat(counters.stopCount).isLessThan(names.size());
     exitNodes(0, 1, 2);
+    restartNodes(0, 1, 2);
+    counters.runSeconds(25);
+
+    assertStates(2);
+  }
+
+  /** The delays cover the time from the first node's drain view until after the demotions. */
+  static IntStream listExitDelayMicros() {
+    return IntStream.range(0, 12).map(index -> 200 * index);
+  }
+
+  private void assertStatesAfterFullStop(int exitDelayMicros, Runnable beforeExit) {
+    try (SimulatedCluster started = counters.start(SimulatedCluster.builder(1, 3))) {
+      cluster = started;
+      names = counters.startCounters(30);
+      counters.runSeconds(1);
+      replicateAll();
+
+      cluster.forceLeave(0, 1, 2);
+      // The steps of runUntil are longer than the window.
+      for (int step = 0; step < 20_000 && counters.stopCount == 0; step++) {
+        cluster.runFor(Duration.ofNanos(50_000));
+      }
+      assertThat(counters.stopCount).isBetween(1, names.size() - 1);
+      cluster.runFor(Duration.ofNanos(1_000L * exitDelayMicros));
+      beforeExit.run();
+      exitNodes(0, 1, 2);
+      restartNodes(0, 1, 2);
+      counters.runSeconds(25);
+
+      assertStates(2);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listExitDelayMicros")
+  void provesTheStatesOfAFullStopWhoseLastViewIsNotInTheHints(int exitDelayMicros) {
+    assertStatesAfterFullStop(exitDelayMicros, () -> {});
+  }
+
+  @ParameterizedTest
+  @MethodSource("listExitDelayMicros")
+  void provesTheStatesOfAFullStopWhoseHintsHaveDifferentViews(int exitDelayMicros) {
+    assertStatesAfterFullStop(
+        exitDelayMicros, () -> cluster.pause(1, 2).runFor(Duration.ofMillis(100)));
+  }
+
+  @SimulationTest(seedCount = 2)
+  void provesTheStatesOfAFullStopWhoseDataLoopsHaveMissedTheLastView(SimulationRun run) {
+    startCounters(run, 3);
+    replicateAll();
+    counters.store.isDown = true;
+    for (int node = 0; node < 3; node++) {
+      statesByNode.put(node, cluster.getProcess(node).getDataLoop().listFinalStates());
+    }
+
+    cluster.forceLeave(0, 1, 2).runFor(Duration.ofMillis(500)).crash(0, 1, 2);
+    counters.store.isDown = false;
     restartNodes(0, 1, 2);
     counters.runSeconds(25);
 

@@ -103,9 +103,9 @@ public sealed interface ControlCommand {
 
   /**
    * From the data loop: it has all states and copies with which the member at {@code address}
-   * stopped in the view {@code viewNumber}.
+   * stopped in {@code view}.
    */
-  record ReportFinalView(NodeAddress address, int viewNumber) implements ControlCommand {}
+  record ReportFinalView(NodeAddress address, View view) implements ControlCommand {}
 
   /** From the data loop: how far its registry entries have reached their primaries. */
   record CompleteView(int generation, ViewCompletion completion) implements ControlCommand {}

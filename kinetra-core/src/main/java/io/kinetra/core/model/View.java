@@ -337,6 +337,15 @@ public final class View {
     return slots.getRemovalViewNumber(slot);
   }
 
+  /** Returns the number of the last view, up to this one, that has added or removed a member. */
+  public int findMembershipViewNumber() {
+    int number = 0;
+    for (int slot = 0; slot < getSlotCount(); slot++) {
+      number = Math.max(number, Math.max(getGeneration(slot), getRemovalViewNumber(slot)));
+    }
+    return number;
+  }
+
   /** Returns the address that was evicted from the vacant {@code slot}, or {@code NONE}. */
   public NodeAddress getEvictedAddress(int slot) {
     return isOccupied(slot) || slots.hasLeft(slot) ? NodeAddress.NONE : slots.addresses[slot];

@@ -4,6 +4,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,6 +131,32 @@ public final class ViewHistory {
     while (steps.size() > 1 && (steps.size() > MAX_STEP_COUNT || byteCount > MAX_BYTE_COUNT)) {
       byteCount -= steps.removeLast().countBytes();
     }
+  }
+
+  /**
+   * Returns the number of the oldest view from which logged steps lead to the view {@code number},
+   * all of which keep the members and satisfy {@code isAccepted}.
+   */
+  public int findOldestWithSameMembers(int number, Predicate<ViewDelta> isAccepted) {
+    int oldestNumber = number;
+    for (Step step : steps) {
+      if (step.parent.number() < number) {
+        ViewDelta delta = ViewDelta.read(new WireReader().wrap(step.encodedDelta));
+        if (delta.number() != oldestNumber || !keepsMembers(delta) || !isAccepted.test(delta)) {
+          break;
+        }
+        oldestNumber = step.parent.number();
+      }
+    }
+    return oldestNumber;
+  }
+
+  private static boolean keepsMembers(ViewDelta delta) {
+    return delta.evictedSlots().isEmpty()
+        && delta.leftSlots().isEmpty()
+        && delta.endedSlots().isEmpty()
+        && delta.admissions().isEmpty()
+        && delta.zoneChanges().isEmpty();
   }
 
   /** Returns whether {@code ref} names the current view or one of its logged ancestors. */

@@ -97,7 +97,7 @@ public final class ControlLoop implements Loop {
     } else if (command instanceof ControlCommand.ReportCapacity report) {
       readiness.observations.setFull(report.isFull());
     } else if (command instanceof ControlCommand.ReportFinalView report) {
-      memory.getStore().recordFinalView(report.address(), report.viewNumber());
+      memory.getStore().recordFinalView(report.address(), report.view());
     } else {
       handleLifecycleCommand(nowNanos, command, lifecycle.getSession());
     }

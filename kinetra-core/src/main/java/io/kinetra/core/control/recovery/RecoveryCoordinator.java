@@ -356,20 +356,20 @@ final class RecoveryCoordinator {
   }
 
   /**
-   * Returns the hosts that remember the last view. It returns none if a later view may have
-   * weakened its {@link CopySeparation}, or if a disk that would tell is missing.
+   * Returns the hosts that remember a view with the members of the last one, and whose {@link
+   * CopySeparation} no later view may have weakened. It returns none if a disk is missing.
    */
   private List<Survivor> listSurvivors(Map<NodeAddress, StateReport> reports) {
-    int viewNumber = memory.getStore().getViewNumber();
-    if (!hasNewestView(reports.values())
-        || !condition.hasEveryDisk(collectMemberIds(reports))
-        || reports.values().stream()
-            .anyMatch(report -> report.weakenedViewNumber() >= viewNumber)) {
+    if (!hasNewestView(reports.values()) || !condition.hasEveryDisk(collectMemberIds(reports))) {
       return List.of();
     }
+    int oldestNumber =
+        reports.values().stream()
+            .mapToInt(report -> report.weakenedViewNumber() + 1)
+            .reduce(memory.getStore().findMembershipViewNumber(), Math::max);
     return reports.entrySet().stream()
         .filter(entry -> entry.getValue().mayHaveCopies())
-        .filter(entry -> entry.getValue().sender().viewNumber() == viewNumber)
+        .filter(entry -> entry.getValue().sender().viewNumber() >= oldestNumber)
         .map(entry -> new Survivor(entry.getKey(), entry.getValue().joinId()))
         .toList();
   }

@@ -5,6 +5,7 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.consensus.ProposalLog;
+import io.kinetra.core.model.CopySeparation;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.PauseSetting;
@@ -134,9 +135,25 @@ public final class StateStore implements ProposalLog {
         : hasInitialCopies;
   }
 
-  /** See {@link io.kinetra.core.model.ControlCommand.ReportFinalView}. */
-  public void recordFinalView(NodeAddress address, int viewNumber) {
-    hasInitialCopies = address.equals(context.selfAddress()) && viewNumber == initial.viewNumber();
+  /**
+   * See {@link io.kinetra.core.model.ControlCommand.ReportFinalView}. Either {@code finalView} or
+   * the stored view may be the older one, since the data loop and the hint both lag.
+   */
+  public void recordFinalView(NodeAddress address, View finalView) {
+    CopySeparation separation = new CopySeparation(finalView);
+    int storedNumber = initial.viewNumber();
+    int oldestNumber =
+        restoreHistory(initial.lastSteps())
+            .findOldestWithSameMembers(storedNumber, delta -> !separation.isWeakenedBy(delta));
+    hasInitialCopies =
+        address.equals(context.selfAddress())
+            && finalView.getNumber() >= oldestNumber
+            && finalView.findMembershipViewNumber() <= storedNumber;
+  }
+
+  /** Returns the number of the oldest view that is known to have the members of the last one. */
+  int findMembershipViewNumber() {
+    return history.findOldestWithSameMembers(getViewNumber(), delta -> true);
   }
 
   /** See {@link StoredState#weakenedViewNumber}. */

@@ -205,8 +205,7 @@ public final class Inheritances extends DataComponent {
     finalStates = Stream.concat(finalStates.stream(), states.stream()).toList();
     FinalView finalView = findFinalView();
     if (finalView != null) {
-      output.sendCommand(
-          new ControlCommand.ReportFinalView(finalView.address(), finalView.view().getNumber()));
+      output.sendCommand(new ControlCommand.ReportFinalView(finalView.address(), finalView.view()));
     }
   }
 

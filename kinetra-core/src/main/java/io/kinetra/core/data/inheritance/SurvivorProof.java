@@ -35,12 +35,14 @@ final class SurvivorProof {
   private final Set<NodeAddress> addresses = new ObjectOpenHashSet<>();
   private final List<Survivor> survivingHosts;
   private final Set<Survivor> joinedHosts = new ObjectOpenHashSet<>();
+  private final int foundingViewNumber;
   private final long deadlineNanos;
   private State state = State.INVALID;
 
   /** {@code first} is the snapshot of the first view after {@code lastView}. */
   SurvivorProof(View lastView, ClusterState first, long nowNanos) {
     this.lastView = lastView;
+    foundingViewNumber = first.view().getStoreEpoch().getFoundingViewNumber();
     deadlineNanos = nowNanos + JOIN_TIMEOUT_NANOS;
     first.survivors().forEach(survivor -> addresses.add(survivor.address()));
     survivingHosts =
@@ -66,8 +68,9 @@ final class SurvivorProof {
     return addresses.contains(lastView.getAddress(slot));
   }
 
+  /** Another survivor may have {@code token} from a view that this one has missed. */
   boolean precedesRecovery(long token) {
-    return token >>> ViewNumbers.TOKEN_COUNTER_BITS <= lastView.getNumber();
+    return token >>> ViewNumbers.TOKEN_COUNTER_BITS < foundingViewNumber;
   }
 
   private boolean hasNoRemovedHolder(int slot) {

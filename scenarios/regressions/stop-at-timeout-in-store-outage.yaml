@@ -1,8 +1,8 @@
-# S11: name=session-41 has lost its state, although at most one process, machine or zone at a time has failed
+# Nodes exit at their timeout in different views, and all count as survivors.
 version: 1
 name: stop-at-timeout-in-store-outage
 seed: 8300000455
-duration: 30s
+duration: 50s
 cluster: {nodes: 5, machines: 2}
 network: {latency: 121us, jitter: 658us, loss: 0.03}
 config: {membership.gossip_queue_limit: 2, registry.transfer_rate: 887KiB}
