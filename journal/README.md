@@ -170,5 +170,6 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [build](build.md) | The launcher builds into a directory named by a hash | Yes |
 | [parallel-ci](parallel-ci.md) | The parts of the test suite run concurrently | Yes |
 | [restored-checks](restored-checks.md) | A checker excuses only failures on the path of what it judges | Yes |
+| [wider-search](wider-search.md) | The search also reaches final states, store failures and full holders | Partly: it has found no reverted fix yet |
 | [missing-evidence](missing-evidence.md) | A check without its evidence is inconclusive | Yes |
 | [design-review](design-review.md) | The core has almost no dead code; only fewer mechanisms would shrink it much | Yes |

@@ -112,22 +112,13 @@ class BadReleaseTest {
     String output = deployToOneNode(WalletReleases.Renamed.class);
     assertThat(output).contains("no longer has durable kind 'wallet'", "--remove-kind wallet");
     rollBack(output, load);
-    runCommand(
-        ExitStatus.SUCCESS,
-        "restart 0 --watch=0s --remove-kind=wallet --app="
-            + writeRelease(WalletReleases.Renamed.class));
-    assertThat(queryMembers().findValuesAsText("application_version")).contains("Renamed");
-    runCommand(
-        ExitStatus.SUCCESS,
-        "restart 0 --watch=0s --remove-kind=purse --app="
-            + writeRelease(WalletReleases.Good.class));
-    waitForCompleteRounds(load);
   }
 
   /** Another member has the new kinds already, as in a rollback. */
   private void assertNamedRestartKeepsKind() throws IOException {
     String renamedOptions = " --watch=0s --app=" + writeRelease(WalletReleases.Renamed.class);
     runCommand(ExitStatus.SUCCESS, "restart 0 --remove-kind=wallet" + renamedOptions);
+    assertThat(queryMembers().findValuesAsText("application_version")).contains("Renamed");
     assertThat(runCommand(ExitStatus.FAILURE, "restart 1" + renamedOptions))
         .contains("no longer has durable kind 'wallet'");
   }
