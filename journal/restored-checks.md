@@ -1,15 +1,15 @@
 # Checks that had been weakened
 
-An independent, model-run review compared 0.4.0 with its predecessors, and listed 17 checks and promises that had become weaker. None of its rows was wrong, except for half of row 16.
+An independent, model-run review compared 0.4.0 with its predecessors, and listed 17 checks and promises that had become weaker. None of its rows was wrong.
 *Expected failure* means that the test asserts the promised behaviour again, and that the product still fails it.
 
 | Row | What was weak | Outcome | Test |
 |---|---|---|---|
 | 1 | S11 accepted any announced loss after a recovery | Restored. A survivor has not failed, and the host outside a machine is sought before its crash. The trace of the review's schedule on 0.4.0 went from PASS to 48 violations | `ReplicaCheckerTest` |
 | 5 | Any two failures excused every name | Restored. A loss, and a wait for the store, need the failure of the name's host and one of its heirs, or a recovery | `ReplicaCheckerTest`, `StoreWaitsTest` |
-| 7 | Any fault or stall excused a failed drain | Restored, and one bug fixed | `DrainCheckerTest` |
+| 7 | Any fault or stall excused a failed drain | Partial, and one bug fixed. **A fault on any host still excuses it, and so does a stall if the node has any actor that is no session** | `DrainCheckerTest` |
 | 14 | The final check of the coins was skipped with PASS | Such a run is inconclusive, so the search repeats it with the faults ended. A failed call restarts only the timeouts of its wallet's coins, and of the payers', which no call observes | `FinalTransfersTest`, `TransferCheckerTest` |
-| 16 | A move behind an endless stall was dropped | The run is inconclusive. Skipping a successor without a state hides nothing: the first later one is compared with the origin | `StoreWaitsTest`, `MoveCheckerTest` |
+| 16 | A move behind an endless stall was dropped | The run is inconclusive. A successor without a state is skipped, and the first later one is compared with the origin. That made a direct move look slow, so that any node's fault excused its loss; directness is now tested hop by hop | `StoreWaitsTest`, `MoveCheckerTest` |
 | 6 | `unknown` without a fault | Two expected failures, and S12 no longer excuses the timeout. **The search still has no calls, long timers or ignored inputs** | `NumberedInputTest` |
 | 3 | The generations of founders without the store | Expected failure | `ReplacedSeedTest` |
 | 4 | A restart after a graceful stop | Two expected failures | `AutomaticRecoveryTest` |
@@ -31,7 +31,7 @@ A recovery after a greater failure is on every name's path: the failed quorum ma
 In a trace without pairs, such as one of 0.4.0, the host must have failed. A refusal of an untraced name still needs only some greater failure.
 
 **A false report.** `move-to-a-host-without-backups` failed at first. One machine crashes there while another is frozen for 15 s. With a quorum the frozen one
-would have been evicted, and so counted; without one, only the recovery ended its generation. A member now counts as failed if it was frozen or cut off while no quorum existed.
+would have been evicted, and so counted; without one, only the recovery ended its generation. A member now counts as failed if it was frozen or cut off for longer than `cluster.max_pause` while no quorum existed.
 
 **A remaining report.** Seed 20 of `replicated.yaml` and its two variants is [an open failure](open-failures/README.md) of K8.
 

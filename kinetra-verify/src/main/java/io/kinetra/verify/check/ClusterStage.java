@@ -22,7 +22,6 @@ import io.kinetra.verify.model.ViewHistory;
 import io.kinetra.verify.report.Violations;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -238,21 +237,14 @@ final class ClusterStage {
    * Returns the nodes that a quorum would have evicted, as frozen or cut off, had there been one.
    */
   private BitSet findHiddenNodes(long nowNanos, int coordinator) {
-    BitSet nodes = new BitSet();
-    Consumer<Situation> addNodes =
-        situation -> {
-          nodes.or(situation.frozen());
-          situation.responsive().stream()
-              .filter(node -> !situation.network().canReach(node, coordinator))
-              .forEach(nodes::set);
-        };
-    addNodes.accept(truth.getSituation(nowNanos));
+    BitSet nodes = truth.findLongCutNodes(coordinator, lastViewNanos, nowNanos);
+    nodes.or(truth.getSituation(nowNanos).frozen());
     truth.forEachSituation(
         lastViewNanos,
         nowNanos,
         situation -> {
           if (situation.quorum().isEmpty()) {
-            addNodes.accept(situation);
+            nodes.or(situation.frozen());
           }
         });
     return nodes;

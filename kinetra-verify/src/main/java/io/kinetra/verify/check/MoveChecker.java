@@ -199,15 +199,35 @@ final class MoveChecker {
   private boolean mayHaveHeldState(int node, Loss loss) {
     Activation successor = loss.successor();
     return successor == null
-        || !loss.origin().hasMovedDirectlyTo(successor)
-        || node == loss.origin().getHost()
-        || node == successor.getHost()
+        || mayBeOnRoute(node, loss.origin(), successor)
         || cluster.getFailures().listFailures().stream()
             .anyMatch(
                 failure ->
                     failure.node == node
                         && failure.startNanos <= successor.startNanos
                         && failure.endNanos >= loss.origin().stateNanos);
+  }
+
+  /** Returns whether a hop has {@code node} as a host, or was slow enough to have tried it. */
+  private boolean mayBeOnRoute(int node, Activation origin, Activation successor) {
+    Activation target = successor;
+    for (Activation source = successor.previous;
+        source != null && source != origin;
+        source = source.previous) {
+      if (hasMovedWithoutState(source)) {
+        if (node == target.getHost() || !source.hasMovedDirectlyTo(target)) {
+          return true;
+        }
+        target = source;
+      }
+    }
+    return node == target.getHost()
+        || node == origin.getHost()
+        || !origin.hasMovedDirectlyTo(target);
+  }
+
+  private boolean hasMovedWithoutState(Activation activation) {
+    return hasNoState(activation) && activation.stopReason == StopReason.MIGRATED;
   }
 
   /** Returns whether a replicated actor has neither reported its state nor handled a message. */
@@ -240,8 +260,7 @@ final class MoveChecker {
                   + context.getLimits().getClockErrorNanos(newer.getHost(), origin.getHost())
               >= origin.stateNanos;
       // A replicated actor can move on before it has its state.
-      boolean isPassedOver =
-          successor != null && hasNoState(newer) && newer.stopReason == StopReason.MIGRATED;
+      boolean isPassedOver = successor != null && hasMovedWithoutState(newer);
       successor = isLater && !isPassedOver ? newer : successor;
     }
     return successor;

@@ -209,6 +209,30 @@ public final class GroundTruth {
             });
   }
 
+  /**
+   * Returns the nodes that had not reached {@code peer} for longer than {@code cluster.max_pause},
+   * at {@code endNanos} or at a time without a quorum since {@code startNanos}.
+   */
+  public BitSet findLongCutNodes(int peer, long startNanos, long endNanos) {
+    BitSet nodes = new BitSet();
+    int lastIndex = situationTimes.findIndex(endNanos);
+    for (int index = situationTimes.findIndex(startNanos); index <= lastIndex; index++) {
+      Situation situation = situations.get(index);
+      long lastNanos = index == lastIndex ? endNanos : situationTimes.get(index + 1) - 1;
+      if (index == lastIndex || situation.quorum().isEmpty()) {
+        situation.responsive().stream()
+            .filter(
+                node ->
+                    holdsThroughout(
+                        lastNanos - pauseBound.getNanos(),
+                        lastNanos,
+                        earlier -> !earlier.network().canReach(node, peer)))
+            .forEach(nodes::set);
+      }
+    }
+    return nodes;
+  }
+
   /** Returns the time of the last disturbance up to {@code timeNanos}. */
   public long findLastDisturbance(long timeNanos) {
     return disturbanceTimes.findLast(timeNanos);

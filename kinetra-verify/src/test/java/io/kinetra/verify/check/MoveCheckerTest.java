@@ -75,6 +75,17 @@ class MoveCheckerTest {
     assertThat(history.check(20).violations()).hasSize(violationCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 5.3, 1", "1, 5.3, 0", "3, 5.6, 0"})
+  void acceptsAPauseOffThePathOnlyIfOneHopIsSlow(
+      int pausedNode, double startSeconds, int violationCount) {
+    startReplicatedSuccessor(5.1).stopActor(5.2, 1, 2, StopReason.MIGRATED);
+    history.actor(startSeconds, 2, 3, ActorEvent.STARTED).pause(2.5, 5.05, pausedNode);
+    history.changeState(startSeconds + 0.1, 2, 3, StateChange.Step.INHERITED, 0);
+
+    assertThat(history.check(20).violations()).hasSize(violationCount);
+  }
+
   @Test
   void acceptsAReplicatedSuccessorWithoutStateIfItsHostCrashes() {
     startReplicatedSuccessor(5.1).process(8, 1, ProcessEvent.CRASH).assertAccepted(20);

@@ -175,6 +175,20 @@ class ReplicaCheckerTest {
     assertThat(listMessages(12)).hasSize(violationCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"6, 6.001, 1", "6, 7.9, 1", "6, 8.5, 0", "8.999, 9.001, 1"})
+  void countsAMemberAsFailedOnlyAfterACutLongerThanTheMaxPause(
+      double startSeconds, double endSeconds, int violationCount) {
+    history.useSockets(0, 3).useReplicatedWorkload();
+    history.partition(startSeconds, endSeconds, 4);
+    crash(5, 2);
+    crash(5, 3);
+    steps.recoverMembers(9, List.of(0, 1, 4));
+    addStep(10, Kind.REFUSED, 0, Version.INITIAL);
+
+    assertThat(listMessages(12)).hasSize(violationCount);
+  }
+
   /** The first of two machines has three of the five voters. */
   @ParameterizedTest
   @CsvSource({"2, 1", "5, 0"})
