@@ -35,6 +35,14 @@ would have been evicted, and so counted; without one, only the recovery ended it
 
 **A remaining report.** Seed 20 of `replicated.yaml` and its two variants is [an open failure](open-failures/README.md) of K8.
 
+## Excuses that came with the wider search
+
+| What was excused | Now | Test |
+|---|---|---|
+| One node's `store_failure` was a stall of all nodes | A replicated name may wait for it only if that node is its host or a holder. **After any other fault or a stop, and for drains, transit times and overload, it still counts for all nodes** | `StoreWaitsTest` |
+| A node's own report of a refused copy or of full backups | It counts only if the scenario's states can reach `replication.max_copy_size` | `StoreWaitsTest` |
+| The first gap of a late subscription | It needs a new activation of the topic, or a fault on any node within 30 s | `FirstGapTest` |
+
 ## The path of a drain
 
 Any 15 s of a drain must suffice, not only its last. A new fault excuses them only if it impairs the draining node or a host. The trace does not name a move's target or primary,

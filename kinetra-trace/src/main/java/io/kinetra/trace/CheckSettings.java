@@ -1,6 +1,8 @@
 package io.kinetra.trace;
 
+import io.kinetra.core.data.DataConfig;
 import io.kinetra.scenario.Expectation;
+import io.kinetra.scenario.MatchSpec;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.WorkloadSpec;
 import java.util.Collections;
@@ -24,6 +26,7 @@ import java.util.TreeSet;
  *     and before release 0.4.0, empty
  * @param zoneCount the zones among which the machines are divided in order, or 0
  * @param isReplicated whether the session actors are replicated
+ * @param mayFillHolders whether the replicated states can reach {@code replication.max_copy_size}
  */
 public record CheckSettings(
     boolean hasWorkload,
@@ -36,11 +39,20 @@ public record CheckSettings(
     boolean hasStorelessRelays,
     List<Integer> clockIndexes,
     int zoneCount,
-    boolean isReplicated) {
+    boolean isReplicated,
+    boolean mayFillHolders) {
+  /** A node lowers {@code replication.max_copy_size} to an eighth of its heap, here of 256 MiB. */
+  private static final long MIN_DEFAULT_COPY_BYTES = 32 << 20;
+
+  /** A bound on the copies of the topics and of the actors with numbered inputs. */
+  private static final long INPUT_COPY_BYTES = 1 << 20;
+
+  private static final long COPY_OVERHEAD_BYTES = 1 << 10;
+
   /** The settings of a run without a scenario. */
   public static final CheckSettings DEFAULT =
       new CheckSettings(
-          false, Collections.emptySet(), 0, 1, 0, 0, false, false, List.of(), 0, false);
+          false, Collections.emptySet(), 0, 1, 0, 0, false, false, List.of(), 0, false, false);
 
   public CheckSettings {
     expectations = Collections.unmodifiableSet(new TreeSet<>(expectations));
@@ -60,7 +72,17 @@ public record CheckSettings(
         workload.relay() == null || !workload.relay().isDurable(),
         List.of(),
         scenario.cluster().zoneCount(),
-        workload.isReplicated());
+        workload.isReplicated(),
+        mayFillHolders(scenario));
+  }
+
+  /** One holder may have two versions of every state. */
+  private static boolean mayFillHolders(Scenario scenario) {
+    MatchSpec match = scenario.workload().match();
+    long stateBytes =
+        COPY_OVERHEAD_BYTES + (match == null ? 0 : match.stateBytes() + match.growthBytes());
+    return INPUT_COPY_BYTES + 2 * stateBytes * scenario.workload().actorCount()
+        >= Math.min(MIN_DEFAULT_COPY_BYTES, scenario.config().get(DataConfig.MAX_COPY_SIZE));
   }
 
   public CheckSettings withLocalNodes(int first, int count) {
@@ -75,7 +97,8 @@ public record CheckSettings(
         hasStorelessRelays,
         clockIndexes,
         zoneCount,
-        isReplicated);
+        isReplicated,
+        mayFillHolders);
   }
 
   public CheckSettings withClockIndexes(List<Integer> newIndexes) {
@@ -90,7 +113,8 @@ public record CheckSettings(
         hasStorelessRelays,
         newIndexes,
         zoneCount,
-        isReplicated);
+        isReplicated,
+        mayFillHolders);
   }
 
   /** Returns whether any target of the workload's one-way messages may use the store. */

@@ -62,11 +62,13 @@ public final class FaultRecorder {
     }
   }
 
-  /** Records what a node's own events do not tell: the start of a leave, and a damaged disk. */
+  /** Records what a node's own events do not tell: a leave, a store failure, a damaged disk. */
   public static void recordStep(TraceWriter writer, long timeNanos, TimelineEvent.OnNode step) {
     Impairment.Kind kind;
     if (step instanceof TimelineEvent.Leave) {
       kind = Impairment.Kind.LEAVE;
+    } else if (step instanceof TimelineEvent.SetStoreFailure failure && failure.mode() != null) {
+      kind = Impairment.Kind.STORE_FAILURE;
     } else if (step instanceof TimelineEvent.Restart restart
         && restart.disk() != DiskState.INTACT) {
       kind =

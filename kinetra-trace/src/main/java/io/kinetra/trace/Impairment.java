@@ -51,7 +51,9 @@ public record Impairment(
     /** The nanoseconds that the handler of one actor takes, which may run on any of the nodes. */
     SLOW_HANDLER,
     /** Like {@link #SLOW_HANDLER}, for an actor that runs outside its node's loop. */
-    SLOW_PARALLEL_HANDLER
+    SLOW_PARALLEL_HANDLER,
+    /** The node's store calls begin to fail. The condition ends at the same instant. */
+    STORE_FAILURE
   }
 
   /** Creates a condition without bursts that applies to datagrams of every size. */

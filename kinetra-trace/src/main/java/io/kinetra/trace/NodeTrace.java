@@ -158,6 +158,11 @@ public final class NodeTrace implements EventSink {
     writer.commit();
   }
 
+  public void recordFirstGap(long nowNanos) {
+    begin(EventType.NOTE, nowNanos).writeString(Records.FIRST_GAP_NOTE);
+    writer.commit();
+  }
+
   @Override
   public void onBackupsFull(long nowNanos) {
     begin(EventType.NOTE, nowNanos).writeString(Records.BACKUPS_FULL_NOTE);

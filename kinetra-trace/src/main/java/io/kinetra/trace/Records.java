@@ -85,6 +85,9 @@ public final class Records {
   /** The note of a host that plans to have no holder, because one was full. */
   public static final String BACKUPS_FULL_NOTE = "its backups are full";
 
+  /** The note that a subscription has begun with a gap, although its topic has not moved. */
+  public static final String FIRST_GAP_NOTE = "a subscription began with a gap";
+
   public static String readNote(TraceEvent event) {
     return event.openBody().readString();
   }

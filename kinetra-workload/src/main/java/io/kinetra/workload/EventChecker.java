@@ -32,6 +32,9 @@ final class EventChecker {
   private @Nullable Cursor lastConfirmed;
   private @Nullable Cursor lastRead;
 
+  /** The fencing token of the activation that has last answered a subscriber's read or append. */
+  long lastFencingToken;
+
   /** One request to append; {@code predecessor} was confirmed before it began. */
   record Append(int event, @Nullable Cursor predecessor) {}
 

@@ -41,6 +41,7 @@ final class EventConnection implements SubscriberGroup.Sink<EventPage.Entry> {
   private final Queue<Runnable> downlink = new ArrayDeque<>();
   private final long startNanos;
   private final long priorFailedReadCount;
+  private final long priorFencingToken;
   private long stallEndNanos;
   private long tickCount;
   private boolean hasPosition;
@@ -59,6 +60,7 @@ final class EventConnection implements SubscriberGroup.Sink<EventPage.Entry> {
     topic = client.topic;
     startNanos = system.getNanoTime();
     priorFailedReadCount = feed.failedReadCount;
+    priorFencingToken = topic.checker().lastFencingToken;
     epoch = ++client.epoch;
     reporter =
         problem ->
@@ -110,6 +112,7 @@ final class EventConnection implements SubscriberGroup.Sink<EventPage.Entry> {
         topic.kind().createAppend((long) append.event()),
         outcome -> {
           if (outcome instanceof Outcome.Ok<EventPage> ok) {
+            topic.checker().lastFencingToken = ok.fencingToken();
             topic.checker().checkConfirmation(append, ok.value().start(), reporter);
           } else if (outcome instanceof Outcome.Refused) {
             topic.checker().checkRefusal(append, reporter);
@@ -143,6 +146,11 @@ final class EventConnection implements SubscriberGroup.Sink<EventPage.Entry> {
     // Events that are appended while the downlink stalls do not explain this gap.
     boolean isRetentionFilled = topic.checker().isRetentionFilledAfter(cursor);
     boolean isLateStart = isGap && !isFromOldest() && cursor.offset() > 0 && isStartLate();
+    if (isLateStart
+        && client.cursor == null
+        && topic.checker().lastFencingToken == priorFencingToken) {
+      events.checks.recordFirstGap(system.getNanoTime());
+    }
     downlink.add(
         () ->
             handlePosition(

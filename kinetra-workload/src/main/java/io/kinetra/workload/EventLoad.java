@@ -58,8 +58,9 @@ final class EventLoad {
           read,
           outcome -> {
             EventPage page = outcome instanceof Outcome.Ok<EventPage> ok ? ok.value() : null;
-            if (page != null) {
-              checker.recordPage(page);
+            if (outcome instanceof Outcome.Ok<EventPage> answer) {
+              checker.lastFencingToken = answer.fencingToken();
+              checker.recordPage(answer.value());
             } else {
               failedReadCount++;
             }

@@ -66,6 +66,11 @@ public final class LocalChecks {
         new ReplicaStep(ReplicaStep.Kind.REFUSED, nameId, 0, ReplicaStep.Version.INITIAL));
   }
 
+  /** Records a subscription's first gap, which S12 compares with the faults. */
+  void recordFirstGap(long nowNanos) {
+    trace.recordFirstGap(nowNanos);
+  }
+
   private void report(long nowNanos, String invariant, long nameId, String name, String problem) {
     if (reportCount < MAX_REPORT_COUNT) {
       reportCount++;

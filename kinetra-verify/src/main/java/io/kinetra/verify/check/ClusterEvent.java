@@ -30,6 +30,9 @@ sealed interface ClusterEvent {
   /** A host plans to have no holder, because one was full. */
   record BackupsFull(long timeNanos, int node) implements ClusterEvent {}
 
+  /** A subscription has begun with a gap, although its topic has not moved. */
+  record FirstGap(long timeNanos, int node) implements ClusterEvent {}
+
   record Pairs(long timeNanos, int node, List<PairRecord> pairs) implements ClusterEvent {}
 
   record Drain(long timeNanos, int node, DrainStep step) implements ClusterEvent {}

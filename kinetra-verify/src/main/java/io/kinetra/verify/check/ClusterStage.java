@@ -19,6 +19,7 @@ import io.kinetra.verify.model.PairHistory;
 import io.kinetra.verify.model.ProcessTable;
 import io.kinetra.verify.model.Situation;
 import io.kinetra.verify.model.ViewHistory;
+import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.report.Violations;
 import java.util.BitSet;
 import java.util.List;
@@ -208,8 +209,23 @@ final class ClusterStage {
       drains.onStep(nowNanos, node, drain.step());
     } else if (event instanceof ClusterEvent.LateRequest late) {
       DeliveryChecker.checkDeadline(late, truth, violations);
+    } else if (event instanceof ClusterEvent.FirstGap) {
+      checkFirstGap(nowNanos, node);
     } else {
       applyFault(event);
+    }
+  }
+
+  /** Without a move, only a fault can delay the start of a subscription. */
+  private void checkFirstGap(long nowNanos, int node) {
+    long startNanos = measurement.getLookBackNanos(nowNanos);
+    if (truth.findLastDisturbance(nowNanos) < startNanos
+        && truth.isConnected(startNanos, nowNanos)
+        && truth.getSituation(nowNanos).isFaultFree()
+        && failures.getStalls().stream().allMatch(stall -> stall.endNanos() < startNanos)) {
+      String message =
+          "a subscription on node=" + node + " began with a gap, without a fault or a move";
+      violations.add(new Violation("S12", nowNanos, message, node, null));
     }
   }
 
@@ -298,6 +314,9 @@ final class ClusterStage {
       } else if (fault.faultType().equals(FaultEffect.StoreStall.TYPE)
           || fault.faultType().equals(FaultEffect.StoreFailure.TYPE)) {
         failures.onStoreStall(event.timeNanos(), fault.isStart());
+        if (fault.isStart() && fault.faultType().equals(FaultEffect.StoreStall.TYPE)) {
+          failures.onStoreFailure(event.timeNanos(), 0, nodeCount);
+        }
       }
       truth.disturb();
     }
@@ -313,6 +332,8 @@ final class ClusterStage {
       if (step.kind() == Impairment.Kind.LEAVE) {
         processes.setLeaving(node, true);
         truth.invalidate();
+      } else if (step.kind() == Impairment.Kind.STORE_FAILURE) {
+        failures.onStoreFailure(nowNanos, node, node + 1);
       } else {
         failures.onLostDisk(node);
         disks.onStart(

@@ -305,6 +305,8 @@ final class NodeStage {
       outbox.add(new ClusterEvent.FinalStates(nowNanos, node));
     } else if (note.equals(Records.BACKUPS_FULL_NOTE)) {
       outbox.add(new ClusterEvent.BackupsFull(nowNanos, node));
+    } else if (note.equals(Records.FIRST_GAP_NOTE)) {
+      outbox.add(new ClusterEvent.FirstGap(nowNanos, node));
     } else if (note.equals(Records.UNFLUSHED_NOTE)) {
       state.process.beginUnflushed(nowNanos);
     } else if (note.equals(Records.UNRECORDED_ACTIVATIONS_NOTE)) {

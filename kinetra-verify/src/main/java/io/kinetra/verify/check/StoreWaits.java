@@ -7,6 +7,7 @@ import io.kinetra.trace.ReplicaStep;
 import io.kinetra.verify.model.FailureHistory.Stall;
 import io.kinetra.verify.model.Limits;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -138,6 +139,9 @@ final class StoreWaits {
   }
 
   private boolean needsStore(long nameId, Stall stall, long timeNanos) {
+    if (!isOnPath(nameId, stall, timeNanos)) {
+      return false;
+    }
     NameState state = getState(nameId);
     // A name that has answered well after a greater failure has its state and its copies again.
     long intactNanos =
@@ -160,11 +164,32 @@ final class StoreWaits {
         || hasLostCopies(nameId, intactNanos, timeNanos);
   }
 
+  /**
+   * Returns whether a host of the name or one of its holders lacked the store. Any node may have
+   * had to write if the name has no host yet, or if a node has failed or stopped.
+   */
+  private boolean isOnPath(long nameId, Stall stall, long timeNanos) {
+    BitSet nodes = cluster.getFailures().findStalledNodes(stall);
+    List<Long> hostKeys = hosts.listHostKeys(nameId);
+    long startNanos = context.getMeasurement().getLookBackNanos(stall.startNanos());
+    return hostKeys.isEmpty()
+        || !cluster.getTruth().isOnlyPlanned(startNanos, timeNanos)
+        || cluster.getTruth().hasStop(startNanos, timeNanos)
+        || hostKeys.stream()
+            .anyMatch(
+                hostKey ->
+                    nodes.get((int) (hostKey >> Integer.SIZE))
+                        || cluster.getPairs().listHolders(hostKey).stream()
+                            .anyMatch(holder -> holder.node() >= 0 && nodes.get(holder.node())));
+  }
+
+  /** The nodes' own reports count only if the scenario's states can fill a holder. */
   private boolean lacksRoomForCopies(long nameId, Stall stall, long timeNanos) {
-    return lastsUntil(getState(nameId).refusalNanos, stall)
-        || hosts.listHostKeys(nameId).stream()
-            .map(hostKey -> cluster.getPairs().findLastFullNanos(hostKey, timeNanos))
-            .anyMatch(fullNanos -> lastsUntil(fullNanos, stall));
+    return context.getManifest().checks().mayFillHolders()
+        && (lastsUntil(getState(nameId).refusalNanos, stall)
+            || hosts.listHostKeys(nameId).stream()
+                .map(hostKey -> cluster.getPairs().findLastFullNanos(hostKey, timeNanos))
+                .anyMatch(fullNanos -> lastsUntil(fullNanos, stall)));
   }
 
   /** A name that has needed the store needs it again to open its row, so earlier stalls count. */

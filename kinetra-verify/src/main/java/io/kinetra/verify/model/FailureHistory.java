@@ -74,6 +74,7 @@ public final class FailureHistory {
   private final List<Stall> stalls = new ArrayList<>();
   private final List<Long> diskLossRecoveryNanos = new ArrayList<>();
   private final List<Recovery> recoveries = new ArrayList<>();
+  private final NavigableMap<Long, BitSet> stalledNodesByStartNanos = new TreeMap<>();
   private int activeStallCount;
 
   /** The running nodes whose latest view is below wire version 6, and so has no backups. */
@@ -199,6 +200,23 @@ public final class FailureHistory {
     } else if (activeStallCount == 0 && !stalls.isEmpty()) {
       stalls.add(new Stall(stalls.remove(stalls.size() - 1).startNanos(), nowNanos));
     }
+  }
+
+  /** Notes that the nodes from {@code firstNode} to before {@code endNode} lose the store. */
+  public void onStoreFailure(long nowNanos, int firstNode, int endNode) {
+    stalledNodesByStartNanos
+        .computeIfAbsent(nowNanos, unused -> new BitSet())
+        .set(firstNode, endNode);
+  }
+
+  /** Returns the nodes that lacked the store at some time during {@code stall}. */
+  public BitSet findStalledNodes(Stall stall) {
+    BitSet nodes = new BitSet();
+    stalledNodesByStartNanos
+        .subMap(stall.startNanos(), true, stall.endNanos(), true)
+        .values()
+        .forEach(nodes::or);
+    return nodes;
   }
 
   /** Notes the first installation of the view with which a recovery ends {@code generations}. */

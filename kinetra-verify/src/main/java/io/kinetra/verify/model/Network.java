@@ -241,7 +241,7 @@ public final class Network {
         }
       }
       case READ_ONLY_DISK -> readOnlyNodes.or(impairment.sources());
-      case DUPLICATE, DRIFT, EMPTY_DISK, STALE_DISK, LEAVE -> {}
+      case DUPLICATE, DRIFT, EMPTY_DISK, STALE_DISK, LEAVE, STORE_FAILURE -> {}
     }
   }
 

@@ -115,15 +115,20 @@ public final class ScriptedHistory {
   public ScriptedHistory useWorkload() {
     manifest =
         manifest.withChecks(
-            new CheckSettings(true, Set.of(), 0, 1, 0, 0, true, true, List.of(), 0, false));
+            new CheckSettings(true, Set.of(), 0, 1, 0, 0, true, true, List.of(), 0, false, false));
     return this;
   }
 
   /** Like {@link #useWorkload}, with replicated sessions. */
   public ScriptedHistory useReplicatedWorkload() {
+    return useReplicatedWorkload(/* mayFillHolders= */ false);
+  }
+
+  public ScriptedHistory useReplicatedWorkload(boolean mayFillHolders) {
     manifest =
         manifest.withChecks(
-            new CheckSettings(true, Set.of(), 0, 1, 0, 0, false, true, List.of(), 0, true));
+            new CheckSettings(
+                true, Set.of(), 0, 1, 0, 0, false, true, List.of(), 0, true, mayFillHolders));
     return this;
   }
 

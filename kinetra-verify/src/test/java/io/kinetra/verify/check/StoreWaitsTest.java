@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.scenario.FaultEffect.StoreFailure;
+import io.kinetra.scenario.TimelineEvent;
+import io.kinetra.trace.FaultRecorder;
+import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.ReplicaStep;
 import io.kinetra.trace.ReplicaStep.Kind;
@@ -16,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stalled store explains only the waits of a replicated name that needs it. */
 class StoreWaitsTest {
@@ -46,6 +51,32 @@ class StoreWaitsTest {
     addStep(outputSeconds, Kind.RECEIVED);
 
     assertThat(isOutageReported()).isEqualTo(!isExplained);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsARefusedCopyOnlyIfTheStatesCanFillAHolder(boolean mayFillHolders) {
+    history.useReplicatedWorkload(mayFillHolders).setWireVersion(0, 6);
+    addStep(40, Kind.UNCOPIED);
+
+    assertThat(isOutageReported()).isEqualTo(!mayFillHolders);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "3, false"})
+  void explainsAnOutageOnlyByAStoreFailureOfTheHostOrAHolder(int node, boolean isExplained) {
+    steps.setPair(1, 1, 4, 2);
+    TimelineEvent.OnNode failure =
+        new TimelineEvent.SetStoreFailure(0, node, StoreFailure.Mode.CALLS);
+    history.add(
+        40,
+        NodeAddresses.NO_NODE,
+        writer -> {
+          writer.recordFault(toNanos(40), 0, true, StoreFailure.TYPE);
+          FaultRecorder.recordStep(writer, toNanos(40), failure);
+        });
+
+    assertThat(isOutageReportedForRefusals()).isEqualTo(!isExplained);
   }
 
   @Test
@@ -92,6 +123,10 @@ class StoreWaitsTest {
 
   private boolean isOutageReported() {
     steps.stallStore(40, 65);
+    return isOutageReportedForRefusals();
+  }
+
+  private boolean isOutageReportedForRefusals() {
     for (int index = 0; index < 40; index++) {
       history.refuse(41 + index / 2.0, index, Refusal.UNAVAILABLE);
     }

@@ -114,6 +114,7 @@ public final class EventText {
           "a handler that takes " + formatSeconds((long) magnitude);
       case EMPTY_DISK -> "an empty disk on " + sources;
       case STALE_DISK -> "a stale disk on " + sources;
+      case STORE_FAILURE -> "the start of a store failure on " + sources;
       case LEAVE -> "the start of a graceful stop on " + sources;
     };
   }
