@@ -21,3 +21,6 @@
 
 **Cost.** The first message to an actor with undelivered messages waits for one round trip and two writes, or 0.2 s if a receiver is unreachable.
 Each such start repeats a failing message at its receiver. No format changes.
+
+**A regression, found by an independent, model-run test of the delayed `onStart`.** A due reminder ended the delay, so `onStart` threw again before any delivery; if `onStart` stopped, the reminder never fired.
+The reminders' timer now waits for the delayed start. The two `DueReminder` tests of `OutboxProgressTest` show it.

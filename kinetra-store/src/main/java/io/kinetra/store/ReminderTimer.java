@@ -14,6 +14,7 @@ final class ReminderTimer<S, M, R> {
   private final RestoredActor<S, M, R> owner;
   private final DurableState<S> state;
   private @Nullable Cancellable timer;
+  private boolean isSuspended;
 
   /** The reminders that were due at the start; null once one has fired or none is near. */
   private @Nullable List<Reminders.Reminder> startReminders;
@@ -32,6 +33,16 @@ final class ReminderTimer<S, M, R> {
     return startReminders != null;
   }
 
+  /** A reminder would run {@code onStart}, which must await the outbox's first round. */
+  void suspendTimer() {
+    isSuspended = true;
+  }
+
+  void resumeTimer() {
+    isSuspended = false;
+    armTimer();
+  }
+
   /** Replaces the timer with one for the earliest reminder. */
   void armTimer() {
     startReminders = owner.isReminderNear() ? startReminders : null;
@@ -40,7 +51,7 @@ final class ReminderTimer<S, M, R> {
       timer = null;
     }
     long dueMillis = state.reminders.getEarliestMillis();
-    if (dueMillis != Long.MAX_VALUE && !owner.isEnding()) {
+    if (dueMillis != Long.MAX_VALUE && !owner.isEnding() && !isSuspended) {
       long delayMillis = Math.max(0, dueMillis - owner.getWallTime().toEpochMilli());
       long delayNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(delayMillis, MAX_DELAY_MILLIS));
       owner.runAsStart(() -> timer = owner.context.schedule(delayNanos, this::fireReminder));

@@ -125,8 +125,9 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
             && (state.hasOutbox() || reason != StartReason.CREATED);
     if (state.hasOutbox()) {
       getOutboxSender().resumeStreams(definition.isReplicated(), reason);
-      if (!isDormant && getOutboxSender().tryDelayStart(this::endDormancy)) {
+      if (!isDormant && getOutboxSender().tryDelayStart(this::runDelayedStart)) {
         isDormant = true;
+        getReminderTimer().suspendTimer();
         delayedStartReason = reason;
       }
     }
@@ -154,6 +155,11 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     if (phase == Phase.STOPPING && demandStartVersion >= 0 && state.hasSameContent(restored)) {
       demandStartVersion = state.getVersion();
     }
+  }
+
+  private void runDelayedStart() {
+    endDormancy();
+    getReminderTimer().resumeTimer();
   }
 
   void endDormancy() {

@@ -92,6 +92,48 @@ class OutboxProgressTest {
     assertThat(actors.tryAsk("shop", notice)).isInstanceOf(Outcome.Ok.class);
   }
 
+  /** Fills the outbox of a sender whose reminder falls due while it does not run. */
+  private void fillOutboxBeforeReminder(Script credit, Script onStart) {
+    actors.reminderScript = context -> callbackCount++;
+    actors.ask(
+        "shop", context -> context.setReminder("close", context.getWallTime().plusSeconds(3)));
+    actors.ask("shop", createSender("ledger", credit, OUTBOX_LIMIT));
+    actors.startScript =
+        context -> {
+          if (context.getSelf().getName().equals("shop")) {
+            onStart.accept(context);
+          }
+        };
+    actors.tell("shop", THROW);
+    actors.runSeconds(15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firesADueReminderOfADelayedStartThatStops(boolean isReplicated) {
+    start(isReplicated);
+
+    fillOutboxBeforeReminder(THROW, context -> context.stop());
+
+    assertThat(callbackCount).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainsAFullOutboxBeforeADueReminderRunsItsStart(boolean isReplicated) {
+    start(isReplicated);
+    boolean[] isReceiverFailing = {true};
+    fillOutboxBeforeReminder(
+        context -> (isReceiverFailing[0] ? THROW : CREDIT).accept(context),
+        createSender("ledger", context -> {}, 1));
+
+    isReceiverFailing[0] = false;
+    actors.runSeconds(70);
+
+    assertThat(actors.readBalance("ledger")).isEqualTo(OUTBOX_LIMIT);
+    assertThat(callbackCount).isOne();
+  }
+
   @Test
   void refundsAlthoughOtherMessagesThrowOften() {
     start(false);
