@@ -21,3 +21,7 @@ K102: the nodes stopped beside a refused database, and the operator restored a d
 
 **Limits.** A point-in-time recovery begins a timeline, as a promotion does, and a file that is restored over the refused one keeps its id. The states then continue, unless the operator deletes the files.
 A store that reports no timeline has no promotions. A flag of `store accept`, recorded in the epoch row, would end these guesses.
+
+**A later independent, model-run test** accepted the same PostgreSQL data directory at another address, and the confirmed final states were discarded. That server cannot be told from a physical snapshot,
+so its states are now ambiguous: the loss is announced, and `cluster lost --accept` continues from them (`AcceptanceTrackerTest`). After a physical snapshot, that mixes two points in time. A dump and an SQLite file still supersede them.
+Open: after a rolling restart during the outage, no process has read the store, so a promoted standby reports every state as lost. `cluster lost --accept` returns the true ones.

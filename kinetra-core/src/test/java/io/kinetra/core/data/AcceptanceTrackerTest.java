@@ -53,10 +53,10 @@ class AcceptanceTrackerTest {
   }
 
   @Test
-  void supersedesTheStatesOnASnapshotUnlessTheProcessHasRefusedIt() {
+  void keepsTheStatesOnAServerThatMayBeIntactOrASnapshot() {
     handleSummary(5, PRIMARY);
 
-    assertThat(deriveAge(LastStore.Status.VERIFIED)).isEqualTo(Origin.Age.SUPERSEDED);
+    assertThat(deriveAge(LastStore.Status.VERIFIED)).isEqualTo(Origin.Age.AMBIGUOUS);
     assertThat(deriveAge(LastStore.Status.REFUSED)).isEqualTo(Origin.Age.UNKNOWN);
     assertThat(deriveAge(LastStore.Status.UNREAD)).isEqualTo(Origin.Age.AMBIGUOUS);
   }

@@ -33,7 +33,8 @@ public record LastStore(long epochNumber, Status status, StoreIdentity identity)
 
   /**
    * Returns the age of that process's states. They continue like running actors on a promoted
-   * standby, and on the database that the process refused. Any other accepted one is a restore.
+   * standby, and on the database that the process refused. The server that it last verified may be
+   * intact or a snapshot. Any other accepted one is a restore.
    *
    * @param acceptedNumber the latest acceptance that the epoch row records, or 0 if it is unread
    * @param current the database of that row
@@ -48,6 +49,10 @@ public record LastStore(long epochNumber, Status status, StoreIdentity identity)
     }
     boolean isContinued =
         current.isPromotedFrom(identity) || (status == Status.REFUSED && current.equals(identity));
-    return isContinued ? Origin.Age.UNKNOWN : Origin.Age.SUPERSEDED;
+    if (isContinued) {
+      return Origin.Age.UNKNOWN;
+    }
+    boolean isSameServer = current.equals(identity) && identity.timeline() != 0;
+    return isSameServer ? Origin.Age.AMBIGUOUS : Origin.Age.SUPERSEDED;
   }
 }
