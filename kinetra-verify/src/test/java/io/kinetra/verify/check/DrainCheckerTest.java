@@ -71,7 +71,7 @@ class DrainCheckerTest {
   @CsvSource({"2, 1", "46, 0"})
   void acceptsAStallOnlyForAReplicatedActorThatHasNotBegunToServe(
       double outputSeconds, int violationCount) {
-    history.useReplicatedWorkload().setWireVersion(0, 6);
+    history.useReplicatedWorkload(/* mayFill= */ false).setWireVersion(0, 6);
     steps.stallStore(8, 45);
     ReplicaStep output =
         new ReplicaStep(

@@ -142,7 +142,7 @@ class MoveCheckerTest {
 
   private ScriptedHistory startReplicatedSuccessor(double startSeconds) {
     return history
-        .useReplicatedWorkload()
+        .useReplicatedWorkload(/* mayFill= */ false)
         .stopActor(5, 4, 1, StopReason.MIGRATED)
         .actor(startSeconds, 1, 2, ActorEvent.STARTED);
   }

@@ -26,7 +26,8 @@ class ReplicaCheckerTest {
   private static final String UNANNOUNCED = "was told of no loss";
   private static final String UNEXPLAINED = "has lost its state, although";
 
-  private final ScriptedHistory history = new ScriptedHistory().useReplicatedWorkload();
+  private final ScriptedHistory history =
+      new ScriptedHistory().useReplicatedWorkload(/* mayFill= */ false);
   private final ReplicationSteps steps = new ReplicationSteps(history);
 
   ReplicaCheckerTest() {
@@ -166,7 +167,7 @@ class ReplicaCheckerTest {
   @ParameterizedTest
   @CsvSource({"5.5, 1", "8.5, 0"})
   void countsAMemberThatWasFrozenWithoutAQuorumAsFailed(double resumeSeconds, int violationCount) {
-    history.useSockets(0, 3).useReplicatedWorkload().pause(5, resumeSeconds, 4);
+    history.useSockets(0, 3).useReplicatedWorkload(/* mayFill= */ false).pause(5, resumeSeconds, 4);
     crash(5, 2);
     crash(5, 3);
     steps.recoverMembers(9, List.of(0, 1, 4));
@@ -179,7 +180,7 @@ class ReplicaCheckerTest {
   @CsvSource({"6, 6.001, 1", "6, 7.9, 1", "6, 8.5, 0", "8.999, 9.001, 1"})
   void countsAMemberAsFailedOnlyAfterACutLongerThanTheMaxPause(
       double startSeconds, double endSeconds, int violationCount) {
-    history.useSockets(0, 3).useReplicatedWorkload();
+    history.useSockets(0, 3).useReplicatedWorkload(/* mayFill= */ false);
     history.partition(startSeconds, endSeconds, 4);
     crash(5, 2);
     crash(5, 3);
@@ -193,7 +194,7 @@ class ReplicaCheckerTest {
   @ParameterizedTest
   @CsvSource({"2, 1", "5, 0"})
   void countsTheCrashOfTheMachineWithTheQuorumAsSingle(int machineCount, int violationCount) {
-    history.useSockets(0, machineCount).useReplicatedWorkload();
+    history.useSockets(0, machineCount).useReplicatedWorkload(/* mayFill= */ false);
     IntStream.range(0, 3).forEach(node -> crash(8, node));
     steps.recoverMembers(12, List.of(3, 4));
     ReplicaStep step = new ReplicaStep(Kind.REFUSED, 7, 0, Version.INITIAL);

@@ -120,15 +120,10 @@ public final class ScriptedHistory {
   }
 
   /** Like {@link #useWorkload}, with replicated sessions. */
-  public ScriptedHistory useReplicatedWorkload() {
-    return useReplicatedWorkload(/* mayFillHolders= */ false);
-  }
-
-  public ScriptedHistory useReplicatedWorkload(boolean mayFillHolders) {
-    manifest =
-        manifest.withChecks(
-            new CheckSettings(
-                true, Set.of(), 0, 1, 0, 0, false, true, List.of(), 0, true, mayFillHolders));
+  public ScriptedHistory useReplicatedWorkload(boolean mayFill) {
+    CheckSettings settings =
+        new CheckSettings(true, Set.of(), 0, 1, 0, 0, false, true, List.of(), 0, true, mayFill);
+    manifest = manifest.withChecks(settings);
     return this;
   }
 

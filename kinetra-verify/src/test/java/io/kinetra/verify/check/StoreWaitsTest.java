@@ -24,7 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stalled store explains only the waits of a replicated name that needs it. */
 class StoreWaitsTest {
-  private final ScriptedHistory history = new ScriptedHistory().useReplicatedWorkload();
+  private final ScriptedHistory history =
+      new ScriptedHistory().useReplicatedWorkload(/* mayFill= */ false);
   private final ReplicationSteps steps = new ReplicationSteps(history);
 
   StoreWaitsTest() {
