@@ -97,3 +97,18 @@ on builds shortly before it.
 
 On 73010e26 the independent check's `processes` held. In `routers`, 41 of 9,693 calls failed `calls-succeed`, and in `overload` the first of three overloads
 missed `overload-answers`, with 56,022 answers. Both fail on 0.2.0 too, because [cold compilers starve the loops](../bug-cold-compilers-starve-check.md).
+
+## Seeds that failed during the work on 0.5.0
+
+1,000 seeds ran on 426db732, before the last corrections of the checkers and of the survivors' proof. `--nodes 3..20`, except for `cores`.
+
+| Scenario | Seeds | Failures |
+|---|---|---|
+| `replicated` | 400 from 8200050000 | 50132, 50139 (S7, not traced); 50164 (P3, with old disks on all nodes); 50176, 50203 (S11, K6, kept here); 50254 (S11, probably a false report: both hosts share the machine that crashes) |
+| `replicated-inputs` | 150 from 8200052000 | 52000 (S11), 52025 (P5); neither is traced |
+| `cores` | 50 from 8200054000 | 54016 (S6, "another core cannot drain") |
+| `transfers`, `small` | 200 each, from 8200051000 and 8200053000 | None |
+
+Also untraced: 9410000018 of `replicated --nodes 2..7` (S11), and 8420100038 of `transfers --nodes 3..12` (S12, on 0.4.0 too).
+A host whose inbound links are delayed by 1 s, after a split, broke S7 in 5 of 100 seeds, against 1 on 0.4.0; seed 8200011195 of `replicated` has that schedule.
+The conformance suite once saw no move of a durable actor for 60 s after a silent kill, on overloaded cores.
