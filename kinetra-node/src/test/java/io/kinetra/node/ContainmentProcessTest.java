@@ -112,7 +112,13 @@ class ContainmentProcessTest {
   @MethodSource("listKinds")
   @Order(1)
   void survivesMoreMessagesThanItsHeapHolds(ActorKind<String, String> kind) throws Exception {
-    assertThat(client.ask(kind.getRef("source"), "flood").join()).isInstanceOf(Outcome.Ok.class);
+    // The other kind's flood may still cause refusals, and a refused request starts none.
+    waitUntil(
+        () -> {
+          Outcome<String> outcome = client.ask(kind.getRef("source"), "flood").join();
+          assertThat(outcome).isNotInstanceOf(Outcome.Unknown.class);
+          return outcome instanceof Outcome.Ok;
+        });
     Thread.sleep(2_000);
 
     assertNoHostIsHarmed();
