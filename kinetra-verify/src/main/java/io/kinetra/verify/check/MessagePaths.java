@@ -43,7 +43,7 @@ final class MessagePaths {
   /** By the hash of a name and a host or primary, to which a cached route may still lead. */
   private final Long2ObjectOpenHashMap<Role> roles = new Long2ObjectOpenHashMap<>();
 
-  /** By the hash of a name and a node that has sent it a one-way message. */
+  /** By the hash of a name and a node that has a route to it or has sent it a message. */
   private final Long2ObjectOpenHashMap<Route> latestRoutes = new Long2ObjectOpenHashMap<>();
 
   MessagePaths(Limits limits, FailureHistory failures, NameTable names) {
@@ -78,10 +78,10 @@ final class MessagePaths {
 
   void onRoute(NameEvent.Route event) {
     long hash = hashHost(event.nameId(), event.node());
-    Route latest = latestRoutes.get(hash);
-    if (latest != null) {
-      latest.next = new Route(event.target(), event.timeNanos());
-      latestRoutes.put(hash, latest.next);
+    Route route = new Route(event.target(), event.timeNanos());
+    Route previous = latestRoutes.put(hash, route);
+    if (previous != null) {
+      previous.next = route;
     }
   }
 

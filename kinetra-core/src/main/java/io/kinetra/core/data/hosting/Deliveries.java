@@ -1,5 +1,6 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.ActorKey;
@@ -86,6 +87,7 @@ public final class Deliveries extends DataComponent {
     admission = runtime.admission;
     streamWatermarks = runtime.streamWatermarks;
     runtime.router.setClaimTest(this::isAwaitingGrant);
+    runtime.router.setAnchorSource(kinds);
   }
 
   /**
@@ -223,7 +225,7 @@ public final class Deliveries extends DataComponent {
       return startDelegated(message);
     }
     if (resolution.status() == Resolution.Status.ELSEWHERE) {
-      bounce(message, resolution.slot());
+      bounce(message, resolution.slot() >= 0 ? resolution.slot() : findAnchorHost(envelope));
     } else if (resolution.status() == Resolution.Status.UNAVAILABLE) {
       return handleUnavailable(message);
     } else if (!kinds.canHost(envelope.key())) {
@@ -234,6 +236,18 @@ public final class Deliveries extends DataComponent {
       return startAsPrimary(message);
     }
     return null;
+  }
+
+  /**
+   * Returns the other member that runs the anchor of a first attempt's name, or -1. Later attempts
+   * go on to the name's primary, so that a name away from its anchor is found too.
+   */
+  private int findAnchorHost(Envelope envelope) {
+    ActorKey key = envelope.key();
+    ActorRef<?, ?> root =
+        envelope.attempt() == 0 && kinds.hasAnchorFunction(key) ? kinds.findAnchor(key) : null;
+    int slot = root == null ? -1 : directory.resolve(root.key()).slot();
+    return slot < 0 || slot == cluster.getSelfSlot() || cluster.isUnresponsive(slot) ? -1 : slot;
   }
 
   /** Starts a free name of an own shard here or elsewhere; returns null, or why it did not. */

@@ -14,6 +14,7 @@ import io.kinetra.core.data.placement.KindAnchors;
 import io.kinetra.core.data.placement.WorkCounters;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.replica.ReplicaRecord;
+import io.kinetra.core.data.routing.AnchorSource;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.Predecessor;
@@ -23,7 +24,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The kinds that this node runs; it creates the records of their actors. */
-final class HostedKinds implements ActorHost {
+final class HostedKinds implements ActorHost, AnchorSource {
   private final ClusterContext cluster;
   private final Registrar<HostedActor> registrar;
   private final Mailboxes mailboxes;
@@ -77,8 +78,19 @@ final class HostedKinds implements ActorHost {
         && cluster.getView().getProfile(cluster.getSelfSlot()).canHost(key.getKindId());
   }
 
-  /** Returns the anchor that the kind of {@code key}, which this node runs, gives it; or null. */
-  @Nullable ActorRef<?, ?> findAnchor(ActorKey key) {
+  @Override
+  public boolean hasActor(ActorKey key) {
+    return find(key) != null;
+  }
+
+  @Override
+  public boolean hasAnchorFunction(ActorKey key) {
+    HostedKind kind = kindsById.get(key.getKindId());
+    return kind != null && kind.kind.anchorFunction() != null;
+  }
+
+  @Override
+  public @Nullable ActorRef<?, ?> findAnchor(ActorKey key) {
     return KindAnchors.findRoot(getKind(key).kind, key);
   }
 

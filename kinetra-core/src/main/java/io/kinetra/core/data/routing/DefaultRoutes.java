@@ -118,7 +118,7 @@ final class DefaultRoutes extends DataComponent {
     return isBehind(primary) ? selectBackup(shard, primary) : primary;
   }
 
-  private int getDefaultHost(int shard) {
+  int getDefaultHost(int shard) {
     ShardTransitions.Transition transition = cluster.getTransitions().find(shard);
     firstViewNumber = Math.min(firstViewNumber, cluster.getView().getNumber());
     return transition == null
@@ -152,7 +152,7 @@ final class DefaultRoutes extends DataComponent {
         Math.max(0, Math.min(detourBudgets[slot] + count, 2 * DETOURS_PER_REMOTE_NAME));
   }
 
-  private boolean isBehind(int slot) {
+  boolean isBehind(int slot) {
     long nowNanos = time.getNowNanos();
     return (links.isClear(slot)
             ? cluster.isMarkedDead(slot)

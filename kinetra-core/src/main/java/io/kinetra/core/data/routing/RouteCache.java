@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class RouteCache extends DataComponent {
   private static final int SLOT_BITS = 16;
 
+  /** Marks a route that no member has named, so its member may not host the name. */
+  private static final int TENTATIVE = 1 << (SLOT_BITS - 1);
+
   /**
    * A half grows past its capacity for this long, so that evicted routes rarely have anything in
    * flight.
@@ -35,6 +38,8 @@ final class RouteCache extends DataComponent {
   /** Follows the last message on any evicted route; null once it is complete. */
   private @Nullable AckBarrier evictedBarrier;
 
+  private boolean isLastFoundTentative;
+
   RouteCache(DataContext context) {
     super(context);
     halfCapacity = config.get(DataConfig.ROUTE_CACHE_SIZE) / 2;
@@ -53,7 +58,8 @@ final class RouteCache extends DataComponent {
       }
       putRoute(key, route, nextId);
     }
-    int slot = (int) route & ((1 << SLOT_BITS) - 1);
+    int slot = (int) route & (TENTATIVE - 1);
+    isLastFoundTentative = (route & TENTATIVE) != 0;
     if (cluster.getView().getGeneration(slot) != route >>> SLOT_BITS) {
       recent.removeLong(key);
       return -1;
@@ -61,12 +67,18 @@ final class RouteCache extends DataComponent {
     return slot;
   }
 
+  /** Returns whether the route that {@link #findSlot} has just returned is tentative. */
+  boolean isLastFoundTentative() {
+    return isLastFoundTentative;
+  }
+
   int prefetchRoute(long keyHash) {
     return recent.prefetchEntry(keyHash);
   }
 
-  void put(ActorKey key, int slot, long nextId) {
-    putRoute(key, (long) cluster.getView().getGeneration(slot) << SLOT_BITS | slot, nextId);
+  void put(ActorKey key, int slot, boolean isTentative, long nextId) {
+    long route = (long) cluster.getView().getGeneration(slot) << SLOT_BITS | slot;
+    putRoute(key, isTentative ? route | TENTATIVE : route, nextId);
     older.removeLong(key); // The half with the previous route may just have become the older one.
   }
 

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.routing;
 
+import io.kinetra.api.ActorRef;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
@@ -10,8 +11,17 @@ import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses the node for each message, and knows where earlier messages may still be in flight. */
+/**
+ * Chooses the node for each message, and knows where earlier messages may still be in flight.
+ *
+ * <p>A name without a cached route shares its shard's default route. The names of a kind with an
+ * anchor function never do: the first message caches a <em>tentative</em> route, usually to the
+ * anchor's host. So their order does not depend on that prediction, which is corrected like any
+ * stale route.
+ */
 final class RouteTable extends DataComponent {
   private static final int LAST_SENT_ID_COUNT = 2_048;
 
@@ -43,10 +53,12 @@ final class RouteTable extends DataComponent {
   /** For each residue of name hashes, the lower bits of the id of its last message. */
   private final int[] lastSentIds = new int[LAST_SENT_ID_COUNT];
 
+  private @Nullable AnchorSource anchors;
+
   private long nextId = 1;
 
-  /** Whether the last selected slot is a default route on which its shard has nothing in flight. */
-  private boolean isShardTargetUnused;
+  /** Whether the last selected slot is a new default or tentative route, with nothing in flight. */
+  private boolean isRouteUnused;
 
   RouteTable(DataContext context, PendingRequests requests) {
     super(context);
@@ -62,6 +74,10 @@ final class RouteTable extends DataComponent {
    */
   int getFlags(ActorKey key) {
     return abandoned.containsShardOf(key) || cache.hasEvictedMessages() ? Envelope.OVERTAKING : 0;
+  }
+
+  void setAnchorSource(AnchorSource source) {
+    anchors = source;
   }
 
   OutputLog getOutputs() {
@@ -136,11 +152,14 @@ final class RouteTable extends DataComponent {
   /**
    * Returns the slot for the next message, or {@code ~slot} of a node that must be flushed first.
    */
-  int selectSlot(ActorKey key, long id) {
-    isShardTargetUnused = false;
+  int selectSlot(ActorKey key, long id, boolean isCreation) {
+    isRouteUnused = false;
     int cached = cache.findSlot(key, id);
     if (cached >= 0) {
-      return isLeaving(cached) ? ~cached : cached;
+      return mustReplaceRoute(key, cached) ? ~cached : cached;
+    }
+    if (hasAnchorFunction(key)) {
+      return addTentativeRoute(key, isCreation);
     }
     int shard = ShardTable.getShard(key);
     int target = defaults.selectSlot(shard);
@@ -159,23 +178,67 @@ final class RouteTable extends DataComponent {
       }
       abandoned.add(previous, shard, null, nextId);
     }
-    isShardTargetUnused = shardTargets[shard] == 0;
+    isRouteUnused = shardTargets[shard] == 0;
     shardTargets[shard] = (short) (target + 1);
     lastDefaultIds[target] = id;
     return target;
   }
 
+  /** Returns whether the route to {@code slot}, which the cache has just returned, must change. */
+  private boolean mustReplaceRoute(ActorKey key, int slot) {
+    return isLeaving(slot)
+        || (cache.isLastFoundTentative()
+            && cluster.isUnresponsive(slot)
+            && slot != defaults.selectSlot(ShardTable.getShard(key)));
+  }
+
+  private boolean hasAnchorFunction(ActorKey key) {
+    return anchors != null && anchors.hasAnchorFunction(key);
+  }
+
+  private int addTentativeRoute(ActorKey key, boolean isCreation) {
+    // The name of a creation is probably free, which only its primary can tell.
+    int slot = isCreation ? -1 : predictHost(key);
+    if (slot >= 0 && !isLeaving(slot) && !defaults.isBehind(slot)) {
+      events.onRoute(time.getNowNanos(), key, cluster.getView().getAddress(slot));
+    } else {
+      slot = defaults.selectSlot(ShardTable.getShard(key));
+    }
+    cache.put(key, slot, /* isTentative= */ true, nextId);
+    isRouteUnused = true;
+    return slot;
+  }
+
+  /** Returns the member that probably hosts {@code key}, or -1. */
+  private int predictHost(ActorKey key) {
+    AnchorSource source = Objects.requireNonNull(anchors);
+    if (source.hasActor(key)) {
+      return cluster.getSelfSlot();
+    }
+    ActorRef<?, ?> root = source.findAnchor(key);
+    if (root == null || source.hasActor(root.key())) {
+      return -1;
+    }
+    int slot = cache.findSlot(root.key(), nextId);
+    slot = slot >= 0 ? slot : defaults.getDefaultHost(ShardTable.getShard(root.key()));
+    return slot != cluster.getSelfSlot()
+            && cluster.getView().getProfile(slot).canHost(key.getKindId())
+        ? slot
+        : -1;
+  }
+
   /** Like {@link #selectSlot}, but returns -1 unless the previous message took the same route. */
   int findSettledSlot(ActorKey key) {
     int slot = cache.findSlot(key, nextId);
-    if (slot < 0) {
-      int shard = ShardTable.getShard(key);
-      slot = shardTargets[shard] - 1;
-      if (slot != defaults.selectSlot(shard)) {
-        return -1;
-      }
-      lastDefaultIds[slot] = nextId;
+    if (slot >= 0) {
+      return mustReplaceRoute(key, slot) ? -1 : slot;
     }
+    int shard = ShardTable.getShard(key);
+    slot = shardTargets[shard] - 1;
+    if (slot != defaults.selectSlot(shard) || hasAnchorFunction(key)) {
+      return -1;
+    }
+    lastDefaultIds[slot] = nextId;
     return isLeaving(slot) ? -1 : slot;
   }
 
@@ -196,10 +259,12 @@ final class RouteTable extends DataComponent {
     return timeoutNanos / 5 * 3;
   }
 
-  /** Returns whether the next message for {@code key} would go to {@code slot}. */
+  /** Returns whether the next message for {@code key} would go to {@code slot}, which is behind. */
   boolean isRoutedTo(ActorKey key, int slot) {
     int cached = cache.findSlot(key, nextId);
-    return slot == (cached >= 0 ? cached : defaults.selectSlot(ShardTable.getShard(key)));
+    return cached >= 0 && !(cache.isLastFoundTentative() && cluster.isUnresponsive(cached))
+        ? slot == cached
+        : slot == defaults.selectSlot(ShardTable.getShard(key));
   }
 
   /** Queues a new message for {@code slot} if the link admits it. */
@@ -210,8 +275,10 @@ final class RouteTable extends DataComponent {
   /** Notes that {@code slot} did not admit a message; returns whether that has another route. */
   boolean tryDivert(ActorKey key, int slot, boolean isNewRequest) {
     // A probe that needed a flush would only lengthen the queue of that member.
-    boolean canProbe = isNewRequest && isShardTargetUnused;
-    if (canProbe) {
+    boolean canProbe = isNewRequest && isRouteUnused;
+    if (canProbe && hasAnchorFunction(key)) {
+      cache.remove(key);
+    } else if (canProbe) {
       shardTargets[ShardTable.getShard(key)] = 0;
     }
     defaults.noteRefusal(slot, canProbe);
@@ -228,7 +295,9 @@ final class RouteTable extends DataComponent {
   /** Returns the member to which messages for {@code key} may be in flight, or -1. */
   int findLastSlot(ActorKey key) {
     int cached = cache.findSlot(key, nextId);
-    return cached >= 0 ? cached : Math.abs(shardTargets[ShardTable.getShard(key)]) - 1;
+    return cached >= 0 || hasAnchorFunction(key)
+        ? cached
+        : Math.abs(shardTargets[ShardTable.getShard(key)]) - 1;
   }
 
   /** Notes that all that was sent to {@code slot} before {@code flushId} is handled or bounced. */
@@ -259,12 +328,15 @@ final class RouteTable extends DataComponent {
       // A backup without a hint implies that the primary hosts the name, if any node does.
       slot = defaultSlot == bouncerSlot ? primary : defaultSlot;
     }
-    if (slot == defaultSlot && (shardTargets[shard] == 0 || shardTargets[shard] == slot + 1)) {
+    if (hasAnchorFunction(key)) {
+      cache.put(key, slot, /* isTentative= */ slot == defaultSlot, nextId);
+    } else if (slot == defaultSlot
+        && (shardTargets[shard] == 0 || shardTargets[shard] == slot + 1)) {
       shardTargets[shard] = (short) (slot + 1);
       lastDefaultIds[slot] = nextId;
       cache.remove(key);
     } else {
-      cache.put(key, slot, nextId);
+      cache.put(key, slot, /* isTentative= */ false, nextId);
     }
     if (slot != bouncerSlot) {
       events.onRoute(time.getNowNanos(), key, cluster.getView().getAddress(slot));

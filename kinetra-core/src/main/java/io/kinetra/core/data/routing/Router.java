@@ -70,6 +70,11 @@ public final class Router extends DataComponent {
     routeChanges.isClaimed = isClaimed;
   }
 
+  /** Sets the source of anchors; it must precede the first message. */
+  public void setAnchorSource(AnchorSource anchors) {
+    routes.setAnchorSource(anchors);
+  }
+
   /** Notes that this node has been granted or denied the name {@code key}. */
   public void handleClaimEnd(ActorKey key) {
     routeChanges.handleClaimEnd(key);
@@ -328,7 +333,7 @@ public final class Router extends DataComponent {
     if (!canEncode(key)) {
       return Refusal.MALFORMED;
     }
-    int slot = selectSlot(key);
+    int slot = selectSlot(key, type == DataMessageType.CREATE);
     if (slot >= 0 && cluster.isMarkedDead(slot)) {
       return Refusal.UNAVAILABLE;
     }
@@ -384,11 +389,11 @@ public final class Router extends DataComponent {
   /**
    * Returns the slot for a new message, or {@code NOT_IN_FLIGHT} if it must join a route change.
    */
-  private int selectSlot(ActorKey key) {
+  private int selectSlot(ActorKey key, boolean isCreation) {
     if (routeChanges.contains(key)) {
       return PendingRequests.NOT_IN_FLIGHT;
     }
-    int slot = routes.selectSlot(key, routes.peekId());
+    int slot = routes.selectSlot(key, routes.peekId(), isCreation);
     if (slot < 0 || routes.isLeaving(slot)) {
       routeChanges.begin(key, slot < 0 ? ~slot : slot);
       return PendingRequests.NOT_IN_FLIGHT;

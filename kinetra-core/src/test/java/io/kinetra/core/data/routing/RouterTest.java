@@ -293,12 +293,12 @@ class RouterTest {
   @Test
   void forgetsARouteThatWasReplacedAsTheCacheRotated() {
     RouteCache cache = new RouteCache(fixture.context);
-    cache.put(SOURCE, PRIMARY, 1);
+    cache.put(SOURCE, PRIMARY, false, 1);
     for (int count = Config.DEFAULT.get(DataConfig.ROUTE_CACHE_SIZE) / 2; count > 1; count--) {
-      cache.put(ActorKey.of("kind", "other-" + count), PRIMARY, 1);
+      cache.put(ActorKey.of("kind", "other-" + count), PRIMARY, false, 1);
     }
     fixture.runForMillis(11_000);
-    cache.put(SOURCE, HOST, 1);
+    cache.put(SOURCE, HOST, false, 1);
     fixture.installView(2, slot -> slot != HOST, 1, ClusterState.NO_FENCE);
 
     assertThat(List.of(cache.findSlot(SOURCE, 1), cache.findSlot(SOURCE, 2))).containsOnly(-1);
