@@ -23,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +40,9 @@ public final class GatewayServer {
   private static final long READINESS_CHECK_MILLIS = 250;
   private static final long CLOSE_POLL_NANOS = 100_000_000;
 
+  /** Enough to keep a worker busy while an I/O thread begins the next admitted handshake. */
+  private static final int HANDSHAKE_TASKS_PER_WORKER = 16;
+
   /** Small buffers keep old updates from queuing for a slow client, which should get the latest. */
   private static final int SEND_BUFFER_SIZE = 64 << 10;
 
@@ -46,13 +50,21 @@ public final class GatewayServer {
       new WriteBufferWaterMark(8 << 10, 32 << 10);
 
   private final EventLoopGroup ioGroup;
-  private final ScheduledExecutorService workers =
-      Executors.newScheduledThreadPool(2, DaemonThreads.createFactory("gateway-worker"));
 
-  /**
-   * A slow issuer must not delay the handshakes on the workers. Its thread starts with its first
-   * task.
-   */
+  /** Half of the processors remain for the established connections and the node. */
+  private final int workerCount = (Runtime.getRuntime().availableProcessors() + 1) / 2;
+
+  /** They do the handshakes' public-key operations, which take milliseconds. */
+  private final ExecutorService workers =
+      Executors.newFixedThreadPool(workerCount, DaemonThreads.createFactory("gateway-worker"));
+
+  private final HandshakeScheduler handshakes =
+      new HandshakeScheduler(workers, workerCount * HANDSHAKE_TASKS_PER_WORKER);
+
+  private final ScheduledExecutorService fileReloader =
+      Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("gateway-files"));
+
+  /** A slow issuer must not delay the reloads of files. Its thread starts with its first task. */
   private final ScheduledExecutorService keyFetcher =
       Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("gateway-keys"));
 
@@ -102,13 +114,13 @@ public final class GatewayServer {
     }
     long reloadMillis = TimeUnit.NANOSECONDS.toMillis(limits.keyReloadIntervalNanos());
     if (tokenKeys != null) {
-      scheduleTask(workers, tokenKeys::reload, reloadMillis);
+      scheduleTask(fileReloader, tokenKeys::reload, reloadMillis);
     }
     if (issuerKeys != null) {
       scheduleTask(keyFetcher, issuerKeys::reloadIfDue, IssuerKeys.CHECK_INTERVAL_MILLIS);
     }
     if (tlsFiles != null) {
-      scheduleTask(workers, () -> reloadCertificate(tlsFiles), reloadMillis);
+      scheduleTask(fileReloader, () -> reloadCertificate(tlsFiles), reloadMillis);
     }
     scheduleTask(ioGroup, this::checkReadiness, READINESS_CHECK_MILLIS);
     node.runBeforeDrain(this::prepareDrain);
@@ -151,8 +163,7 @@ public final class GatewayServer {
   private void acceptConnection(Channel channel, boolean isMonitoringPort) {
     SslContext tls = sslContext;
     if (tls != null && !isMonitoringPort) {
-      // The workers do the handshakes' public-key operations, which take milliseconds.
-      channel.pipeline().addLast(tls.newHandler(channel.alloc(), workers));
+      channel.pipeline().addLast(new HandshakeGate(tls, handshakes));
     }
     HttpConnection connection = new HttpConnection(gateway, channel, isMonitoringPort);
     channel
@@ -218,6 +229,7 @@ public final class GatewayServer {
     stopFeeds.run();
     ioGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     workers.shutdownNow();
+    fileReloader.shutdownNow();
     keyFetcher.shutdownNow();
   }
 
