@@ -12,4 +12,16 @@
 
 **Cost.** When a gateway loses its lease, a client with unconfirmed tells gets `internal_error`, and requests that the gateway has not read end as `unknown` instead of refused.
 
-**Still open.** An independent, model-run test showed that a failed host's successor answers the lookup, which confirms tells that were lost with the host (`TellDeliveryTest.confirmsNoTellToAHostThatHasFailed`, an expected failure). A fix needs the member that each tell was sent to, which the gateway does not learn. None has been tried.
+## A failed host's successor
+
+**Finder.** An independent, model-run test of the fix above.
+
+**Cause.** After a failover, the successor answers the lookup, which confirmed tells that had been sent to the failed host.
+
+**Fix.** The router already keeps each one-way message until its member has answered a `SYNC`. `OutputLog` now records, for each shard, when such a message of the node was given up: its member was removed, later messages went around that member, or it was dropped after a bounce. The gateway remembers the id of its first unconfirmed tell to each actor, and asks the router when the lookup has been answered. A member that announces its leave gets a `SYNC` first, so a drain loses no confirmation.
+
+**Tests.** `TellDeliveryTest.confirmsNoTellToAHostThatHasFailed`, which was an expected failure, `confirmsATellToAHostThatHasDrainedSince`, and `OneWayLossTest`.
+
+**Cost.** A tell that a host had, but had not confirmed when it failed (up to about 8 s), makes the `flush` `unknown`. So does the loss of another tell from that gateway to the same one of the 16,384 shards. No message format changes.
+
+**Rejected.** Taking any eviction since the first tell as a loss: one crash would make every long-lived connection of the cluster end as `internal_error`.

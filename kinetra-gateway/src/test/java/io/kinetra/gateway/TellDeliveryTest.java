@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One-way messages from a gateway to a room on another node. */
 @Timeout(60)
@@ -53,18 +52,31 @@ class TellDeliveryTest {
   }
 
   @Test
-  @ExpectedToFail("the lookup of a flush is answered by the failed host's successor")
   void confirmsNoTellToAHostThatHasFailed() throws Exception {
     TestWebSocket json = gateway.openWebSocket("'player':'ann'");
     nodes.get(0).abort();
     json.request("'op':'tell','actor':'room/a','method':'name'");
+    waitUntilLookupIsAnswered();
+
+    assertThat(json.request("'op':'flush'").path("outcome").asText()).isEqualTo("unknown");
+  }
+
+  @Test
+  void confirmsATellToAHostThatHasDrainedSince() throws Exception {
+    TestWebSocket json = gateway.openWebSocket("'player':'ann'");
+    json.request("'op':'tell','actor':'room/a','method':'name'");
+    nodes.get(0).drain().join();
+    waitUntilLookupIsAnswered();
+
+    assertThat(json.request("'op':'flush'").path("outcome").asText()).isEqualTo("ok");
+  }
+
+  private void waitUntilLookupIsAnswered() throws Exception {
     EmbeddedCluster.waitUntil(
         () ->
             List.of(200, 404)
                 .contains(
                     gateway.send("GET /v1/actors/room/a", "", "Kinetra-Player", "ann").status()));
-
-    assertThat(json.request("'op':'flush'").path("outcome").asText()).isEqualTo("unknown");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.kinetra.core.actor;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,16 @@ public interface DirectPort {
   /** Returns why {@link #releaseNow} last refused a one-way message whose source was the node. */
   default Refusal getLastNodeRefusal() {
     return Refusal.UNAVAILABLE;
+  }
+
+  /** See {@link NodeScope#getNextMessageId}. */
+  default long getNextMessageId() {
+    return 0;
+  }
+
+  /** See {@link NodeScope#mayHaveLostOneWayMessage}. */
+  default boolean mayHaveLostOneWayMessage(ActorKey key, long firstId) {
+    return false;
   }
 
   /** Returns whether the node is a leased member that is not draining. */

@@ -64,6 +64,19 @@ public final class NodeScope extends Scope {
         : port.getLastNodeRefusal();
   }
 
+  /** Returns the {@code firstId} that covers the messages that this node sends from now on. */
+  public long getNextMessageId() {
+    return port.getNextMessageId();
+  }
+
+  /**
+   * Returns whether a one-way message to {@code target} from {@code firstId} on may have reached no
+   * host. The result is final once a lookup behind those messages has been answered.
+   */
+  public boolean mayHaveLostOneWayMessage(ActorRef<?, ?> target, long firstId) {
+    return port.mayHaveLostOneWayMessage(target.key(), firstId);
+  }
+
   /**
    * Like {@link #ask}, for the stream, idempotency key or trace of {@code stamp} unless that is
    * null.

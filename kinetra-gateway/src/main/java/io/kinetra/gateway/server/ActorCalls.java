@@ -86,12 +86,14 @@ final class ActorCalls {
       String method,
       Payload body,
       @Nullable StreamStamp stamp,
+      TellBarrier.Tells tells,
       boolean reportsAcceptance,
       Consumer<Result> callback) {
     M message = target.createMessage(caller, method, body);
     submitTask(
         callback,
         system -> {
+          tells.noteSend((NodeScope) system);
           Refusal refusal = ((NodeScope) system).sendOneWay(target.ref(), message, stamp);
           if (refusal != null) {
             ioThread.execute(() -> callback.accept(new Result.Refused(Reason.of(refusal))));
@@ -128,22 +130,23 @@ final class ActorCalls {
   }
 
   /**
-   * Looks {@code target} up, also while the node drains. {@code callback} gets whether its host has
-   * answered, or it has none.
+   * Looks the target of {@code tells} up, also while the node drains. {@code callback} gets whether
+   * its host has answered or it has none, and no message may have been lost on its way.
    */
-  void probeHost(ActorRef<?, ?> target, Consumer<Boolean> callback) {
+  void probeHost(TellBarrier.Tells tells, Consumer<Boolean> callback) {
     ioThread.submitToNode(
         new IoThread.NodeTask() {
           @Override
           public void accept(ActorSystem system) {
             system.lookup(
-                target,
+                tells.target,
                 outcome -> {
                   boolean isAnswered =
                       outcome instanceof Outcome.Ok
                           || (outcome instanceof Outcome.Refused<Owner> refused
                               && refused.reason() == Refusal.NOT_FOUND);
-                  ioThread.execute(() -> callback.accept(isAnswered));
+                  boolean isConfirmed = isAnswered && !tells.mayBeLost((NodeScope) system);
+                  ioThread.execute(() -> callback.accept(isConfirmed));
                 });
           }
 

@@ -324,15 +324,18 @@ final class ClientSession {
   }
 
   private void sendTell(Target<?, ?> target, ClientRequest request, Consumer<Result> callback) {
-    calls.tell(
-        caller,
-        target,
-        request.method(),
-        request.body(),
-        getStamp(),
-        /* reportsAcceptance= */ request.isResultExpected(),
-        callback);
-    tellBarrier.addTell(target.ref());
+    tellBarrier.addTell(
+        target.ref(),
+        tells ->
+            calls.tell(
+                caller,
+                target,
+                request.method(),
+                request.body(),
+                getStamp(),
+                tells,
+                /* reportsAcceptance= */ request.isResultExpected(),
+                callback));
   }
 
   private void checkPendingLimit() {

@@ -1,22 +1,44 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.api.ActorRef;
+import io.kinetra.core.actor.NodeScope;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Waits until the hosts have one WebSocket's one-way messages, which a host would drop once the
  * client's next connection had overtaken them. A lookup takes the route of those messages, behind
- * them.
+ * them. A failed host's successor answers it too, so the router must also know of no loss.
  */
 final class TellBarrier {
   /** Only the actors that were told most recently are awaited. */
   private static final int MAX_ACTOR_COUNT = 256;
 
+  /** The unconfirmed messages to one actor. Only the data loop calls its methods. */
+  static final class Tells {
+    final ActorRef<?, ?> target;
+    private long firstId = Long.MAX_VALUE;
+
+    Tells(ActorRef<?, ?> target) {
+      this.target = target;
+    }
+
+    /** Runs before each message is sent. */
+    void noteSend(NodeScope scope) {
+      firstId = Math.min(firstId, scope.getNextMessageId());
+    }
+
+    boolean mayBeLost(NodeScope scope) {
+      return firstId != Long.MAX_VALUE && scope.mayHaveLostOneWayMessage(target, firstId);
+    }
+  }
+
   private final ActorCalls calls;
   private final Runnable listener;
-  private final Set<ActorRef<?, ?>> toldActors = new LinkedHashSet<>(0);
+  private final Map<ActorRef<?, ?>, Tells> toldActors = new LinkedHashMap<>(0);
   private int pendingLookupCount;
 
   /** It stays set, because a later lookup does not prove that the earlier messages arrived. */
@@ -28,11 +50,14 @@ final class TellBarrier {
     this.listener = listener;
   }
 
-  void addTell(ActorRef<?, ?> target) {
+  /** {@code sender} queues the message, or throws a refusal. */
+  void addTell(ActorRef<?, ?> target, Consumer<Tells> sender) {
+    Tells tells = Objects.requireNonNullElseGet(toldActors.get(target), () -> new Tells(target));
+    sender.accept(tells);
     toldActors.remove(target);
-    toldActors.add(target);
+    toldActors.put(target, tells);
     if (toldActors.size() > MAX_ACTOR_COUNT) {
-      Iterator<ActorRef<?, ?>> iterator = toldActors.iterator();
+      Iterator<ActorRef<?, ?>> iterator = toldActors.keySet().iterator();
       iterator.next();
       iterator.remove();
     }
@@ -40,9 +65,9 @@ final class TellBarrier {
 
   /** Starts the lookups that are missing; returns whether none is pending. */
   boolean tryFlush() {
-    for (ActorRef<?, ?> target : toldActors) {
+    for (Tells tells : toldActors.values()) {
       pendingLookupCount++;
-      calls.probeHost(target, this::handleLookupEnd);
+      calls.probeHost(tells, this::handleLookupEnd);
     }
     toldActors.clear();
     return pendingLookupCount == 0;

@@ -9,6 +9,7 @@ import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.Turn;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
@@ -165,6 +166,16 @@ final class InlineTurns extends DataComponent implements DirectPort {
   @Override
   public Refusal getLastNodeRefusal() {
     return outputs.lastNodeRefusal;
+  }
+
+  @Override
+  public long getNextMessageId() {
+    return runtime.router.getOutputs().getNextMessageId();
+  }
+
+  @Override
+  public boolean mayHaveLostOneWayMessage(ActorKey key, long firstId) {
+    return runtime.router.getOutputs().mayHaveLostOneWayMessage(key, firstId);
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,6 +106,9 @@ public final class OutputLog extends DataComponent {
 
   /** The lower halves of the one-way messages among the first {@link #indexedCount} entries. */
   private final IntOpenHashSet oneWayTargets = new IntOpenHashSet(0);
+
+  /** For each shard, the next id at the time when one of its one-way messages may have been lost. */
+  private final Int2LongOpenHashMap lossIdsByShard = new Int2LongOpenHashMap(0);
 
   // What one pass over the entries has found out about their members, by the slot's residue.
   private final int[] cachedSlots = new int[CACHED_SLOT_COUNT];
@@ -254,6 +258,34 @@ public final class OutputLog extends DataComponent {
     return oneWayTargets.contains(getOneWayTarget(slot, key));
   }
 
+  /** Returns a number that is at most the id of the next message, and above all earlier ones. */
+  public long getNextMessageId() {
+    return routes.peekId();
+  }
+
+  /**
+   * Returns whether a one-way message of the node to the shard of {@code key}, with an id from
+   * {@code firstId} on, may have reached no host although a later lookup was answered.
+   */
+  public boolean mayHaveLostOneWayMessage(ActorKey key, long firstId) {
+    return lossIdsByShard.get(ShardTable.getShard(key)) > firstId
+        || (routes.getFlags(key) == Envelope.OVERTAKING
+            && IntStream.range(0, cluster.getView().getSlotCount())
+                .anyMatch(slot -> hasOneWayMessage(slot, key) && cluster.isUnresponsive(slot)));
+  }
+
+  /** Records that a one-way message for {@code shard} was dropped, or is no longer waited for. */
+  void noteOneWayLoss(int shard) {
+    lossIdsByShard.put(shard, routes.peekId());
+  }
+
+  /** Asks a leaving member to confirm the node's one-way messages, which else count as lost. */
+  void syncNodeMessages(int slot) {
+    if (entries.longStream().anyMatch(entry -> isNodeOneWay(entry) && getSlot(entry) == slot)) {
+      sendSync(slot);
+    }
+  }
+
   void handleSynced(int slot, long id) {
     Peer peer = peers.get(slot);
     if (peer != null) {
@@ -268,6 +300,10 @@ public final class OutputLog extends DataComponent {
     peers.forEach((slot, peer) -> peer.barrier = isRemoved.test(slot) ? null : peer.barrier);
     removeAccepted(slot -> false);
     peers.keySet().removeIf(isRemoved);
+    entries
+        .longStream()
+        .filter(entry -> isNodeOneWay(entry) && isRemoved.test(getSlot(entry)))
+        .forEach(entry -> noteOneWayLoss((int) entry >>> SHARD_SHIFT));
     entries.replaceAll(
         (long entry) -> isRemoved.test(getSlot(entry)) ? entry | TO_REMOVED_MEMBER : entry);
     if (!cluster.getState().isMember()) {
@@ -440,6 +476,10 @@ public final class OutputLog extends DataComponent {
 
   private static int getOneWayTarget(int slot, ActorKey key) {
     return ShardTable.getShard(key) << SHARD_SHIFT | ONE_WAY | slot;
+  }
+
+  private static boolean isNodeOneWay(long entry) {
+    return (entry & TYPE_MASK) == ONE_WAY && getSource(entry) == NODE_SOURCE;
   }
 
   private static int getSource(long entry) {

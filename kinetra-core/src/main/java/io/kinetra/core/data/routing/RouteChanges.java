@@ -272,6 +272,9 @@ final class RouteChanges extends DataComponent {
   }
 
   private void abandon(RouteChange change) {
+    if (outputs.hasOneWayMessage(change.oldSlot, change.key)) {
+      outputs.noteOneWayLoss(ShardTable.getShard(change.key));
+    }
     routes.abandon(change.oldSlot, change.key);
     change.flushId = 0;
     scheduleRelease(change);
@@ -471,6 +474,7 @@ final class RouteChanges extends DataComponent {
 
   private void refuse(Envelope message, Outcome.Refused<?> refusal) {
     if (message.type() == DataMessageType.TELL) {
+      outputs.noteOneWayLoss(ShardTable.getShard(message.key()));
       deadLetters.drop(message.key(), message.payload(), refusal);
     } else {
       requests.handleRejection(message.id(), refusal);

@@ -173,6 +173,9 @@ public final class Router extends DataComponent {
 
     } else if (message instanceof RoutingMessages.Sync sync) {
       routes.setLeaving(slot, sync.isLeaving());
+      if (sync.isLeaving()) {
+        outputs.syncNodeMessages(slot);
+      }
       sender.send(slot, new RoutingMessages.Synced(sync.id()));
     } else {
       outputs.handleSynced(slot, ((RoutingMessages.Synced) message).id());
