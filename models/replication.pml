@@ -7,9 +7,9 @@
  * host may write, send copies and confirm forever. A node is one generation. A failure is its removal,
  * since a crashed node cannot be told from one that takes no step until then.
  *
- * Checked: a proven start has every confirmed write, also those confirmed after it. Once no step of
- * the protocol is enabled, a member serves the name with a confirmed state, unless two failures
- * overlapped. Only then may the result be STATE_LOST.
+ * Checked: heirs that trust their copies have the newest confirmed record, and a proven start has every
+ * confirmed write, also those confirmed after it. Once no step of the protocol is enabled, a member serves
+ * the name with a confirmed state, unless two failures overlapped. Only then may the result be STATE_LOST.
  */
 #ifndef NODE_COUNT
 #define NODE_COUNT 4
@@ -148,6 +148,13 @@ byte i, selected;
 #define IS_PAIR_WHOLE(n) ((viewPair[n] & removed) == 0)
 #endif
 
+#define LOWEST_BIT(set) ((set) & ~((set) - 1))
+#ifdef MUTATE_INCOMPLETE_PAIR_IS_WHOLE
+#define KEPT_HOLDER(h) 0
+#else
+#define KEPT_HOLDER(h) LOWEST_BIT(knownPair[h])
+#endif
+
 #ifdef MUTATE_DROP_EARLY
 #define MAY_DROP(h) true
 #else
@@ -220,6 +227,7 @@ inline exchangeIndexes(h, n) {
     fi
   }
   i = 0;
+  assert(inherited[h] >= confirmed[h]);
   inheritance[h] = (inherited[h] == 0 -> CLOSED : EXCHANGED)
 }
 
@@ -321,6 +329,11 @@ end:
      }
   :: d_step { /* Request. */
        IS_MEMBER(h) && nextPair[h] != 0 && !isRequested[h] && IS_CAUGHT_UP(h) -> isRequested[h] = true; barrier[h] = 0
+     }
+  :: d_step { /* Without any holder, request one removed and one new holder at once. */
+       IS_MEMBER(h) && nextPair[h] != 0 && !isRequested[h] && !IS_CAUGHT_UP(h) && nextPair[h] != BIT(STORE) &&
+       (knownPair[h] & ~removed) == 0 ->
+       nextPair[h] = LOWEST_BIT(nextPair[h]) | KEPT_HOLDER(h); isRequested[h] = true; barrier[h] = 0
      }
   :: d_step { /* A view decides. */
        IS_MEMBER(h) && isRequested[h] && viewPair[h] != nextPair[h] -> viewPair[h] = nextPair[h]

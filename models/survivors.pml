@@ -57,7 +57,14 @@ inline findNewest(set) {
 #define ARE_CURRENT(set) ((!HAS(set, 0) || IS_CURRENT(0)) && (!HAS(set, 1) || IS_CURRENT(1)) && \
                           (!HAS(set, 2) || IS_CURRENT(2)) && (!HAS(set, 3) || IS_CURRENT(3)))
 
-/* A holder opens a stream only in its host's view, and then catches up. */
+#define HAS_NO_HOLDER(h) (PAIR(known[h], h) != 0 && (PAIR(known[h], h) & members[known[h]]) == 0)
+#ifdef MUTATE_CONFIRM_BEFORE_VIEW
+#define IS_HOLDER(n) (HAS(PAIR(known[owner], owner), n) || (HAS_NO_HOLDER(owner) && n != owner && IS_CURRENT(n)))
+#else
+#define IS_HOLDER(n) HAS(PAIR(known[owner], owner), n)
+#endif
+
+/* A holder opens a stream only in its host's view, and then catches up, unless the pair names a removed one. */
 inline changePair(h, next) {
   beginView(); PAIR(last, h) = next; known[h] = last;
 #ifndef MUTATE_NO_LEVEL_SYNC
@@ -65,7 +72,7 @@ inline changePair(h, next) {
 #endif
   for (i : 0 .. NODE_COUNT - 1) {
     if
-    :: h == owner && HAS(next, i) -> version[i] = version[h]; source[i] = h; doubtful = doubtful & ~BIT(i)
+    :: h == owner && HAS(next, i) && (next & ~members[last]) == 0 -> version[i] = version[h]; source[i] = h; doubtful = doubtful & ~BIT(i)
     :: else
     fi
   }
@@ -164,12 +171,14 @@ active proctype cluster() {
         if
         :: !HAS(selected, n) && (selected & ~members[last]) == 0 && selected != PAIR(last, n) &&
            ARE_CURRENT(selected & ~PAIR(last, n)) -> changePair(n, selected)
+        :: !HAS(selected, n) && HAS_NO_HOLDER(n) && (selected & (selected - 1)) == 0 && ARE_CURRENT(selected) ->
+           selected = selected | (PAIR(last, n) & ~(PAIR(last, n) - 1)); changePair(n, selected)
         :: else
         fi;
         selected = 0
       :: known[n] < last && HAS(everAdmitted & ~stopped, n) && HAS(members[known[n] + 1], n) -> installView(n)
       :: /* One holder confirms a write, unless it has frozen the host's copies. */
-        confirmed < 3 && HAS(PAIR(known[owner], owner) & ~stopped, n) && HAS(members[known[n]] & ~stopped, owner) ->
+        confirmed < 3 && IS_HOLDER(n) && !HAS(stopped, n) && HAS(members[known[n]] & ~stopped, owner) ->
         version[owner]++; version[n] = version[owner]; confirmed = version[n];
         source[n] = owner; doubtful = doubtful & ~BIT(n)
       :: /* An heir takes over without the store. */

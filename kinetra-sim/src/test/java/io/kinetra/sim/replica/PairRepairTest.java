@@ -81,4 +81,40 @@ class PairRepairTest {
           .satisfies(copies -> assertThat(copies.getHeirs()).hasSize(1));
     }
   }
+
+  @Test
+  void confirmsEachNameByItsOwnCopyAfterTheLossOfBothHolders() {
+    try (CopyingCluster cluster = startCluster(20_000_000, 100, 250_000)) {
+      CopyingHost host = cluster.getHost(HOST);
+      cluster.nodes.kill(cluster.listHolders(HOST)).runFor(ofSeconds(2));
+
+      host.writeRange(99, 1, 250_000);
+      cluster.nodes.runFor(ofSeconds(1));
+
+      assertThat(host.isEverythingConfirmed()).isTrue();
+      assertThat(cluster.getStatus(HOST).uncopiedCount()).isEqualTo(100);
+      cluster.nodes.runUntil(
+          "two holders",
+          ofSeconds(60),
+          () ->
+              host.getPair().isWholeIn(cluster.getView(HOST))
+                  && host.getPair().holders().size() == 2);
+      cluster.nodes.kill(HOST).runUntilConverged(ofSeconds(15));
+      assertThat(host.inheritances).hasSize(2);
+    }
+  }
+
+  @Test
+  void namesARemovedHeirUntilTheNewHolderHasEveryName() {
+    try (CopyingCluster cluster = startCluster(20_000_000, 100, 250_000)) {
+      CopyingHost host = cluster.getHost(HOST);
+      cluster.nodes.kill(cluster.listHolders(HOST)).runFor(ofSeconds(3));
+
+      cluster.nodes.kill(HOST).runUntilConverged(ofSeconds(15));
+
+      assertThat(host.inheritances)
+          .singleElement()
+          .satisfies(copies -> assertThat(copies.getHeirs()).hasSize(2));
+    }
+  }
 }

@@ -25,7 +25,8 @@ import java.util.function.BooleanSupplier;
  * STABLE      to OPENING      when the planner names other holders
  * OPENING     to CATCHING_UP  when each has accepted a stream; acks are joint from here (rule 6)
  * CATCHING_UP to REQUESTED    when each has acknowledged every name's barrier (rule 7), or the
- *                             store has every name and the next pair is empty (rule 8)
+ *                             store has every name and the next pair is empty (rule 8), or
+ *                             every holder of the installed pair is removed (rule 9)
  * REQUESTED   to STABLE       on the view with the next pair, or one that refuses it for want
  *                             of disks; a request cannot be withdrawn
  * OPENING or CATCHING_UP to STABLE  when one refuses, is silent or is no longer eligible
@@ -323,10 +324,28 @@ final class PairChanger extends DataComponent {
                 && listNextStreams().stream().allMatch(CopyStream::hasReachedBarriers)
                 && (findUnhostedKinds(nextPair).isEmpty() || isStoreComplete.getAsBoolean());
     if (isCaughtUp) {
-      state = State.REQUESTED;
-      MemberRef self = MemberRef.of(cluster.getView(), cluster.getSelfSlot());
-      output.sendCommand(new ControlCommand.RequestPair(new PairChange(self, nextPair)));
+      requestNextPair();
+    } else if (!pair.isEmpty() && !nextPair.isEmpty() && listPairStreams().isEmpty()) {
+      requestIncompletePair();
     }
+  }
+
+  /**
+   * Replaces only one of the removed holders (rule 9). The new one confirms each name once the view
+   * has it, and the removed one tells heirs and survivors that its copies prove nothing.
+   */
+  private void requestIncompletePair() {
+    MemberRef newHolder = nextPair.holders().get(0);
+    nextPair = new BackupPair(nextPair.revision(), List.of(pair.holders().get(0), newHolder));
+    streams.closeIf(holder -> !holder.equals(newHolder));
+    requestNextPair();
+    updateQuorum();
+  }
+
+  private void requestNextPair() {
+    state = State.REQUESTED;
+    MemberRef self = MemberRef.of(cluster.getView(), cluster.getSelfSlot());
+    output.sendCommand(new ControlCommand.RequestPair(new PairChange(self, nextPair)));
   }
 
   private void excludeFull(CopyStream stream) {
