@@ -1,10 +1,13 @@
 package io.kinetra.workload;
 
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.trace.DeliveryParts;
 import io.kinetra.trace.LocalViolation;
 import io.kinetra.trace.NodeTrace;
 import io.kinetra.trace.ReplicaStep;
 import io.kinetra.trace.WorkloadNames;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +25,7 @@ public final class LocalChecks {
   /** The hash of a pair and its latest sequence in turn. A new pair replaces the old one. */
   private long @Nullable [] latestSequences;
 
-  private int reportCount;
+  private final Map<String, Integer> reportCounts = new TreeMap<>();
 
   LocalChecks(NodeTrace trace) {
     this.trace = trace;
@@ -41,7 +44,7 @@ public final class LocalChecks {
     if (latestSequences[index] == pair && sequence <= previous) {
       report(
           nowNanos,
-          "S3",
+          selectPart(sequence, previous),
           nameId,
           "handled sequence=" + sequence + " of sender=" + sender + " after sequence=" + previous);
     }
@@ -49,7 +52,12 @@ public final class LocalChecks {
     latestSequences[index + 1] = sequence;
   }
 
-  /** Records a violation, unless this process has recorded 100 already. */
+  /** Returns the part of S3 that {@code sequence} breaks; an older duplicate counts as order. */
+  static String selectPart(long sequence, long previous) {
+    return sequence == previous ? DeliveryParts.DUPLICATE : DeliveryParts.ORDER;
+  }
+
+  /** Records a violation, unless this process has recorded 100 with that label already. */
   public void report(long nowNanos, String invariant, long nameId, String problem) {
     report(nowNanos, invariant, nameId, WorkloadNames.format(nameId), problem);
   }
@@ -72,8 +80,7 @@ public final class LocalChecks {
   }
 
   private void report(long nowNanos, String invariant, long nameId, String name, String problem) {
-    if (reportCount < MAX_REPORT_COUNT) {
-      reportCount++;
+    if (reportCounts.merge(invariant, 1, Integer::sum) <= MAX_REPORT_COUNT) {
       trace.recordViolation(
           nowNanos,
           new LocalViolation(

@@ -181,7 +181,7 @@ final class Matches {
           .checks()
           .report(
               nowNanos,
-              isRepeated ? "S3" : "S1",
+              isRepeated ? LocalChecks.selectPart(message.tick(), lastTick) : "S1",
               message.nameId(),
               "handled tick="
                   + message.tick()

@@ -9,6 +9,7 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.trace.DeliveryParts;
 import io.kinetra.trace.NodeTrace;
 import io.kinetra.trace.Sequences;
 import io.kinetra.trace.StateChange;
@@ -169,10 +170,13 @@ final class SessionActor implements Actor<WorkloadMessage, SessionReply> {
 
   private void verify(long nowNanos, WorkloadMessage message, long presentToken) {
     if (message.nameId() != nameId) {
-      report(nowNanos, "S3", "received a message for nameId=" + message.nameId());
+      report(nowNanos, DeliveryParts.CONTENT, "received a message for nameId=" + message.nameId());
     }
     if (!sessions.isIntact(message)) {
-      report(nowNanos, "S3", "received a damaged message from node=" + message.sender());
+      report(
+          nowNanos,
+          DeliveryParts.CONTENT,
+          "received a damaged message from node=" + message.sender());
     }
     if (presentToken != fencingToken || presentToken <= 0) {
       report(

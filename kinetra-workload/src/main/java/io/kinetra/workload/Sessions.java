@@ -9,6 +9,7 @@ import io.kinetra.core.random.SeededRandom;
 import io.kinetra.scenario.MatchSpec;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.WorkloadSpec;
+import io.kinetra.trace.DeliveryParts;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.NodeTrace;
 import io.kinetra.trace.ReplicaStep;
@@ -272,7 +273,7 @@ final class Sessions {
             .checks()
             .report(
                 nowNanos,
-                "S3",
+                DeliveryParts.CONTENT,
                 message.nameId(),
                 "the reply to sequence="
                     + message.sequence()

@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.trace.DeliveryParts;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RequestResult;
 import io.kinetra.trace.Sequences;
@@ -57,7 +58,7 @@ final class DeliveryChecker {
         late.timeNanos(),
         situation -> !situation.network().isSlow(late.node()))) {
       violations.add(
-          "S3",
+          DeliveryParts.DEADLINE,
           late.timeNanos(),
           late.node(),
           "request_id=%s ended %.3f s after its start; expected at most 2 s",
@@ -71,6 +72,7 @@ final class DeliveryChecker {
     long counter = Sequences.getCounter(log.getSequence());
     if (counter - window.getHead() >= MAX_WINDOW_SIZE) {
       report(
+          DeliveryParts.DEADLINE,
           log.getTimeNanos(),
           counter,
           "is more than " + MAX_WINDOW_SIZE + " messages ahead of an unfinished one");
@@ -122,6 +124,7 @@ final class DeliveryChecker {
           return false;
         }
         report(
+            DeliveryParts.CONTENT,
             sentNanos,
             counter,
             "ended ok with " + describeStored(counter) + ", which never handled it");
@@ -152,7 +155,11 @@ final class DeliveryChecker {
                 lastNanos,
                 situation -> !situation.network().isSlow(sender));
     if (isOverdue) {
-      report(deadlineNanos, counter, "did not end by its deadline or afterwards");
+      report(
+          DeliveryParts.DEADLINE,
+          deadlineNanos,
+          counter,
+          "did not end by its deadline or afterwards");
     }
     return isOverdue || isFinal || !process.isAlive(nowNanos);
   }
@@ -161,13 +168,18 @@ final class DeliveryChecker {
     int flags = window.getFlags(counter);
     if ((flags & RequestWindow.HANDLED) != 0) {
       report(
+          DeliveryParts.DUPLICATE,
           log.getTimeNanos(),
           counter,
           "was handled twice, by " + describeStored(counter) + " and by " + describeRow(log));
       return;
     }
     if ((flags & RequestWindow.REFUSED) != 0) {
-      report(log.getTimeNanos(), counter, "was refused, but handled by " + describeRow(log));
+      report(
+          DeliveryParts.REFUSAL,
+          log.getTimeNanos(),
+          counter,
+          "was refused, but handled by " + describeRow(log));
     } else if ((flags & RequestWindow.OK) != 0) {
       checkReply(log, counter);
     }
@@ -181,7 +193,7 @@ final class DeliveryChecker {
     RequestResult result = log.getResult();
     boolean isHandled = (flags & RequestWindow.HANDLED) != 0;
     if ((flags & RequestWindow.ENDED) != 0) {
-      report(log.getTimeNanos(), counter, "ended twice");
+      report(DeliveryParts.DEADLINE, log.getTimeNanos(), counter, "ended twice");
     } else if (result == RequestResult.OK) {
       if (isHandled) {
         checkReply(log, counter);
@@ -192,7 +204,10 @@ final class DeliveryChecker {
     } else if (result == RequestResult.REFUSED) {
       if (isHandled) {
         report(
-            log.getTimeNanos(), counter, "was refused, but handled by " + describeStored(counter));
+            DeliveryParts.REFUSAL,
+            log.getTimeNanos(),
+            counter,
+            "was refused, but handled by " + describeStored(counter));
       }
       window.addFlags(counter, RequestWindow.REFUSED);
     }
@@ -202,15 +217,26 @@ final class DeliveryChecker {
   private void applyRetired(DeliveryLog log, long counter) {
     if (!log.isHandled()) {
       if (!context.hasGap(sender)) {
-        report(log.getTimeNanos(), counter, "ended twice, or over 30 s after it was sent");
+        report(
+            DeliveryParts.DEADLINE,
+            log.getTimeNanos(),
+            counter,
+            "ended twice, or over 30 s after it was sent");
       }
     } else if (clearBit(refusedWords, counter)) {
-      report(log.getTimeNanos(), counter, "was refused, but handled by " + describeRow(log));
+      report(
+          DeliveryParts.REFUSAL,
+          log.getTimeNanos(),
+          counter,
+          "was refused, but handled by " + describeRow(log));
     } else if (clearBit(unhandledWords, counter)) {
       checkOrder(log, counter);
     } else {
       report(
-          log.getTimeNanos(), counter, "was handled twice, the second time by " + describeRow(log));
+          DeliveryParts.DUPLICATE,
+          log.getTimeNanos(),
+          counter,
+          "was handled twice, the second time by " + describeRow(log));
     }
   }
 
@@ -223,6 +249,7 @@ final class DeliveryChecker {
             && nameId != DeliveryLog.UNKNOWN_NAME
             && log.getNameId() != DeliveryLog.UNKNOWN_NAME)) {
       report(
+          DeliveryParts.CONTENT,
           log.getTimeNanos(),
           counter,
           "has a reply that does not match its invocation: "
@@ -246,6 +273,7 @@ final class DeliveryChecker {
           && window.getHost(later) == host
           && (window.getFlags(later) & RequestWindow.HANDLED) != 0) {
         report(
+            DeliveryParts.ORDER,
             log.getTimeNanos(),
             counter,
             "was handled by "
@@ -257,8 +285,8 @@ final class DeliveryChecker {
     }
   }
 
-  private void report(long timeNanos, long counter, String problem) {
-    violations.add("S3", timeNanos, sender, "request_id=%s %s", formatRequestId(counter), problem);
+  private void report(String label, long timeNanos, long counter, String problem) {
+    violations.add(label, timeNanos, sender, "request_id=%s %s", formatRequestId(counter), problem);
   }
 
   private String formatRequestId(long counter) {

@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.trace.DeliveryParts;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.Sequences;
 import io.kinetra.verify.model.Limits;
@@ -95,7 +96,7 @@ final class HostChecker {
     checkLease(nowNanos, activation);
     if ((int) handled.counter() != ++activation.handledCount) {
       violations.addForName(
-          "S3",
+          DeliveryParts.CONTENT,
           nowNanos,
           process.getNode(),
           activation.getName(),

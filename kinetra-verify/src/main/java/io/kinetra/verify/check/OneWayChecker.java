@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.trace.DeliveryParts;
 import io.kinetra.trace.LedgerIds;
 import io.kinetra.trace.OneWayStep;
 import io.kinetra.trace.Records;
@@ -223,7 +224,10 @@ final class OneWayChecker {
     if (overtaker == null) {
       removeFromStream(message, end);
     } else if (overtaker.node() == end.node() && overtaker.step().detail().equals(detail)) {
-      report("S3", end, "was handled after the later message_id=" + overtaker.step().formatId());
+      report(
+          DeliveryParts.ORDER,
+          end,
+          "was handled after the later message_id=" + overtaker.step().formatId());
     }
   }
 

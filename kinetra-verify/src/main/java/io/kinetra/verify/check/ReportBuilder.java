@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -129,6 +130,9 @@ final class ReportBuilder {
         reasons,
         listed,
         violationCount,
+        violationCount == 0
+            ? Map.of()
+            : Violations.sumCounts(violations.stream().map(Violations::getCountsByLabel)),
         digest,
         durationSeconds,
         usage.wallSeconds(),

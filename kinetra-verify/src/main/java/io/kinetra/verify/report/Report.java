@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param inconclusiveReasons why the run could not test its promises
  * @param violations the earliest violations of each invariant, in time order
  * @param violationCount the number of violations, listed or not
+ * @param violationCounts that number for each invariant or part of one
  * @param firstOverlaps the earliest overlaps, which violate S1 only under the exclusive policy
  * @param ownerSample what a merge compares between machines; only a {@link ReportFile} includes it
  * @param warnings the limits of this check, such as missing events
@@ -34,6 +35,7 @@ public record Report(
     List<String> inconclusiveReasons,
     List<Violation> violations,
     long violationCount,
+    Map<String, Long> violationCounts,
     String traceDigest,
     @JsonProperty("duration_s") double durationSeconds,
     @JsonProperty("wall_s") double wallSeconds,
@@ -71,6 +73,7 @@ public record Report(
   /** A stored report of release 0.1.0 lacks these fields. */
   public Report {
     oneWayMessages = Objects.requireNonNullElse(oneWayMessages, OneWayMessages.NONE);
+    violationCounts = Objects.requireNonNullElse(violationCounts, Map.of());
     ledger = Objects.requireNonNullElse(ledger, List.of());
     faults = Objects.requireNonNullElse(faults, FaultFigures.NONE);
     ownerSample = Objects.requireNonNullElse(ownerSample, OwnerSample.NONE);

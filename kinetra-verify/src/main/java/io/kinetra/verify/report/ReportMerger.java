@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -87,6 +88,10 @@ public final class ReportMerger {
         reasons,
         Violation.selectEarliest(Stream.concat(collect(Report::violations), added.stream())),
         violationCount,
+        Violations.sumCounts(
+            Stream.concat(
+                parts.stream().map(Report::violationCounts),
+                added.stream().map(violation -> Map.of(violation.formatLabel(), 1L)))),
         computeDigest(),
         findMax(Report::durationSeconds),
         findMax(Report::wallSeconds),

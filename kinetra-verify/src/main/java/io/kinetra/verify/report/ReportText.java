@@ -228,8 +228,14 @@ public final class ReportText {
     }
     for (Violation violation : report.violations()) {
       addRow(
-          violation.invariant(), "at %.6f s: %s", violation.timeNanos() / 1e9, violation.message());
+          violation.formatLabel(),
+          "at %.6f s: %s",
+          violation.timeNanos() / 1e9,
+          violation.message());
     }
+    report
+        .violationCounts()
+        .forEach((label, count) -> addRow("violations", "%s: %,d", label, count));
     report.inconclusiveReasons().forEach(reason -> addRow("untested", "%s", reason));
     if (report.verdict() == Verdict.PASS) {
       addRow("verdict", "PASS: no violation of P2 to P5, S1 to S7 or S9 to S11");

@@ -8,6 +8,9 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.ReportMerger;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DeliveryCheckerTest {
@@ -102,6 +105,23 @@ class DeliveryCheckerTest {
         .endRequest(2, 5, 0, UNKNOWN, 0)
         .assertRejected(10, "S3", "ended 3.000 s after its start");
     history.pause(3, 4.99, 0).assertAccepted(10);
+  }
+
+  @Test
+  void countsEachPartAndListsADuplicateAfterManyLateEnds() {
+    for (int sequence = 0; sequence < 30; sequence++) {
+      history.endRequest(1, 5, sequence, UNKNOWN, 0);
+    }
+    history.handle(6, 4, 1, 1).handle(6.1, 4, 1, 0).handle(7, 4, 1, 1);
+
+    Report report = history.assertRejected(10, "S3", "was handled twice");
+
+    assertThat(report.violationCounts())
+        .isEqualTo(Map.of("S3 deadline", 30L, "S3 duplicate", 1L, "S3 order", 1L));
+    assertThat(report.toText()).contains("S3 duplicate at 7.0", "violations  S3 deadline: 30");
+    assertThat(report.toJson()).contains("\"invariant\":\"S3\",\"part\":\"order\"");
+    assertThat(ReportMerger.merge(List.of(report)).violationCounts())
+        .isEqualTo(report.violationCounts());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.kinetra.verify.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kinetra.trace.NameSample;
 import io.kinetra.workload.Instruments;
 import io.kinetra.workload.LocalChecks;
@@ -36,7 +38,9 @@ class LocalChecksTest {
           checks.checkOrder(0, 7, 5, 4, 1);
           checks.checkOrder(0, 7, 5, 3, sequence);
         });
-    history.assertRejected(
-        2, "S3", "name=session-7: handled sequence=" + sequence + " of sender=3 after sequence=9");
+    String message =
+        "name=session-7: handled sequence=" + sequence + " of sender=3 after sequence=9";
+    assertThat(history.assertRejected(2, "S3", message).violationCounts())
+        .containsOnlyKeys(sequence == 9 ? "S3 duplicate" : "S3 order");
   }
 }
