@@ -1,5 +1,7 @@
 # K102, K106: final states could not tell a restore from a failover
 
+[The operator's statement](bug-acceptance-guesses-restore.md) has replaced this fix.
+
 **Found by** an independent, model-run test of the fix of [K15](bug-k15-final-states-after-restore.md).
 
 **How it showed.** K106: the nodes restarted in an outage, and the operator accepted a promoted standby. All final states were discarded, which release 0.4.0 had kept.

@@ -9,7 +9,7 @@
 **Fix.** Each final state has the number of the store's epoch at the stop. It waits until its node has verified the store, and only [proves a loss](bug-k72-accepted-row-replaces-copy.md) if an operator has accepted a database since.
 The row then decides, so an actor that was running is `STATE_LOST`. A store that was only moved needs no acceptance.
 
-**Limits.** [K102 and K106](bug-k102-k106-restore-or-standby.md) narrowed this to restores. Files of release 0.4.0 have no epoch.
+**Limits.** [K102 and K106](bug-k102-k106-restore-or-standby.md) narrowed this to restores, which [the operator now states](bug-acceptance-guesses-restore.md).
 
 **Test.** `ReplicatedStopTest.usesNoFinalStateOnARestoredDatabase`.
 

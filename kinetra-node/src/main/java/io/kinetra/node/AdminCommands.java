@@ -1,5 +1,6 @@
 package io.kinetra.node;
 
+import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.core.config.TimeoutConfig;
 import io.kinetra.core.control.recovery.MissingMembers;
 import io.kinetra.core.data.hosting.ActorLoad;
@@ -82,7 +83,13 @@ public final class AdminCommands {
    */
   public static final String CHECK_STORE = "check-store";
 
-  /** Performs {@link KinetraNode#acceptStore}. */
+  /**
+   * The field of {@link #CHECK_STORE}'s response that says whether an acceptance needs a {@link
+   * FinalStatePolicy}. Release 0.4.0 omits it, and ignores the policy.
+   */
+  public static final String HAS_FINAL_STATES = "has_final_states";
+
+  /** Performs {@link KinetraNode#acceptStore}. Its argument is empty, or the policy's name. */
   public static final String ACCEPT_STORE = "accept-store";
 
   private static final int CANARY_COUNT_PER_KIND = 4;
@@ -131,7 +138,11 @@ public final class AdminCommands {
         CHECK_STORE,
         (argument, response) ->
             response.write(StatusJson.write(runtime.firstCore.storeEpochs.checkStore())));
-    handlers.put(ACCEPT_STORE, (argument, response) -> runtime.firstCore.storeEpochs.acceptStore());
+    handlers.put(
+        ACCEPT_STORE,
+        (argument, response) ->
+            runtime.firstCore.storeEpochs.acceptStore(
+                argument.isEmpty() ? null : FinalStatePolicy.valueOf(argument)));
     addDrainCommands(runtime, handlers);
     handlers.putAll(new NodeDirectory(runtime).createHandlers());
     handlers.putAll(runtime.createStateCommands().createHandlers());

@@ -133,6 +133,9 @@ final class CoreRuntime {
    * count as a survivor, because an older copy would then pass as the newest.
    */
   private void addFinalStates(List<FinalState> states, @Nullable CoreRuntime firstCore) {
+    if (states.stream().anyMatch(FinalState::hasState)) {
+      (firstCore == null ? this : firstCore).storeEpochs.markFinalStates();
+    }
     Predicate<FinalState> isHosted =
         state -> !state.hasState() || identity.profile().canHost(state.remnant().key().getKindId());
     if (states.stream().allMatch(isHosted)) {

@@ -3,6 +3,7 @@ package io.kinetra.node;
 import io.kinetra.api.ActorDirectory;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
+import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
@@ -350,10 +351,17 @@ public final class KinetraNode implements AutoCloseable {
    * standby, a copy, or the store of another cluster. Saves that it lacks are lost, and any other
    * server or cluster of that store is fenced. It blocks, and needs a node that has joined.
    *
-   * @throws IOException if the store does not answer, or has another id than the cluster's
+   * @throws IOException if the store does not answer, or has another id than the cluster's, or if
+   *     this node has replicated states from its last stop, which need a {@link FinalStatePolicy}.
+   *     Those of other nodes are reported as lost, and kept as the newest states
    */
   public void acceptStore() throws IOException {
-    runtime.firstCore.storeEpochs.acceptStore();
+    runtime.firstCore.storeEpochs.acceptStore(null);
+  }
+
+  /** Like {@link #acceptStore()}, and applies {@code policy} to the states of all nodes. */
+  public void acceptStore(FinalStatePolicy policy) throws IOException {
+    runtime.firstCore.storeEpochs.acceptStore(Objects.requireNonNull(policy, "policy"));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.kinetra.node;
 
+import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.actor.StoreEpochLink.Refusal;
@@ -9,6 +10,7 @@ import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +31,7 @@ final class StoreEpochMonitor {
   private final @Nullable StoreEpochLink link;
   private long nextLogNanos = System.nanoTime();
   private boolean isRefusalLogged;
+  private volatile boolean hasFinalStates;
 
   StoreEpochMonitor(
       FencedStores stores, StoreIdCheck storeIds, @Nullable DataDirectory dataDirectory) {
@@ -45,6 +48,16 @@ final class StoreEpochMonitor {
     if (link != null) {
       link.setProposer(proposer);
     }
+  }
+
+  /** Records that a core of this node has read states from its data directory. */
+  void markFinalStates() {
+    hasFinalStates = true;
+  }
+
+  /** From the first use of the store on, the states count as those of running actors. */
+  private boolean needsFinalStatePolicy() {
+    return hasFinalStates && link != null && !link.guard.wasVerified();
   }
 
   /** Throws if the store cannot work. A node starts while its store is down or hangs. */
@@ -110,6 +123,12 @@ final class StoreEpochMonitor {
 
   /** Reads the store now, and returns the response to {@link AdminCommands#CHECK_STORE}. */
   Map<String, String> checkStore() {
+    Map<String, String> response = new TreeMap<>(readStoreState());
+    response.put(AdminCommands.HAS_FINAL_STATES, Boolean.toString(needsFinalStatePolicy()));
+    return response;
+  }
+
+  private Map<String, String> readStoreState() {
     if (link == null) {
       return Map.of("state", "absent");
     }
@@ -128,14 +147,22 @@ final class StoreEpochMonitor {
     }
   }
 
-  void acceptStore() throws IOException {
+  void acceptStore(@Nullable FinalStatePolicy policy) throws IOException {
     if (link == null) {
       throw new IOException("the node has no checkpoint store");
+    }
+    if (policy == null
+        && needsFinalStatePolicy()
+        && "refused".equals(readStoreState().get("state"))) {
+      throw new IOException(
+          "the node has replicated states from its last stop, so the acceptance needs"
+              + " --final-states or a FinalStatePolicy: keep after a failover or a move of the"
+              + " database, or discard after the restore of a backup");
     }
     String message = findRefusal();
     try {
       storeIds.checkStore(stores, /* isInspection= */ true);
-      link.guard.acceptStore();
+      link.guard.acceptStore(policy);
     } catch (Exception failure) {
       throw new IOException("cannot accept the store: " + failure.getMessage(), failure);
     }

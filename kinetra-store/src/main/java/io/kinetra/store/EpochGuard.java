@@ -1,10 +1,11 @@
 package io.kinetra.store;
 
+import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.actor.StoreEpochLink.Acceptance;
 import io.kinetra.core.actor.StoreMembership;
+import io.kinetra.core.model.DecidedEpochs;
 import io.kinetra.core.model.StoreEpoch;
-import io.kinetra.core.model.StoreIdentity;
 import io.kinetra.store.EpochRules.Verdict;
 import io.kinetra.store.EpochTable.Reading;
 import io.kinetra.store.EpochTable.Witnesses;
@@ -109,11 +110,11 @@ final class EpochGuard implements StoreEpochLink.Guard {
   }
 
   @Override
-  public void acceptStore() throws Exception {
+  public void acceptStore(@Nullable FinalStatePolicy policy) throws Exception {
     if (tryFenceOtherUser()) {
       Thread.sleep(FENCE_MILLIS);
     }
-    var unused = advanceEpoch(Purpose.ACCEPTANCE);
+    var unused = advanceEpoch(Purpose.ACCEPTANCE, policy);
   }
 
   /**
@@ -219,8 +220,13 @@ final class EpochGuard implements StoreEpochLink.Guard {
     return current != null && current.isValidIn(membership);
   }
 
+  private StoreEpoch advanceEpoch(Purpose purpose) throws Exception {
+    return advanceEpoch(purpose, /* policy= */ null);
+  }
+
   /** Takes the steps that need no view, and returns the epoch that the view should have. */
-  private synchronized StoreEpoch advanceEpoch(Purpose purpose) throws Exception {
+  private synchronized StoreEpoch advanceEpoch(Purpose purpose, @Nullable FinalStatePolicy policy)
+      throws Exception {
     if (link.getMembership().clusterId() == 0) {
       throw new StoreFailure("is used only once the node has joined a cluster");
     }
@@ -228,7 +234,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
       StoreMembership membership = link.getMembership();
       EpochTable stepTable = table;
       try {
-        StoreEpoch epoch = callInScope(() -> takeStep(membership, purpose));
+        StoreEpoch epoch = callInScope(() -> takeStep(membership, purpose, policy));
         if (epoch != null) {
           return epoch;
         }
@@ -242,7 +248,8 @@ final class EpochGuard implements StoreEpochLink.Guard {
   }
 
   /** Returns null if the store must be read again. */
-  private @Nullable StoreEpoch takeStep(StoreMembership membership, Purpose purpose)
+  private @Nullable StoreEpoch takeStep(
+      StoreMembership membership, Purpose purpose, @Nullable FinalStatePolicy policy)
       throws Exception {
     Reading reading = table.readEpoch(membership);
     String recordFileName = link.findRecordFileName();
@@ -257,7 +264,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
     Verdict verdict =
         rules.decide(
             link.isUnattended() || (rules.isNewToStore() && !table.mayBeInUse(reading.row())));
-    if (!checkVerdict(rules, verdict, purpose)) {
+    if (!checkVerdict(rules, verdict, purpose, policy)) {
       return null;
     }
     if (verdict instanceof EpochRules.Wait) {
@@ -275,7 +282,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
     StoreEpoch epoch = row.toViewEpoch(store.getStoreId(), known.foundingId());
     acceptance =
         new Acceptance(
-            row.id(), row.acceptedNumber(), acceptance.takeoverCount(), row.server().toIdentity());
+            row.id(), row.acceptedNumber(), acceptance.takeoverCount(), row.decidedEpochs());
     if (verdict instanceof EpochRules.Serve) {
       table.activate(reading, membership);
       activation = new Activation(membership.epoch(), membership.hasViewEpochs());
@@ -289,7 +296,8 @@ final class EpochGuard implements StoreEpochLink.Guard {
   }
 
   /** Throws if the store must not be used. Returns false after marking or accepting it. */
-  private boolean checkVerdict(EpochRules rules, Verdict verdict, Purpose purpose)
+  private boolean checkVerdict(
+      EpochRules rules, Verdict verdict, Purpose purpose, @Nullable FinalStatePolicy policy)
       throws Exception {
     Reading reading = rules.reading();
     EpochRefusal reason = verdict instanceof EpochRules.Refuse refuse ? refuse.refusal() : null;
@@ -320,7 +328,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
             EpochRefusal.UNCONFIRMED, "wait for " + missing + " to check it, ", rules);
       }
     }
-    table.replaceRow(reading, rules.createAcceptedRow(), rules.membership());
+    table.replaceRow(reading, rules.createAcceptedRow(policy), rules.membership());
     return false;
   }
 
@@ -353,12 +361,11 @@ final class EpochGuard implements StoreEpochLink.Guard {
                 + "); "
                 + firstAdvice
                 + reason.getAdvice(),
-            server.dataId() + "/" + server.instance(),
-            server.toIdentity());
+            server.dataId() + "/" + server.instance());
     table.setRefused(true);
     if (reason.isTakeover() && !isTakenOver) {
       isTakenOver = true;
-      acceptance = new Acceptance(0, 0, acceptance.takeoverCount() + 1, StoreIdentity.NONE);
+      acceptance = new Acceptance(0, 0, acceptance.takeoverCount() + 1, DecidedEpochs.NONE);
     }
     return new StoreFailure(reason.getPredicate());
   }

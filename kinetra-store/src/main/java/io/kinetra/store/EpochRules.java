@@ -1,7 +1,9 @@
 package io.kinetra.store;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.core.actor.StoreMembership;
+import io.kinetra.core.model.DecidedEpochs;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.store.EpochTable.Reading;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +115,12 @@ record EpochRules(
     return createRow(getNextNumber());
   }
 
+  /** Like {@link #createAcceptedRow()}, and records the operator's {@code policy}. */
+  EpochRow createAcceptedRow(@Nullable FinalStatePolicy policy) {
+    EpochRow next = createAcceptedRow();
+    return next.withDecidedEpochs(next.decidedEpochs().withAcceptance(next.number(), policy));
+  }
+
   /** Returns an epoch of no cluster, which only an operator's acceptance ends. */
   EpochRow createFenceRow() {
     EpochRow next = createAcceptedRow();
@@ -124,7 +132,8 @@ record EpochRules(
         0,
         0,
         next.memberId(),
-        next.server());
+        next.server(),
+        next.decidedEpochs());
   }
 
   private Verdict decideFirstEpoch(boolean isVacant) {
@@ -181,7 +190,7 @@ record EpochRules(
     return Math.max(known.number(), row == null ? 0 : row.number()) + 1;
   }
 
-  /** Nodes that race to begin the same epoch compute the same id. */
+  /** Nodes that race to begin the same epoch compute the same id, in every release. */
   private EpochRow createRow(long acceptedNumber) {
     long number = getNextNumber();
     // Without a server there are no copies, and an accepted one stands for all earlier epochs.
@@ -190,7 +199,9 @@ record EpochRules(
     long id =
         Hashing.komihash5_0()
             .hashBytesToLong(createRow(number, 0, parentNumber, acceptedNumber, 0).toBytes());
-    return createRow(number, id, parentNumber, acceptedNumber, membership.memberId());
+    EpochRow row = reading.row();
+    return createRow(number, id, parentNumber, acceptedNumber, membership.memberId())
+        .withDecidedEpochs(row == null ? DecidedEpochs.NONE : row.decidedEpochs());
   }
 
   private EpochRow createRow(
@@ -203,7 +214,8 @@ record EpochRules(
         membership.clusterId(),
         known.foundingId(),
         memberId,
-        reading.server());
+        reading.server(),
+        DecidedEpochs.NONE);
   }
 
   /** A store without an id may be this node's own instance, which no other member has written. */

@@ -1,7 +1,5 @@
 package io.kinetra.store;
 
-import com.dynatrace.hash4j.hashing.Hashing;
-import io.kinetra.core.model.StoreIdentity;
 import java.util.List;
 
 /**
@@ -48,11 +46,6 @@ record StoreServer(
   /** Returns a server that neither restarts nor has standbys. */
   static StoreServer of(String dataId) {
     return new StoreServer(dataId, 0, "", "", 0, Standbys.NONE);
-  }
-
-  StoreIdentity toIdentity() {
-    return new StoreIdentity(
-        dataId.isEmpty() ? 0 : Hashing.komihash5_0().hashCharsToLong(dataId), timeline);
   }
 
   /** Returns whether this is the process of {@code earlier}, whatever its standbys are. */

@@ -3,6 +3,7 @@ package io.kinetra.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.actor.StoreMembership;
+import io.kinetra.core.model.DecidedEpochs;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.store.EpochRules.Adopt;
 import io.kinetra.store.EpochRules.Raise;
@@ -28,7 +29,15 @@ class EpochRulesTest {
   private static EpochRow createRow(
       long number, long parentNumber, long foundingId, long memberId) {
     return new EpochRow(
-        number, 100 + number, parentNumber, 1, CLUSTER_ID, foundingId, memberId, SERVER);
+        number,
+        100 + number,
+        parentNumber,
+        1,
+        CLUSTER_ID,
+        foundingId,
+        memberId,
+        SERVER,
+        DecidedEpochs.NONE);
   }
 
   private static StoreEpoch createEpoch(long number, boolean isCommanded) {
@@ -80,11 +89,39 @@ class EpochRulesTest {
   void keepsTheStoredFormatOfTheRow() {
     StoreServer.Standbys standbys = new StoreServer.Standbys(5, 6, List.of("a"), true);
     EpochRow row =
-        new EpochRow(4, 9, 3, 1, 7, 8, 11, new StoreServer("d", 2, "i", "h", 3, standbys));
+        new EpochRow(
+            4,
+            9,
+            3,
+            1,
+            7,
+            8,
+            11,
+            new StoreServer("d", 2, "i", "h", 3, standbys),
+            DecidedEpochs.NONE);
 
     assertThat(HexFormat.of().formatHex(row.toBytes()))
         .isEqualTo(
             "23000000081206020e10160117000000010164040101690101680601070000000a0c0101016101");
     assertThat(EpochRow.fromBytes(row.toBytes())).isEqualTo(row);
+
+    EpochRow decided = row.withDecidedEpochs(new DecidedEpochs(1, 2));
+
+    assertThat(decided.toBytes()).startsWith(row.toBytes());
+    assertThat(EpochRow.fromBytes(decided.toBytes())).isEqualTo(decided);
+  }
+
+  /** A node of release 0.4.0 drops the decisions, and must compute the same id in a race. */
+  @Test
+  void keepsTheDecisionsInTheNextEpochWithoutChangingItsId() {
+    StoreEpoch known = createEpoch(3, false);
+    EpochRow row = createRow(3, 2, FOUNDING_ID, 1);
+    DecidedEpochs decided = new DecidedEpochs(1, 2);
+    StoreServer restarted = createServer("second start", "10.0.0.1 5432", 9);
+
+    EpochRow next = ((Raise) decide(known, row, restarted)).next();
+
+    assertThat(decide(known, row.withDecidedEpochs(decided), restarted))
+        .isEqualTo(new Raise(next.withDecidedEpochs(decided)));
   }
 }

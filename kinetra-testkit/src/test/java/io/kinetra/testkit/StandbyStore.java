@@ -1,5 +1,6 @@
 package io.kinetra.testkit;
 
+import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.actor.StoreMembership;
@@ -86,6 +87,10 @@ final class StandbyStore {
 
   /** Does what {@code kinetra store accept} makes a member of {@code cluster} do. */
   void acceptStore(SimulatedCluster cluster) throws Exception {
+    acceptStore(cluster, /* policy= */ null);
+  }
+
+  void acceptStore(SimulatedCluster cluster, FinalStatePolicy policy) throws Exception {
     SimulatedProcess process = cluster.getProcesses().get(0);
     ClusterState state = process.getClusterState();
     StoreEpochLink link =
@@ -93,7 +98,7 @@ final class StandbyStore {
     link.setMembership(
         new StoreMembership(
             state.clusterId(), 1, 1, "operator:1", state.view().getStoreEpoch(), true, true));
-    link.guard.acceptStore();
+    link.guard.acceptStore(policy);
     isAccepted = true;
     StoreEpoch epoch = link.guard.verifyEpoch(/* mayTakeOver= */ false);
     process.sendCommand(new ControlCommand.SetStoreId(state.generation(), 0, epoch));

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Reply;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.core.data.ledger.LastStore;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.store.DeliveryFailure;
@@ -21,10 +23,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -116,9 +122,13 @@ class StoreAcceptanceTest {
   }
 
   private void acceptStandby() throws Exception {
+    acceptStandby(/* policy= */ null);
+  }
+
+  private void acceptStandby(FinalStatePolicy policy) throws Exception {
     store.promoteStandby();
     runSeconds(3);
-    store.acceptStore(cluster);
+    store.acceptStore(cluster, policy);
   }
 
   private void stopCluster() {
@@ -378,18 +388,22 @@ class StoreAcceptanceTest {
     runSeconds(3);
     store.isDown = true;
     runSeconds(2);
-    for (int node : new int[] {2, 1, 0}) {
-      cluster.leave(node);
-      cluster.runUntil("the drain", Duration.ofSeconds(15), () -> !cluster.isRunning(node));
-      cluster.restart(node);
-      runSeconds(8);
-    }
+    restartNodesInTurn();
 
     acceptStandby();
     runSeconds(20);
 
     assertThat(ask("w0", READ)).isEqualTo(15);
     assertThat(deliveryFailures).singleElement().isInstanceOf(Outcome.Unknown.class);
+  }
+
+  private void restartNodesInTurn() {
+    for (int node : new int[] {2, 1, 0}) {
+      cluster.leave(node);
+      cluster.runUntil("the drain", Duration.ofSeconds(15), () -> !cluster.isRunning(node));
+      cluster.restart(node);
+      runSeconds(8);
+    }
   }
 
   /** Lets another cluster take the store over, leave each wallet with 110 coins, and stop. */
@@ -470,9 +484,10 @@ class StoreAcceptanceTest {
     assertThat(askAll(READ)).containsOnly(15L);
   }
 
-  @ParameterizedTest(name = "isRefusedAtStop={0}")
-  @ValueSource(booleans = {false, true})
-  void replacesNoFinalStateUnannounced(boolean isRefusedAtStop) throws Exception {
+  @ParameterizedTest(name = "isRefusedAtStop={0}, policy={1}")
+  @CsvSource({"false, KEEP", "true, KEEP", "false, DISCARD", "true, DISCARD", "false,", "true,"})
+  void replacesNoFinalStateUnannounced(boolean isRefusedAtStop, FinalStatePolicy policy)
+      throws Exception {
     failPrimaryAfterRowsHaveOpened(3);
     if (isRefusedAtStop) {
       store.promoteStandby();
@@ -480,18 +495,50 @@ class StoreAcceptanceTest {
     }
     restartWithFinalStates();
 
-    acceptStandby();
+    acceptStandby(policy);
     runSeconds(15);
 
-    assertThat(askAll(READ)).containsOnly(isRefusedAtStop ? 15L : 10L);
-    assertThat(lostStates).hasSize(isRefusedAtStop ? 0 : NAME_COUNT);
+    assertThat(askAll(READ)).containsOnly(policy == FinalStatePolicy.DISCARD ? 10L : 15L);
+    assertThat(lostStates).hasSize(policy == FinalStatePolicy.KEEP ? 0 : NAME_COUNT);
+  }
+
+  /** No process that writes the files has ever read the store. */
+  @Test
+  void keepsTheFinalStatesAfterARollingRestartInTheOutage() throws Exception {
+    failPrimaryAfterRowsHaveOpened(3);
+    restartNodesInTurn();
+    restartWithFinalStates();
+
+    acceptStandby(FinalStatePolicy.KEEP);
+    runSeconds(15);
+
+    assertThat(askAll(READ)).containsOnly(15L);
+    assertThat(lostStates).isEmpty();
+  }
+
+  @Test
+  void discardsTheFinalStatesOfRelease040() throws Exception {
+    failPrimaryAfterRowsHaveOpened(3);
+    restartWithFinalStates(
+        state -> new FinalState(state.clusterId(), LastStore.NONE, null, state.remnant()));
+
+    acceptStandby(FinalStatePolicy.DISCARD);
+    runSeconds(15);
+
+    assertThat(askAll(READ)).containsOnly(10L);
   }
 
   private void restartWithFinalStates() {
+    restartWithFinalStates(UnaryOperator.identity());
+  }
+
+  private void restartWithFinalStates(UnaryOperator<FinalState> converter) {
     cluster.forceLeave(0, 1, 2);
     runSeconds(3);
     List<List<FinalState>> states =
-        cluster.getProcesses().stream().map(node -> node.getDataLoop().listFinalStates()).toList();
+        cluster.getProcesses().stream()
+            .map(node -> node.getDataLoop().listFinalStates().stream().map(converter).toList())
+            .toList();
     cluster.crash(0, 1, 2).restart(0, 1, 2);
     IntStream.range(0, 3)
         .forEach(node -> cluster.getProcess(node).getDataLoop().addFinalStates(states.get(node)));
@@ -506,7 +553,7 @@ class StoreAcceptanceTest {
     store.isDown = true;
     restartWithFinalStates();
 
-    acceptStandby();
+    acceptStandby(FinalStatePolicy.DISCARD);
     runSeconds(15);
 
     assertThat(askAll(READ)).containsOnly(0L);
@@ -514,8 +561,10 @@ class StoreAcceptanceTest {
   }
 
   /** Node 2 has the file of an earlier stop, with copies whose hosts have run on. */
-  @Test
-  void reportsNoLossForTheOldCopiesOfAHolder() throws Exception {
+  @ParameterizedTest(name = "policy={0}")
+  @NullSource
+  @EnumSource(FinalStatePolicy.class)
+  void reportsNoLossForTheOldCopiesOfAHolder(FinalStatePolicy policy) throws Exception {
     definition = definition.withReplication();
     startCluster(3);
     store.isDown = true;
@@ -524,7 +573,7 @@ class StoreAcceptanceTest {
     cluster.crash(2);
     store.isDown = false;
     runSeconds(10);
-    acceptStandby();
+    acceptStandby(policy);
     runSeconds(5);
     assertThat(askAll(5)).containsOnly(15L);
     askAll(STOP);

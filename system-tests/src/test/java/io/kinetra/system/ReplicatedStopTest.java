@@ -2,9 +2,11 @@ package io.kinetra.system;
 
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.config.Config;
@@ -189,11 +191,31 @@ class ReplicatedStopTest {
       storeUrl = standby.getUrl();
       startNodes(1);
 
-      waitUntil(() -> tryAcceptStore(nodes.get(0)));
+      waitUntil(() -> tryAcceptStore(FinalStatePolicy.KEEP));
 
       waitForStates(0, 2);
       stopNodes();
     }
+  }
+
+  /** Two cores, so that the first one also answers for the files of the second. */
+  @Test
+  void usesTheFinalStatesOnAMovedDatabaseOnlyWithAPolicy() throws Exception {
+    startActors(2);
+    String backup = takeBackup();
+    database.crash();
+    waitForStates(2, 2);
+    stopNodes();
+    database.start();
+    restoreBackup(backup);
+    startNodes(2);
+    waitUntil(() -> nodes.stream().allMatch(ReplicatedStopTest::isStoreRefused));
+
+    assertThatThrownBy(nodes.get(0)::acceptStore).hasMessageContaining("FinalStatePolicy");
+    waitUntil(() -> tryAcceptStore(FinalStatePolicy.KEEP));
+
+    waitForStates(0, 2);
+    stopNodes();
   }
 
   private static boolean isStoreRefused(KinetraNode node) {
@@ -214,7 +236,7 @@ class ReplicatedStopTest {
     restoreBackup(backup);
     startNodes(1);
 
-    waitUntil(() -> tryAcceptStore(nodes.get(0)));
+    waitUntil(() -> tryAcceptStore(FinalStatePolicy.DISCARD));
 
     for (int index = 0; index < NAME_COUNT; index++) {
       String name = "n" + index;
@@ -228,9 +250,9 @@ class ReplicatedStopTest {
     }
   }
 
-  private static boolean tryAcceptStore(KinetraNode node) {
+  private boolean tryAcceptStore(FinalStatePolicy policy) {
     try {
-      node.acceptStore();
+      nodes.get(0).acceptStore(policy);
       return true;
     } catch (IOException notJoined) {
       return false;

@@ -6,6 +6,7 @@ import io.kinetra.core.model.NodeAddress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The operator's confirmation that a cluster that starts may use a store that it would refuse. */
@@ -19,6 +20,8 @@ final class AcceptStoreOption {
           "Use the checkpoint store even if it belongs to another cluster, which then saves nothing"
               + " more, or if it is a copy or a restored backup.")
   boolean isAccepted;
+
+  @Mixin FinalStatesOption finalStates = new FinalStatesOption();
 
   static boolean isRefused(JsonNode status) {
     return ClusterClient.getBlocker(status).contains(StoreEpochLink.ACCEPT_COMMAND);
@@ -45,6 +48,7 @@ final class AcceptStoreOption {
     if (!ClusterClient.isLeased(status)) {
       throw new IOException(address + " is not serving: " + ClusterClient.getBlocker(status));
     }
-    new StoreAcceptance(client, ClusterClient.listMembers(status)).acceptStore(output);
+    new StoreAcceptance(client, ClusterClient.listMembers(status))
+        .acceptStore(finalStates.policy, output);
   }
 }

@@ -1,6 +1,7 @@
 package io.kinetra.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.AdminCommands;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts a store that {@code members} refuse, if they all reach the same database. */
 record StoreAcceptance(ClusterClient client, List<NodeAddress> members) {
@@ -22,13 +24,18 @@ record StoreAcceptance(ClusterClient client, List<NodeAddress> members) {
       return response.path("state").asText().equals(state);
     }
 
+    boolean supportsPolicy() {
+      return response.has(AdminCommands.HAS_FINAL_STATES);
+    }
+
     String getMessage() {
       return response.path(response.has("error") ? "error" : "message").asText();
     }
   }
 
   /** Returns once no member refuses the store. */
-  void acceptStore(PrintWriter output) throws IOException, InterruptedException {
+  void acceptStore(@Nullable FinalStatePolicy policy, PrintWriter output)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     boolean hasAccepted = false;
     while (true) {
@@ -51,7 +58,8 @@ record StoreAcceptance(ClusterClient client, List<NodeAddress> members) {
       }
       if (!hasAccepted && !refusals.isEmpty()) {
         requireOneServer(refusals, users);
-        client.admin().call(refusals.get(0).address(), AdminCommands.ACCEPT_STORE, "");
+        requirePolicy(checks, policy);
+        sendAcceptance(refusals, policy);
         output.println("Accepted, although " + refusals.get(0).getMessage().split(";", 2)[0]);
         hasAccepted = true;
       } else if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
@@ -65,6 +73,35 @@ record StoreAcceptance(ClusterClient client, List<NodeAddress> members) {
         throw new IOException(check.address() + " cannot use the store: " + check.getMessage());
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  private void sendAcceptance(List<Check> refusals, @Nullable FinalStatePolicy policy)
+      throws IOException, InterruptedException {
+    Check target =
+        refusals.stream().filter(Check::supportsPolicy).findFirst().orElse(refusals.get(0));
+    client
+        .admin()
+        .call(target.address(), AdminCommands.ACCEPT_STORE, policy == null ? "" : policy.name());
+  }
+
+  /** No node can tell a restored backup from a standby that lags, so the operator must. */
+  private static void requirePolicy(List<Check> checks, @Nullable FinalStatePolicy policy)
+      throws IOException {
+    for (Check check : checks) {
+      if (policy == null && check.response().path(AdminCommands.HAS_FINAL_STATES).asBoolean()) {
+        throw new IOException(
+            check.address()
+                + " has replicated states that it could not save at its last stop. Run `kinetra"
+                + " store accept --final-states=keep` after a failover or a move of the database,"
+                + " or `kinetra store accept --final-states=discard` after the restore of a backup");
+      }
+      if (policy == FinalStatePolicy.DISCARD && !check.supportsPolicy()) {
+        throw new IOException(
+            check.address()
+                + " runs a release that cannot discard its states. Stop it, delete the files"
+                + " final_states in its data directory, and start it with this release");
+      }
     }
   }
 

@@ -17,7 +17,8 @@ public final class StoreCommand {
         "Use the database that the nodes reach and refuse, as it is.",
         "Saves that it lacks are lost, and any other server or cluster of this store is fenced."
       })
-  void acceptStore(@Mixin ClusterTarget target) throws IOException, InterruptedException {
+  void acceptStore(@Mixin ClusterTarget target, @Mixin FinalStatesOption finalStates)
+      throws IOException, InterruptedException {
     ClusterClient client = target.createClient();
     ClusterClient.Contact contact = client.findContact();
     ClusterReport.requireOneCluster(client, contact);
@@ -26,6 +27,6 @@ public final class StoreCommand {
       throw new IOException("the cluster is not serving; see `kinetra cluster status`");
     }
     new StoreAcceptance(client, ClusterClient.listMembers(contact.status()))
-        .acceptStore(spec.commandLine().getOut());
+        .acceptStore(finalStates.policy, spec.commandLine().getOut());
   }
 }

@@ -88,7 +88,7 @@ class StoreCommandTest {
     List<NodeAddress> members = List.of(NodeAddress.parse(cluster.getAddress(0)), unreachable);
     StoreAcceptance acceptance =
         new StoreAcceptance(new ClusterClient(new AdminClient(KeyRing.LOOPBACK), members), members);
-    assertThatThrownBy(() -> acceptance.acceptStore(new PrintWriter(Writer.nullWriter())))
+    assertThatThrownBy(() -> acceptance.acceptStore(null, new PrintWriter(Writer.nullWriter())))
         .hasMessageContaining("cannot ask " + unreachable);
   }
 

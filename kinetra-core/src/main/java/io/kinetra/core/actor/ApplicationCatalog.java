@@ -19,9 +19,9 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.Core;
+import io.kinetra.core.model.DecidedEpochs;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.StoreEpoch;
-import io.kinetra.core.model.StoreIdentity;
 import io.kinetra.core.model.ViewNumbers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.charset.StandardCharsets;
@@ -57,7 +57,7 @@ public final class ApplicationCatalog {
       long highestToken,
       StoreEpoch epoch,
       long acceptedNumber,
-      StoreIdentity identity) {
+      DecidedEpochs decidedEpochs) {
     public StoreSummary {
       int unusedViewNumber =
           ViewNumbers.toViewFloor(highestToken); // It throws for an invalid token.
@@ -84,7 +84,7 @@ public final class ApplicationCatalog {
           Codecs.of(
               (summary, writer) ->
                   summary
-                      .identity()
+                      .decidedEpochs()
                       .write(
                           summary
                               .epoch()
@@ -99,9 +99,7 @@ public final class ApplicationCatalog {
                       reader.readLong(),
                       StoreEpoch.read(reader),
                       reader.getRemaining() == 0 ? 0 : reader.readVarLong(),
-                      reader.getRemaining() == 0
-                          ? StoreIdentity.NONE
-                          : StoreIdentity.read(reader))));
+                      DecidedEpochs.read(reader))));
 
   private record Binding<I, O>(Effect<I, O> effect, EffectHandler<I, O> handler) {
     @Nullable CompletionStage<?> execute(

@@ -70,7 +70,7 @@ public final class FencedStores implements FencedStore {
     StoreEpochLink.Acceptance acceptance =
         link == null ? StoreEpochLink.Acceptance.NONE : link.guard.getAcceptance();
     return new StoreSummary(
-        storeId, getHighestToken(), epoch, acceptance.acceptedNumber(), acceptance.identity());
+        storeId, getHighestToken(), epoch, acceptance.acceptedNumber(), acceptance.decidedEpochs());
   }
 
   /** Returns false if the checkpoint store does not implement wake-ups. */

@@ -1,8 +1,9 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.DecidedEpochs;
 import io.kinetra.core.model.StoreEpoch;
-import io.kinetra.core.model.StoreIdentity;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,12 @@ public final class StoreEpochLink {
      */
     StoreEpoch verifyEpoch(boolean mayTakeOver) throws Exception;
 
-    /** Begins an epoch on the database as it is, unless this node may use it already. */
-    void acceptStore() throws Exception;
+    /**
+     * Begins an epoch on the database as it is, unless this node may use it already.
+     *
+     * @param policy is recorded in that epoch; null if the operator has stated none
+     */
+    void acceptStore(@Nullable FinalStatePolicy policy) throws Exception;
 
     /** Keeps the node able to tell whether the store has gone back. Call it once a second. */
     void renewRecord() throws Exception;
@@ -51,8 +56,8 @@ public final class StoreEpochLink {
    * @param takeoverCount how often the node has begun to refuse the store because of another user
    */
   public record Acceptance(
-      long epochId, long acceptedNumber, int takeoverCount, StoreIdentity identity) {
-    public static final Acceptance NONE = new Acceptance(0, 0, 0, StoreIdentity.NONE);
+      long epochId, long acceptedNumber, int takeoverCount, DecidedEpochs decidedEpochs) {
+    public static final Acceptance NONE = new Acceptance(0, 0, 0, DecidedEpochs.NONE);
   }
 
   /**
@@ -60,7 +65,7 @@ public final class StoreEpochLink {
    *
    * @param server identifies the database that the node has reached
    */
-  public record Refusal(String message, String server, StoreIdentity identity) {}
+  public record Refusal(String message, String server) {}
 
   public final Guard guard;
 

@@ -2,8 +2,8 @@ package io.kinetra.core.data;
 
 import io.kinetra.core.actor.ApplicationCatalog.StoreSummary;
 import io.kinetra.core.actor.StoreEpochLink;
+import io.kinetra.core.model.DecidedEpochs;
 import io.kinetra.core.model.StoreEpoch;
-import io.kinetra.core.model.StoreIdentity;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -33,7 +33,8 @@ public final class AcceptanceTracker extends DataComponent {
   private long peerEpochId;
   private long acceptedNumber;
   private long readAcceptedNumber;
-  private StoreIdentity identity = StoreIdentity.NONE;
+  private long firstAcceptedNumber;
+  private DecidedEpochs firstDecidedEpochs = DecidedEpochs.NONE;
 
   /** False at the start, and from a takeover on, after which claims are checked instead. */
   private boolean hasEarlierSaves;
@@ -83,7 +84,7 @@ public final class AcceptanceTracker extends DataComponent {
       if (summary.acceptedNumber() == 0) {
         recordGuess(epoch.number());
       } else {
-        recordReading(summary.acceptedNumber(), summary.identity());
+        recordReading(summary.acceptedNumber(), summary.decidedEpochs());
       }
     }
   }
@@ -101,9 +102,19 @@ public final class AcceptanceTracker extends DataComponent {
     return readAcceptedNumber;
   }
 
-  /** Returns the database in which {@link #getReadAcceptedNumber} was last read. */
-  public StoreIdentity getIdentity() {
-    return identity;
+  /** Returns the first {@link #getReadAcceptedNumber} of this process that was not 0. */
+  public long getFirstAcceptedNumber() {
+    return firstAcceptedNumber;
+  }
+
+  /** Returns what was read together with {@link #getFirstAcceptedNumber}. */
+  public DecidedEpochs getFirstDecidedEpochs() {
+    return firstDecidedEpochs;
+  }
+
+  /** Returns the epoch of this process's first view that had one, or 0. */
+  public long getFirstEpochNumber() {
+    return firstEpochNumber;
   }
 
   /** Returns the epoch of a call that starts now. Before wire version 6, the view has none. */
@@ -168,12 +179,12 @@ public final class AcceptanceTracker extends DataComponent {
     if (!reading.equals(ownReading)) {
       hasEarlierSaves &= reading.takeoverCount() == ownReading.takeoverCount();
       ownReading = reading;
-      recordReading(reading.acceptedNumber(), reading.identity());
+      recordReading(reading.acceptedNumber(), reading.decidedEpochs());
     }
   }
 
   /** Before its first reading, a process can only have saves that other members have passed on. */
-  private void recordReading(long number, StoreIdentity readIdentity) {
+  private void recordReading(long number, DecidedEpochs decidedEpochs) {
     if (number == 0 || number < readAcceptedNumber) {
       return;
     }
@@ -181,8 +192,11 @@ public final class AcceptanceTracker extends DataComponent {
         readAcceptedNumber == 0
             ? firstEpochNumber != 0 && number > firstEpochNumber && getTakeoverCount() == 0
             : hasEarlierSaves && number > readAcceptedNumber;
+    if (readAcceptedNumber == 0) {
+      firstAcceptedNumber = number;
+      firstDecidedEpochs = decidedEpochs;
+    }
     readAcceptedNumber = number;
-    identity = readIdentity;
     raiseAcceptedNumber(number, endsSaves, /* isCertain= */ true);
   }
 

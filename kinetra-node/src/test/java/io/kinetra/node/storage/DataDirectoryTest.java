@@ -14,7 +14,6 @@ import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.StoreEpoch;
-import io.kinetra.core.model.StoreIdentity;
 import io.kinetra.core.model.View;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.process.JvmLauncher;
@@ -57,7 +56,7 @@ class DataDirectoryTest {
     byte[] metadata = new CopyHeader(CopyHeader.Use.CONTINUE, 7).encode();
     return new FinalState(
         1,
-        new LastStore(4, LastStore.Status.REFUSED, new StoreIdentity(8, 9)),
+        new LastStore(4, /* isRefused= */ true),
         null,
         new Remnant(
             ActorKey.of("counter", name),

@@ -38,16 +38,9 @@ final class FinalStateCollector {
   }
 
   private LastStore describeStore(StoreEpochLink.Guard guard, AcceptanceTracker acceptances) {
-    long acceptedNumber = acceptances.getReadAcceptedNumber();
-    long epochNumber = Math.max(lastView.getStoreEpoch().number(), acceptedNumber);
-    StoreEpochLink.Refusal refusal = guard.findRefusal();
-    if (refusal != null) {
-      return new LastStore(epochNumber, LastStore.Status.REFUSED, refusal.identity());
-    }
     return new LastStore(
-        epochNumber,
-        acceptedNumber == 0 ? LastStore.Status.UNREAD : LastStore.Status.VERIFIED,
-        acceptances.getIdentity());
+        Math.max(lastView.getStoreEpoch().number(), acceptances.getReadAcceptedNumber()),
+        guard.findRefusal() != null);
   }
 
   /** A host keeps the row complete while a holder lacks the kind. */

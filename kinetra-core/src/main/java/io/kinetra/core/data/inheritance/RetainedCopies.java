@@ -329,10 +329,10 @@ final class RetainedCopies extends DataComponent {
     if (copy.finalState != null) {
       AcceptanceTracker acceptances = owner.replicas.acceptances;
       LastStore store = copy.finalState.store();
-      if (store.epochNumber() != 0 && acceptances.getAcceptedNumber() == 0) {
+      if (store.needsEpoch(acceptances)) {
         return false;
       }
-      copy.age = store.deriveAge(acceptances.getReadAcceptedNumber(), acceptances.getIdentity());
+      copy.age = store.deriveAge(acceptances);
     }
     if (!copy.remnant.hasState()
         && (proof == null || copy.remnant.getUse() == CopyHeader.Use.DISCARD)) {

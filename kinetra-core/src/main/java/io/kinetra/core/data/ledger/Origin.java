@@ -31,13 +31,11 @@ public record Origin(
   /** How the copy relates to the acceptances of the store before this process. */
   public enum Age {
     CURRENT,
-    /** The database may lack saves, but is not known to be restored. */
+    /** The database may lack saves, and the copy continues. */
     UNKNOWN,
-    /** A database was accepted, and may be restored. The copy is offered as a lost state. */
+    /** A database was accepted without a policy. The copy is offered as a lost state. */
     AMBIGUOUS,
-    /**
-     * After its process had stopped, an operator has restored a database. It only proves a loss.
-     */
+    /** An operator has discarded the states of its stop. It only proves a loss. */
     SUPERSEDED
   }
 
