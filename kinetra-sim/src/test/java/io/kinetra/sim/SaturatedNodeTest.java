@@ -9,8 +9,11 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
+import io.kinetra.core.codec.WireVersions;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node whose own actors' ticks fill its loop refuses no request, and handles few messages. */
 class SaturatedNodeTest {
@@ -35,19 +38,54 @@ class SaturatedNodeTest {
     }
   }
 
+  private static SimulatedCluster startCluster(int actorsPerNode, int wireVersion) {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(1, NODE_COUNT)
+            .setConfig("wire.max_version", Integer.toString(wireVersion))
+            .addApplication(builder -> builder.addKind(KIND))
+            .start();
+    for (int index = 0; index < actorsPerNode * NODE_COUNT; index++) {
+      String name = "ticker-" + index;
+      cluster.execute(
+          index % NODE_COUNT,
+          system -> system.create(KIND.getRef(name), Placement.LOCAL, outcome -> {}));
+    }
+    return cluster.runFor(Duration.ofSeconds(20));
+  }
+
+  /** Each actor takes 50 µs a second, so the slow node has time for 200 of its 500. */
+  @ParameterizedTest
+  @ValueSource(ints = {WireVersions.V6, WireVersions.V7})
+  void movesActorsAwayUntilItKeepsUpAndTakesNoneBack(int wireVersion) {
+    try (SimulatedCluster cluster = startCluster(500, wireVersion)) {
+      cluster.setCpuFactor(SLOW_NODE, 100).runFor(Duration.ofSeconds(20));
+      int relievedCount = countActors(cluster);
+      assertThat(relievedCount).isBetween(50, 200);
+
+      cluster.addInvariant("no actor returns", () -> countActors(cluster) <= relievedCount);
+      cluster.runFor(Duration.ofSeconds(30));
+
+      assertThat(cluster.getViolations()).isEmpty();
+    }
+  }
+
+  @Test
+  void movesNothingIfNoPeerHasSpareTime() {
+    try (SimulatedCluster cluster = startCluster(200, WireVersions.V7)) {
+      for (int node = 0; node < NODE_COUNT; node++) {
+        cluster.setCpuFactor(node, 150);
+      }
+
+      cluster.addInvariant("no actor moves", () -> countActors(cluster) == 200);
+      cluster.runFor(Duration.ofSeconds(30));
+
+      assertThat(cluster.getViolations()).isEmpty();
+    }
+  }
+
   @Test
   void asksForNoFurtherActors() {
-    try (SimulatedCluster cluster =
-        SimulatedCluster.builder(1, NODE_COUNT)
-            .addApplication(builder -> builder.addKind(KIND))
-            .start()) {
-      for (int index = 0; index < 1_000 * NODE_COUNT; index++) {
-        String name = "ticker-" + index;
-        cluster.execute(
-            index % NODE_COUNT,
-            system -> system.create(KIND.getRef(name), Placement.LOCAL, outcome -> {}));
-      }
-      cluster.runFor(Duration.ofSeconds(20));
+    try (SimulatedCluster cluster = startCluster(1_000, WireVersions.V7)) {
       int initialCount = countActors(cluster);
 
       for (int factor = 20; factor <= 30; factor += 2) {

@@ -49,6 +49,7 @@ public enum DataMessageType {
   RESERVE_STATE(33, false, HostingMessages.ReserveState.class),
   STATE_RESERVED(34, false, HostingMessages.StateReserved.class),
   STATE_PART(35, false, HostingMessages.StatePart.class),
+  LOAD_OFFER(110, false, PlacementMessages.LoadOffer.class),
   STREAM_EPOCHS(60, false, HostingMessages.StreamEpochs.class),
   OPEN_COPIES(70, true, CopyMessages.OpenCopies.class),
   COPIES_OPENED(71, false, CopyMessages.CopiesOpened.class),

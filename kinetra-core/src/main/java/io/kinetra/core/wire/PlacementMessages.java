@@ -1,5 +1,6 @@
 package io.kinetra.core.wire;
 
+import static io.kinetra.core.codec.WireVersions.V7;
 import static io.kinetra.core.wire.Encoded.Form.OPTIONAL;
 
 import io.kinetra.core.codec.ActorKey;
@@ -36,6 +37,13 @@ public final class PlacementMessages {
    */
   public record LoadRequest(long maxCost, long minDonorCost, int maxIdleCount)
       implements DataMessage {}
+
+  /**
+   * The sender's loop is saturated. A receiver with spare time answers with a {@link LoadRequest}
+   * for {@code cost}.
+   */
+  @Since(V7)
+  public record LoadOffer(long cost) implements DataMessage {}
 
   /** Answers a {@link LoadRequest} with the load that is about to move. */
   public record LoadTransfer(Load moved) implements DataMessage {}

@@ -218,6 +218,7 @@ class DataMessageTest {
             new PlacementMessages.LoadReport(new Load(1, 2), 3, true), false, "1e 01 02 03 01"),
         new Golden(new PlacementMessages.LoadRequest(1, 2, 3), false, "1f 01 02 03"),
         new Golden(new PlacementMessages.LoadTransfer(new Load(1, 2)), false, "20 01 02"),
+        new Golden(new PlacementMessages.LoadOffer(1), false, "6e 01"),
         new Golden(new HostingMessages.ReserveState(KEY, 2), false, "21 KEY 02"),
         new Golden(new HostingMessages.StateReserved(KEY), false, "22 KEY"),
         new Golden(new HostingMessages.StatePart(new byte[] {1, 2}), false, "23 01 02"));

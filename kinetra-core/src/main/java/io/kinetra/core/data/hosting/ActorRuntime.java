@@ -269,7 +269,7 @@ public final class ActorRuntime extends DataComponent {
       case DENY -> registrar.handleDeny(slot, (RegistryMessages.Deny) message);
       case MIGRATE, MIGRATED, RESERVE_STATE, STATE_RESERVED, STATE_PART ->
           outbound.handleMessage(slot, message);
-      case PROPOSAL, INVITATION, LOAD_REPORT, LOAD_REQUEST, LOAD_TRANSFER ->
+      case PROPOSAL, INVITATION, LOAD_REPORT, LOAD_REQUEST, LOAD_TRANSFER, LOAD_OFFER ->
           placement.handleMessage(slot, message);
 
       case INDEX_PAGE, NEWER_COPY, COPIES_SENT, TAKEOVER ->

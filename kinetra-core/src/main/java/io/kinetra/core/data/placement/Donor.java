@@ -25,13 +25,27 @@ final class Donor extends DataComponent {
   private final class Donation {
     final int slot;
     final long maxCost;
+    final boolean isRelief;
+
+    /** A group with a lower cost for each of its actors is idle. */
+    final long minActiveCost;
+
     final Groups groups = new Groups(registrar::find, time.getNowNanos());
     int idleAllowance;
     long cost;
     int actorCount;
 
-    Donation(int slot, long maxCost, int maxIdleCount) {
+    Donation(int slot, long maxCost, int maxIdleCount, boolean isRelief) {
       this.slot = slot;
+      this.isRelief = isRelief;
+      // A saturated loop runs even its busiest actors rarely.
+      Load load = meter.getLoad();
+      long meanCost = load.cost() / Math.max(1, load.actorCount());
+      minActiveCost =
+          LoadMeter.COST_PER_ACTOR
+              + (isRelief
+                  ? Math.min(LoadMeter.COST_PER_ACTOR, (meanCost - LoadMeter.COST_PER_ACTOR) / 4)
+                  : LoadMeter.COST_PER_ACTOR);
       this.maxCost = maxCost;
       idleAllowance = maxIdleCount;
     }
@@ -51,14 +65,20 @@ final class Donor extends DataComponent {
 
     private void tryAdd(List<PlacedActor> group) {
       long groupCost = computeCost(group);
-      int idleCount = groupCost < 2 * LoadMeter.COST_PER_ACTOR * group.size() ? group.size() : 0;
+      int idleCount = groupCost < minActiveCost * group.size() ? group.size() : 0;
       if (cost + groupCost <= maxCost
           && group.size() < Groups.MAX_SIZE
           && idleCount <= idleAllowance
           && group.stream().allMatch(actor -> mover.canMove(actor, slot))
           && (cluster.getState().isOnOwnMachine(slot)
               || group.stream().noneMatch(isHeldByMachine))) {
-        group.forEach(actor -> mover.startMove(actor, slot, MoveCause.LOAD));
+        for (PlacedActor actor : group) {
+          if (isRelief) {
+            mover.startReliefMove(actor, slot);
+          } else {
+            mover.startMove(actor, slot, MoveCause.LOAD);
+          }
+        }
         cost += groupCost;
         idleAllowance -= idleCount;
         actorCount += group.size();
@@ -91,8 +111,10 @@ final class Donor extends DataComponent {
    * Starts to move groups that cost at most {@code maxCost} together; returns their load. Actors
    * whose primary is the target go first, because callers then reach them in one hop, and those
    * whose primary is this node go last.
+   *
+   * @param isRelief whether this node's loop is saturated
    */
-  Load donate(int slot, long maxCost, int maxIdleCount) {
+  Load donate(int slot, long maxCost, int maxIdleCount, boolean isRelief) {
     // A member that gains shards gets their actors anyway.
     if (maxCost <= 0
         || !mover.canStartMoves()
@@ -101,7 +123,7 @@ final class Donor extends DataComponent {
       return Load.NONE;
     }
     List<? extends PlacedActor> sample = registrar.listSample(random.nextInt(), SAMPLE_SIZE);
-    Donation donation = new Donation(slot, maxCost, maxIdleCount);
+    Donation donation = new Donation(slot, maxCost, maxIdleCount, isRelief);
     donation.addGroups(sample, primary -> primary == slot);
     if (donation.actorCount == 0 && !cluster.getTransitions().isGaining(slot, ARRIVAL_NANOS)) {
       donation.addGroups(sample, primary -> primary != cluster.getSelfSlot());

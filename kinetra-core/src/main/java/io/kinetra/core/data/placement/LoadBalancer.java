@@ -2,6 +2,7 @@ package io.kinetra.core.data.placement;
 
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Load;
+import io.kinetra.core.wire.PlacementMessages.LoadOffer;
 import io.kinetra.core.wire.PlacementMessages.LoadReport;
 import io.kinetra.core.wire.PlacementMessages.LoadRequest;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -79,6 +80,10 @@ final class LoadBalancer {
 
   private static final long MEAN_NANOS = 15_000_000_000L;
   private static final long CONGESTION_NANOS = 10_000_000_000L;
+
+  /** For this long after its saturation has moved actors, a node's low cost shows no spare time. */
+  private static final long RELIEF_NANOS = 300_000_000_000L;
+
   private static final long STRICT_NANOS = 120_000_000_000L;
   private static final long REPORT_NANOS = 4_000_000_000L;
   private static final long RESERVATION_NANOS = 5_000_000_000L;
@@ -139,7 +144,23 @@ final class LoadBalancer {
    * not take that as a reason to ask for more.
    */
   void noteCongestion(long nowNanos) {
-    congestionEndNanos = nowNanos + CONGESTION_NANOS;
+    congestionEndNanos = Math.max(congestionEndNanos, nowNanos + CONGESTION_NANOS);
+  }
+
+  /**
+   * Notes that actors have left because this node is saturated. At the mean cost it would be so
+   * again, and so it takes only what saturated peers offer.
+   */
+  void noteRelief(long nowNanos) {
+    congestionEndNanos = nowNanos + RELIEF_NANOS;
+  }
+
+  /** Takes the {@code offer} of a saturated peer, whatever the costs are; needs spare time. */
+  void handleOffer(long nowNanos, int slot, LoadOffer offer) {
+    if (nowNanos >= receiptBanNanos && !reservations.containsKey(slot)) {
+      reservations.put(slot, new Reservation(offer.cost(), nowNanos + RESERVATION_NANOS));
+      peers.send(slot, new LoadRequest(offer.cost(), 0, 0));
+    }
   }
 
   /** Returns whether the next round is due soon, rather than after the idle interval. */

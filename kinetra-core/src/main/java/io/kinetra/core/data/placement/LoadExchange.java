@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * application version.
  */
 final class LoadExchange extends DataComponent implements LoadBalancer.Peers {
+  private static final int MAX_RELIEF_DRAW_COUNT = 64;
+
   private final SeededRandom random;
 
   /** Null until it is needed in the current view. The slots before {@link #drawnCount} are used. */
@@ -65,6 +67,19 @@ final class LoadExchange extends DataComponent implements LoadBalancer.Peers {
       all.set(drawnCount++, slot);
     }
     return isPeer(slot) && !cluster.isUnresponsive(slot) && !cluster.isShedding(slot) ? slot : -1;
+  }
+
+  /** Like {@link #drawSlot}, but prefers other machines, because this one may be starved. */
+  int drawReliefSlot() {
+    int localSlot = -1;
+    for (int index = 0; index < Math.min(getCount(), MAX_RELIEF_DRAW_COUNT); index++) {
+      int slot = drawSlot(/* isUnderloaded= */ false);
+      if (slot >= 0 && !cluster.getState().isOnOwnMachine(slot)) {
+        return slot;
+      }
+      localSlot = Math.max(localSlot, slot);
+    }
+    return localSlot;
   }
 
   @Override

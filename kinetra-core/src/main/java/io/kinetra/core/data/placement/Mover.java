@@ -19,12 +19,15 @@ final class Mover extends DataComponent {
       new HandOverRequest(
           HandOverRequest.Mode.MOVE, HandOverRequest.Urgency.OPTIONAL, 10_000_000, false);
 
-  /** A canary is busy, and often waits for a save. */
-  private static final HandOverRequest CANARY_REQUEST =
+  /** A canary is busy, and often waits for a save. An actor of a saturated loop waits for turns. */
+  private static final HandOverRequest BUSY_REQUEST =
       new HandOverRequest(REQUEST.mode(), REQUEST.urgency(), 500_000_000, false);
 
   /** Requests wait for several round trips in a move, and must not be refused. */
   private static final long PREPARATION_TIMEOUT_NANOS = 150_000_000;
+
+  /** One poll of a starved loop can take as long as {@link #PREPARATION_TIMEOUT_NANOS}. */
+  private static final long RELIEF_PREPARATION_TIMEOUT_NANOS = 500_000_000;
 
   private static final long BUSY_REST_NANOS = 2_000_000_000;
   private static final long IMMOVABLE_REST_NANOS = 60_000_000_000L;
@@ -107,23 +110,23 @@ final class Mover extends DataComponent {
   /** Starts a move that {@link #canMove} has allowed. */
   void startMove(PlacedActor actor, int slot, MoveCause cause) {
     budget.spend();
-    outbound.startMove(
-        actor,
-        slot,
-        cause,
-        REQUEST,
-        PREPARATION_TIMEOUT_NANOS,
-        result -> handleResult(actor, result));
+    requestMove(actor, slot, cause, REQUEST, PREPARATION_TIMEOUT_NANOS);
+  }
+
+  /** Like {@link #startMove}, with the timeouts for a saturated loop. */
+  void startReliefMove(PlacedActor actor, int slot) {
+    budget.spend();
+    requestMove(actor, slot, MoveCause.LOAD, BUSY_REQUEST, RELIEF_PREPARATION_TIMEOUT_NANOS);
   }
 
   void startCanaryMove(PlacedActor actor, int slot) {
+    requestMove(actor, slot, MoveCause.LOAD, BUSY_REQUEST, PREPARATION_TIMEOUT_NANOS);
+  }
+
+  private void requestMove(
+      PlacedActor actor, int slot, MoveCause cause, HandOverRequest request, long timeoutNanos) {
     outbound.startMove(
-        actor,
-        slot,
-        MoveCause.LOAD,
-        CANARY_REQUEST,
-        PREPARATION_TIMEOUT_NANOS,
-        result -> handleResult(actor, result));
+        actor, slot, cause, request, timeoutNanos, result -> handleResult(actor, result));
   }
 
   private void handleResult(PlacedActor actor, MoveResult result) {

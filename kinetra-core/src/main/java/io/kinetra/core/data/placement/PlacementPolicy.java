@@ -3,6 +3,7 @@ package io.kinetra.core.data.placement;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
@@ -18,6 +19,7 @@ import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Load;
 import io.kinetra.core.wire.PlacementMessages.Invitation;
+import io.kinetra.core.wire.PlacementMessages.LoadOffer;
 import io.kinetra.core.wire.PlacementMessages.LoadReport;
 import io.kinetra.core.wire.PlacementMessages.LoadRequest;
 import io.kinetra.core.wire.PlacementMessages.LoadTransfer;
@@ -38,10 +40,11 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
    */
   private static final long IDLE_ROUND_NANOS = 900_000_000;
 
-  /** A node whose overload lasts gives this part of its load away in each round. */
-  private static final int RELIEF_DIVISOR = 100;
-
-  private static final long LASTING_OVERLOAD_NANOS = 10_000_000_000L;
+  /**
+   * A node whose saturation lasts offers this part of its load in each round. With over 1,000
+   * actors, {@code placement.move_rate} is the lower limit.
+   */
+  private static final int RELIEF_DIVISOR = 16;
 
   /** Both sides of a pair may propose, and the first proposal may only start a measurement. */
   private static final int PROPOSALS_PER_MOVE = 4;
@@ -66,7 +69,6 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
   private final Donor donor;
   private final ShardFollowers followers;
   private long lastRoundNanos;
-  private long keptUpNanos;
   private long lastMoveCount;
 
   public PlacementPolicy(
@@ -85,7 +87,6 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     this.outbound = outbound;
     this.workCounters = workCounters;
     lastRoundNanos = time.getNowNanos();
-    keptUpNanos = lastRoundNanos;
     isEnabled = config.get(PlacementConfig.IS_ENABLED);
     int maxPairCount = config.get(PlacementConfig.MAX_PAIR_COUNT);
     int moveRate = config.get(PlacementConfig.MOVE_RATE);
@@ -161,10 +162,11 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     } else if (message instanceof Invitation invitation) {
       colocation.handleInvitation(slot, invitation);
     } else if (message instanceof LoadRequest request) {
-      Load moved =
-          donor.donate(slot, balancer.getDonationLimit(nowNanos, request), request.maxIdleCount());
-      balancer.handleDonation(nowNanos, slot, moved);
-      sender.send(slot, new LoadTransfer(moved));
+      sender.send(slot, new LoadTransfer(donateLoad(slot, request)));
+    } else if (message instanceof LoadOffer offer) {
+      if (saturation.hasSpareTime() && mover.isClusterStable()) {
+        balancer.handleOffer(nowNanos, slot, offer);
+      }
     } else if (message instanceof LoadTransfer transfer) {
       balancer.handleTransfer(nowNanos, slot, transfer.moved());
     } else if (message instanceof LoadReport report
@@ -200,12 +202,10 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
       return;
     }
     boolean isShedding = cluster.isShedding(cluster.getSelfSlot());
-    if (saturation.takeIsSaturated() || isShedding) {
-      balancer.noteCongestion(nowNanos);
-    }
     // Moving an actor spares its machine's routers nothing, because callers ask its primary first.
-    if (!links.isOverloaded()) {
-      keptUpNanos = nowNanos;
+    saturation.endRound(links.isOverloaded());
+    if (saturation.isSaturated() || isShedding) {
+      balancer.noteCongestion(nowNanos);
     }
     lastRoundNanos = nowNanos;
     int actorCount = registrar.getCount();
@@ -227,24 +227,41 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     if (!mover.isClusterStable()) {
       return;
     }
-    if (isShedding) {
-      relieveOverload(nowNanos);
-    } else {
+    if (saturation.needsRelief()) {
+      offerLoad();
+    } else if (!isShedding) {
       balancer.runRound(nowNanos);
     }
     followers.runRound(meter.isIdle());
     colocation.checkAnchors();
   }
 
-  /** A node that sheds is full however few messages it handles, so no peer would ask for any. */
-  private void relieveOverload(long nowNanos) {
-    int slot = nowNanos - keptUpNanos > LASTING_OVERLOAD_NANOS ? exchange.drawSlot(false) : -1;
-    if (slot >= 0) {
-      Load load = meter.getLoad();
-      int divisor = Math.max(1, Math.min(RELIEF_DIVISOR, load.actorCount() / 2));
-      Load moved = donor.donate(slot, load.cost() / divisor, 0);
-      balancer.handleDonation(nowNanos, slot, moved);
+  /** A saturated node is full however few messages it handles, so no peer would ask for any. */
+  private void offerLoad() {
+    int slot = exchange.drawReliefSlot();
+    if (slot < 0) {
+      return;
     }
+    Load load = meter.getLoad();
+    long cost = load.cost() / Math.max(1, Math.min(RELIEF_DIVISOR, load.actorCount() / 2));
+    if (cluster.getView().getWireVersion() >= WireVersions.V7) {
+      sender.send(slot, new LoadOffer(cost));
+    } else {
+      Load unused = donateLoad(slot, new LoadRequest(cost, 0, 0));
+    }
+  }
+
+  private Load donateLoad(int slot, LoadRequest request) {
+    long nowNanos = time.getNowNanos();
+    boolean isRelief = saturation.needsRelief();
+    Load moved =
+        donor.donate(
+            slot, balancer.getDonationLimit(nowNanos, request), request.maxIdleCount(), isRelief);
+    balancer.handleDonation(nowNanos, slot, moved);
+    if (isRelief && moved.actorCount() > 0) {
+      balancer.noteRelief(nowNanos);
+    }
+    return moved;
   }
 
   /** No round may have seen the anchor of {@code actor} yet. */
@@ -285,6 +302,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
 
   private boolean isBusy() {
     return (!meter.isIdle() && !tracker.getTracked().isEmpty())
-        || (balancer.isActive(time.getNowNanos()) && cluster.isLeased());
+        || ((balancer.isActive(time.getNowNanos()) || saturation.isSaturated())
+            && cluster.isLeased());
   }
 }
