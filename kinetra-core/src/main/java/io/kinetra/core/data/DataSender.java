@@ -29,24 +29,30 @@ public final class DataSender {
     return length;
   }
 
-  /**
-   * Queues a new message to a name if the link admits it.
-   *
-   * @param hasPriority whether a request gets the larger admit share of one-way messages
-   */
-  public boolean trySendRequest(int slot, Envelope envelope, boolean hasPriority) {
+  /** Queues a new message to a name if the link admits it. */
+  public boolean trySendRequest(int slot, Envelope envelope) {
     if (trySendInPlace(slot, envelope, envelope.payload(), envelope.payload().length)) {
       return true;
     }
     int length = encode(envelope);
     boolean isAdmitted =
-        hasPriority || envelope.type() == DataMessageType.TELL
+        envelope.type() == DataMessageType.TELL
             ? links.tryAdmitOneWay(slot, length)
             : links.tryAdmitRequest(slot, length, envelope.key().getHash());
     if (isAdmitted) {
       links.send(slot, writer.getBuffer(), 0, length);
     }
     return isAdmitted;
+  }
+
+  /** Queues a new message to a name if the link has room for it, whatever the admit share is. */
+  public boolean trySendBeyondShare(int slot, Envelope envelope) {
+    int length = encode(envelope);
+    boolean hasCapacity = links.hasCapacity(slot, length);
+    if (hasCapacity) {
+      links.send(slot, writer.getBuffer(), 0, length);
+    }
+    return hasCapacity;
   }
 
   /**

@@ -1,12 +1,10 @@
 package io.kinetra.core.data.routing;
 
-import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.ShardTransitions;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * Chooses the member for a name without a cached route. That is its shard's <em>default host</em>:
@@ -29,17 +27,6 @@ final class DefaultRoutes extends DataComponent {
   /** How long a member counts as behind after this node has refused a message for it. */
   private static final long REFUSAL_HOLD_NANOS = 1_000_000_000;
 
-  /** How long after a view the names of its removed members have priority. */
-  private static final long FAILOVER_NANOS = 3_000_000_000L;
-
-  /** After a larger loss, those names' calls would themselves overload their new primaries. */
-  private static final int MAX_ORPHANED_SHARD_COUNT = ShardTable.SHARD_COUNT / 8;
-
-  /** The shards whose primaries the last such view removed. */
-  private BitSet orphanedShards = new BitSet(0);
-
-  private long failoverEndNanos;
-
   private int[] detourBudgets = new int[0];
   private long[] refusalExpiryNanos = new long[0];
   private long lastRefusalExpiryNanos;
@@ -52,36 +39,9 @@ final class DefaultRoutes extends DataComponent {
     super(context);
   }
 
-  void handleView(ShardTable previous) {
-    ShardTable shards = cluster.getShards();
+  void handleView() {
     refusalExpiryNanos = Arrays.copyOf(refusalExpiryNanos, cluster.getView().getSlotCount());
     detourBudgets = Arrays.copyOf(detourBudgets, refusalExpiryNanos.length);
-    if (shards.equals(ShardTable.EMPTY) || previous.equals(ShardTable.EMPTY)) {
-      return;
-    }
-    BitSet orphaned = new BitSet(0);
-    for (int shard : shards.listMovedShards(previous)) {
-      orphaned.set(shard, !shards.hasSameMember(previous.getPrimary(shard), previous));
-    }
-    if (!orphaned.isEmpty()) {
-      orphanedShards = orphaned;
-      failoverEndNanos =
-          orphaned.cardinality() > MAX_ORPHANED_SHARD_COUNT
-              ? 0
-              : time.getNowNanos() + FAILOVER_NANOS;
-    }
-  }
-
-  /**
-   * Returns whether {@code key} may wait for the shedding member in {@code slot} to restart it, or
-   * to redirect a route that was cached while that member stood in for the failed primary. At its
-   * admit share, the last such name would wait for seconds.
-   */
-  boolean isFailingOver(ActorKey key, int slot) {
-    return time.getNowNanos() < failoverEndNanos
-        && orphanedShards.get(ShardTable.getShard(key))
-        && cluster.isShedding(slot)
-        && !cluster.isUnresponsive(slot);
   }
 
   /**

@@ -27,6 +27,7 @@ final class RouteTable extends DataComponent {
 
   private final RouteCache cache;
   private final DefaultRoutes defaults;
+  private final FailoverBudget failoverBudget;
 
   /**
    * For each shard: slot + 1 of the node that received its last uncached message, negated while
@@ -65,6 +66,7 @@ final class RouteTable extends DataComponent {
     this.requests = requests;
     cache = new RouteCache(context);
     defaults = new DefaultRoutes(context);
+    failoverBudget = new FailoverBudget(context);
     outputs = new OutputLog(context, this, requests);
     abandoned = new AbandonedRoutes(outputs);
   }
@@ -122,7 +124,8 @@ final class RouteTable extends DataComponent {
         lastDefaultIds[slot] = 0; // A successor has none of its predecessor's messages.
       }
     }
-    defaults.handleView(previous);
+    defaults.handleView();
+    failoverBudget.handleView(previous);
     View view = cluster.getView();
     announcedSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
     leavingSlots.removeIf(
@@ -269,7 +272,9 @@ final class RouteTable extends DataComponent {
 
   /** Queues a new message for {@code slot} if the link admits it. */
   boolean trySend(int slot, Envelope envelope) {
-    return sender.trySendRequest(slot, envelope, defaults.isFailingOver(envelope.key(), slot));
+    return sender.trySendRequest(slot, envelope)
+        || (failoverBudget.tryAdmit(slot, envelope, anchors)
+            && sender.trySendBeyondShare(slot, envelope));
   }
 
   /** Notes that {@code slot} did not admit a message; returns whether that has another route. */
