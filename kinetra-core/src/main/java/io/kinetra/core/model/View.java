@@ -250,6 +250,16 @@ public final class View {
     return getMachineId(slot) == getMachineId(otherSlot);
   }
 
+  /**
+   * Returns whether {@code relaySlot} is tried first between the two other slots. Only the paths to
+   * voters are tested, and the members of one machine usually share its faults.
+   */
+  public boolean isPreferredRelay(int relaySlot, int slot, int otherSlot) {
+    return isVoter(relaySlot)
+        && !isSameMachine(relaySlot, slot)
+        && !isSameMachine(relaySlot, otherSlot);
+  }
+
   /** Returns the id of the process of the last member in {@code slot}: its first core's address. */
   public NodeAddress getProcessAddress(int slot) {
     return getProfile(slot).core().getProcessAddress(getLastAddress(slot));

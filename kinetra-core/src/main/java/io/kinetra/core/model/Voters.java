@@ -12,7 +12,7 @@ import java.util.BitSet;
 public final class Voters {
   private final BitSet slots = new BitSet();
   private final boolean isRestricted;
-  private final int count;
+  private final int[] sortedSlots;
   private final int oldestSlot;
 
   Voters(SlotTable table, ProfileColumn profiles, int wireVersion) {
@@ -27,7 +27,7 @@ public final class Voters {
     if (!isRestricted) {
       slots.or(memberSlots);
     }
-    count = slots.cardinality();
+    sortedSlots = slots.stream().toArray();
     oldestSlot =
         slots.stream()
             .reduce(
@@ -57,7 +57,12 @@ public final class Voters {
   }
 
   public int getCount() {
-    return count;
+    return sortedSlots.length;
+  }
+
+  /** Returns the voter with {@code index} in the order of slots. */
+  public int getSlot(int index) {
+    return sortedSlots[index];
   }
 
   /** Returns the voter with the lowest generation, the lowest such slot on a tie, or -1. */

@@ -5,6 +5,7 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.LeaseMessages.Poll;
 import io.kinetra.core.wire.LeaseMessages.PollRequest;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -80,12 +81,23 @@ final class PollSender {
     if (sender.isPeer(workingRelaySlot)) {
       selected.add(workingRelaySlot);
     }
-    int count = Math.min(relayCount, relaySlots.size());
     relayCursor = (relayCursor + 1) % View.MAX_SLOT_COUNT;
+    addRelays(selected, relaySlots, relayCount);
+    View view = sender.getView();
+    if (view.getVoters().getCount() < view.getMemberCount()) {
+      // Nearly all of relaySlots may be this process's own cores.
+      IntList voterSlots = new IntArrayList(relaySlots);
+      voterSlots.removeIf(slot -> !view.isPreferredRelay(slot, sender.selfSlot, sender.selfSlot));
+      addRelays(selected, voterSlots, relayCount);
+    }
+    return selected;
+  }
+
+  private void addRelays(IntSet selected, IntList relaySlots, int relayCount) {
+    int count = Math.min(relayCount, relaySlots.size());
     for (int i = 0; i < count; i++) {
       selected.add(
           relaySlots.getInt((relayCursor + i * relaySlots.size() / count) % relaySlots.size()));
     }
-    return selected;
   }
 }

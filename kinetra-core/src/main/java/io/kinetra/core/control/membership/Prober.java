@@ -7,6 +7,7 @@ import io.kinetra.core.control.membership.Probe.Trigger;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.MemberEntry;
 import io.kinetra.core.wire.MembershipMessages.Ping;
@@ -472,9 +473,12 @@ final class Prober {
       }
     }
     IntList helpers = new IntArrayList(helperCount);
-    for (int slot : table.selectAlivePeers(random, 2 * helperCount)) {
+    IntList candidates = selectVotingHelpers();
+    candidates.addAll(table.selectAlivePeers(random, 2 * helperCount));
+    for (int slot : candidates) {
       if (helpers.size() < helperCount - (hasBridge ? 1 : 0)
           && slot != lastSuccessfulHelper
+          && !helpers.contains(slot)
           && !isSilent(slot)) {
         helpers.add(slot);
       }
@@ -482,5 +486,29 @@ final class Prober {
     int targetCount = Math.min(indirectTargets.size(), MAX_INDIRECT_TARGET_COUNT);
     sender.sendToAll(helpers, new ProbeRequest(tick, indirectTargets.subList(0, targetCount)));
     indirectTargets.clear();
+  }
+
+  /**
+   * Returns preferred relays for all helpers but one. Random members are mostly no voters if
+   * processes have several cores, and may nearly all be on the machines of the two ends.
+   */
+  private IntList selectVotingHelpers() {
+    View view = table.getView();
+    int voterCount = view.getVoters().getCount();
+    IntList slots = new IntArrayList(helperCount);
+    if (voterCount == view.getMemberCount()) {
+      return slots;
+    }
+    int firstIndex = random.nextInt(voterCount);
+    for (int i = 0; i < voterCount && slots.size() < Math.max(1, helperCount - 1); i++) {
+      int slot = view.getVoters().getSlot((firstIndex + i) % voterCount);
+      if (table.isAlive(slot)
+          && indirectTargets.stream()
+              .anyMatch(
+                  target -> view.isPreferredRelay(slot, table.getSelfSlot(), target.slot()))) {
+        slots.add(slot);
+      }
+    }
+    return slots;
   }
 }

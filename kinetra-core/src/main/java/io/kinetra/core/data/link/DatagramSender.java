@@ -18,9 +18,10 @@ import io.kinetra.core.wire.link.StreamHeader;
  * Writes envelopes and chooses between the direct path and a path through a third member.
  *
  * <p>A stalled link sends each probe both directly and through a relay: the one that last delivered
- * for any link, and then each member in turn. Both ends adopt a relay that delivers, and each
- * returns to the direct path when that carries a test in both directions. Relays keep no state, and
- * the ends apply every admission check to each other.
+ * for any link, and then each member in turn, mostly {@link View#isPreferredRelay preferred} ones.
+ * Both ends adopt a relay that delivers, and each returns to the direct path when that carries a
+ * test in both directions. Relays keep no state, and the ends apply every admission check to each
+ * other.
  *
  * <p>A link whose long datagrams time out sends shorter ones, and tests the longer length from time
  * to time. What was already cut for that length travels in two halves.
@@ -36,7 +37,12 @@ final class DatagramSender {
   private static final int MAX_DETOUR_TICKS = StreamHeader.toTicks(5_000_000_000L);
   private static final int MAX_PROBE_BACKOFF_SHIFT = 6;
   private static final int REPORTED_PROBE_COUNT = 5;
-  private static final int MAX_RELAY_CANDIDATE_COUNT = 32;
+
+  /** Among processes of 64 cores, this many slots include several voters. */
+  private static final int MAX_RELAY_CANDIDATE_COUNT = 512;
+
+  /** One in this many attempts tries a relay that is not preferred, for a fault of single ports. */
+  private static final int FALLBACK_RELAY_INTERVAL = 4;
 
   /**
    * A prime above any slot count, so the search visits every slot and does not stay on one machine.
@@ -238,15 +244,34 @@ final class DatagramSender {
     int slotCount = state.view().getSlotCount();
     if (queue.nextRelaySlot < 0) {
       queue.nextRelaySlot = random.nextInt(slotCount);
+      queue.nextFallbackRelaySlot = queue.nextRelaySlot;
+      queue.relayAttemptCount = 0;
     }
-    for (int i = 0; i < Math.min(slotCount, MAX_RELAY_CANDIDATE_COUNT); i++) {
-      int slot = queue.nextRelaySlot % slotCount;
-      queue.nextRelaySlot = (slot + RELAY_STRIDE) % slotCount;
-      if (isRelayCandidate(slot)) {
-        return slot;
+    boolean isPreferred = ++queue.relayAttemptCount % FALLBACK_RELAY_INTERVAL != 0;
+    int slot = takeNextRelay(link, queue, isPreferred);
+    return slot >= 0 ? slot : takeNextRelay(link, queue, !isPreferred);
+  }
+
+  /** Advances the search among the preferred relays or among the others; returns a slot or -1. */
+  private int takeNextRelay(Link link, SendQueue queue, boolean isPreferred) {
+    View view = table.getState().view();
+    int nextSlot = isPreferred ? queue.nextRelaySlot : queue.nextFallbackRelaySlot;
+    int relaySlot = -1;
+    int candidateCount = Math.min(view.getSlotCount(), MAX_RELAY_CANDIDATE_COUNT);
+    for (int i = 0; i < candidateCount && relaySlot < 0; i++) {
+      int slot = nextSlot % view.getSlotCount();
+      nextSlot = (slot + RELAY_STRIDE) % view.getSlotCount();
+      if (isRelayCandidate(slot)
+          && view.isPreferredRelay(slot, table.getState().selfSlot(), link.slot) == isPreferred) {
+        relaySlot = slot;
       }
     }
-    return -1;
+    if (isPreferred) {
+      queue.nextRelaySlot = nextSlot;
+    } else {
+      queue.nextFallbackRelaySlot = nextSlot;
+    }
+    return relaySlot;
   }
 
   private boolean isRelayCandidate(int slot) {

@@ -42,6 +42,12 @@ final class SendQueue {
    */
   int nextRelaySlot = -1;
 
+  /** The same among the members that are not preferred as relays. */
+  int nextFallbackRelaySlot;
+
+  /** The attempts of that search so far. */
+  int relayAttemptCount;
+
   /** The relay that was tried because it had worked for another link, or -1. */
   int triedRelaySlot = -1;
 
