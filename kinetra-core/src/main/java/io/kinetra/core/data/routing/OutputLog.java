@@ -107,7 +107,7 @@ public final class OutputLog extends DataComponent {
   /** The lower halves of the one-way messages among the first {@link #indexedCount} entries. */
   private final IntOpenHashSet oneWayTargets = new IntOpenHashSet(0);
 
-  /** For each shard, the next id at the time when one of its one-way messages may have been lost. */
+  /** For each shard, the next id when one of its one-way messages was last given up. */
   private final Int2LongOpenHashMap lossIdsByShard = new Int2LongOpenHashMap(0);
 
   // What one pass over the entries has found out about their members, by the slot's residue.
