@@ -24,6 +24,7 @@ public final class ClusterBuilder {
   @Nullable Path outputDirectory;
   @Nullable ClusterListener listener;
   int spareNodeCount;
+  int storeRowRate;
 
   private final long seed;
   private final int nodeCount;
@@ -84,6 +85,15 @@ public final class ClusterBuilder {
 
   public ClusterBuilder setNetwork(NetworkSpec newNetwork) {
     network = newNetwork;
+    return this;
+  }
+
+  /** Limits the rows that the checkpoint store loads and saves in a second; the default is none. */
+  public ClusterBuilder setStoreRowRate(int rowsPerSecond) {
+    if (rowsPerSecond < 1) {
+      throw new IllegalArgumentException("rowsPerSecond=" + rowsPerSecond + " must be >= 1");
+    }
+    storeRowRate = rowsPerSecond;
     return this;
   }
 

@@ -6,6 +6,7 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.sim.fabric.NodeSoftware;
 import io.kinetra.sim.fabric.SimulatedNode;
 import io.kinetra.sim.fabric.SimulatedProcess;
+import io.kinetra.sim.fabric.StoreCapacity;
 import io.kinetra.store.InMemoryCheckpointStore;
 import io.kinetra.store.JdbcCheckpointStore;
 import io.kinetra.store.SimulatedStoreScope;
@@ -37,6 +38,7 @@ final class TestSoftware implements NodeSoftware {
   private final SimulatedStoreScope storeScope =
       new SimulatedStoreScope(new InMemoryCheckpointStore(), JdbcCheckpointStore.class::isInstance);
 
+  private final @Nullable StoreCapacity storeCapacity;
   private int inspectedFailureCount;
   private @Nullable AssertionError effectAssertion;
 
@@ -46,6 +48,7 @@ final class TestSoftware implements NodeSoftware {
     applications = List.copyOf(builder.applications);
     sinks = List.copyOf(builder.sinks);
     listener = builder.listener;
+    storeCapacity = builder.storeRowRate == 0 ? null : new StoreCapacity(builder.storeRowRate);
   }
 
   void addInvariant(String description, BooleanSupplier condition) {
@@ -55,6 +58,11 @@ final class TestSoftware implements NodeSoftware {
   @Override
   public SimulatedStoreScope getStoreScope() {
     return storeScope;
+  }
+
+  @Override
+  public @Nullable StoreCapacity findStoreCapacity() {
+    return storeCapacity;
   }
 
   @Override

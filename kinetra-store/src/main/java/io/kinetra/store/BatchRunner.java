@@ -22,6 +22,9 @@ final class BatchRunner {
 
   private static final Duration ABANDONMENT_CHECK_INTERVAL = Duration.ofSeconds(1);
 
+  /** A shorter batch delays others no more than any save does. */
+  private static final int MIN_BULK_COUNT = 5;
+
   /** Gives one result for each of {@code rows}, whose names are distinct. */
   interface Operation<T> {
     List<T> run(SqlDialect dialect, Connection connection, List<Write> rows) throws SQLException;
@@ -51,12 +54,27 @@ final class BatchRunner {
       try {
         results.addAll(
             database.executeForCluster(
+                isBulk(batch),
                 (dialect, connection) -> runBatch(dialect, connection, batch, operation)));
       } finally {
         releaseKeys(keys);
       }
     }
     return results;
+  }
+
+  /** Returns whether another client may hold the locks that a batch has met. */
+  boolean hasForeignLocks() {
+    try {
+      return database.executeWithoutEpoch(SqlDialect::hasForeignTransaction);
+    } catch (SQLException alreadyRecorded) {
+      return true; // The results of the batch's other rows must not be lost.
+    }
+  }
+
+  /** Returns whether {@code rows} are many claims or first writes, as in starts and takeovers. */
+  private static boolean isBulk(List<Write> rows) {
+    return rows.size() >= MIN_BULK_COUNT && rows.stream().allMatch(row -> row.sequence() <= 1);
   }
 
   /** Halving also finds the locks that no query shows: those of uncommitted insertions. */

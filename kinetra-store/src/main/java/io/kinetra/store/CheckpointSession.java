@@ -7,6 +7,7 @@ import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.DiscardDecision;
@@ -489,7 +490,11 @@ final class CheckpointSession implements ActorLocal {
     if (outcome instanceof Outcome.Unknown<?> unknown) {
       return unknown.cause();
     }
-    Refusal reason = ((Outcome.Refused<?>) outcome).reason();
+    Outcome.Refused<?> refused = (Outcome.Refused<?>) outcome;
+    if (refused.detail().equals(Call.STORE_BUSY_CAUSE)) {
+      return Call.STORE_BUSY_CAUSE;
+    }
+    Refusal reason = refused.reason();
     if (reason == Refusal.UNKNOWN_KIND) {
       throw new IllegalStateException("this node has no CheckpointStore among its applications");
     }

@@ -49,6 +49,10 @@ final class Database implements Service, AutoCloseable {
 
   private final List<NodeEnvironment> nodes = new CopyOnWriteArrayList<>();
   private @Nullable DataSource dataSource;
+
+  /** Null until the pool is open, and for an application's pool, whose other users are unknown. */
+  private volatile @Nullable ConnectionScheduler scheduler;
+
   private volatile boolean isClosed;
 
   /** A node asks its store for the id at its start, but never a store that another has replaced. */
@@ -70,13 +74,17 @@ final class Database implements Service, AutoCloseable {
   }
 
   private <T> T execute(Operation<T> operation) throws SQLException {
+    return execute(/* isBulk= */ false, operation);
+  }
+
+  private <T> T execute(boolean isBulk, Operation<T> operation) throws SQLException {
     if (SimulatedStoreScope.isActive()) {
       throw new SQLException(
           "a simulated node cannot use a JdbcCheckpointStore; use an InMemoryCheckpointStore");
     }
     long startNanos = System.nanoTime();
     try {
-      T result = executeOnPool(operation);
+      T result = executeInTurn(isBulk, operation);
       monitor.recordSuccess(System.nanoTime() - startNanos);
       return result;
     } catch (EpochEndedException ended) {
@@ -92,8 +100,16 @@ final class Database implements Service, AutoCloseable {
 
   /** Runs {@code operation} on the cluster's store, and in its epoch if a node has started it. */
   <T> T executeForCluster(Operation<T> operation) throws SQLException {
+    return executeForCluster(/* isBulk= */ false, operation);
+  }
+
+  /** See {@link ConnectionScheduler} for {@code isBulk}. */
+  <T> T executeForCluster(boolean isBulk, Operation<T> operation) throws SQLException {
     JdbcEpochTable table = EpochGuard.findTable(this);
-    return executeWithoutEpoch(
+    isUsed = true;
+    updateClusterStoreId();
+    return execute(
+        isBulk,
         table == null
             ? (dialect, connection) -> standalone.runOperation(dialect, connection, operation)
             : (dialect, connection) -> table.runOperation(connection, operation));
@@ -210,6 +226,27 @@ final class Database implements Service, AutoCloseable {
     dataSource = null;
   }
 
+  private <T> T executeInTurn(boolean isBulk, Operation<T> operation)
+      throws IOException, SQLException {
+    ConnectionScheduler turns = scheduler;
+    if (turns == null) {
+      return executeOnPool(operation);
+    }
+    turns.acquire(isBulk);
+    boolean isSuccess = false;
+    try {
+      T result = executeOnPool(operation);
+      isSuccess = true;
+      return result;
+    } catch (SQLException failure) {
+      throw StoreFailure.isTimeout(failure) && turns.isProgressing()
+          ? StoreFailure.createBusy(failure)
+          : failure;
+    } finally {
+      turns.release(isBulk, isSuccess);
+    }
+  }
+
   private <T> T executeOnPool(Operation<T> operation) throws IOException, SQLException {
     try {
       DataSource source = getDataSource();
@@ -261,6 +298,9 @@ final class Database implements Service, AutoCloseable {
       throw new IllegalStateException("the store is closed");
     }
     dataSource = dataSource == null ? opener.openPool(verifier.getExistingId() == 0) : dataSource;
+    if (scheduler == null && ownsPool && dataSource instanceof HikariDataSource pool) {
+      scheduler = new ConnectionScheduler(pool);
+    }
     return dataSource;
   }
 

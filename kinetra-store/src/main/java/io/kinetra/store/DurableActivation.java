@@ -9,6 +9,7 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.NumberedInput;
 import io.kinetra.core.actor.ReplicaEffects.Restored;
 import io.kinetra.core.actor.ReplicaEffects.StoreWait;
@@ -225,6 +226,7 @@ final class DurableActivation<S, M, R>
     private final InputGate inputGate;
     private final Cancellable holdTimer;
     private long retryNanos = Checkpoints.MIN_RETRY_NANOS;
+    private boolean isAttempting;
 
     Restore(ActorContext<M, R> context, StartReason reason) {
       this.context = context;
@@ -262,8 +264,11 @@ final class DurableActivation<S, M, R>
       }
     }
 
+    /** A creation has been acknowledged, so only a failure after the timeout ends its actor. */
     private void stopUnlessStateIsUnsaved() {
+      boolean maySucceed = isAttempting || refusalDetail.equals(Call.STORE_BUSY_CAUSE);
       if (migratedState.length == 0
+          && !(reason == StartReason.CREATED && maySucceed)
           && !(definition.isReplicated() && reason == StartReason.MIGRATED)
           && (!definition.isRestarted() || reason == StartReason.ON_DEMAND)) {
         stopUnlessRestored();
@@ -282,6 +287,7 @@ final class DurableActivation<S, M, R>
     }
 
     void attempt() {
+      isAttempting = true;
       if (migratedState.length == 0) {
         StoreClaim claim = context.getLocal(StoreClaim.class, StoreClaim::new);
         claim.startLoadCount = 1;
@@ -315,7 +321,10 @@ final class DurableActivation<S, M, R>
 
     private void retry(String failure) {
       refusalDetail = failure;
-      if (inputGate.isStoreOverdue()) {
+      isAttempting = false;
+      if (inputGate.hasTimedOut()) {
+        stopUnlessStateIsUnsaved();
+      } else if (inputGate.isStoreOverdue()) {
         inputGate.setStoreOverdue(failure);
       }
       // A successor would restore too, so these timers keep the actor from no move.

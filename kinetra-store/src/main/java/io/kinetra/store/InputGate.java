@@ -2,6 +2,7 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Cancellable;
+import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.StoreClaim;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -32,6 +33,10 @@ final class InputGate {
 
   boolean isStoreOverdue() {
     return storeTimer != null;
+  }
+
+  boolean hasTimedOut() {
+    return hasTimedOut;
   }
 
   /** Holds all messages or none, and ends any wait for the store. */
@@ -65,6 +70,10 @@ final class InputGate {
   }
 
   void setStoreOverdue(String cause) {
+    if (storeTimer != null && !hasTimedOut && cause.equals(Call.STORE_BUSY_CAUSE)) {
+      storeTimer.cancel(); // The timeout is for a store that makes no progress.
+      storeTimer = null;
+    }
     if (storeTimer == null) {
       storeTimer = context.schedule(STORE_TIMEOUT_NANOS, this::handleTimeout);
     }

@@ -270,10 +270,18 @@ public final class JdbcCheckpointStore implements CheckpointStore, StateScan, Au
     if (lockedCount == 0) {
       return results;
     }
-    database.monitor.recordLockedRows(lockedCount);
+    // On a busy server, the nodes' own statements hold their locks beyond the lock timeout.
+    boolean isForeign = batches.hasForeignLocks();
     StoreFailure failure =
         StoreFailure.classify(
-            new SQLException("lockedCount=" + lockedCount, StoreFailure.LOCKED_STATE));
+            new SQLException(
+                "lockedCount=" + lockedCount,
+                isForeign ? StoreFailure.LOCKED_STATE : StoreFailure.BUSY_STATE));
+    if (isForeign) {
+      database.monitor.recordLockedRows(lockedCount);
+    } else {
+      database.monitor.recordFailure(failure);
+    }
     if (lockedCount == results.size()) {
       throw failure;
     }

@@ -165,6 +165,14 @@ final class PostgresDialect implements SqlDialect {
           + STATEMENT_TIMEOUT_SECONDS
           + " seconds'";
 
+  /** Another user's query is hidden, and so lacks the tag. */
+  private static final String HAS_FOREIGN_TRANSACTION_SQL =
+      "EXISTS (SELECT FROM pg_prepared_xacts) OR EXISTS (SELECT FROM pg_stat_activity"
+          + " WHERE datname = current_database() AND usename IS NOT NULL AND backend_xid IS NOT NULL"
+          + " AND (query NOT LIKE '"
+          + STATEMENT_TAG
+          + "%' OR wait_event IN ('ClientRead', 'ClientWrite')))";
+
   private static final WakeUp UNCHANGED = new WakeUp(0, 0, "");
 
   /** Aborts a transaction in another process than the parameter's, before its second statement. */
@@ -368,6 +376,11 @@ final class PostgresDialect implements SqlDialect {
     query(connection, sql, row -> row.getInt(1) - 1, listColumns(keys).toArray())
         .forEach(indexes::set);
     return indexes;
+  }
+
+  @Override
+  public boolean hasForeignTransaction(Connection connection) throws SQLException {
+    return isTrue(connection, HAS_FOREIGN_TRANSACTION_SQL);
   }
 
   @Override

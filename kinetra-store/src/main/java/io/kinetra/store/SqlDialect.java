@@ -119,6 +119,11 @@ interface SqlDialect {
   /** Returns the indexes of the existing {@code rows} that another transaction has locked. */
   BitSet findLockedRows(Connection connection, List<Write> rows) throws SQLException;
 
+  /** Returns whether a transaction that is no running statement of a node may hold locks. */
+  default boolean hasForeignTransaction(Connection connection) throws SQLException {
+    return true;
+  }
+
   /**
    * Ends the transactions that lost nodes have left open, unless this dialect has done so within
    * {@code interval}.

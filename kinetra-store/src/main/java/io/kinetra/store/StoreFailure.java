@@ -15,6 +15,10 @@ final class StoreFailure extends SQLException {
   /** PostgreSQL's "invalid text representation", which a transaction's guard provokes. */
   static final String GUARD_STATE = "22P02";
 
+  /** The standard's class "insufficient resources": the database finishes other operations. */
+  static final String BUSY_STATE = "53000";
+
+  private static final String CANCELED_STATE = "57014";
   static final String READ_ONLY_STATE = "25006";
 
   private static final String MISSING_TABLE_STATE = "42P01";
@@ -40,6 +44,15 @@ final class StoreFailure extends SQLException {
   /** Returns the failure of a database that is not used until an operator acts. */
   static StoreFailure createRefusal(EpochRefusal refusal) {
     return new StoreFailure(refusal.getPredicate(), true, new SQLException(refusal.getAdvice()));
+  }
+
+  /** Returns the failure of an operation that has timed out while others succeed. */
+  static SQLException createBusy(SQLException timeout) {
+    return new SQLException(timeout.toString(), BUSY_STATE);
+  }
+
+  static boolean isTimeout(SQLException failure) {
+    return CANCELED_STATE.equals(failure.getSQLState());
   }
 
   static StoreFailure classify(Exception cause) {
@@ -73,6 +86,8 @@ final class StoreFailure extends SQLException {
       return "is read-only";
     } else if (state.equals(LOCKED_STATE)) {
       return "has another client that locks this actor's row";
+    } else if (state.equals(BUSY_STATE)) {
+      return "is busy";
     } else if (state.equals(UNREPLICATED_STATE)) {
       return "has no synchronous standby that confirms its writes";
     } else if (state.equals("53100") || code == SQLITE_FULL) {

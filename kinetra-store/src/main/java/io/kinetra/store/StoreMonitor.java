@@ -40,6 +40,15 @@ final class StoreMonitor {
 
   synchronized void recordFailure(StoreFailure newFailure) {
     failureCount++;
+    if (StoreFailure.BUSY_STATE.equals(newFailure.getSQLState())) {
+      if (tryStartLogInterval()) {
+        LOGGER.warn(
+            "The checkpoint store is busy, so restores and saves wait ({} failures so far): {}",
+            failureCount,
+            String.valueOf(newFailure.getCause()));
+      }
+      return;
+    }
     failure = newFailure;
     if (tryStartLogInterval()) {
       isFailureLogged = true;

@@ -7,6 +7,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.Call;
 import io.kinetra.store.CheckpointStore.Poll;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +42,10 @@ final class WakeUpPoller {
 
   private final NavigableSet<String> stoppedNames = new TreeSet<>();
   private int unansweredCount;
-  private long lastPollNanos;
+
+  /** Whether a start of the latest poll was refused, so that further ones would only be leased. */
+  private boolean isStartRefused;
+
   private boolean hasPolled;
 
   WakeUpPoller(ActorKind<?, ?> kind, boolean isRestarted) {
@@ -60,10 +64,8 @@ final class WakeUpPoller {
       return;
     }
     long startNanos = system.getNanoTime();
-    boolean isHostNew =
-        !hasPolled
-            || TimeUnit.NANOSECONDS.toMillis(startNanos - lastPollNanos)
-                > WakeUps.HOST_TIMEOUT_MILLIS;
+    // Only an earlier process can have lost actors whose stops this poller has not seen.
+    boolean isHostNew = !hasPolled;
     if (isHostNew) {
       stoppedNames.clear(); // The next successful poll makes all of this host's wake-ups due.
     }
@@ -87,11 +89,14 @@ final class WakeUpPoller {
             return;
           }
           hasPolled = true;
-          lastPollNanos = startNanos;
+          boolean isOverloaded = isStartRefused;
+          isStartRefused = false;
           List<String> names = ok.value().names();
           boolean hasBacklog =
               Math.max(names.size(), stoppedNames.size()) >= WakeUps.MAX_TAKEN_COUNT;
-          if (isRestarted && names.size() >= WakeUps.MAX_TAKEN_COUNT) {
+          if (isOverloaded) {
+            schedulePoll(system, WakeUps.POLL_INTERVAL_MILLIS);
+          } else if (isRestarted && names.size() >= WakeUps.MAX_TAKEN_COUNT) {
             pollAfterStarts(system, startNanos);
           } else {
             schedulePoll(
@@ -110,7 +115,7 @@ final class WakeUpPoller {
         START_CHECK_INTERVAL,
         () -> {
           long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(system.getNanoTime() - previousNanos);
-          if (unansweredCount <= WakeUps.MAX_RESTART_COUNT
+          if ((unansweredCount <= WakeUps.MAX_RESTART_COUNT && !isStartRefused)
               || elapsedMillis >= WakeUps.POLL_INTERVAL_MILLIS) {
             poll(system);
           } else {
@@ -123,9 +128,22 @@ final class WakeUpPoller {
     system.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), () -> poll(system));
   }
 
+  private void createActor(ActorSystem system, ActorRef<?, ?> ref) {
+    unansweredCount++;
+    system.create(
+        ref,
+        Placement.PRIMARY,
+        outcome -> {
+          unansweredCount--;
+          isStartRefused |=
+              outcome instanceof Outcome.Refused<?> refused
+                  && refused.detail().equals(Call.STORE_BUSY_CAUSE);
+        });
+  }
+
   private void wakeActor(ActorSystem system, ActorRef<?, ?> ref, long leaseEndMillis) {
     if (!isRestarted) {
-      system.create(ref, Placement.PRIMARY, unused -> {});
+      createActor(system, ref);
       return;
     }
     // Only the host answers a lookup, whereas a refused creation may name a host that has died.
@@ -141,8 +159,7 @@ final class WakeUpPoller {
                     ref.getName(), leaseEndMillis, owner.host(), owner.fencingToken()));
           } else if (outcome instanceof Outcome.Refused<?> refused
               && refused.reason() == Refusal.NOT_FOUND) {
-            unansweredCount++;
-            system.create(ref, Placement.PRIMARY, unused -> unansweredCount--);
+            createActor(system, ref);
           }
         });
   }

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
 final class WakeUpTable {
   private static final String PENDING_SQL = "wake_millis < " + WakeUp.NEVER;
   private static final String OF_HOST_SQL = "kind = ? AND host = ? AND host <> ''";
+
+  private static final String IS_EXPIRED_SQL = "kind = ? AND expiry_millis NOT BETWEEN ? AND ?";
 
   static final List<String> CREATE_SQL =
       List.of(
@@ -47,6 +50,9 @@ final class WakeUpTable {
   /** Each has five of a statement's at most 32,766 parameters. */
   private static final int MAX_POSTPONED_COUNT = 1_024;
 
+  /** Limits the time and the locks of each statement, however many actors a host has. */
+  private static final int MAX_UPDATED_COUNT = WakeUps.MAX_RESTART_COUNT;
+
   private final SqlDialect dialect;
   private final Connection connection;
   private final Poll poll;
@@ -61,23 +67,17 @@ final class WakeUpTable {
   List<String> takeWakeUps(long previousMillis) throws SQLException {
     dialect.endAbandonedTransactions(connection, ABANDONMENT_CHECK_INTERVAL);
     if (WakeUps.hasClockSteppedBack(previousMillis, poll.nowMillis())) {
-      executeUpdate(
-          createUpdate(
-              "kinetra_wake_up_v1",
-              "wake_millis = due_millis",
-              "kind = ? AND wake_millis > ? AND due_millis < wake_millis AND " + PENDING_SQL),
-          poll.kind(),
-          poll.getLeaseEndMillis());
+      revokeLeases();
     }
     Set<String> names = new LinkedHashSet<>();
     if (!poll.host().isEmpty()) {
+      renewHost(poll.nowMillis());
       List<Poll.Running> actors = poll.runningActors();
       for (int start = 0; start < actors.size(); start += MAX_POSTPONED_COUNT) {
         postponeRunningActors(
             actors.subList(start, Math.min(start + MAX_POSTPONED_COUNT, actors.size())));
       }
       wakeStoppedActors();
-      renewHost();
       names.addAll(poll.isHostNew() ? wakeOwnActors() : List.of());
       wakeActorsOfExpiredHosts();
     }
@@ -85,19 +85,41 @@ final class WakeUpTable {
     return List.copyOf(names);
   }
 
-  private List<String> takeDueRows() throws SQLException {
-    return queryNames(
+  private void revokeLeases() throws SQLException {
+    String sql =
         createUpdate(
                 "kinetra_wake_up_v1",
-                "wake_millis = ?",
-                "kind = ? AND wake_millis <= ? AND "
+                "wake_millis = due_millis",
+                "kind = ? AND wake_millis > ? AND due_millis < wake_millis AND "
                     + PENDING_SQL
-                    + " ORDER BY wake_millis LIMIT "
-                    + WakeUps.getMaxTakenCount(poll))
-            + " RETURNING name",
-        poll.getLeaseEndMillis(),
-        poll.kind(),
-        poll.nowMillis());
+                    + " LIMIT "
+                    + MAX_UPDATED_COUNT)
+            + " RETURNING name";
+    for (int count = MAX_UPDATED_COUNT; count == MAX_UPDATED_COUNT; ) {
+      count = queryNames(sql, poll.kind(), poll.getLeaseEndMillis()).size();
+    }
+  }
+
+  /** The rows of a lost host have the time 0, so later ones get a limit of their own. */
+  private List<String> takeDueRows() throws SQLException {
+    String dueSql = "kind = ? AND wake_millis <= ? AND " + PENDING_SQL;
+    String limitSql = " ORDER BY wake_millis LIMIT ";
+    String sql =
+        createUpdate(
+            "kinetra_wake_up_v1",
+            "wake_millis = ?",
+            dueSql + limitSql + WakeUps.getMaxTakenCount(poll));
+    List<Object> parameters =
+        new ArrayList<>(List.of(poll.getLeaseEndMillis(), poll.kind(), poll.nowMillis()));
+    if (!poll.host().isEmpty()) {
+      sql +=
+          " OR "
+              + dialect.selectUnlockedRows(
+                  "kinetra_wake_up_v1",
+                  dueSql + " AND wake_millis > 0" + limitSql + WakeUps.MAX_TAKEN_COUNT);
+      Collections.addAll(parameters, poll.kind(), poll.nowMillis());
+    }
+    return queryNames(sql + " RETURNING name", parameters.toArray());
   }
 
   /** One statement for many, because a poll that outlasts its leases would postpone nothing. */
@@ -143,18 +165,35 @@ final class WakeUpTable {
     }
   }
 
-  private void renewHost() throws SQLException {
+  private void renewHost(long nowMillis) throws SQLException {
     executeUpdate(
         "INSERT INTO kinetra_host_v1 VALUES (?, ?, ?)"
             + " ON CONFLICT (kind, host) DO UPDATE SET expiry_millis = excluded.expiry_millis",
         poll.kind(),
         poll.host(),
-        poll.nowMillis() + WakeUps.HOST_TIMEOUT_MILLIS);
+        nowMillis + WakeUps.HOST_TIMEOUT_MILLIS);
   }
 
   /** Returns the names whose rows are locked. No later poll repeats this, so they start at once. */
   private List<String> wakeOwnActors() throws SQLException {
-    wakeActorsOf(poll.host(), -1);
+    String sql =
+        createUpdate(
+                "kinetra_wake_up_v1",
+                "wake_millis = 0",
+                OF_HOST_SQL
+                    + " AND wake_millis > 0 AND name >= ? ORDER BY name LIMIT "
+                    + MAX_UPDATED_COUNT)
+            + " RETURNING name";
+    for (byte[] firstName = {}; ; ) {
+      List<byte[]> page =
+          dialect.query(
+              connection, sql, row -> row.getBytes(1), poll.kind(), poll.host(), firstName);
+      if (page.size() < MAX_UPDATED_COUNT) {
+        break;
+      }
+      firstName = Collections.max(page, Arrays::compareUnsigned);
+      renewHost(dialect.getWallMillis(connection));
+    }
     return queryNames(
         "SELECT name FROM kinetra_wake_up_v1 WHERE "
             + OF_HOST_SQL
@@ -165,40 +204,52 @@ final class WakeUpTable {
         poll.getLeaseEndMillis());
   }
 
-  /** A host that only lacks the store may die later, so it expires again while rows name it. */
+  /**
+   * Makes one batch of rows due. A host stays expired while it may have more, so one that was only
+   * late ends the rewriting with its next poll.
+   */
   private void wakeActorsOfExpiredHosts() throws SQLException {
-    long nextExpiryMillis = poll.nowMillis() + WakeUps.HOST_TIMEOUT_MILLIS;
-    String expireSql =
-        createUpdate(
-            "kinetra_host_v1",
-            "expiry_millis = ?",
-            "kind = ? AND expiry_millis NOT BETWEEN ? AND ?");
-    for (String host :
+    long maxExpiryMillis = WakeUps.getMaxExpiryMillis(poll.nowMillis());
+    List<String> hosts =
         queryNames(
-            expireSql + " RETURNING host",
-            nextExpiryMillis,
+            "SELECT host FROM kinetra_host_v1 WHERE " + IS_EXPIRED_SQL,
             poll.kind(),
             poll.nowMillis(),
-            WakeUps.getMaxExpiryMillis(poll.nowMillis()))) {
-      // A row that is due or leased is taken anyway, and its lock would stop a restart's write.
-      wakeActorsOf(host, poll.getLeaseEndMillis());
-      String existsSql = "SELECT 1 FROM kinetra_wake_up_v1 WHERE " + OF_HOST_SQL + " LIMIT 1";
-      if (dialect.queryNumber(connection, existsSql, poll.kind(), host) == 0) {
-        executeUpdate(
-            "DELETE FROM kinetra_host_v1 WHERE kind = ? AND host = ? AND expiry_millis = ?",
-            poll.kind(),
-            host,
-            nextExpiryMillis);
+            maxExpiryMillis);
+    int maxCount = (MAX_UPDATED_COUNT - 1) / Math.max(1, hosts.size()) + 1;
+    String sql =
+        createUpdate(
+                "kinetra_wake_up_v1",
+                "wake_millis = 0",
+                OF_HOST_SQL + " AND wake_millis > ? LIMIT ?")
+            + " RETURNING name";
+    // A row that is due or leased is taken anyway, and its lock would stop a restart's write.
+    long afterMillis = poll.getLeaseEndMillis() + WakeUps.POLL_INTERVAL_MILLIS;
+    for (String host : hosts) {
+      if (queryNames(sql, poll.kind(), host, afterMillis, maxCount).size() < maxCount) {
+        endExpiry(host, maxExpiryMillis);
       }
     }
   }
 
-  private void wakeActorsOf(String host, long afterMillis) throws SQLException {
+  /** A host that only lacks the store may die later, so it expires again while rows name it. */
+  private void endExpiry(String host, long maxExpiryMillis) throws SQLException {
+    long nextExpiryMillis = poll.nowMillis() + WakeUps.HOST_TIMEOUT_MILLIS;
     executeUpdate(
-        createUpdate("kinetra_wake_up_v1", "wake_millis = 0", OF_HOST_SQL + " AND wake_millis > ?"),
+        createUpdate("kinetra_host_v1", "expiry_millis = ?", IS_EXPIRED_SQL + " AND host = ?"),
+        nextExpiryMillis,
         poll.kind(),
-        host,
-        afterMillis);
+        poll.nowMillis(),
+        maxExpiryMillis,
+        host);
+    String existsSql = "SELECT 1 FROM kinetra_wake_up_v1 WHERE " + OF_HOST_SQL + " LIMIT 1";
+    if (dialect.queryNumber(connection, existsSql, poll.kind(), host) == 0) {
+      executeUpdate(
+          "DELETE FROM kinetra_host_v1 WHERE kind = ? AND host = ? AND expiry_millis = ?",
+          poll.kind(),
+          host,
+          nextExpiryMillis);
+    }
   }
 
   private String createUpdate(String table, String assignment, String condition) {

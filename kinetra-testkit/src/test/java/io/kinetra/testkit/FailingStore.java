@@ -4,6 +4,7 @@ import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.InMemoryCheckpointStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** An application's own store, which fails every call while it is down. */
 final class FailingStore implements CheckpointStore {
@@ -22,6 +23,7 @@ final class FailingStore implements CheckpointStore {
   long storeId;
   int transferCount;
   int saveCount;
+  Consumer<Poll> pollListener = poll -> {};
 
   FailingStore() {
     this(new InMemoryCheckpointStore());
@@ -78,6 +80,7 @@ final class FailingStore implements CheckpointStore {
 
   @Override
   public List<String> takeWakeUps(Poll poll) throws IOException {
+    pollListener.accept(poll);
     return getWritableRows().takeWakeUps(poll);
   }
 

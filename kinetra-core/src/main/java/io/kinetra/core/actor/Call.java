@@ -37,6 +37,9 @@ public final class Call<T> extends Input implements Output {
   /** Names the removal of a claim under which nothing was saved. Its failure loses nothing. */
   public static final String RELEASE_EFFECT_NAME = STORE_EFFECT_PREFIX + "release";
 
+  /** Why a call has failed while the checkpoint store finishes others. */
+  public static final String STORE_BUSY_CAUSE = "the checkpoint store is busy";
+
   /** Room for the predecessors' tokens, so that every state that can be saved can also move. */
   private static final int TRANSFER_EXTRA_BYTES = 64 << 10;
 
@@ -72,6 +75,12 @@ public final class Call<T> extends Input implements Output {
 
   /** The replicated activation on whose row the node makes this call. */
   public @Nullable ActivationRecord rowOwner;
+
+  /** Whether this is a write to the store that no output awaits. */
+  public boolean isBackground;
+
+  /** Lets a waiting background write go first, because an output now awaits it. */
+  public @Nullable Runnable priorityRaiser;
 
   public @Nullable Consumer<Call<?>> listener;
 

@@ -1,5 +1,6 @@
 package io.kinetra.sim.fabric;
 
+import io.kinetra.api.Codecs;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.EffectResult;
@@ -39,7 +40,17 @@ final class EffectExecutor {
   }
 
   void startEffect(long effectId, String effectName, byte[] input) {
-    runAfterDelay(() -> runHandler(effectId, effectName, input));
+    Runnable handler = () -> runHandler(effectId, effectName, input);
+    StoreCapacity capacity = software.findStoreCapacity();
+    if (capacity == null || !effectName.startsWith(ApplicationCatalog.STORE_EFFECT_PREFIX)) {
+      runAfterDelay(handler);
+    } else {
+      int rowCount =
+          catalog.isBatchEffect(effectName)
+              ? Codecs.fromBytes(ApplicationCatalog.BATCH_CODEC, input).size()
+              : 1;
+      runAfterDelay(() -> capacity.runAfterRows(node, rowCount, handler));
+    }
   }
 
   void pause() {

@@ -6,6 +6,7 @@ import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.View;
 import io.kinetra.store.SimulatedStoreScope;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the fabric runs on each new process. It is called on the thread of the process's machine.
@@ -44,6 +45,13 @@ public interface NodeSoftware {
   /** Returns how long a call of an effect's handler at run time {@code nowNanos} must wait. */
   default long computeEffectStallNanos(long nowNanos, String effectName) {
     return 0;
+  }
+
+  /**
+   * Returns the capacity that all nodes' calls to the store share, or null for an unlimited one.
+   */
+  default @Nullable StoreCapacity findStoreCapacity() {
+    return null;
   }
 
   /** Runs when the control loop of {@code node} publishes another view. */

@@ -1,6 +1,7 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.ActorKey;
@@ -67,6 +68,7 @@ public final class Deliveries extends DataComponent {
   private final Subscriptions subscriptions;
   private final Mailboxes mailboxes;
   private final Admission admission;
+  private final StartLimiter startLimiter;
   private final StreamWatermarks streamWatermarks;
 
   Deliveries(DataContext context, ActorRuntime runtime) {
@@ -85,6 +87,7 @@ public final class Deliveries extends DataComponent {
     subscriptions = runtime.subscriptions;
     mailboxes = runtime.mailboxes;
     admission = runtime.admission;
+    startLimiter = runtime.effects.startLimiter;
     streamWatermarks = runtime.streamWatermarks;
     runtime.router.setClaimTest(this::isAwaitingGrant);
     runtime.router.setAnchorSource(kinds);
@@ -266,7 +269,7 @@ public final class Deliveries extends DataComponent {
     }
     Envelope envelope = message.envelope;
     Refusal refusal = checkStart(envelope);
-    if (refusal == null) {
+    if (refusal == null && !tryRejectForStore(message)) {
       inbound.startDelegated(toBuffered(message));
       if (envelope.hasFlag(Envelope.NEAR_CALLER)) {
         placer.markFollower(Objects.requireNonNull(registrar.find(envelope.key())));
@@ -364,11 +367,22 @@ public final class Deliveries extends DataComponent {
     return kinds.isStartedBy(envelope) ? kinds.checkAdmission(envelope.key()) : Refusal.NOT_FOUND;
   }
 
+  /** Rejects a start while the store is saturated. Nobody would repeat a one-way message. */
+  private boolean tryRejectForStore(Delivery message) {
+    Envelope envelope = message.envelope;
+    Outcome<?> refusal =
+        envelope.type() == DataMessageType.TELL ? null : startLimiter.admitStart(envelope.key());
+    if (refusal != null) {
+      responder.reject(message.callerSlot, envelope, refusal);
+    }
+    return refusal != null;
+  }
+
   /** Starts the actor of a free name in an own shard; returns null, or why it did not. */
   private @Nullable Refusal tryStart(Delivery message) {
     Envelope envelope = message.envelope;
     Refusal refusal = checkStart(envelope);
-    if (refusal != null) {
+    if (refusal != null || tryRejectForStore(message)) {
       return refusal;
     }
     boolean isCreation = envelope.type() == DataMessageType.CREATE;

@@ -12,7 +12,6 @@ import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
-import io.kinetra.core.data.DurationHistogram;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -34,18 +33,9 @@ public final class Effects extends DataComponent {
   /** A drain waits from this part of a limit on; the rest is for the actors that are stopping. */
   private static final int FINAL_CALL_DIVISOR = 8;
 
-  /** An asynchronous handler needs no thread while it waits. */
-  private static final int DEFAULT_ASYNC_CONCURRENCY = 256;
-
-  private static final int MAX_BATCH_COUNT = 1_024;
-  private static final int MAX_BATCH_BYTES = 8 << 20;
-
-  private static final int BATCH_GROWTH_FACTOR = 4;
-
   /** Restores fill this part of the heap between two checks of it, and at most this in a batch. */
   private static final int RESTORE_HEAP_DIVISOR = 128;
 
-  private static final String STORE_LOAD_PREFIX = Call.STORE_EFFECT_PREFIX + "load";
   private static final List<String> POLL_NAMES =
       List.of(
           Call.STORE_EFFECT_PREFIX + "take_wake_ups",
@@ -56,83 +46,7 @@ public final class Effects extends DataComponent {
   private static final long SLOW_STORE_NANOS = 250_000_000;
   private static final long STORE_RECOVERY_NANOS = 5_000_000_000L;
 
-  /** The calls of one effect; a batch counts once in {@code runningCount}. */
-  private static final class EffectQueue {
-    final String name;
-    final boolean isAsync;
-    final boolean isBatched;
-    final boolean isRestore;
-    final boolean returnsStates;
-
-    /** Whether it is an effect of the application, and not of the checkpoint store. */
-    final boolean isOwn;
-
-    final int maxRunningCount;
-    final ObjectLinkedOpenHashSet<Invocation> waiting = new ObjectLinkedOpenHashSet<>(0);
-
-    /** Actors' calls that have left {@link #waiting} while the lease was lapsed. */
-    final ObjectLinkedOpenHashSet<Invocation> suspended = new ObjectLinkedOpenHashSet<>(0);
-
-    /** Whether this core holds a permit of the process that no running call uses. */
-    boolean hasSparePermit;
-
-    boolean isAwaitingPermit;
-    @Nullable RestorePacer pacer;
-    int runningCount;
-    int unfinishedCount;
-    int pendingCount;
-    int maxBatchCount;
-    long byteCount;
-    long startedCount;
-    long failedCount;
-    long totalNanos;
-    final DurationHistogram latencies = new DurationHistogram();
-
-    EffectQueue(Effect<?, ?> effect, ApplicationCatalog catalog, int threadCount) {
-      name = effect.name();
-      isAsync = catalog.isAsyncEffect(name);
-      isBatched = catalog.isBatchEffect(name);
-      isRestore = name.equals(STORE_LOAD_PREFIX) || name.equals(ReplicaEffects.LOAD_ROW.name());
-      returnsStates = name.startsWith(STORE_LOAD_PREFIX) || name.equals(Call.TRANSFER_EFFECT_NAME);
-      isOwn = !name.startsWith(Call.STORE_EFFECT_PREFIX);
-      maxBatchCount = returnsStates || isOwn ? 1 : MAX_BATCH_COUNT;
-      int defaultConcurrency = isAsync ? DEFAULT_ASYNC_CONCURRENCY : threadCount;
-      maxRunningCount = effect.maxConcurrency() == 0 ? defaultConcurrency : effect.maxConcurrency();
-    }
-
-    /**
-     * A call's input does not show the size of its result, so the previous batch stands in for it.
-     */
-    void observeResult(int callCount, EffectResult result, long maxRestoreBytes) {
-      long batchBytes = isRestore ? Math.min(MAX_BATCH_BYTES, maxRestoreBytes) : MAX_BATCH_BYTES;
-      long fittingCount = callCount * batchBytes / Math.max(1, result.bytes().length);
-      long count = maxBatchCount;
-      if (returnsStates) {
-        count =
-            result.isSuccess()
-                ? Math.min(fittingCount, (long) BATCH_GROWTH_FACTOR * callCount)
-                : callCount / BATCH_GROWTH_FACTOR;
-      } else if (isOwn && isBatched) {
-        count = result.isSuccess() ? fittingCount : computeCountAfterFailure(callCount, result);
-      }
-      maxBatchCount = (int) Math.max(1, Math.min(count, MAX_BATCH_COUNT));
-    }
-
-    /** Only an exhausted heap says that a batch was too long; a service's fault says nothing. */
-    private long computeCountAfterFailure(int callCount, EffectResult result) {
-      String cause = new String(result.bytes(), StandardCharsets.UTF_8);
-      return cause.startsWith(OutOfMemoryError.class.getName())
-          ? callCount / BATCH_GROWTH_FACTOR
-          : Math.max(maxBatchCount, (long) BATCH_GROWTH_FACTOR * callCount);
-    }
-
-    EffectStatus getStatus() {
-      int count = waiting.size() + suspended.size() + unfinishedCount;
-      return new EffectStatus(name, count, startedCount, failedCount, totalNanos, latencies.copy());
-    }
-  }
-
-  private final class Invocation {
+  final class Invocation {
     final long id = nextId++;
     final int generation = cluster.getState().generation();
     final EffectQueue queue;
@@ -142,6 +56,10 @@ public final class Effects extends DataComponent {
     final Cancellable timeout;
 
     long startNanos;
+    boolean isBackground;
+
+    /** The actor to whose start the call belongs, or null. */
+    @Nullable HostedActor startingActor;
 
     Invocation(EffectQueue queue, Call<?> call) {
       this.queue = queue;
@@ -198,12 +116,38 @@ public final class Effects extends DataComponent {
         if (actor != null && outcome instanceof Outcome.Ok) {
           actor.hasRestored = true;
         }
+        if (startingActor != null) {
+          startLimiter.handleOutcome(startingActor, call, queue.isRestore, outcome);
+        }
+        call.priorityRaiser = null;
         call.finish(outcome);
+      }
+    }
+
+    private void enqueue() {
+      if (isFirstRestore()) {
+        startingActor = findRestoredActor();
+        startLimiter.addRestore(call);
+      } else if ((isStoreWrite(call) || call.isCallOf(ReplicaEffects.WRITE_ROW))
+          && (call.rowOwner == null ? call.caller : call.rowOwner) instanceof HostedActor actor) {
+        startingActor = startLimiter.tryAddWrite(actor, call) ? actor : null;
+        isBackground = startingActor != null || call.isBackground;
+        call.priorityRaiser = call.isBackground ? this::raisePriority : null;
+      }
+      (isBackground ? queue.background : queue.waiting).add(this);
+    }
+
+    private void raisePriority() {
+      if (queue.background.remove(this)) {
+        isBackground = false;
+        queue.waiting.add(this);
+        startWaiting(queue);
       }
     }
   }
 
   final FinalWrites finalWrites;
+  final StartLimiter startLimiter;
   private final ExecutorDriver driver;
   private final StoreForwarder forwarder;
   private final Consumer<HostedActor> rejectedRestoreListener;
@@ -238,6 +182,7 @@ public final class Effects extends DataComponent {
     maxRestoreBytes = driver.getMaxHeapBytes() / RESTORE_HEAP_DIVISOR;
     this.nodeAddress = nodeAddress;
     finalWrites = new FinalWrites(context, this);
+    startLimiter = new StartLimiter(context, catalog, driver.getCoreCount());
     maxPendingCount = config.get(DataConfig.MAX_PENDING_EFFECTS);
     maxWaitingCount = config.get(ExecutorConfig.EFFECT_QUEUE_CAPACITY);
     maxBytes = config.get(ExecutorConfig.MAX_EFFECT_SIZE);
@@ -309,7 +254,8 @@ public final class Effects extends DataComponent {
   boolean hasUnfinishedActorCall() {
     return Stream.concat(
             queues.values().stream()
-                .flatMap(queue -> Stream.concat(queue.waiting.stream(), queue.suspended.stream())),
+                .flatMap(queue -> Stream.of(queue.waiting, queue.background, queue.suspended))
+                .flatMap(ObjectLinkedOpenHashSet::stream),
             running.values().stream().flatMap(List::stream))
         .anyMatch(invocation -> invocation.call.caller != null && invocation.call.outcome == null);
   }
@@ -337,7 +283,8 @@ public final class Effects extends DataComponent {
   /** Fails a drain if the actor that made the refused {@code call} can no longer learn of that. */
   private void reportIfFinal(Call<?> call) {
     String name = call.getEffect().name();
-    boolean isHarmless = name.equals(STORE_LOAD_PREFIX) || name.equals(Call.RELEASE_EFFECT_NAME);
+    boolean isHarmless =
+        name.equals(EffectQueue.STORE_LOAD_PREFIX) || name.equals(Call.RELEASE_EFFECT_NAME);
     if (cluster.isDraining()
         && !isHarmless
         && call.caller instanceof HostedActor actor
@@ -396,18 +343,17 @@ public final class Effects extends DataComponent {
       call.finish(new Outcome.Refused<>(Refusal.UNKNOWN_KIND));
     } else if (isClosed && !queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
       call.finish(new Outcome.Refused<>(Refusal.UNAVAILABLE, "the node is leaving"));
-    } else if (!hasCapacity(queue, 1) && !isFinalCallOfDrain(call)) {
+    } else if ((!hasCapacity(queue, 1) && !isFinalCallOfDrain(call))
+        || (call.isBackground && queue.background.size() >= maxWaitingCount)) {
       queue.failedCount++;
       reportIfFinal(call);
-      call.finish(
-          new Outcome.Refused<>(
-              Refusal.OVERLOADED, "effect '" + queue.name + "' has too many unfinished calls"));
+      call.finish(queue.createRefusal("has too many unfinished calls", time.getNowNanos()));
     } else {
       Invocation invocation = new Invocation(queue, call);
       pendingCount++;
       queue.pendingCount++;
       queue.byteCount += invocation.size;
-      queue.waiting.add(invocation);
+      invocation.enqueue();
       startWaiting(queue);
     }
   }
@@ -417,7 +363,13 @@ public final class Effects extends DataComponent {
     if (batch == null) {
       return;
     }
-    batch.get(0).queue.observeResult(batch.size(), result, maxRestoreBytes);
+    Invocation first = batch.get(0);
+    first.queue.observeResult(batch.size(), result, maxRestoreBytes);
+    first.queue.observeDuration(
+        batch.size(), first.isBackground, time.getNowNanos() - first.startNanos);
+    if (result.isSuccess()) {
+      first.queue.recordProgress(time.getNowNanos());
+    }
     List<EffectResult> results =
         result.isSuccess() && batch.get(0).queue.isBatched
             ? Codecs.fromBytes(ApplicationCatalog.BATCH_CODEC, result.bytes()).stream()
@@ -446,28 +398,37 @@ public final class Effects extends DataComponent {
   /** A blocking handler keeps its thread, and so its share of the concurrency, until it returns. */
   private void expire(Invocation invocation) {
     EffectQueue queue = invocation.queue;
-    if (queue.waiting.remove(invocation) || queue.suspended.remove(invocation)) {
-      queue.byteCount -= invocation.size;
-      reportIfFinal(invocation.call);
-      invocation.complete(
-          new Outcome.Refused<>(
-              Refusal.OVERLOADED, "effect '" + queue.name + "' did not start within its timeout"));
+    if (queue.waiting.remove(invocation)
+        || queue.background.remove(invocation)
+        || queue.suspended.remove(invocation)) {
+      refuseAsLate(invocation);
       startWaiting(queue);
       finalWrites.startWaiting();
       return;
     }
     invocation.complete(
-        new Outcome.Unknown<>("effect '" + queue.name + "' did not finish within its timeout"));
+        new Outcome.Unknown<>(
+            queue.isStoreProgressing(time.getNowNanos())
+                ? Call.STORE_BUSY_CAUSE
+                : "effect '" + queue.name + "' did not finish within its timeout"));
     if (queue.isAsync) {
       output.cancelEffect(invocation.id);
       finish(invocation.id);
     }
   }
 
+  private void refuseAsLate(Invocation invocation) {
+    invocation.queue.byteCount -= invocation.size;
+    reportIfFinal(invocation.call);
+    invocation.complete(
+        invocation.queue.createRefusal("did not start within its timeout", time.getNowNanos()));
+  }
+
   private void finish(long effectId) {
     List<Invocation> batch = running.remove(effectId);
     EffectQueue queue = batch.get(0).queue;
     queue.runningCount--;
+    queue.isBackgroundRunning &= !batch.get(0).isBackground;
     if (queue.isOwn) {
       output.releaseEffectPermit(queue.name);
     }
@@ -536,18 +497,22 @@ public final class Effects extends DataComponent {
     // A call whose deadline has come is about to be refused, which is better than an unknown
     // outcome.
     while (queue.runningCount < queue.maxRunningCount
-        && !queue.waiting.isEmpty()
-        && queue.waiting.first().deadlineNanos > time.getNowNanos()
+        && !queue.selectCalls().isEmpty()
+        && queue.selectCalls().first().deadlineNanos > time.getNowNanos()
         && !(queue.isRestore && isAwaitingHeapCheck)
         && (queue.pacer == null || queue.pacer.tryStartBatch())
         && tryAcquirePermit(queue)) {
       List<Invocation> batch = new ArrayList<>(1);
       List<byte[]> inputs = new ArrayList<>(1);
+      ObjectLinkedOpenHashSet<Invocation> calls = queue.selectCalls();
+      boolean isBackground = calls.first().isBackground;
       long byteCount = 0;
       do {
-        Invocation invocation = queue.waiting.removeFirst();
+        Invocation invocation = calls.removeFirst();
         if (invocation.tryRejectRestore()) {
           queue.byteCount -= invocation.size;
+        } else if (queue.isTooLate(invocation, time.getNowNanos())) {
+          refuseAsLate(invocation);
         } else if (!tryWithhold(invocation)) {
           invocation.startNanos = time.getNowNanos();
           byteCount += invocation.size;
@@ -555,14 +520,15 @@ public final class Effects extends DataComponent {
           inputs.add(invocation.call.takePayload());
         }
       } while (queue.isBatched
-          && !queue.waiting.isEmpty()
-          && batch.size() < queue.maxBatchCount
-          && byteCount < MAX_BATCH_BYTES);
+          && !calls.isEmpty()
+          && batch.size() < queue.getMaxBatchCount(isBackground)
+          && byteCount < EffectQueue.MAX_BATCH_BYTES);
       if (batch.isEmpty()) {
         continue;
       }
       queue.hasSparePermit = false;
       queue.runningCount++;
+      queue.isBackgroundRunning |= isBackground;
       queue.unfinishedCount += batch.size();
       queue.startedCount += batch.size();
       long effectId = batch.get(0).id;

@@ -2,6 +2,7 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.StoreEpochLink;
@@ -108,6 +109,11 @@ final class HostedKinds implements ActorHost, AnchorSource {
       return Refusal.UNAVAILABLE;
     }
     return canHost(key) ? admission.checkStart(key, registrar.getCount()) : Refusal.UNKNOWN_KIND;
+  }
+
+  /** See {@link StartLimiter#admitStart}. */
+  @Nullable Outcome<?> admitStoreWork(ActorKey key) {
+    return effects.startLimiter.admitStart(key);
   }
 
   @Override

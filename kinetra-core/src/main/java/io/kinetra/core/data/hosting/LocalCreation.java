@@ -74,7 +74,10 @@ final class LocalCreation extends DataComponent implements PendingStart {
     }
     HostedActor existing = host.find(key);
     Refusal refusal = host.checkAdmission(key);
-    if (existing == null && refusal == null) {
+    Outcome<?> storeRefusal = existing == null && refusal == null ? host.admitStoreWork(key) : null;
+    if (storeRefusal != null) {
+      complete(storeRefusal);
+    } else if (existing == null && refusal == null) {
       hasClaimed = true;
       host.claim(key, null, this);
     } else if (existing != null && existing.isRunning()) {

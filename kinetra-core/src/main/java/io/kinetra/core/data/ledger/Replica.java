@@ -140,12 +140,8 @@ final class Replica implements RowClient.Listener {
       unsavedRemnant = null;
       setPhase(Phase.SERVING);
     }
-    if (change.needsStore()) {
-      requiredStoreSequence = stateSequence;
-    }
-    if (change.storeWait() == StoreWait.PERSIST) {
-      persistedSequence = stateSequence;
-    }
+    requiredStoreSequence = change.needsStore() ? stateSequence : requiredStoreSequence;
+    persistedSequence = change.storeWait() == StoreWait.PERSIST ? stateSequence : persistedSequence;
     changes.add(call, stateSequence, change.needsStore());
     advance();
   }
@@ -327,10 +323,11 @@ final class Replica implements RowClient.Listener {
       if (isEnded) {
         close();
       }
-    } else if (!row.isBusy() && owner.writeBudget.tryAdmit(this)) {
+    } else if (!row.isBusy() && owner.writeBudget.tryAdmit(this, isRowAwaited())) {
       row.writeRow(
           unsavedRemnant.toOpenRow(),
           wakeUps.createFacts(/* isRunning= */ false),
+          isRowAwaited(),
           written -> {
             if (written.isOwner()) {
               unsavedRemnant = null;
@@ -459,6 +456,10 @@ final class Replica implements RowClient.Listener {
     return canCopiesConfirm() && storedSequence >= persistedSequence;
   }
 
+  private boolean isRowAwaited() {
+    return mark != Mark.OPEN || storedSequence < persistedSequence || needsCompleteRow();
+  }
+
   private CopyHeader createHeader() {
     Use use = isFinished && !wakeUps.needsRestart() ? Use.FINISH : Use.ASK_STORE;
     return new CopyHeader(canSuccessorBypassStore() ? Use.CONTINUE : use, groupHash);
@@ -478,9 +479,8 @@ final class Replica implements RowClient.Listener {
   /** A row is opened only when a copy has all that it had, so that one failure loses nothing. */
   private void startRowWrite() {
     if (row.isBusy()) {
-      return;
-    }
-    if (originCheck != null && originCheck.needsClaimCheck()) {
+      row.raisePriorityIf(isRowAwaited());
+    } else if (originCheck != null && originCheck.needsClaimCheck()) {
       originCheck.checkClaim(this::advance, this::discardAsReplaced);
     } else if (needsCompleteRow() && !isRestartable) {
       // A write that has begun keeps the copies from confirming until the store answers.
@@ -516,7 +516,7 @@ final class Replica implements RowClient.Listener {
   }
 
   private void writeRow(Mark newMark, Row content) {
-    if (!owner.writeBudget.tryAdmit(this)) {
+    if (!owner.writeBudget.tryAdmit(this, isRowAwaited())) {
       return;
     }
     long sequence = stateSequence;
@@ -528,6 +528,7 @@ final class Replica implements RowClient.Listener {
     row.writeRow(
         content,
         wakeUps.createFacts(/* isRunning= */ !isEnded && !isFinished),
+        isRowAwaited(),
         written -> {
           if (phase != Phase.SERVING) {
             return; // After a move, the successor's own write finds any other claim.

@@ -37,6 +37,7 @@ final class RowClient {
   private final RowWriteBudget budget;
   private long writeCount;
   private long retryNanos = MIN_RETRY_NANOS;
+  private @Nullable Call<?> pendingCall;
   private boolean isBusy;
   private boolean hasWrittenOrigin;
 
@@ -93,13 +94,28 @@ final class RowClient {
     return new Remnant.LastWrite(claim.claimId(), writeCount + 1, wakeUp);
   }
 
-  void writeRow(Row row, WakeUpFacts facts, Consumer<WrittenRow> callback) {
-    startEffect(ReplicaEffects.WRITE_ROW, new RowWrite(claim, ++writeCount, row, facts), callback);
+  /** Unless {@code isAwaited}, the write yields to others, until {@link #raisePriorityIf}. */
+  void writeRow(Row row, WakeUpFacts facts, boolean isAwaited, Consumer<WrittenRow> callback) {
+    RowWrite write = new RowWrite(claim, ++writeCount, row, facts);
+    Call<?> call = Call.createEffectCall(ReplicaEffects.WRITE_ROW, write);
+    call.isBackground = !isAwaited;
+    startCall(ReplicaEffects.WRITE_ROW, call, callback);
+  }
+
+  void raisePriorityIf(boolean isAwaited) {
+    Runnable raiser = pendingCall == null ? null : pendingCall.priorityRaiser;
+    if (isAwaited && raiser != null) {
+      raiser.run();
+    }
   }
 
   private <I, O> void startEffect(Effect<I, O> effect, I input, Consumer<O> callback) {
+    startCall(effect, Call.createEffectCall(effect, input), callback);
+  }
+
+  private <O> void startCall(Effect<?, O> effect, Call<?> call, Consumer<O> callback) {
     isBusy = true;
-    Call<?> call = Call.createEffectCall(effect, input);
+    pendingCall = call;
     int length = call.payload.length;
     budget.acquire(length);
     // A refusal is immediate, and must not reenter the caller.
@@ -107,19 +123,27 @@ final class RowClient {
         finished ->
             time.defer(
                 () -> {
+                  pendingCall = null;
                   budget.release(length);
                   if (finished.outcome instanceof Outcome.Ok<?> ok) {
                     isBusy = false;
                     retryNanos = MIN_RETRY_NANOS;
                     callback.accept(Codecs.fromBytes(effect.outputCodec(), (byte[]) ok.value()));
                   } else {
-                    handleFailure(
-                        finished.outcome instanceof Outcome.Unknown<?> unknown
-                            ? unknown.cause()
-                            : "the node refused the call to the store: " + finished.outcome);
+                    handleFailure(describeFailure(finished.outcome));
                   }
                 });
     effectStarter.accept(call);
+  }
+
+  private static String describeFailure(@Nullable Outcome<?> outcome) {
+    if (outcome instanceof Outcome.Unknown<?> unknown) {
+      return unknown.cause();
+    }
+    return outcome instanceof Outcome.Refused<?> refused
+            && refused.detail().equals(Call.STORE_BUSY_CAUSE)
+        ? Call.STORE_BUSY_CAUSE
+        : "the node refused the call to the store: " + outcome;
   }
 
   private void handleFailure(String cause) {

@@ -8,7 +8,8 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
  */
 final class RowWriteBudget {
   private final long maxBytes;
-  private final ObjectLinkedOpenHashSet<Replica> waiting = new ObjectLinkedOpenHashSet<>(0);
+  private final ObjectLinkedOpenHashSet<Replica> awaited = new ObjectLinkedOpenHashSet<>(0);
+  private final ObjectLinkedOpenHashSet<Replica> background = new ObjectLinkedOpenHashSet<>(0);
   private long byteCount;
 
   RowWriteBudget(long maxBytes) {
@@ -16,9 +17,9 @@ final class RowWriteBudget {
   }
 
   /** Returns whether {@code replica} may start a write; if not, it is advanced once it may. */
-  boolean tryAdmit(Replica replica) {
+  boolean tryAdmit(Replica replica, boolean isAwaited) {
     if (byteCount >= maxBytes) {
-      waiting.add(replica);
+      (isAwaited ? awaited : background).add(replica);
     }
     return byteCount < maxBytes;
   }
@@ -29,8 +30,8 @@ final class RowWriteBudget {
 
   void release(int length) {
     byteCount -= length;
-    while (byteCount < maxBytes && !waiting.isEmpty()) {
-      waiting.removeFirst().advance();
+    while (byteCount < maxBytes && !(awaited.isEmpty() && background.isEmpty())) {
+      (awaited.isEmpty() ? background : awaited).removeFirst().advance();
     }
   }
 }

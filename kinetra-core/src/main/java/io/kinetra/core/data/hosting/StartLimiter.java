@@ -1,0 +1,151 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits the starts of durable actors at the rate at which the checkpoint store finishes them. A
+ * start's calls are its restore, and the write that follows that at once. While the store is
+ * saturated, only as many may be unfinished as it has restored in the last {@link #WINDOW_NANOS},
+ * which is therefore about the time that a start takes.
+ */
+final class StartLimiter extends DataComponent {
+  /** Half of the time for which a request waits for a restore. */
+  private static final long WINDOW_NANOS = 450_000_000;
+
+  /** A process with fewer unfinished calls is not saturated, however cold or distant its store. */
+  private static final int SATURATION_COUNT = 1_024;
+
+  private static final int MIN_LIMIT = 16;
+
+  /** The limit applies for this long after it has last refused a start. */
+  private static final long SATURATION_NANOS = 2_000_000_000;
+
+  /** How long after its restore the first write of an actor belongs to its start. */
+  private static final long FIRST_WRITE_NANOS = 2_000_000_000;
+
+  private static final Outcome.Refused<?> BUSY =
+      new Outcome.Refused<>(Refusal.OVERLOADED, Call.STORE_BUSY_CAUSE);
+
+  private final IntSet durableKindIds;
+  private final int saturationCount;
+  private final Object2LongLinkedOpenHashMap<Call<?>> startNanosByCall =
+      new Object2LongLinkedOpenHashMap<>(0);
+  private final Object2LongLinkedOpenHashMap<HostedActor> writeDeadlinesByActor =
+      new Object2LongLinkedOpenHashMap<>(0);
+  private long saturationEndNanos = Long.MIN_VALUE;
+  private long windowIndex;
+  private boolean isExpiryScheduled;
+  private int restoredCount;
+  private int previousRestoredCount;
+
+  /** The starts of this window whose actors have not called the store yet. */
+  private int admittedCount;
+
+  private Outcome.Refused<?> refusal = BUSY;
+
+  StartLimiter(DataContext context, ApplicationCatalog catalog, int coreCount) {
+    super(context);
+    durableKindIds =
+        IntOpenHashSet.toSet(
+            catalog.getKinds().stream()
+                .filter(ApplicationCatalog::isDurable)
+                .mapToInt(kind -> ActorKey.computeKindId(kind.name())));
+    saturationCount = Math.max(MIN_LIMIT, SATURATION_COUNT / coreCount);
+  }
+
+  /** Returns null if the actor of {@code key} may start now, or else the answer to its caller. */
+  Outcome.@Nullable Refused<?> admitStart(ActorKey key) {
+    if (!durableKindIds.contains(key.getKindId())) {
+      return null;
+    }
+    long nowNanos = time.getNowNanos();
+    advanceWindow();
+    int count = startNanosByCall.size();
+    boolean isSaturated =
+        nowNanos < saturationEndNanos
+            || (count > saturationCount
+                && nowNanos - startNanosByCall.getLong(startNanosByCall.firstKey()) > WINDOW_NANOS);
+    int limit = Math.max(MIN_LIMIT, Math.max(restoredCount, previousRestoredCount));
+    if (isSaturated && count + admittedCount >= limit) {
+      saturationEndNanos = nowNanos + SATURATION_NANOS;
+      return refusal;
+    }
+    admittedCount++;
+    return null;
+  }
+
+  void addRestore(Call<?> call) {
+    admittedCount = Math.max(0, admittedCount - 1);
+    startNanosByCall.put(call, time.getNowNanos());
+  }
+
+  /** Counts {@code call} and returns true if this write belongs to the start of {@code actor}. */
+  boolean tryAddWrite(HostedActor actor, Call<?> call) {
+    boolean isStart = writeDeadlinesByActor.containsKey(actor) && !actor.activation.isEnded();
+    writeDeadlinesByActor.removeLong(actor);
+    if (isStart) {
+      startNanosByCall.put(call, time.getNowNanos());
+    }
+    return isStart;
+  }
+
+  /** Takes the outcome of a call that {@link #addRestore} or {@link #tryAddWrite} has counted. */
+  void handleOutcome(HostedActor actor, Call<?> call, boolean isRestore, Outcome<?> outcome) {
+    startNanosByCall.removeLong(call);
+    boolean isOk = outcome instanceof Outcome.Ok;
+    if (isOk) {
+      refusal = BUSY;
+      advanceWindow();
+      restoredCount += isRestore ? 1 : 0;
+    } else if (outcome instanceof Outcome.Unknown<?> unknown) {
+      refusal =
+          unknown.cause().equals(Call.STORE_BUSY_CAUSE)
+              ? BUSY
+              : new Outcome.Refused<>(Refusal.UNAVAILABLE, unknown.cause());
+    }
+    if (isOk == isRestore) { // The first write follows, or its repetition.
+      scheduleExpiry();
+      writeDeadlinesByActor.putAndMoveToLast(actor, time.getNowNanos() + FIRST_WRITE_NANOS);
+    }
+  }
+
+  private void advanceWindow() {
+    long index = Math.floorDiv(time.getNowNanos(), WINDOW_NANOS);
+    if (index != windowIndex) {
+      previousRestoredCount = index == windowIndex + 1 ? restoredCount : 0;
+      restoredCount = 0;
+      admittedCount = 0;
+      windowIndex = index;
+    }
+  }
+
+  private void scheduleExpiry() {
+    if (!isExpiryScheduled) {
+      isExpiryScheduled = true;
+      time.scheduleAfter(FIRST_WRITE_NANOS, this::removeExpiredActors);
+    }
+  }
+
+  private void removeExpiredActors() {
+    isExpiryScheduled = false;
+    while (!writeDeadlinesByActor.isEmpty()
+        && writeDeadlinesByActor.getLong(writeDeadlinesByActor.firstKey()) <= time.getNowNanos()) {
+      writeDeadlinesByActor.removeFirstLong();
+    }
+    if (writeDeadlinesByActor.isEmpty()) {
+      writeDeadlinesByActor.trim();
+    } else {
+      scheduleExpiry();
+    }
+  }
+}

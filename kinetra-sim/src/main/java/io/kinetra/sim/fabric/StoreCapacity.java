@@ -1,0 +1,25 @@
+package io.kinetra.sim.fabric;
+
+/**
+ * The processor of a checkpoint store. Its running batches share it in time slices, as the
+ * processes of a database server do. All nodes must run on one thread.
+ */
+public final class StoreCapacity {
+  private static final int SLICE_ROW_COUNT = 4;
+
+  private final long rowNanos;
+  private long idleNanos = Long.MIN_VALUE;
+
+  public StoreCapacity(int rowsPerSecond) {
+    rowNanos = 1_000_000_000L / rowsPerSecond;
+  }
+
+  /** Runs {@code task} on {@code node} once the store has processed {@code rowCount} rows. */
+  void runAfterRows(SimulatedNode node, int rowCount, Runnable task) {
+    int sliceCount = Math.min(rowCount, SLICE_ROW_COUNT);
+    idleNanos = Math.max(idleNanos, node.getNowNanos()) + sliceCount * rowNanos;
+    node.schedule(
+        idleNanos,
+        sliceCount == rowCount ? task : () -> runAfterRows(node, rowCount - sliceCount, task));
+  }
+}
