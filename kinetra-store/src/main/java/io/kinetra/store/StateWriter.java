@@ -411,8 +411,15 @@ final class StateWriter {
   private void armCopyTimer() {
     if (!isCopyTimerArmed) {
       isCopyTimerArmed = true;
-      StoreClaim.Task copy = () -> guard.accept(this::copyChanges);
-      context.runAsStart(() -> context.schedule(COPY_DELAY_NANOS, copy));
+      context.runAsStart(() -> context.schedule(COPY_DELAY_NANOS, new CopyTask()));
+    }
+  }
+
+  /** A replay tells the timers of a snapshot apart by the classes of their callbacks. */
+  private final class CopyTask implements StoreClaim.Task {
+    @Override
+    public void run() {
+      guard.accept(StateWriter.this::copyChanges);
     }
   }
 

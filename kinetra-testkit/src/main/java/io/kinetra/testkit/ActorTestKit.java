@@ -149,7 +149,7 @@ public final class ActorTestKit<M, R> {
    */
   public void crash() {
     if (actor.isRunning()) {
-      actor.end("the node crashed");
+      actor.crash();
       if (ApplicationCatalog.isReplicated(ref.kind())) {
         actor.start(StartReason.MIGRATED);
       }

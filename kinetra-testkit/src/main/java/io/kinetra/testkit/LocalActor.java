@@ -116,8 +116,17 @@ final class LocalActor implements ActivationRecord {
             inbox.accept(new Input.Update(watch, fencingToken, updateCount, payload)));
   }
 
+  /** Like {@link #end}, but the messages that wait are lost too. */
+  void crash() {
+    String cause = "the node crashed";
+    List<Delivery> lost = List.copyOf(mailbox);
+    mailbox.clear();
+    end(cause);
+    lost.forEach(delivery -> delivery.finish(new Outcome.Unknown<>(cause, true)));
+  }
+
   /** Ends the activation without any further callback. */
-  void end(String cause) {
+  private void end(String cause) {
     activation = null;
     requestRefusal = null;
     openRequests.forEach(request -> request.finish(new Outcome.Unknown<>(cause, true)));

@@ -19,6 +19,7 @@ import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,31 @@ class ActorTestKitTest {
     assertThat(kit.takeUpdates()).hasSize(86_400).endsWith("tick 86400");
     kit.crash();
     assertThat(kit.ask("start")).isEqualTo(new Outcome.Refused<>(Refusal.NOT_FOUND));
+  }
+
+  @Test
+  void losesTheMailboxInACrash() {
+    List<String> handled = new ArrayList<>();
+    Actor<String, String> actor =
+        (context, message, reply) -> {
+          handled.add(message);
+          if (message.equals("hold")) {
+            context.holdMessages();
+          }
+        };
+    var kit =
+        new ActorTestKit<>(
+            ActorKind.of("plain", Codecs.STRING, Codecs.STRING, () -> actor)
+                .withActivationOnDemand()
+                .getRef("a"));
+    kit.tell("hold");
+    kit.tell("waiting");
+
+    kit.crash();
+    kit.advance(Duration.ofSeconds(1));
+
+    assertThat(handled).containsExactly("hold");
+    assertThat(kit.isRunning()).isFalse();
   }
 
   @Test

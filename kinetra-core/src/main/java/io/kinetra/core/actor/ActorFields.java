@@ -70,6 +70,12 @@ public final class ActorFields {
     }
   }
 
+  /** Returns the fields of {@code type} that {@link #saveFields} leaves out. */
+  public static List<Field> listOmittedFields(Class<?> type) {
+    List<Field> saved = SLOTS.get(type).stream().map(Slot::field).toList();
+    return listInstanceFields(type).stream().filter(field -> !saved.contains(field)).toList();
+  }
+
   public static byte[] saveFields(Object actor) {
     WireWriter writer = new WireWriter();
     SLOTS

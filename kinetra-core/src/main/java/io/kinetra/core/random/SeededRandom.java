@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 public final class SeededRandom implements RandomGenerator {
   private static final long GAMMA = 0x9E3779B97F4A7C15L;
   private long state;
+  private boolean hasDrawnGaussian;
 
   public SeededRandom(long seed) {
     state = seed;
@@ -55,6 +56,26 @@ public final class SeededRandom implements RandomGenerator {
   @Override
   public double nextExponential() {
     return -StrictMath.log(1 - nextDouble());
+  }
+
+  /** The Box-Muller transform. The tail of the inherited method differs between JDKs. */
+  @Override
+  public double nextGaussian() {
+    hasDrawnGaussian = true;
+    return StrictMath.sqrt(2 * nextExponential()) * StrictMath.cos(2 * Math.PI * nextDouble());
+  }
+
+  @Override
+  public double nextGaussian(double mean, double stddev) {
+    if (stddev < 0) {
+      throw new IllegalArgumentException("stddev=" + stddev + " must be >= 0");
+    }
+    return mean + stddev * nextGaussian();
+  }
+
+  /** Returns whether it has drawn values that differ from those of releases up to 0.4.0. */
+  public boolean hasDrawnGaussian() {
+    return hasDrawnGaussian;
   }
 
   /** Returns the position in the stream, which is also the seed of the rest. */

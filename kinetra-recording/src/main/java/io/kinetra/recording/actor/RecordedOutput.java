@@ -7,9 +7,12 @@ import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.InputHeader;
+import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param isAccepted what {@code tell} returned
  * @param handle the number of the request, call, timer or watch; see {@link Handles}
  * @param number a timer's due time, a pinned token or a token floor
- * @param label an effect's name, a reason or an exception's class
+ * @param label an effect's name, a call's key, a reason or an exception's class
  * @param detail text that may differ between two equal runs, such as a stack trace
  */
 @SuppressWarnings("ArrayRecordComponent") // Compared only by matches.
@@ -81,14 +84,32 @@ public record RecordedOutput(
     } else if (output instanceof Call<?> call) {
       return call.type == Call.Type.EFFECT
           ? ofPayload(Type.EFFECT, handles.add(call), call.payload, call.getEffect().name(), "")
-          : ofTarget(
+          : new RecordedOutput(
               Type.valueOf(call.type.name()),
               true,
               handles.add(call),
               call.payload,
-              call.getTarget());
+              call.getTarget().key(),
+              call.getTarget().pinnedToken(),
+              describeKey(call.stamp),
+              "");
     }
     return ofRareOutput(output, handles);
+  }
+
+  /** Returns the hash of the idempotency key in {@code stamp}, or the empty string. */
+  public static String describeKey(@Nullable StreamStamp stamp) {
+    InputHeader input = stamp == null ? null : stamp.input();
+    return stamp != null && input != null && input.origin() == InputHeader.Origin.KEY
+        ? "key #" + HexFormat.of().toHexDigits(stamp.streamId())
+        : "";
+  }
+
+  /** Returns this output as releases up to 0.4.0 record it. */
+  public RecordedOutput withoutKey() {
+    return type == Type.ASK
+        ? new RecordedOutput(type, isAccepted, handle, payload, target, number, "", detail)
+        : this;
   }
 
   private static @Nullable RecordedOutput ofRareOutput(Output output, Handles handles) {

@@ -227,6 +227,7 @@ final class ActivationReplayer {
     }
     current.setNodeState(nowNanos, wallOffsetNanos, recorded.isReady());
     Actor<?, ?> actor = current.getActivation().getActor();
+    current.noteCallback(handle);
     Debugger.enterStep(header.fencingToken(), inputCount - 1);
     List<RecordedOutput> outputs =
         new ArrayList<>(input == null ? List.of() : current.run(input, recordedOutputs));
@@ -236,6 +237,9 @@ final class ActivationReplayer {
             .filter(text -> !text.isEmpty())
             .findFirst()
             .orElse("");
+    if (!difference.isEmpty() && tryExplainByAssumption(current, difference)) {
+      return false;
+    }
     String exception =
         outputs.stream()
             .filter(output -> output.type() == RecordedOutput.Type.EXCEPTION)
@@ -254,6 +258,22 @@ final class ActivationReplayer {
       result.hasDifference = true;
       interrupt("they follow the first difference");
     }
+    return true;
+  }
+
+  /** The step is not shown, because it may never have happened. */
+  private boolean tryExplainByAssumption(ActivationRunner current, String difference) {
+    String assumption = current.getAssumption(context.isSameBuild());
+    if (assumption.isEmpty()) {
+      return false;
+    }
+    if (isInPeriod()) {
+      result.addUncompared("A step differs, but " + assumption + ".");
+      difference
+          .lines()
+          .forEach(line -> result.notes.add("Step #" + (inputCount - 1) + ", " + line));
+    }
+    interrupt("they follow a difference, and " + assumption);
     return true;
   }
 
@@ -308,7 +328,9 @@ final class ActivationReplayer {
       RecordedOutput replayed = index < outputs.size() ? outputs.get(index) : null;
       if (recorded == null
           || replayed == null
-          || !(recorded.matches(replayed) || isRepeatedWakeUp(recorded, replayed))) {
+          || !(recorded.matches(replayed)
+              || isRepeatedWakeUp(recorded, replayed)
+              || lacksKey(recorded, replayed))) {
         OutputDifference difference =
             OutputDifference.describe(context.text(), knownKind, recorded, replayed, nowNanos);
         if (!tryExplain(difference.extent())
@@ -395,6 +417,16 @@ final class ActivationReplayer {
       result.notes.add("Some saves repeat a wake-up that the recorded build of Kinetra omitted.");
     }
     return isRepeated;
+  }
+
+  /** Returns whether two calls differ only in a key, which releases up to 0.4.0 do not record. */
+  private boolean lacksKey(RecordedOutput recorded, RecordedOutput replayed) {
+    boolean lacksKey = !context.isSameBuild() && recorded.matches(replayed.withoutKey());
+    if (lacksKey && isInPeriod()) {
+      result.addUncompared(
+          "Some calls have an idempotency key that the recording of another build of Kinetra lacks.");
+    }
+    return lacksKey;
   }
 
   private static boolean isRedundantCancellation(RecordedOutput output) {

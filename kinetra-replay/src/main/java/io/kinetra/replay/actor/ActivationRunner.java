@@ -14,6 +14,7 @@ import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.NodeClock;
 import io.kinetra.core.actor.Output;
+import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.ThreadSupport;
 import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Turn;
@@ -31,10 +32,12 @@ import io.kinetra.replay.source.RecordedProcess;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,12 @@ final class ActivationRunner
   private final Turn turn = new Turn(Long.MAX_VALUE);
   private final List<RecordedOutput> outputs = new ArrayList<>();
   private final List<ActorLocal> locals = new ArrayList<>();
+  private final Set<String> restoredFieldNames = new HashSet<>();
+
+  /** The handles of a snapshot whose callbacks are paired by their order or captured types. */
+  private final Set<Long> assumedHandles = new HashSet<>();
+
+  private String assumption = "";
   private Map<String, byte[]> localStates = Map.of();
   private Iterator<RecordedOutput> recordedTells = Collections.emptyIterator();
   private byte @Nullable [] initialSnapshot;
@@ -90,7 +99,16 @@ final class ActivationRunner
         () -> {
           Actor<M, R> actor = kind.factory().get();
           if (initialSnapshot != null) {
+            Map<String, Map<String, String>> initialValues = OmittedFields.readValues(actor);
             actor.restoreSnapshot(initialSnapshot);
+            OmittedFields.readValues(actor)
+                .forEach(
+                    (name, value) -> {
+                      if (initialValues.containsKey(name)
+                          && !value.equals(initialValues.get(name))) {
+                        restoredFieldNames.add(name);
+                      }
+                    });
           }
           return actor;
         };
@@ -170,13 +188,58 @@ final class ActivationRunner
           .ifPresent(
               match -> {
                 numbers.put(match, source.handle());
+                if (isAmbiguous(match, source.signature(), recreated, snapshot)) {
+                  assumedHandles.add(source.handle());
+                }
                 if (match instanceof Timer timer) {
                   timer.dueNanos = source.dueNanos();
                 }
               });
     }
     handles.restore(numbers, snapshot.handleCount());
+    Set<String> omittedNames = OmittedFields.readValues(actor).keySet();
+    omittedNames.removeAll(restoredFieldNames);
+    if (!omittedNames.isEmpty()) {
+      assumption = "the snapshot may lack the values of the fields " + omittedNames;
+    }
     return Arrays.equals(actor.saveSnapshot(), snapshot.state());
+  }
+
+  /**
+   * A signature does not name a lambda's method. A one-shot timer may have been started by any
+   * handler, except that the store library recreates exactly those of its own that were pending.
+   */
+  private static boolean isAmbiguous(
+      Object match, String signature, List<Object> recreated, ActivationSnapshot snapshot) {
+    return (match instanceof Timer timer
+            && timer.periodNanos == 0
+            && timer.getCallbackClass().isHidden()
+            && !StoreClaim.Task.class.isAssignableFrom(timer.getCallbackClass()))
+        || recreated.stream()
+                .map(ActivationSnapshot::findSignature)
+                .filter(signature::equals)
+                .count()
+            > 1
+        || snapshot.sources().stream().filter(other -> other.signature().equals(signature)).count()
+            > 1;
+  }
+
+  /** Notes that the next input runs the callback with {@code handle}. */
+  void noteCallback(long handle) {
+    if (assumedHandles.remove(handle)) {
+      assumption =
+          "the snapshot does not show which callback of onStart belongs to timer or watch "
+              + handle;
+    }
+  }
+
+  /**
+   * Returns why the actor may differ from the recorded one with equal code, or the empty string.
+   */
+  String getAssumption(boolean isSameBuild) {
+    return !isSameBuild && activation.getRandom().hasDrawnGaussian()
+        ? "nextGaussian has other values in Kinetra 0.4.0 and earlier"
+        : assumption;
   }
 
   private void restoreLocal(ActorLocal local) {

@@ -101,8 +101,16 @@ final class StepText {
             + decode(kind.messageCodec(), reader.readRawBytes(reader.getRemaining()));
       }
       case INPUT ->
-          "input " + header.sequence() + " " + decode(kind.messageCodec(), message.getPayload());
+          "input "
+              + header.sequence()
+              + " "
+              + decode(kind.messageCodec(), message.getPayload())
+              + formatKey(RecordedOutput.describeKey(message.getStamp()));
     };
+  }
+
+  private static String formatKey(String key) {
+    return key.isEmpty() ? "" : " (" + key + ")";
   }
 
   private String describeAck(ActorKind<?, ?> kind, InputAck ack) {
@@ -125,7 +133,13 @@ final class StepText {
           "acknowledgement" + request + ": " + describeAck(kind, InputAck.decode(output.payload()));
       case TELL -> type + " " + describeMessage(output) + (output.isAccepted() ? "" : " (refused)");
       case ASK, CREATE, CREATE_LOCALLY, LOOKUP ->
-          "call " + output.handle() + ": " + type + " " + describeMessage(output);
+          "call "
+              + output.handle()
+              + ": "
+              + type
+              + " "
+              + describeMessage(output)
+              + formatKey(output.label());
       case EFFECT -> {
         Effect<?, ?> effect = effectsByName.get(output.label());
         yield "call "
