@@ -15,12 +15,16 @@ import io.kinetra.protocol.ClientFrame;
 import io.kinetra.protocol.GatewayFrame;
 import io.kinetra.protocol.Status;
 import io.kinetra.store.InMemoryCheckpointStore;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A player on one gateway follows 500 friends, who connect to another. */
 @Timeout(60)
@@ -43,8 +47,12 @@ class PresenceTest implements GatewayApplication {
   }
 
   private TestGateway startGateway(int node) throws Exception {
+    return startGateway(node, CONFIG);
+  }
+
+  private TestGateway startGateway(int node, Config config) throws Exception {
     TestGateway gateway =
-        new TestGateway(nodes.get(node), Gateway.builder().config(CONFIG).addApplication(this));
+        new TestGateway(nodes.get(node), Gateway.builder().config(config).addApplication(this));
     waitUntil(() -> gateway.send("GET /health/ready", "").status() == 200);
     return gateway;
   }
@@ -83,9 +91,9 @@ class PresenceTest implements GatewayApplication {
     socket.send(new ClientFrame.Watch(1, "kinetra.presence/ann", 0, 0));
     assertThat(takeBody()).isEqualTo("{'online':[]}");
 
-    TestBinarySocket.open(second, "stranger", 0);
-    TestBinarySocket.open(first, "friend-499", 0);
-    TestBinarySocket duplicate = TestBinarySocket.open(second, "friend-499", 0);
+    TestBinarySocket.open(second, "stranger", 0).startPongs();
+    TestBinarySocket.open(first, "friend-499", 0).startPongs();
+    TestBinarySocket duplicate = TestBinarySocket.open(second, "friend-499", 0).startPongs();
     TestWebSocket friend = second.openWebSocket("'player':'friend-7'");
     waitUntil(() -> takeBody().equals("{'online':['friend-7','friend-499']}"));
 
@@ -98,24 +106,71 @@ class PresenceTest implements GatewayApplication {
   void keepsTheFriendsThroughADrainOfTheirActorsAndDropsThoseOfACrashedGateway() throws Exception {
     List<String> names = createFriends(40);
     for (String name : names) {
-      TestBinarySocket.open(name.equals("friend-0") ? first : second, name, 0);
+      TestBinarySocket.open(name.equals("friend-0") ? first : second, name, 0).startPongs();
     }
     socket.send(new ClientFrame.Watch(1, "kinetra.presence/ann", 0, 0));
     waitUntil(() -> takeBody().equals("{'online':['" + String.join("','", names) + "']}"));
 
     nodes.get(2).drain().join();
-    TestBinarySocket.open(second, "friend-40", 0);
+    TestBinarySocket.open(second, "friend-40", 0).startPongs();
     assertThat(takeBody())
         .isEqualTo("{'online':['" + String.join("','", createFriends(41)) + "']}");
 
-    second.close(); // Like a crash, this ends its reports before its connections' changes are sent.
+    second.close();
     waitUntil(() -> takeBody().equals("{'online':['friend-0']}"));
+
+    reportOnceAsAnotherGateway("friend-41");
+    assertThat(takeBody()).isEqualTo("{'online':['friend-0','friend-41']}");
+    assertThat(takeBody()).isEqualTo("{'online':['friend-0']}");
+  }
+
+  /** Acts as a gateway that crashes after its first report. */
+  private void reportOnceAsAnotherGateway(String player) throws Exception {
+    byte[] digest = MessageDigest.getInstance("SHA-256").digest(TestBinarySocket.toBytes(player));
+    long hash = ByteBuffer.wrap(digest).getLong();
+    OnlinePlayers.Report report =
+        new OnlinePlayers.Report(1, true, new long[] {hash}, new long[0], 8_000_000_000L);
+    nodes.get(0).tell(OnlinePlayers.KIND.getRef(Long.toString(hash >>> 59)), report).join();
+  }
+
+  /** Its players' lifetime is three hours, so only its last report can unlist them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unlistsThePlayersOfAGatewayThatStops(boolean isDrain) throws Exception {
+    TestGateway third = startGateway(2, CONFIG.with(GatewayConfig.PRESENCE_INTERVAL, "1h"));
+    TestBinarySocket friend = TestBinarySocket.open(third, "friend-1", 0);
+    socket.send(new ClientFrame.Watch(1, "kinetra.presence/ann", 0, 0));
+    waitUntil(() -> takeBody().equals("{'online':['friend-1']}"));
+
+    if (isDrain) {
+      nodes.get(2).drain().join();
+    } else {
+      third.close();
+    }
+
+    assertThat(takeBody()).isEqualTo("{'online':[]}");
+    friend.abort();
+  }
+
+  @Test
+  void unlistsAPlayerWhileItsConnectionIsSilent() throws Exception {
+    TestGateway third = startGateway(2, CONFIG.with(GatewayConfig.IDLE_TIMEOUT, "1h"));
+    socket.startPongs().send(new ClientFrame.Watch(1, "kinetra.presence/ann", 0, 0));
+    TestBinarySocket.open(third, "friend-0", 0).startPongs();
+    TestBinarySocket friend = TestBinarySocket.open(third, "friend-1", 0).startPongs();
+    waitUntil(() -> takeBody().equals("{'online':['friend-0','friend-1']}"));
+
+    friend.isSilent = true;
+    waitUntil(() -> takeBody().equals("{'online':['friend-0']}"));
+
+    friend.isSilent = false;
+    waitUntil(() -> takeBody().equals("{'online':['friend-0','friend-1']}"));
   }
 
   @Test
   void listsTheFriendsAgainAfterARevocationAndContinuesTheSequence() throws Exception {
-    TestBinarySocket.open(second, "friend-1", 0);
-    TestBinarySocket.open(second, "n\"ew", 0);
+    TestBinarySocket.open(second, "friend-1", 0).startPongs();
+    TestBinarySocket.open(second, "n\"ew", 0).startPongs();
     socket.send(new ClientFrame.Watch(1, "kinetra.presence/ann", 1, 70));
     GatewayFrame.State state = socket.takeFrame(GatewayFrame.State.class);
     assertThat(state.sequence()).isEqualTo(71);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
@@ -28,12 +29,18 @@ final class TestBinarySocket implements WebSocket.Listener {
   /** The end of the socket, as a frame type that no gateway sends. */
   private static final byte[] END = {0x7F, 0};
 
+  /** A message holds frames of one part's length in total, or one frame with such a body. */
+  private static final int MAX_FRAME_OVERHEAD = 128;
+
   private final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
   private final Queue<GatewayFrame> frames = new ArrayDeque<>();
   private final List<GatewayFrame> skippedFrames = new ArrayList<>();
   private final ByteArrayOutputStream partialMessage = new ByteArrayOutputStream();
   private final WebSocket socket;
   private long nextId;
+
+  /** Suspends the PONGs of {@link #startPongs}. */
+  volatile boolean isSilent;
 
   TestBinarySocket(TestGateway gateway) {
     socket =
@@ -52,6 +59,27 @@ final class TestBinarySocket implements WebSocket.Listener {
     socket.send(
         new ClientFrame.Pong(socket.takeFrame(GatewayFrame.Ping.class).pingId(), getMillis()));
     return socket;
+  }
+
+  /** Sends a PONG every 100 ms, as a client that reads would after each PING, until it fails. */
+  TestBinarySocket startPongs() {
+    Thread thread =
+        new Thread(
+            () -> {
+              try {
+                while (true) {
+                  if (!isSilent) {
+                    send(new ClientFrame.Pong(0, getMillis()));
+                  }
+                  Thread.sleep(100);
+                }
+              } catch (CompletionException | InterruptedException e) {
+                // The socket has ended.
+              }
+            });
+    thread.setDaemon(true);
+    thread.start();
+    return this;
   }
 
   static ClientFrame.Hello createHello(String identity, int epoch) {
@@ -78,7 +106,7 @@ final class TestBinarySocket implements WebSocket.Listener {
     sendBytes(FrameOutput.encodeFrames(sentFrames));
   }
 
-  void sendBytes(byte[] message) {
+  synchronized void sendBytes(byte[] message) {
     socket.sendBinary(ByteBuffer.wrap(message), true).join();
   }
 
@@ -140,7 +168,7 @@ final class TestBinarySocket implements WebSocket.Listener {
       assertThat(message)
           .as("a message after %s", skippedFrames)
           .isNotSameAs(END)
-          .hasSizeLessThan(64 << 10);
+          .hasSizeLessThan(Frame.MAX_PART_LENGTH + MAX_FRAME_OVERHEAD);
       for (FrameInput input = new FrameInput(message); input.hasFrame(); ) {
         frames.add(input.readGatewayFrame());
       }

@@ -47,6 +47,11 @@ public final class FrameOutput {
     return length;
   }
 
+  /** Removes the frames after the first {@code newLength} bytes, which must end a frame. */
+  public void truncate(int newLength) {
+    length = newLength;
+  }
+
   public FrameOutput clear() {
     length = 0;
     return this;

@@ -190,9 +190,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
       handleWatch(openSession, watch);
     } else if (frame instanceof ClientFrame.Begin begin) {
       if (tryAdmitChannel(begin.channel(), begin.firstUnsent())) {
-        AcceptedInputs.Input accepted = acceptedInputs.takeInput(begin);
-        controlFrameBudget += accepted != null ? 1 : 0; // The gateway has caused this frame.
-        openChannel(new InputChannel(this, openSession, begin, accepted));
+        openChannel(new InputChannel(this, openSession, begin, acceptedInputs.takeInput(begin)));
       }
     } else if (frame instanceof ClientFrame.Subscribe subscribe) {
       if (tryAdmitChannel(subscribe.channel(), 0)) {
@@ -378,6 +376,11 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     openChannel(watch);
   }
 
+  /** The caller's request rate has paid for the frames that open and close one channel. */
+  void refundChannelFrames() {
+    controlFrameBudget += 2;
+  }
+
   private void openChannel(ClientChannel opened) {
     channels.put(opened.number, opened);
     opened.requestAccess();
@@ -399,10 +402,12 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   }
 
   @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    super.channelWritabilityChanged(context);
-    if (channel.isWritable()) {
-      channels.values().forEach(ClientChannel::handleWritable);
+  void resumeBlockedChannels() {
+    List<ClientChannel> blocked =
+        channels.values().stream().filter(open -> open.isBlocked).toList();
+    for (ClientChannel open : blocked) {
+      open.isBlocked = false;
+      open.handleWritable(FrameWriter.PART_LENGTH / blocked.size());
     }
   }
 
@@ -516,6 +521,10 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   void runPeriodicTasks(long nowNanos) {
     controlFrameBudget = Math.min(CONTROL_FRAME_BURST, controlFrameBudget + CONTROL_FRAME_RATE);
     ignoredInputCount = 0;
+    Objects.requireNonNull(session)
+        .setSilent(
+            gateway.node.getNanoTime() - lastReadNanos
+                > PresenceFeed.LIFETIME_FACTOR * gateway.limits.presenceIntervalNanos());
     gateway.failures.runUnlessRefused(null, this::applyPendingToken, this::refuseConnection);
     List.copyOf(channels.values()).forEach(ClientChannel::runPeriodicTasks);
     if (renewalTime != null && Instant.now().isAfter(renewalTime)) {

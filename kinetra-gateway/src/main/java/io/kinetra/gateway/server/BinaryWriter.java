@@ -156,7 +156,10 @@ final class BinaryWriter extends FrameWriter {
     hasUnfinishedUpdate = false;
   }
 
-  /** Returns the length of {@code frame}. */
+  /**
+   * Returns the length of {@code frame}. It joins no message that would exceed a part, because a
+   * client sees only whole messages, and takes the time of a longer one for silence.
+   */
   private int appendFrame(GatewayFrame frame) {
     if (message == null) {
       message = buffers.acquireOutput();
@@ -164,6 +167,11 @@ final class BinaryWriter extends FrameWriter {
     }
     int startLength = message.getLength();
     int endLength = message.writeFrame(frame).getLength();
+    if (endLength > PART_LENGTH && startLength > 0) {
+      message.truncate(startLength);
+      finishMessage();
+      return appendFrame(frame);
+    }
     if (endLength >= PART_LENGTH) {
       finishMessage();
     }

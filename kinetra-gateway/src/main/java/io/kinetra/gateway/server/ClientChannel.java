@@ -16,9 +16,14 @@ abstract class ClientChannel {
   final ClientSession session;
   final long number;
   final String actor;
+
+  /** Whether output of this channel waits for {@link #handleWritable}. */
+  boolean isBlocked;
+
   private boolean isAuthorizing;
   private boolean isRetryScheduled;
   private boolean isEnded;
+  private boolean isAdmitted;
 
   ClientChannel(BinaryConnection connection, ClientSession session, long number, String actor) {
     this.connection = connection;
@@ -47,8 +52,11 @@ abstract class ClientChannel {
   /** Runs about once a second. */
   void runPeriodicTasks() {}
 
-  /** Runs when the socket takes bytes again. */
-  void handleWritable() {}
+  /**
+   * Runs when the socket takes bytes again. This channel may send {@code quantum} bytes even after
+   * others have filled the socket.
+   */
+  void handleWritable(int quantum) {}
 
   /** Runs when the token has changed, or a grant has been revoked. */
   void recheckAccess() {
@@ -72,12 +80,21 @@ abstract class ClientChannel {
       if (session.grants.isGranted(target)) {
         advance(target);
       } else {
-        session.admitRequest();
+        admitRequest();
         session.grants.requestGrant(target, this::handleDecision);
         isAuthorizing = true;
       }
     } catch (Throwable e) {
       handleRefusal(connection.gateway.failures.toRefusal(e));
+    }
+  }
+
+  /** Counts a request of this channel against the caller's rate, or throws a refusal. */
+  final void admitRequest() {
+    session.admitRequest();
+    if (!isAdmitted) {
+      isAdmitted = true;
+      connection.refundChannelFrames();
     }
   }
 

@@ -64,6 +64,15 @@ final class ClientSession {
 
   private boolean isClosed;
 
+  // Other threads read these through the PlayerSessions.
+  private volatile boolean isSilent;
+  private volatile boolean isOffline;
+
+  /**
+   * Whether a later connection has taken its slot; {@link PlayerSessions} keeps it under its lock.
+   */
+  boolean isReplaced;
+
   /** The latest target, because most messages of a client go to one actor. */
   private @Nullable Target<?, ?> cachedTarget;
 
@@ -167,6 +176,35 @@ final class ClientSession {
           refusal -> handleDecision(target.actor(), refusal));
     }
     return true;
+  }
+
+  /** Returns whether this session shows its player as online. */
+  boolean isOnline() {
+    return !isSilent && !isOffline;
+  }
+
+  void setSilent(boolean newIsSilent) {
+    if (isSilent != newIsSilent) {
+      isSilent = newIsSilent;
+      updatePresence();
+    }
+  }
+
+  /** Runs when this gateway stops, whose last report must not list the player. */
+  void setOffline() {
+    isOffline = true;
+    updatePresence();
+  }
+
+  private void updatePresence() {
+    if (isPlayer) {
+      gateway.playerSessions.updatePresence(caller.id());
+    }
+  }
+
+  /** Returns whether this is a connection of the same client as {@code other}, and no later one. */
+  boolean precedes(ClientSession other) {
+    return stream.precedes(other.stream);
   }
 
   /** Ends the connection on the server's behalf. */

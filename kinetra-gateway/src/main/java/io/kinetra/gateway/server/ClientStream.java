@@ -28,6 +28,16 @@ final class ClientStream {
     return stamp;
   }
 
+  /** Any thread may call it. A client that has missed its last WELCOME repeats that epoch. */
+  boolean precedes(ClientStream other) {
+    StreamStamp own = stamp;
+    StreamStamp later = other.stamp;
+    return own != null
+        && later != null
+        && own.streamId() == later.streamId()
+        && own.epoch() <= later.epoch();
+  }
+
   /** Runs about once a second. */
   void updateRetention(long nowNanos) {
     if (stamp != null && stamp.retentionSeconds() > 0) {

@@ -11,6 +11,7 @@ import io.kinetra.protocol.ClientFrame;
 import io.kinetra.protocol.GatewayFrame;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One subscription to a topic. Its events wait in the topic's log for the socket and the grant. */
@@ -19,6 +20,9 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
   private static final long MAX_START_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  /** About the bytes of an event's frame beside its body. */
+  private static final int FRAME_OVERHEAD = 32;
 
   private record Membership(
       Target<?, ?> target,
@@ -32,6 +36,12 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
   private boolean isOvertaken;
 
   private long startDeadlineNanos = NO_DEADLINE;
+
+  /**
+   * The bytes that may be sent while the socket is full, as in a deficit round robin. Events are
+   * sent in a later task than updates, so they would otherwise never find room on a slow link.
+   */
+  private int allowance;
 
   EventChannel(BinaryConnection connection, ClientSession session, ClientFrame.Subscribe frame) {
     super(connection, session, frame.channel(), frame.actor());
@@ -61,7 +71,7 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
     TopicMessage.Read start =
         new TopicMessage.Read(parseCursor(), frame.start() == ClientFrame.Start.OLDEST);
     connection.calls.checkReady();
-    session.admitRequest();
+    admitRequest();
     EventFanOut<?> fanOut =
         gateway.eventFeeds.acquireFanOut(access, target.ref().getName(), connection.ioThread);
     membership = new Membership(target, fanOut, fanOut.group.addSubscriber(start, this));
@@ -99,7 +109,8 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
   }
 
   @Override
-  void handleWritable() {
+  void handleWritable(int quantum) {
+    allowance = Math.min(allowance, 0) + quantum;
     if (membership != null) {
       membership.subscriber().resume();
     }
@@ -115,7 +126,9 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
 
   @Override
   public boolean canSend() {
-    return connection.writer.isWritable()
+    boolean hasRoom = allowance > 0 || connection.writer.isWritable();
+    isBlocked |= !hasRoom;
+    return hasRoom
         && !connection.isClosing()
         && session.grants.isGranted(Objects.requireNonNull(membership).target());
   }
@@ -128,10 +141,7 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
     if (isGap) {
       connection.gateway.metrics.gapCount.increment();
     }
-    connection.sendChannelFrame(
-        number,
-        Update.NO_BODY,
-        unused -> new GatewayFrame.Position(number, isGap, cursor.toBytes()));
+    sendFrame(Update.NO_BODY, unused -> new GatewayFrame.Position(number, isGap, cursor.toBytes()));
   }
 
   @Override
@@ -139,9 +149,15 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
     byte[] body = Objects.requireNonNull(membership).fanOut().getBody(event, session.getCaller());
     if (body != null) {
       connection.gateway.metrics.eventCount.increment();
-      connection.sendChannelFrame(
-          number, body, rest -> new GatewayFrame.Event(number, event.cursor, rest));
+      sendFrame(body, rest -> new GatewayFrame.Event(number, event.cursor, rest));
     }
     return body != null;
+  }
+
+  private void sendFrame(byte[] body, Function<byte[], GatewayFrame> toFrame) {
+    if (!connection.writer.isWritable()) {
+      allowance -= FRAME_OVERHEAD + body.length;
+    }
+    connection.sendChannelFrame(number, body, toFrame);
   }
 }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
@@ -151,6 +152,21 @@ final class GatewayContext {
       throw new IllegalStateException("the node has stopped, or node.task_queue_capacity is full");
     }
     return () -> node.execute(system -> feeds.forEach(Cancellable::cancel));
+  }
+
+  /** Completes once the node has sent the changes of the online players, or cannot. */
+  CompletableFuture<Boolean> reportPresence() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    PresenceFeed feed = presence;
+    if (feed == null
+        || !node.execute(
+            system -> {
+              feed.sendLastReports(system);
+              result.complete(true);
+            })) {
+      result.complete(false);
+    }
+    return result;
   }
 
   /** Throws a refusal if {@code caller} is a player who is banned, or may be. */

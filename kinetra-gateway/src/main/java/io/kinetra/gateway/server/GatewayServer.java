@@ -198,15 +198,19 @@ public final class GatewayServer {
     }
   }
 
-  /** Completes once the node has queued the disconnect messages, which it would later refuse. */
+  /**
+   * Completes once the node has queued the disconnect messages and the last report of the online
+   * players, which it would later refuse.
+   */
   private CompletableFuture<?> prepareDrain() {
     forEachConnection(Connection::handleDrain);
     return CompletableFuture.allOf(
-        gateway.connections.stream()
-            .map(connection -> connection.ioThread)
-            .distinct()
-            .map(IoThread::flushToNode)
-            .toArray(CompletableFuture<?>[]::new));
+            gateway.connections.stream()
+                .map(connection -> connection.ioThread)
+                .distinct()
+                .map(IoThread::flushToNode)
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(unused -> gateway.reportPresence());
   }
 
   private void forEachConnection(Consumer<Connection<?>> action) {
@@ -224,6 +228,7 @@ public final class GatewayServer {
       // Shutting down closes channels at once, so the threads first run these tasks' flushes.
       waitForQueuedTasks();
       waitForQueuedTasks();
+      var unused = gateway.reportPresence();
       waitForCloseHandshakes();
     }
     stopFeeds.run();

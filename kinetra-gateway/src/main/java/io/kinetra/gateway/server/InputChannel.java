@@ -118,12 +118,12 @@ final class InputChannel extends ClientChannel {
       if (!tryAuthorizeRelay(target)) {
         return;
       }
-      session.admitRequest();
+      admitRequest();
       relay = new InputRelay<>(this, target, position);
     }
     relay.updatePause();
     while (!waitingInputs.isEmpty()) {
-      session.admitRequest();
+      admitRequest();
       WaitingInput input = waitingInputs.remove();
       relay.addInput(input.frame(), takeAcceptedMessage(input.frame()), input.options());
     }
@@ -153,7 +153,7 @@ final class InputChannel extends ClientChannel {
     } else if (hasSession) {
       return tryAcceptResumedInput(target);
     } else {
-      session.admitRequest();
+      admitRequest();
       isProvisional = true;
       handleSession(PROVISIONAL_SESSION_ID);
     }
@@ -201,7 +201,7 @@ final class InputChannel extends ClientChannel {
    * Sets {@link #acceptedInput}, returns the route's refusal, or throws that of the caller's rate.
    */
   private Result.@Nullable Refused acceptInput(Target<?, ?> target, ClientFrame.Input input) {
-    session.admitRequest();
+    admitRequest();
     try {
       Object message =
           target.createMessage(

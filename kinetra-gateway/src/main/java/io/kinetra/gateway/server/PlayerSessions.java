@@ -2,6 +2,7 @@ package io.kinetra.gateway.server;
 
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
+import io.kinetra.gateway.protocol.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,35 +28,54 @@ final class PlayerSessions {
     sessionsByPlayer.compute(
         session.getCaller().id(),
         (player, sessions) -> {
-          if (sessions == null) {
-            reportPresence(player, /* isOnline= */ true);
-            return List.of(session);
+          List<ClientSession> others = sessions == null ? List.of() : sessions;
+          if (others.stream().filter(other -> !other.isReplaced).count() >= maxCountPerPlayer) {
+            replacePredecessor(others, session);
           }
-          if (sessions.size() >= maxCountPerPlayer) {
-            throw new RefusedException(
-                Reason.RATE_LIMITED,
-                "the limit is " + maxCountPerPlayer + " connections per player");
-          }
-          return Stream.concat(sessions.stream(), Stream.of(session)).toList();
+          return reportPresence(
+              player, Stream.concat(others.stream(), Stream.of(session)).toList());
         });
+  }
+
+  /**
+   * Ends a connection that the client of {@code session} has abandoned, or throws a refusal. It
+   * stays listed until it has closed, so that a revocation still finds it.
+   */
+  private void replacePredecessor(List<ClientSession> others, ClientSession session) {
+    RefusedException refusal =
+        new RefusedException(
+            Reason.RATE_LIMITED, "the limit is " + maxCountPerPlayer + " connections per player");
+    ClientSession predecessor =
+        others.stream()
+            .filter(other -> !other.isReplaced && other.precedes(session))
+            .findFirst()
+            .orElseThrow(() -> refusal);
+    predecessor.isReplaced = true;
+    // With equal epochs, the new HELLO may be the abandoned one, so the client must not stop.
+    Result.Refused cause =
+        session.precedes(predecessor) ? refusal.toResult() : new Result.Refused(Reason.SUPERSEDED);
+    predecessor.ioThread.execute(() -> predecessor.disconnect(cause));
   }
 
   void removeSession(ClientSession session) {
     sessionsByPlayer.computeIfPresent(
         session.getCaller().id(),
-        (player, sessions) -> {
-          List<ClientSession> rest = sessions.stream().filter(other -> other != session).toList();
-          if (rest.isEmpty()) {
-            reportPresence(player, /* isOnline= */ false);
-          }
-          return rest.isEmpty() ? null : rest;
-        });
+        (player, sessions) ->
+            reportPresence(player, sessions.stream().filter(other -> other != session).toList()));
   }
 
-  private void reportPresence(String player, boolean isOnline) {
+  /** Runs after {@link ClientSession#isOnline} has changed for a session of {@code player}. */
+  void updatePresence(String player) {
+    sessionsByPlayer.computeIfPresent(player, this::reportPresence);
+  }
+
+  /** Returns {@code sessions}, or null if that is empty. */
+  private @Nullable List<ClientSession> reportPresence(
+      String player, List<ClientSession> sessions) {
     if (presence != null) {
-      presence.setOnline(player, isOnline);
+      presence.setOnline(player, sessions.stream().anyMatch(ClientSession::isOnline));
     }
+    return sessions.isEmpty() ? null : sessions;
   }
 
   void forAllSessions(Consumer<ClientSession> action) {

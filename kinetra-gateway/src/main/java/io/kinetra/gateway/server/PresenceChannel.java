@@ -50,7 +50,7 @@ final class PresenceChannel extends ClientChannel {
       return;
     }
     target.checkOwner(connection.gateway.routes, session.getCaller());
-    session.admitRequest();
+    admitRequest();
     FriendSource source = Objects.requireNonNull(connection.gateway.routes.friendSource());
     connection.calls.<Collection<String>>consultHook(
         session.getCaller(), target, source::listFriends, this::handleFriends, this::handleFailure);
@@ -102,8 +102,14 @@ final class PresenceChannel extends ClientChannel {
     sendChanges();
   }
 
+  @Override
+  void handleWritable(int quantum) {
+    sendChanges();
+  }
+
   private void sendChanges() {
-    if (friends == null || !connection.channel.isWritable() || !friends.pollTable(table)) {
+    isBlocked = !connection.channel.isWritable();
+    if (friends == null || isBlocked || !friends.pollTable(table)) {
       return;
     }
     byte[] body = friends.renderBody();

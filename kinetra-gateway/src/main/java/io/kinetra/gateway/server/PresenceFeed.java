@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
 final class PresenceFeed {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(250);
 
-  /** A gateway's players are offline after this many missed heartbeats. */
-  private static final int LIFETIME_FACTOR = 3;
+  /** A silent gateway's players, and a silent client, are offline after this many heartbeats. */
+  static final int LIFETIME_FACTOR = 3;
 
   /**
    * The time that the other gateways get to report to a new activation, which starts empty. Until
@@ -69,6 +69,11 @@ final class PresenceFeed {
     return () -> tasks.forEach(Cancellable::cancel);
   }
 
+  /** Runs on the data loop, for a gateway that may not live until its next report. */
+  void sendLastReports(ActorSystem system) {
+    shards.forEach(shard -> shard.sendLastReport(system));
+  }
+
   private final class Shard implements StateFollower.Listener<OnlinePlayers.Players> {
     private final int index;
     private final ActorRef<OnlinePlayers.Command, OnlinePlayers.Players> actor;
@@ -76,6 +81,7 @@ final class PresenceFeed {
     // This gateway's players, under this object's lock.
     private final LongOpenHashSet ownPlayers = new LongOpenHashSet();
     private LongOpenHashSet changedPlayers = new LongOpenHashSet();
+    private boolean hasHadPlayer;
 
     // Only the data loop uses these.
     private boolean needsAllPlayers = true;
@@ -94,6 +100,7 @@ final class PresenceFeed {
     synchronized void setOnline(long player, boolean isOnline) {
       if (isOnline ? ownPlayers.add(player) : ownPlayers.remove(player)) {
         changedPlayers.add(player);
+        hasHadPlayer = true;
       }
     }
 
@@ -109,6 +116,18 @@ final class PresenceFeed {
               && nowNanos - reportNanos < heartbeatNanos)) {
         return;
       }
+      sendReport(system, nowNanos);
+    }
+
+    /** It is complete, because the outcome of a pending report is unknown. */
+    synchronized void sendLastReport(ActorSystem system) {
+      if (hasHadPlayer) {
+        needsAllPlayers = true;
+        sendReport(system, system.getNanoTime());
+      }
+    }
+
+    private synchronized void sendReport(ActorSystem system, long nowNanos) {
       OnlinePlayers.Report report =
           new OnlinePlayers.Report(
               gatewayId,

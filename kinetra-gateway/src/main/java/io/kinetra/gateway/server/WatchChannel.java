@@ -45,7 +45,7 @@ final class WatchChannel extends ClientChannel implements Watches.Sink {
 
   @Override
   void advance(Target<?, ?> target) {
-    session.admitRequest();
+    admitRequest();
     session.watches.addWatch(target);
   }
 

@@ -85,6 +85,9 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
     return true;
   }
 
+  /** Runs when the socket takes bytes again, before the waiting updates fill it. */
+  void resumeBlockedChannels() {}
+
   /** Runs before the client's close frame or the end of the socket is handled. */
   void handleInputEnd() {}
 
@@ -147,7 +150,8 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
       writer.continueClose();
     } else {
       writer.handleWritable();
-      if (session != null) {
+      if (session != null && channel.isWritable()) {
+        resumeBlockedChannels();
         session.watches.sendWaitingUpdates();
       }
     }
@@ -203,6 +207,7 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
   void handleDrain() {
     if (session != null) {
       session.watches.endPresences();
+      session.setOffline();
     }
     handleNodeUnavailable();
   }
@@ -210,6 +215,9 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
   @Override
   void handleGatewayClose() {
     super.handleGatewayClose();
+    if (session != null) {
+      session.setOffline();
+    }
     isLeaving = true;
     closeIfLeaving();
     if (!isClosing) {

@@ -1,0 +1,15 @@
+# K45: players who had left stayed online
+
+**Finder.** An independent, model-run test of 0.4.0.
+
+**How it showed.** After a gateway's SIGTERM, its players were listed for 15 s in 5 of 8 stops. A player who changed networks, resumed elsewhere and left was listed for 56 s.
+
+**Causes.** `PresenceFeed` reported only on a timer, and a node without actors left before the next tick. And a silent connection counted until `gateway.idle_timeout`.
+
+**Fix.** A drain and `Gateway.close` mark the sessions offline, and send a last, complete report. A connection of the binary protocol that has been silent for three presence intervals (15 s) counts as offline until its next frame, like the players of a silent gateway.
+
+**Rejected.** The client's own timeout of 3 s. On a slow link a `PING` waits behind the socket's buffer, 16 s for 128 KB at 64 kbit/s, so connected players would be shown offline.
+
+**Tests.** `PresenceTest.unlistsThePlayersOfAGatewayThatStops` and `unlistsAPlayerWhileItsConnectionIsSilent`. The friends in that class now send `PONG`s, as clients must. Its test of a crashed gateway used `close` for the crash, and now sends one report itself.
+
+**Remains.** The JSON protocol has a ping only every half `gateway.idle_timeout`, so its silent connections count as before. The repeats of `sendOnConnect` also continue until that timeout.

@@ -1,0 +1,139 @@
+package io.kinetra.gateway;
+
+import static io.kinetra.gateway.TestBinarySocket.toText;
+import static io.kinetra.node.EmbeddedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.events.OnlinePlayers;
+import io.kinetra.events.TopicKind;
+import io.kinetra.node.EmbeddedCluster;
+import io.kinetra.node.KinetraNode;
+import io.kinetra.protocol.ClientFrame;
+import io.kinetra.protocol.GatewayFrame;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A client that reads more slowly than its watches are updated. */
+@Timeout(90)
+class SlowLinkTest implements GatewayApplication {
+  private static final TopicKind<String> CHAT = TopicKind.of("chat", Codecs.STRING);
+  private static final int ROOM_COUNT = 20;
+  private static final long CHAT_CHANNEL = 100;
+  private static final long PRESENCE_CHANNEL = 101;
+
+  private final EmbeddedCluster cluster =
+      new EmbeddedCluster(
+          1,
+          builder -> {
+            configure(builder);
+            new TestApplication().configure(builder);
+          });
+  private final KinetraNode node = cluster.startAll(builder -> builder).get(0);
+  private final TestGateway gateway = new TestGateway(node, Gateway.builder().addApplication(this));
+  private final TestBinarySocket socket = TestBinarySocket.open(gateway, "ann", 0).startPongs();
+  private final Random random = new Random(1);
+
+  SlowLinkTest() throws Exception {}
+
+  @Override
+  public void configure(ApplicationBuilder builder) {
+    CHAT.configure(builder);
+    OnlinePlayers.configure(builder);
+  }
+
+  @Override
+  public void configureRoutes(Routes routes) {
+    routes.exposeTopic(CHAT);
+    routes.exposePresence(access -> CompletableFuture.completedFuture(List.of("bob")));
+  }
+
+  @AfterEach
+  void closeCluster() {
+    socket.abort();
+    cluster.close();
+  }
+
+  private void appendEvent(String text) {
+    assertThat(node.ask(CHAT.getRef("a"), CHAT.createAppend(text)).join())
+        .isInstanceOf(Outcome.Ok.class);
+  }
+
+  private void subscribeToChat() {
+    socket.send(
+        new ClientFrame.Subscribe(CHAT_CHANNEL, "chat/a", ClientFrame.Start.OLDEST, new byte[0]));
+  }
+
+  /** Publishes 600 KB that no delta shortens. */
+  private void updateAllRooms() {
+    byte[] bytes = new byte[15_000];
+    for (int index = 0; index < ROOM_COUNT; index++) {
+      random.nextBytes(bytes);
+      node.ask(TestApplication.ROOM.getRef("r" + index), HexFormat.of().formatHex(bytes)).join();
+    }
+  }
+
+  /** Updates every room before each frame that it reads, so that updates always wait. */
+  private GatewayFrame readSlowlyUntil(Predicate<GatewayFrame> filter) throws Exception {
+    while (true) {
+      updateAllRooms();
+      GatewayFrame frame = socket.takeFrame(next -> true);
+      if (filter.test(frame)) {
+        return frame;
+      }
+    }
+  }
+
+  @Test
+  void sendsEventsAndPresenceWhileUpdatesFillTheSocket() throws Exception {
+    subscribeToChat();
+    socket.takeFrame(GatewayFrame.Position.class);
+    socket.send(new ClientFrame.Watch(PRESENCE_CHANNEL, "kinetra.presence/ann", 0, 0));
+    socket.takeFrame(GatewayFrame.State.class);
+    for (int index = 0; index < ROOM_COUNT; index++) {
+      gateway.createRoom("r" + index);
+      socket.send(new ClientFrame.Watch(index + 1, "room/r" + index, 0, 0));
+    }
+    waitUntil(
+        () -> {
+          updateAllRooms();
+          return gateway
+              .send("GET /metrics", "")
+              .body()
+              .matches("(?s).*\nkinetra_gateway_skipped_updates_total [1-9]\\d\\d+\\..*");
+        });
+
+    for (String text : List.of("first", "second")) {
+      appendEvent(text);
+      GatewayFrame frame = readSlowlyUntil(next -> next instanceof GatewayFrame.Event);
+      assertThat(toText(((GatewayFrame.Event) frame).body())).isEqualTo("'" + text + "'");
+    }
+    gateway.openWebSocket("'player':'bob'");
+    readSlowlyUntil(
+        next ->
+            next instanceof GatewayFrame.OfChannel frame && frame.channel() == PRESENCE_CHANNEL);
+  }
+
+  /** {@link TestBinarySocket} checks the length of each message. */
+  @Test
+  void joinsNoFramesBeyondTheLengthOfAPart() throws Exception {
+    String text = "x".repeat(15_000);
+    for (int count = 0; count < 4; count++) {
+      appendEvent(text);
+    }
+
+    subscribeToChat();
+
+    for (int count = 0; count < 4; count++) {
+      assertThat(socket.takeFrame(GatewayFrame.Event.class).body()).hasSize(text.length() + 2);
+    }
+  }
+}
