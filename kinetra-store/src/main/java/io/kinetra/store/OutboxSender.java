@@ -74,6 +74,7 @@ final class OutboxSender {
   private final OutputGate gate;
   private final StoreClaim claim;
   private final Host host;
+  private final OutcomeBatcher outcomes;
   private long checkedVersion = -1;
   private boolean isSweepArmed;
   private boolean isEnded;
@@ -107,6 +108,7 @@ final class OutboxSender {
     this.writer = writer;
     this.gate = gate;
     this.host = host;
+    outcomes = new OutcomeBatcher(this::runStep, step -> scheduleStep(0, step), this::countStreams);
     claim = context.getLocal(StoreClaim.class, StoreClaim::new);
   }
 
@@ -364,13 +366,29 @@ final class OutboxSender {
             : message.isRestored() ? message.encodeWithSchema() : message.getPayload(),
         outcome -> {
           claim.backgroundCallCount--;
-          runStep(() -> handleOutcome(stream, header, outcome));
+          InputAck ack =
+              outcome instanceof Outcome.Ok<byte[]> ok ? InputAck.decode(ok.value()) : null;
+          outcomes.addOutcome(
+              () -> handleOutcome(stream, header, outcome, ack), isFailure(stream, ack));
         });
   }
 
-  private void handleOutcome(OutboxStream stream, InputHeader header, Outcome<byte[]> outcome) {
+  /** Returns whether {@code ack} may run {@code onDeliveryFailure}. */
+  private static boolean isFailure(OutboxStream stream, @Nullable InputAck ack) {
+    return ack != null && !stream.messages.isEmpty()
+        && (ack.type() == InputAck.Type.ENDED
+            || (ack.type() == InputAck.Type.DECIDED && ack.outcome().type() != InputOutcome.Type.APPLIED));
+  }
+
+  private int countStreams() {
+    return state.getOutbox().getStreams().size();
+  }
+
+  private void handleOutcome(OutboxStream stream, InputHeader header, Outcome<byte[]> outcome, @Nullable InputAck ack) {
+    if (isEnded) {
+      return; // An earlier outcome of this step has finished the stop.
+    }
     stream.pendingCount--;
-    InputAck ack = outcome instanceof Outcome.Ok<byte[]> ok ? InputAck.decode(ok.value()) : null;
     if (header.sessionId() != 0 && (ack == null || ack.type() != InputAck.Type.ENDED)) {
       stream.lastSentSequence = Math.max(stream.lastSentSequence, header.sequence());
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Application;
+import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Outcome;
@@ -41,14 +42,7 @@ final class ScriptedCluster {
   final List<String> drainLosses = new ArrayList<>();
   final List<StopReason> stopReasons = new ArrayList<>();
   private final List<Script> scripts = new ArrayList<>();
-  DurableKind<long[], Long, Long> definition =
-      DurableKind.of(
-          "scripted",
-          Codecs.forType(long[].class),
-          () -> new long[1],
-          Codecs.LONG,
-          Codecs.LONG,
-          ScriptedActor::new);
+  DurableKind<long[], Long, Long> definition = createDefinition(Codecs.forType(long[].class));
   Application overrides = builder -> {};
   Script startScript = context -> {};
   Script reminderScript = context -> {};
@@ -91,6 +85,16 @@ final class ScriptedCluster {
       stopReasons.add(reason);
       stopScript.accept(context);
     }
+  }
+
+  private DurableKind<long[], Long, Long> createDefinition(Codec<long[]> stateCodec) {
+    return DurableKind.of(
+        "scripted", stateCodec, () -> new long[1], Codecs.LONG, Codecs.LONG, ScriptedActor::new);
+  }
+
+  /** Replaces {@link #definition}. */
+  void setStateCodec(Codec<long[]> stateCodec) {
+    definition = createDefinition(stateCodec);
   }
 
   SimulatedCluster start(ClusterBuilder clusterBuilder) {
