@@ -10,6 +10,7 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.DataPathProber;
@@ -101,7 +102,7 @@ public final class DataLoop implements Loop {
     actors =
         new ActorRuntime(context, identity, catalog, driver, router, directory, transfers, copies);
     inbound = actors.linkBatch;
-    progress = new ProgressReporter(nowNanos);
+    progress = new ProgressReporter(nowNanos, config.get(DataConfig.REQUEST_TIMEOUT));
   }
 
   @Override
@@ -209,6 +210,7 @@ public final class DataLoop implements Loop {
     }
     links.setTurnNanos(progress.getTurnNanos());
 
+    time.observeTurn(progress.getLastTurnNanos());
     prober.poll();
     router.poll();
     time.runDue(nowNanos);
@@ -231,6 +233,7 @@ public final class DataLoop implements Loop {
     deadline = Math.min(deadline, prober.getNextDeadlineNanos());
     deadline = Math.min(deadline, router.getNextDeadlineNanos());
     deadline = Math.min(deadline, transfers.getNextDeadlineNanos());
+    deadline = Math.min(deadline, actors.scheduler.getTimerDeadlineNanos());
     return Math.min(deadline, actors.getNextDeadlineNanos());
   }
 
@@ -271,6 +274,11 @@ public final class DataLoop implements Loop {
 
   public Copies getCopies() {
     return copies;
+  }
+
+  /** Returns the number of records that bulk work, such as a scan of the registry, has visited. */
+  public long getStepRecordCount() {
+    return time.getStepRecordCount();
   }
 
   public LinkCounters getLinkCounters() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProgressReporter {
   private static final long INTERVAL_NANOS = ExecutorDriver.PROGRESS_INTERVAL_NANOS;
-  private static final long LONG_TURN_NANOS = 400_000_000;
+  private static final long MIN_LONG_TURN_NANOS = 400_000_000;
   private static final long MAX_INPUT_DELAY_NANOS = 1_500_000_000;
 
   /**
@@ -34,6 +34,9 @@ final class ProgressReporter {
   /** A member that serves no name only has to install each view in time. */
   private static final long LONG_STARTING_TURN_NANOS = 1_000_000_000;
 
+  /** A request waits for up to two turns, so shorter ones leave it time for an answer. */
+  private final long turnLimitNanos;
+
   private long intervalStartNanos;
   private long turnStartNanos;
   private long turnNanos;
@@ -48,7 +51,8 @@ final class ProgressReporter {
   /** The excused time since the loop has last caught up with its input. */
   private long excusedDelayNanos;
 
-  ProgressReporter(long nowNanos) {
+  ProgressReporter(long nowNanos, long requestTimeoutNanos) {
+    turnLimitNanos = Math.max(MIN_LONG_TURN_NANOS, requestTimeoutNanos / 2);
     intervalStartNanos = nowNanos - INTERVAL_NANOS;
     turnStartNanos = nowNanos;
   }
@@ -73,6 +77,10 @@ final class ProgressReporter {
     isAdmissionClosed = isClosed;
   }
 
+  long getLastTurnNanos() {
+    return turnNanos;
+  }
+
   /** Returns the shorter of the last two turns, which one pause does not lengthen. */
   long getTurnNanos() {
     return Math.min(turnNanos, previousTurnNanos);
@@ -88,10 +96,8 @@ final class ProgressReporter {
     turnNanos = nowNanos - turnStartNanos - excusedTurnNanos;
     excusedDelayNanos = excusedTurnNanos + Math.min(excusedDelayNanos, inputDelayNanos);
     excusedTurnNanos = 0;
-    longTurnNanos +=
-        turnNanos >= (hasNothingToServe ? LONG_STARTING_TURN_NANOS : LONG_TURN_NANOS)
-            ? turnNanos
-            : 0;
+    long limitNanos = Math.max(turnLimitNanos, hasNothingToServe ? LONG_STARTING_TURN_NANOS : 0);
+    longTurnNanos += turnNanos >= limitNanos ? turnNanos : 0;
     turnStartNanos = nowNanos;
     if (nowNanos < getDeadlineNanos()) {
       return false;

@@ -21,8 +21,17 @@ public final class Timer extends Subscription {
   /** Whether a retry waits for it, so that a hand-over must not defer it. */
   final boolean isForRetry;
 
+  /** Whether the handler of a request has started it. */
+  private final boolean isForRequest;
+
   Timer(Scope scope, long periodNanos, Object callback) {
     super(scope);
+    Turn turn = scope.executor.turn;
+    isForRequest =
+        turn != null
+            && periodNanos == 0
+            && turn.getInput(turn.handledCount) instanceof Input.Message message
+            && message.isRequest();
     isForRetry = RetryTimers.isSchedulingIn(scope);
     this.periodNanos = periodNanos;
     this.callback = callback;
@@ -34,6 +43,11 @@ public final class Timer extends Subscription {
 
   public boolean isIdleTimer() {
     return periodNanos == 0 && callback instanceof StoreClaim.IdleTask;
+  }
+
+  /** Returns whether a caller or a write may wait for it, so that no overload must defer it. */
+  public boolean isAwaited() {
+    return callback instanceof StoreClaim.Task || ((isForRequest || isForRetry) && !isIdleTimer());
   }
 
   Timer startAt(long timeNanos) {

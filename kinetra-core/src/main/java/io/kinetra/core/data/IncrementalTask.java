@@ -4,14 +4,15 @@ import java.util.function.IntSupplier;
 
 /**
  * Work that grows with a node's actors or names, spread over turns of the data loop. Each turn runs
- * one step: parts of the work, until they add up to {@link #STEP_SIZE} records. Steps are counted
- * and not timed, so a replay repeats them. See journal/bounded-turns.md.
+ * one step: parts of the work, until they add up to {@link LoopTime#getStepSize} records. That
+ * follows the clock readings of the polls, so a replay repeats the steps. See
+ * journal/bounded-turns.md.
  */
 public final class IncrementalTask {
   /** What a part returns if no work is left. */
   public static final int COMPLETE = -1;
 
-  /** A step takes a few milliseconds if each record misses the cache several times. */
+  /** The largest step takes a few milliseconds if each record misses the cache several times. */
   public static final int STEP_SIZE = 2_048;
 
   private final LoopTime time;
@@ -41,13 +42,14 @@ public final class IncrementalTask {
   }
 
   private void runStep() {
-    for (int recordCount = 0; recordCount < STEP_SIZE; ) {
+    for (int recordCount = 0; recordCount < time.getStepSize(); ) {
       int partSize = part.getAsInt();
       if (partSize == COMPLETE) {
         isRunning = false;
         return;
       }
       recordCount += Math.max(1, partSize);
+      time.stepRecordCount += partSize;
     }
     time.defer(this::runStep);
   }

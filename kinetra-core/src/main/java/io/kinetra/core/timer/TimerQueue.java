@@ -56,7 +56,8 @@ public class TimerQueue {
    */
   public void runDue(long nowNanos) {
     long sequenceLimit = nextSequence;
-    for (int count = Math.min(deferredTasks.size(), MAX_BATCH_SIZE); count > 0; count--) {
+    int batchSize = getBatchSize();
+    for (int count = Math.min(deferredTasks.size(), batchSize); count > 0; count--) {
       deferredTasks.remove().run();
     }
     if (nowNanos < nextDeadlineNanos) {
@@ -64,7 +65,7 @@ public class TimerQueue {
     }
     advanceHorizon(nowNanos);
     for (int count = 0;
-        count < MAX_BATCH_SIZE
+        count < batchSize
             && nearTimers.getFirstDeadlineNanos() <= nowNanos
             && sequences[nearTimers.getFirstId()] < sequenceLimit;
         count++) {
@@ -75,6 +76,11 @@ public class TimerQueue {
 
   public long getNextDeadlineNanos(long nowNanos) {
     return deferredTasks.isEmpty() ? nextDeadlineNanos : nowNanos;
+  }
+
+  /** Returns the present limit, which is at most {@link #MAX_BATCH_SIZE}. */
+  protected int getBatchSize() {
+    return MAX_BATCH_SIZE;
   }
 
   private void cancel(int id, long sequence) {

@@ -35,7 +35,21 @@ final class CpuCosts {
   /** Installing a view, for each of its members, on each loop. */
   static final long VIEW_MEMBER_NANOS = 100;
 
+  /** One record of a data loop's bulk work, which misses the cache several times. */
+  static final long RECORD_NANOS = 1_000;
+
+  /** The work of a data loop, at full speed, after which its code is compiled. */
+  static final long WARM_UP_NANOS = 200_000_000;
+
+  /** How many times slower the interpreter is. */
+  private static final double COLD_FACTOR = 10;
+
   private CpuCosts() {}
+
+  /** Returns the cost factor of code that is compiled after {@code remainingNanos} of work. */
+  static double getColdFactor(long remainingNanos) {
+    return 1 + (COLD_FACTOR - 1) * remainingNanos / WARM_UP_NANOS;
+  }
 
   /** Returns the fixed cost of a pass that follows {@code idleNanos} without work. */
   static long getPassNanos(long idleNanos) {

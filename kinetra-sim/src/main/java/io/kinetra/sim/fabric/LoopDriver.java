@@ -1,5 +1,6 @@
 package io.kinetra.sim.fabric;
 
+import io.kinetra.core.DataLoop;
 import io.kinetra.core.LoopObserver;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
@@ -38,7 +39,18 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   private final ArrayDeque<Input<L>> priorityInputs = new ArrayDeque<>(4);
   private final ArrayDeque<Input<L>> inputs = new ArrayDeque<>(4);
   private final ReceiveQueue receiveBuffer = new ReceiveQueue();
+
+  /** Multiplies this loop's costs, beyond the factor of its node. */
+  double cpuFactor = 1;
+
+  /** How long each pass waits for a core that other programs have. */
+  long stallNanos;
+
+  /** The work after which this loop's code is compiled. */
+  long coldNanos;
+
   private @Nullable L loop;
+  private long stepRecordCount;
   private EventSink events = EventSink.NONE;
   private LoopObserver observer = LoopObserver.NONE;
   private long busyUntilNanos;
@@ -149,8 +161,13 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
     }
   }
 
+  double getCpuFactor() {
+    return node.getCpuFactor() * cpuFactor * CpuCosts.getColdFactor(coldNanos);
+  }
+
   void chargeCpu(long costNanos) {
-    long scaledNanos = Math.max(1, (long) (costNanos * node.getCpuFactor()));
+    long scaledNanos = Math.max(1, (long) (costNanos * getCpuFactor()));
+    coldNanos = Math.max(0, coldNanos - costNanos);
     busyUntilNanos = getProgressNanos() + scaledNanos;
     totalCpuNanos += scaledNanos;
   }
@@ -190,6 +207,7 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
     long passNanos = CpuCosts.getPassNanos(nowNanos - busyUntilNanos);
     CorePool cores = node.getMachine().cores();
     busyUntilNanos = Math.max(busyUntilNanos, cores.acquireCore(nowNanos));
+    busyUntilNanos += stallNanos;
     chargeCpu(passNanos);
     try {
       deliverInputs(target, localNanos, priorityInputs);
@@ -202,6 +220,7 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
       observer.onPoll(localNanos);
       target.poll(localNanos);
       observer.onPollComplete(localNanos, target);
+      chargeStepRecords(target);
       boolean hasBacklog = !inputs.isEmpty() || !receiveBuffer.isEmpty();
       scheduleNextPass(hasBacklog ? nowNanos : clock.toRunNanos(target.getNextDeadlineNanos()));
     } catch (RuntimeException e) {
@@ -210,6 +229,13 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
     cores.releaseCore(busyUntilNanos);
     if (channel == Channel.DATA) {
       node.afterApplicationCode();
+    }
+  }
+
+  private void chargeStepRecords(L target) {
+    if (target instanceof DataLoop data && data.getStepRecordCount() > stepRecordCount) {
+      chargeCpu((data.getStepRecordCount() - stepRecordCount) * CpuCosts.RECORD_NANOS);
+      stepRecordCount = data.getStepRecordCount();
     }
   }
 

@@ -65,7 +65,7 @@ final class SimulatedExecutors implements ExecutorDriver {
   void spendCpu(long nanos) {
     if (runningTurn != null) {
       spentNanos += nanos;
-      runningTurn.extraNanos += (long) (nanos * node.getCpuFactor());
+      runningTurn.extraNanos += (long) (nanos * dataLoop.getCpuFactor());
     }
   }
 

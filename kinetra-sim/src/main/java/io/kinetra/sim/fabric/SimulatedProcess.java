@@ -112,6 +112,20 @@ public final class SimulatedProcess {
     getExecutors().spendCpu(nanos);
   }
 
+  /**
+   * Slows the data loop and its actors, but not the control loop: their work takes {@code factor}
+   * times as long, and each pass first waits {@code stallNanos} for a core.
+   */
+  public void slowDataLoop(double factor, long stallNanos) {
+    data.cpuFactor = factor;
+    data.stallNanos = stallNanos;
+  }
+
+  /** Makes the data loop as slow as interpreted code, from which it recovers as it works. */
+  public void discardCompiledCode() {
+    data.coldNanos = CpuCosts.WARM_UP_NANOS;
+  }
+
   /** Passes {@code command} to the control loop's next pass. */
   public void sendCommand(ControlCommand command) {
     submitCommand(node.getNowNanos(), command);

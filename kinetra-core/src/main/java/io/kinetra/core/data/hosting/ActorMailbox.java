@@ -53,6 +53,12 @@ final class ActorMailbox extends Mailbox {
   /** What requests get while the actor holds only one-way messages. */
   Outcome.@Nullable Refused<?> requestRefusal;
 
+  /** While it is in a run queue: the queue of the timer that caused that, if any. */
+  @Nullable TimerRunQueue timerOrigin;
+
+  /** The turns between that timer's expiry and this mailbox's turn. */
+  int timerDepth;
+
   /** When this mailbox entered its run queue. */
   long readyNanos;
 

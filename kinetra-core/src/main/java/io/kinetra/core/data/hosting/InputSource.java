@@ -2,6 +2,7 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +21,29 @@ abstract class InputSource implements Cancellable {
   InputSource(@Nullable HostedActor owner) {
     this.owner = owner;
     if (owner != null) {
-      next = owner.firstSource;
-      if (next != null) {
-        next.previous = this;
-      }
-      owner.firstSource = this;
+      insertAfter(owner, ArmedTimer.findLatestDue(owner));
+    }
+  }
+
+  /** Makes this source the first of its list. */
+  final void moveToFront() {
+    if (previous != null) {
+      removeFromOwner();
+      insertAfter(Objects.requireNonNull(owner), null);
+    }
+  }
+
+  private void insertAfter(HostedActor actor, @Nullable InputSource predecessor) {
+    previous = predecessor;
+    if (predecessor == null) {
+      next = actor.firstSource;
+      actor.firstSource = this;
+    } else {
+      next = predecessor.next;
+      predecessor.next = this;
+    }
+    if (next != null) {
+      next.previous = this;
     }
   }
 

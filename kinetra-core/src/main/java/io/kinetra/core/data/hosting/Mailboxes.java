@@ -37,6 +37,8 @@ final class Mailboxes extends DataComponent {
   /** The size of all the actors' inputs that were ever released. */
   long releasedBytes;
 
+  long releasedCount;
+
   /** The part of {@link #byteCount} that is restored states. */
   long storeResultBytes;
 
@@ -133,6 +135,7 @@ final class Mailboxes extends DataComponent {
     byteCount -= input.size;
     storeResultBytes -= countStoreResultBytes(input);
     releasedBytes += input.size;
+    releasedCount++;
     actor.hostedKind.queuedCount--;
   }
 

@@ -1,7 +1,6 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.ActorRef;
-import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartFailedException;
@@ -15,7 +14,6 @@ import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.actor.StateExport;
 import io.kinetra.core.actor.StateTypes;
 import io.kinetra.core.actor.StoreClaim;
-import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.CanonicalBytes;
@@ -46,35 +44,6 @@ import org.jspecify.annotations.Nullable;
  * scheduler has checked against a clock reading that followed them.
  */
 final class OutputDispatcher extends DataComponent {
-  private static final long IDLE_RETRY_NANOS = 2_000_000_000;
-
-  /** One expiry of an application's timer. */
-  private final class ArmedTimer extends InputSource implements Runnable {
-    private final Timer timer;
-    private Cancellable entry;
-
-    ArmedTimer(@Nullable HostedActor owner, Output.StartTimer start) {
-      super(owner);
-      timer = start.timer();
-      entry = time.scheduleAt(start.dueNanos(), this);
-    }
-
-    @Override
-    public void run() {
-      if (timer.isIdleTimer() && claimChecks.areSavesInDoubt()) {
-        entry = time.scheduleAfter(IDLE_RETRY_NANOS, this);
-        return;
-      }
-      removeFromOwner();
-      mailboxes.add(owner, new Input.Expiry(timer));
-    }
-
-    @Override
-    void releaseResources() {
-      entry.cancel();
-    }
-  }
-
   /** An actor's call, which goes on after the actor's end, but without its callback. */
   private final class PendingCall extends InputSource implements Consumer<Call<?>> {
     private final Call<?> call;
@@ -97,6 +66,7 @@ final class OutputDispatcher extends DataComponent {
   }
 
   final DurationHistogram requestLatencies = new DurationHistogram();
+  final ActorTimers timers;
 
   /** Why the router last refused a one-way message whose source was the node. */
   Refusal lastNodeRefusal = Refusal.UNAVAILABLE;
@@ -113,7 +83,6 @@ final class OutputDispatcher extends DataComponent {
   private final Effects effects;
   private final Replicas replicas;
   private final FencedStores stores;
-  private final ClaimChecks claimChecks;
   private final Inheritances inheritances;
   private final Watches watches;
   private final Subscriptions subscriptions;
@@ -129,7 +98,7 @@ final class OutputDispatcher extends DataComponent {
     requestTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
     this.runtime = runtime;
     router = runtime.router;
-    claimChecks = runtime.claimChecks;
+    timers = new ActorTimers(context, runtime.mailboxes, runtime.claimChecks);
     stores = runtime.catalog.fencedStores;
     nodeRequests = router.getNodeRequests();
     responder = router.getResponder();
@@ -165,7 +134,7 @@ final class OutputDispatcher extends DataComponent {
       startCall(source, call, canSend);
     } else if (output instanceof Output.StartTimer start) {
       if (source == null || !source.isEnded()) {
-        start.timer().setRegistration(new ArmedTimer(source, start));
+        timers.startTimer(source, start);
       }
     } else {
       releaseRareOutput(source, output, canSend);
@@ -218,6 +187,7 @@ final class OutputDispatcher extends DataComponent {
                 placement.starts.takeFlags(source))
             : Refusal.UNAVAILABLE;
     observe(source, tell.target());
+    timers.observeTell();
     if (refusal == null) {
       return true;
     }

@@ -5,13 +5,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares handler time equally between the run queues that have work (start-time fair queuing). Each
- * kind has a queue for each order of magnitude of handler time, once for actors that a caller or a
- * move waits for and once for the others. So ten thousand slow actors, or the targets of a
- * broadcast, together delay another actor by about one turn.
+ * kind has three queues for each order of magnitude of handler time: for actors that a caller or a
+ * move waits for, for those with work from a timer, and for the others. So ten thousand slow
+ * actors, or the targets of a broadcast, together delay another actor by about one turn.
  */
 final class RunQueues {
   private static final int COST_CLASS_COUNT = 5;
-  static final int QUEUES_PER_KIND = 2 * COST_CLASS_COUNT;
+  static final int QUEUES_PER_KIND = 3 * COST_CLASS_COUNT;
+
+  /** A longer chain of messages no longer counts as its timer's work, because it may never end. */
+  private static final int MAX_TIMER_DEPTH = 3;
 
   static final int FAST_LIMIT_NANOS = 4_000;
   private static final int CLASS_RATIO = 8;
@@ -23,10 +26,16 @@ final class RunQueues {
 
   final InputBatch serialBatch;
   final InputBatch parallelBatch;
+
+  /** The queue whose timers have last joined a batch in this poll, if any. */
+  @Nullable TimerRunQueue batchTimerOrigin;
+
   private final long slowNanos;
   private final ObjectArrayList<RunQueue> activeQueues = new ObjectArrayList<>();
   private long virtualNanos;
   private int mailboxCount;
+  private @Nullable TimerRunQueue timerOrigin;
+  private int timerDepth;
 
   RunQueues(long slowNanos) {
     this.slowNanos = slowNanos;
@@ -60,33 +69,66 @@ final class RunQueues {
     return mailboxCount;
   }
 
-  /** Returns the queue that {@code actor} would join now. */
+  /** Returns the queue that {@code actor} would join now, unless its work is from a timer. */
   RunQueue getQueue(HostedActor actor, boolean isAwaited) {
-    int costNanos = actor.getCostNanos();
-    int costClass;
-    if (costNanos >= slowNanos) {
-      costClass = costNanos < slowNanos * CLASS_RATIO ? 3 : 4;
-    } else {
-      costClass =
-          costNanos < FAST_LIMIT_NANOS ? 0 : costNanos < FAST_LIMIT_NANOS * CLASS_RATIO ? 1 : 2;
-    }
+    int costClass = getCostClass(actor);
     int index = 2 * costClass + (isAwaited ? 1 : 0);
     RunQueue queue = actor.hostedKind.queues[index];
     if (queue == null) {
-      queue =
-          new RunQueue(
-              costClass == 0
-                  ? RunQueue.Speed.FAST
-                  : costClass < 3 ? RunQueue.Speed.MEDIUM : RunQueue.Speed.SLOW,
-              slowNanos,
-              actor.hostedKind.isParallel);
+      queue = new RunQueue(getSpeed(costClass), slowNanos, actor.hostedKind.isParallel);
       actor.hostedKind.queues[index] = queue;
     }
     return queue;
   }
 
+  TimerRunQueue getTimerQueue(HostedActor actor) {
+    int costClass = getCostClass(actor);
+    int index = 2 * COST_CLASS_COUNT + costClass;
+    RunQueue queue = actor.hostedKind.queues[index];
+    if (queue == null) {
+      queue = new TimerRunQueue(getSpeed(costClass), slowNanos, getQueue(actor, false));
+      actor.hostedKind.queues[index] = queue;
+    }
+    return (TimerRunQueue) queue;
+  }
+
+  private int getCostClass(HostedActor actor) {
+    int costNanos = actor.getCostNanos();
+    if (costNanos >= slowNanos) {
+      return costNanos < slowNanos * CLASS_RATIO ? 3 : 4;
+    }
+    return costNanos < FAST_LIMIT_NANOS ? 0 : costNanos < FAST_LIMIT_NANOS * CLASS_RATIO ? 1 : 2;
+  }
+
+  private static RunQueue.Speed getSpeed(int costClass) {
+    return costClass == 0
+        ? RunQueue.Speed.FAST
+        : costClass < 3 ? RunQueue.Speed.MEDIUM : RunQueue.Speed.SLOW;
+  }
+
+  /**
+   * Counts the mailboxes that become runnable from now on as work from a timer of {@code origin},
+   * which has expired {@code depth} turns earlier, or as other work if that is null.
+   */
+  void setTimerOrigin(@Nullable TimerRunQueue origin, int depth) {
+    timerOrigin = depth <= MAX_TIMER_DEPTH ? origin : null;
+    timerDepth = depth;
+  }
+
+  boolean isRunningTimerWork() {
+    return timerOrigin != null;
+  }
+
   void add(ActorMailbox mailbox, long nowNanos) {
-    RunQueue queue = getQueue(mailbox.actor, mailbox.isFirstAwaited());
+    boolean isAwaited = mailbox.isFirstAwaited();
+    TimerRunQueue origin = isAwaited ? null : timerOrigin;
+    RunQueue queue =
+        origin == null ? getQueue(mailbox.actor, isAwaited) : getTimerQueue(mailbox.actor);
+    mailbox.timerOrigin = origin;
+    if (origin != null) {
+      origin.pendingMailboxCount++;
+      mailbox.timerDepth = timerDepth;
+    }
     if (queue.count == 0) {
       activeQueues.add(queue);
     }
@@ -140,6 +182,9 @@ final class RunQueues {
     }
     ActorMailbox mailbox = queue.getFirst();
     mailbox.isQueued = false;
+    if (mailbox.timerOrigin != null) {
+      mailbox.timerOrigin.pendingMailboxCount--;
+    }
     queue.removeFirst();
     return mailbox;
   }

@@ -22,6 +22,15 @@ public final class Scheduler extends DataComponent {
   /** The share of that time for handlers that are not fast. */
   private static final long MEDIUM_BUDGET_NANOS = 400_000;
 
+  /**
+   * The time per poll after which no further timer of an actor is released. A loop reads its input
+   * for up to 3 ms between two polls, so timers get the rest of the time, and at least a quarter.
+   */
+  private static final long TIMER_BUDGET_NANOS = 1_000_000;
+
+  /** Bounds a poll whose timers take no handler time, such as those of suspended actors. */
+  private static final int MAX_TIMER_WINDOW_COUNT = 256;
+
   /** The waiting work from which handlers of medium speed go to workers. */
   private static final long BACKLOG_NANOS = 500_000;
 
@@ -37,6 +46,7 @@ public final class Scheduler extends DataComponent {
   final ThreadAffinity affinity;
   private final Mailboxes mailboxes;
   private final RunQueues runQueues;
+  private final ActorTimers timers;
   private final Admission admission;
   private final ActorPrefetcher prefetcher;
   private final HandlerBacklog backlog;
@@ -54,6 +64,7 @@ public final class Scheduler extends DataComponent {
     super(context);
     mailboxes = runtime.mailboxes;
     runQueues = mailboxes.runQueues;
+    timers = runtime.outputs.timers;
     admission = runtime.admission;
     prefetcher = runtime.prefetcher;
     backlog = runtime.handlerBacklog;
@@ -70,6 +81,15 @@ public final class Scheduler extends DataComponent {
 
   /** Returns whether {@link #poll} has something to run. */
   public boolean hasWork() {
+    return hasRunnableInput() || timers.canReleaseTimers();
+  }
+
+  /** Returns when a due timer that waits for the {@link TimerThrottle} may run. */
+  public long getTimerDeadlineNanos() {
+    return timers.getNextDeadlineNanos();
+  }
+
+  private boolean hasRunnableInput() {
     return (affinity.hasSerialThread && mailboxes.nodeMailbox.getCount() > 0)
         || selectQueue(false) != null;
   }
@@ -93,14 +113,37 @@ public final class Scheduler extends DataComponent {
     owedNanos =
         Math.min(backlog.startPoll(time.getNowNanos(), mailboxes.releasedBytes), POLL_BUDGET_NANOS);
     runNodeCallbacks(POLL_BUDGET_NANOS);
-    boolean hasBudget = true;
-    for (int round = 0; round < MAX_ROUND_COUNT && hasBudget && hasWork(); round++) {
-      hasBudget = runTurns(false);
-      runNodeCallbacks(POLL_BUDGET_NANOS);
-    }
+    runTurnsAndTimers();
     links.setHandlerDelay(
         backlog.finishPoll(
             inline.spentNanos, runQueues.getMailboxCount(), mailboxes.getByteCount()));
+  }
+
+  private void runTurnsAndTimers() {
+    timers.throttle.poll();
+    boolean hasTimers = timers.canReleaseTimers();
+    long startNanos = inline.spentNanos;
+    for (int count = 0; count < MAX_TIMER_WINDOW_COUNT; count++) {
+      timers.releaseTimers();
+      if (!runRounds()
+          || inline.spentNanos - startNanos >= TIMER_BUDGET_NANOS
+          || !timers.canReleaseTimers()) {
+        break;
+      }
+    }
+    runQueues.batchTimerOrigin = null;
+    timers.throttle.addTime(hasTimers ? inline.spentNanos - startNanos : 0);
+    time.setTimerDelayNanos(timers.computeDelayNanos());
+  }
+
+  /** Returns false if the poll must end. */
+  private boolean runRounds() {
+    boolean hasBudget = true;
+    for (int round = 0; round < MAX_ROUND_COUNT && hasBudget && hasRunnableInput(); round++) {
+      hasBudget = runTurns(false);
+      runNodeCallbacks(POLL_BUDGET_NANOS);
+    }
+    return hasBudget;
   }
 
   /**
@@ -142,6 +185,7 @@ public final class Scheduler extends DataComponent {
 
   /** Treats the turn that kept the loop's previous thread as a worker's. */
   public void handleTakeover() {
+    runQueues.setTimerOrigin(null, 0);
     affinity.hasSerialThread &= inline.handleTakeover(workers).hostedKind.isParallel;
     nodeBatch.flush();
   }
@@ -218,6 +262,7 @@ public final class Scheduler extends DataComponent {
   /** Gives each input of {@code batch} a turn. What one quantum leaves over waits in mailboxes. */
   private void runBatch(InputBatch batch) {
     long startNanos = inline.spentNanos;
+    runQueues.setTimerOrigin(runQueues.batchTimerOrigin, 1);
     for (int index = 0, count = batch.count; index < count; index++) {
       prefetchQueue(batch);
       HostedActor actor = batch.getActor(0);
@@ -231,6 +276,7 @@ public final class Scheduler extends DataComponent {
         inline.runTurn(actor, actor.hostedKind.getFastQueue(input));
       }
     }
+    runQueues.setTimerOrigin(null, 0);
     runQueues.chargeTime(batch, inline.spentNanos - startNanos);
   }
 
@@ -238,7 +284,9 @@ public final class Scheduler extends DataComponent {
     prefetchQueue(queue);
     ActorMailbox mailbox = runQueues.removeFirst(queue);
     if (!inline.blockingTurns.tryDefer(mailbox) && filler.tryFillTurn(mailbox, inline.turn)) {
+      runQueues.setTimerOrigin(mailbox.timerOrigin, mailbox.timerDepth + 1);
       runQueues.chargeTime(queue, inline.runTurn(mailbox.actor, queue));
+      runQueues.setTimerOrigin(null, 0);
     }
   }
 

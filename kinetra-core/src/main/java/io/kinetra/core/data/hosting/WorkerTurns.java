@@ -94,7 +94,10 @@ final class WorkerTurns {
       if (assignment.queue() != null) {
         assignment.queue().observeTurn(turn.getHandlerNanos(), turn.handledCount);
       }
-      completer.completeTurn(assignment.mailbox().actor, turn);
+      ActorMailbox mailbox = assignment.mailbox();
+      runQueues.setTimerOrigin(mailbox.timerOrigin, mailbox.timerDepth + 1);
+      completer.completeTurn(mailbox.actor, turn);
+      runQueues.setTimerOrigin(null, 0);
       spareTurns.add(turn);
     }
   }

@@ -189,6 +189,16 @@ public final class LinkLayer implements Loop {
     return table.isShedding(table.getState().selfSlot());
   }
 
+  /** Returns whether input queues in front of this node, or of its machine's routers. */
+  public boolean isInputQueued() {
+    return table.backlog.node.isQueued(table.nowNanos) || selector.isLocalRouterQueued();
+  }
+
+  /** Returns whether datagrams queue between this node and all other machines. */
+  public boolean isNetworkQueued() {
+    return table.backlog.network.isQueued(table.nowNanos);
+  }
+
   /** Returns whether this node admits under 1% of the requests, so that they are not its load. */
   public boolean isAdmissionClosed() {
     return table.backlog.node.share.getLevel(table.nowNanos) >= AdmitShare.CLOSED_LEVEL;

@@ -154,6 +154,20 @@ final class RouterSelector {
         : table.nowNanos < ownMachineBehindEndNanos;
   }
 
+  /** Returns whether a router on this machine limits what it forwards because its input queues. */
+  boolean isLocalRouterQueued() {
+    for (int router : localRouters) {
+      Link link = table.findLink(router);
+      if (link != null
+          && link.peerNetworkShare != null
+          && link.peerNetworkShare.getLevel(table.nowNanos) > 0
+          && table.getPeerLevel(router) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Passes each trunk that has lately been chosen to {@code action}. */
   void forEachTrunk(Consumer<Link> action) {
     for (int router : remoteRouters) {

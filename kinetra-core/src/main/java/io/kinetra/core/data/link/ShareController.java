@@ -58,6 +58,11 @@ final class ShareController {
     return lastDelayNanos;
   }
 
+  /** Returns whether the delay exceeds the target, or the share has yet to recover from that. */
+  boolean isQueued(long nowNanos) {
+    return lastDelayNanos > TARGET_NANOS || share.getLevel(nowNanos) > 0;
+  }
+
   void addDelay(long nowNanos, long delayNanos) {
     minDelayNanos = Math.min(minDelayNanos, delayNanos);
     if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {

@@ -97,7 +97,9 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     proposalBudget = new MoveBudget(PROPOSALS_PER_MOVE * moveRate, lastRoundNanos);
     mover = new Mover(context, outbound, hosts, tracker, moveBudget);
     meter = new LoadMeter(lastRoundNanos);
-    saturation = new SaturationMeter(hasWaitingTurn, lastRoundNanos);
+    saturation =
+        new SaturationMeter(
+            () -> hasWaitingTurn.getAsBoolean() || time.getTimerDelayNanos() > 0, lastRoundNanos);
     exchange = new LoadExchange(context, random);
     balancer = new LoadBalancer(meter, exchange);
     colocation =
