@@ -375,16 +375,19 @@ final class OutboxSender {
 
   /** Returns whether {@code ack} may run {@code onDeliveryFailure}. */
   private static boolean isFailure(OutboxStream stream, @Nullable InputAck ack) {
-    return ack != null && !stream.messages.isEmpty()
+    return ack != null
+        && !stream.messages.isEmpty()
         && (ack.type() == InputAck.Type.ENDED
-            || (ack.type() == InputAck.Type.DECIDED && ack.outcome().type() != InputOutcome.Type.APPLIED));
+            || (ack.type() == InputAck.Type.DECIDED
+                && ack.outcome().type() != InputOutcome.Type.APPLIED));
   }
 
   private int countStreams() {
     return state.getOutbox().getStreams().size();
   }
 
-  private void handleOutcome(OutboxStream stream, InputHeader header, Outcome<byte[]> outcome, @Nullable InputAck ack) {
+  private void handleOutcome(
+      OutboxStream stream, InputHeader header, Outcome<byte[]> outcome, @Nullable InputAck ack) {
     if (isEnded) {
       return; // An earlier outcome of this step has finished the stop.
     }
