@@ -136,6 +136,20 @@ class LinkRecoveryTest {
     assertThat(network.getNode(1).messages).containsExactly(new byte[] {2}, new byte[] {3});
   }
 
+  /** Two machines of 30 members cannot reach each other, and a third has one member. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void triesARelayOnAThirdMachineFirst(long seed) {
+    int machineSize = LinkNetwork.NODES_PER_MACHINE;
+    LinkNetwork network = new LinkNetwork(seed, 2 * machineSize + 1);
+    network.dropRule = (from, to, length) -> from / machineSize + to / machineSize == 1;
+
+    network.getNode(0).sendMessage(machineSize, new byte[1]);
+    network.runFor(3 * SECOND);
+
+    assertThat(network.getNode(machineSize).messages).hasSize(1);
+  }
+
   @Test
   void keepsItsRelayUntilTheDirectPathIsTimely() {
     LinkNetwork network = new LinkNetwork(1, 3);
