@@ -25,8 +25,8 @@ public final class TransferQueue extends DataComponent {
   /** The number of moved shards from which every member counts as a sender, as after a split. */
   private static final int MASS_MOVE_COUNT = ShardTable.SHARD_COUNT / 4;
 
-  /** A mass move gets half the rate, because denials, bounces and snapshots share its links. */
-  private static final int MASS_MOVE_WEIGHT = 2;
+  /** A mass join gets half the rate, because denials, bounces and snapshots share its links. */
+  private static final int MASS_JOIN_WEIGHT = 2;
 
   /** The senders of a mass move start within the time that this takes at the paced rate. */
   private static final long START_SPREAD_BYTES = 12 * 1024;
@@ -86,9 +86,10 @@ public final class TransferQueue extends DataComponent {
     int movedCount = cluster.getShards().listMovedShards(previous).length;
     int memberCount = cluster.getView().getMemberCount();
     boolean isMassMove = movedCount >= MASS_MOVE_COUNT;
+    boolean isMassJoin = memberCount >= previous.getView().getMemberCount();
     senderCount =
         isMassMove
-            ? MASS_MOVE_WEIGHT * memberCount
+            ? (isMassJoin ? MASS_JOIN_WEIGHT : 1) * memberCount
             : Math.min(memberCount, (isEmpty() && !isScanning ? 1 : senderCount) + movedCount);
     if (isMassMove && previous.getView().getMemberCount() > 0) {
       staggerStart();
