@@ -45,14 +45,20 @@ public final class DataSender {
     return isAdmitted;
   }
 
-  /** Queues a new message to a name if the link has room for it, whatever the admit share is. */
-  public boolean trySendBeyondShare(int slot, Envelope envelope) {
+  /**
+   * Like {@link #trySendRequest}, but a creation needs only room in the link, and another request
+   * gets the larger admit share of one-way messages.
+   */
+  public boolean trySendWithPriority(int slot, Envelope envelope) {
     int length = encode(envelope);
-    boolean hasCapacity = links.hasCapacity(slot, length);
-    if (hasCapacity) {
+    boolean isAdmitted =
+        envelope.type() == DataMessageType.CREATE
+            ? links.hasCapacity(slot, length)
+            : links.tryAdmitOneWay(slot, length);
+    if (isAdmitted) {
       links.send(slot, writer.getBuffer(), 0, length);
     }
-    return hasCapacity;
+    return isAdmitted;
   }
 
   /**

@@ -242,6 +242,28 @@ class AnchorTest {
     }
   }
 
+  /** The first two players run elsewhere already, so their claims are denied. */
+  @Test
+  void claimsTheNamesOfARestartedAnchorWithoutAskingTheirPrimaries() {
+    try (SimulatedCluster cluster = createBuilder(6).start()) {
+      ActorRef<Command, Long> match = ledger.onDemandKind.getRef("match");
+      List<ActorRef<Command, Long>> players = listRefs(playerKind, "match/", 12);
+      ledger.startScripts.put(
+          "match", context -> players.forEach(player -> context.tell(player, new Append(1))));
+      cluster.crash(5).runFor(Duration.ofSeconds(6));
+      players.subList(0, 2).forEach(ref -> getValue(cluster.create(1, ref, Placement.LOCAL)));
+
+      getValue(cluster.create(0, match, Placement.LOCAL));
+      cluster.runFor(Duration.ofMillis(50));
+
+      players.forEach(player -> assertThat(ledger.getAppendedValues(player)).containsExactly(1L));
+      // One by this node for each claim, and two more for each denied one.
+      assertThat(cluster.getProcess(0).getDataLoop().getStatus().routing().bounceCount())
+          .isLessThanOrEqualTo(players.size() + 4);
+      assertHost(cluster, players.subList(2, 12), 0);
+    }
+  }
+
   @Test
   void holdsTheMessagesOfTheAnchorsNodeUntilItHasClaimedTheName() {
     try (SimulatedCluster cluster = createBuilder(6).start()) {

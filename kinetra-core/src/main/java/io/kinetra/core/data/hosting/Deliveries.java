@@ -220,7 +220,7 @@ public final class Deliveries extends DataComponent {
   private @Nullable Refusal handleUnhosted(Delivery message, boolean mustWait) {
     Envelope envelope = message.envelope;
     Resolution resolution = directory.resolve(envelope.key());
-    if (envelope.hasFlag(Envelope.NAME_FREE)
+    if ((envelope.hasFlag(Envelope.NAME_FREE) || isLostWithAnchor(envelope, resolution))
         && !mustWait
         && !isPrimary(envelope)
         && !cluster.isDraining()
@@ -251,6 +251,23 @@ public final class Deliveries extends DataComponent {
         envelope.attempt() == 0 && kinds.hasAnchorFunction(key) ? kinds.findAnchor(key) : null;
     int slot = root == null ? -1 : directory.resolve(root.key()).slot();
     return slot < 0 || slot == cluster.getSelfSlot() || cluster.isUnresponsive(slot) ? -1 : slot;
+  }
+
+  /**
+   * Returns whether to claim a name without asking its primary first, because its anchor has just
+   * restarted here. That halves the messages of the restart. If the claim is denied, the next
+   * attempt goes on to the primary, so nothing is refused on this guess.
+   */
+  private boolean isLostWithAnchor(Envelope envelope, Resolution resolution) {
+    ActorKey key = envelope.key();
+    return envelope.attempt() == 0
+        && resolution.slot() < 0
+        && envelope.type() != DataMessageType.CREATE
+        && kinds.hasAnchorFunction(key)
+        && !kinds.getKind(key).isReplicated
+        && placer.hasRestartedHere(kinds.findAnchor(key))
+        && !starts.isFull()
+        && checkStart(envelope) == null;
   }
 
   /** Starts a free name of an own shard here or elsewhere; returns null, or why it did not. */

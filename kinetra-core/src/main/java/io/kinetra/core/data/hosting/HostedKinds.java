@@ -200,7 +200,7 @@ final class HostedKinds implements ActorHost, AnchorSource {
     effects.finalWrites.isRetaining = isRetaining;
   }
 
-  private HostedKind getKind(ActorKey key) {
+  HostedKind getKind(ActorKey key) {
     return Objects.requireNonNull(kindsById.get(key.getKindId()));
   }
 }

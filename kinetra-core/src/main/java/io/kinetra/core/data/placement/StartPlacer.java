@@ -95,9 +95,7 @@ public final class StartPlacer extends DataComponent {
 
   /** Returns {@link Envelope#NEAR_CALLER} if the next message of {@code sender} has it, or 0. */
   public int takeFlags(@Nullable PlacedActor sender) {
-    if (sender == null
-        || sender.getFencingToken() < firstRestartToken
-        || time.getNowNanos() >= getFailoverNanos() + RESTART_PERIOD_NANOS) {
+    if (sender == null || !hasRestarted(sender)) {
       return 0;
     }
     Traffic traffic = tracker.track(sender, time.getNowNanos());
@@ -106,6 +104,17 @@ public final class StartPlacer extends DataComponent {
     }
     traffic.nearMessageCount++;
     return Envelope.NEAR_CALLER;
+  }
+
+  /** Returns whether {@code anchor} runs on this node, and has started in the present failover. */
+  public boolean hasRestartedHere(@Nullable ActorRef<?, ?> anchor) {
+    PlacedActor actor = anchor == null ? null : registrar.find(anchor.key());
+    return actor != null && actor.isRunning() && !actor.isInTransit() && hasRestarted(actor);
+  }
+
+  private boolean hasRestarted(PlacedActor actor) {
+    return actor.getFencingToken() >= firstRestartToken
+        && time.getNowNanos() < getFailoverNanos() + RESTART_PERIOD_NANOS;
   }
 
   void handleView(ShardTable previous) {

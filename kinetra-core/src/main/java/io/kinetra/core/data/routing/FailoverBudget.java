@@ -7,18 +7,21 @@ import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits the requests for the names of removed members beyond the admit share, at a fixed rate for
- * each target. Such a name restarts only on a message, so at the share of a shedding member the
- * last one would wait for many seconds. See journal/failover-time.md.
+ * Gives priority to the calls for the names of removed members, up to a rate for each target. Such
+ * a name restarts only on a message, so at the admit share of a shedding member the last one would
+ * wait for many seconds. See journal/failover-time.md.
  */
 final class FailoverBudget extends DataComponent {
-  /** The requests per second that all members together may add to the load of one target. */
-  private static final int REQUESTS_PER_SECOND = 2_000;
+  /** The creations per second that all members together may add to the load of one target. */
+  private static final int CREATION_RATE = 2_000;
+
+  /** The same for other calls, which go on after their names have restarted. */
+  private static final int CALL_RATE = 1_000;
 
   /** The time for which an unused rate accumulates. */
   private static final long BURST_NANOS = 1_000_000_000;
@@ -29,8 +32,9 @@ final class FailoverBudget extends DataComponent {
   /** The shards whose primaries have been removed in the present failover. */
   private final BitSet orphanedShards = new BitSet(0);
 
-  /** For each target, the time by which the admitted requests would have left at the rate. */
-  private long[] pacedNanos = new long[0];
+  // For each target, the time by which the calls with priority would have left at their rate.
+  private final Int2LongOpenHashMap creationPacedNanos = new Int2LongOpenHashMap(0);
+  private final Int2LongOpenHashMap callPacedNanos = new Int2LongOpenHashMap(0);
 
   private long endNanos = Long.MIN_VALUE;
 
@@ -55,8 +59,8 @@ final class FailoverBudget extends DataComponent {
     }
   }
 
-  /** Returns whether {@code envelope}, which the admit share has refused, may be sent anyway. */
-  boolean tryAdmit(int slot, Envelope envelope, @Nullable AnchorSource anchors) {
+  /** Returns whether {@code envelope}, which the admit share has refused, has priority. */
+  boolean tryTakePriority(int slot, Envelope envelope, @Nullable AnchorSource anchors) {
     long nowNanos = time.getNowNanos();
     if (nowNanos >= endNanos
         || envelope.type() == DataMessageType.TELL
@@ -64,16 +68,15 @@ final class FailoverBudget extends DataComponent {
         || !isFailingOver(envelope, anchors)) {
       return false;
     }
-    if (slot >= pacedNanos.length) {
-      int oldLength = pacedNanos.length;
-      pacedNanos = Arrays.copyOf(pacedNanos, Math.max(slot + 1, cluster.getView().getSlotCount()));
-      Arrays.fill(pacedNanos, oldLength, pacedNanos.length, Long.MIN_VALUE);
-    }
-    if (pacedNanos[slot] > nowNanos) {
+    boolean isCreation = envelope.type() == DataMessageType.CREATE;
+    Int2LongOpenHashMap pacedNanosBySlot = isCreation ? creationPacedNanos : callPacedNanos;
+    long pacedNanos = pacedNanosBySlot.getOrDefault(slot, Long.MIN_VALUE);
+    if (pacedNanos > nowNanos) {
       return false;
     }
-    long intervalNanos = 1_000_000_000L * cluster.getView().getMemberCount() / REQUESTS_PER_SECOND;
-    pacedNanos[slot] = Math.max(pacedNanos[slot], nowNanos - BURST_NANOS) + intervalNanos;
+    long intervalNanos =
+        1_000_000_000L * cluster.getView().getMemberCount() / (isCreation ? CREATION_RATE : CALL_RATE);
+    pacedNanosBySlot.put(slot, Math.max(pacedNanos, nowNanos - BURST_NANOS) + intervalNanos);
     return true;
   }
 

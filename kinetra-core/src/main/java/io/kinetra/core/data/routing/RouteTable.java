@@ -155,14 +155,14 @@ final class RouteTable extends DataComponent {
   /**
    * Returns the slot for the next message, or {@code ~slot} of a node that must be flushed first.
    */
-  int selectSlot(ActorKey key, long id, boolean isCreation) {
+  int selectSlot(ActorKey key, long id, boolean isCreation, int callerFlags) {
     isRouteUnused = false;
     int cached = cache.findSlot(key, id);
     if (cached >= 0) {
       return mustReplaceRoute(key, cached) ? ~cached : cached;
     }
     if (hasAnchorFunction(key)) {
-      return addTentativeRoute(key, isCreation);
+      return addTentativeRoute(key, isCreation, (callerFlags & Envelope.NEAR_CALLER) != 0);
     }
     int shard = ShardTable.getShard(key);
     int target = defaults.selectSlot(shard);
@@ -199,10 +199,10 @@ final class RouteTable extends DataComponent {
     return anchors != null && anchors.hasAnchorFunction(key);
   }
 
-  private int addTentativeRoute(ActorKey key, boolean isCreation) {
+  private int addTentativeRoute(ActorKey key, boolean isCreation, boolean isNearCaller) {
     // The name of a creation is probably free, which only its primary can tell.
-    int slot = isCreation ? -1 : predictHost(key);
-    if (slot >= 0 && !isLeaving(slot) && !defaults.isBehind(slot)) {
+    int slot = isCreation ? -1 : predictHost(key, isNearCaller);
+    if (slot >= 0 && !isLeaving(slot) && (slot == cluster.getSelfSlot() || !defaults.isBehind(slot))) {
       events.onRoute(time.getNowNanos(), key, cluster.getView().getAddress(slot));
     } else {
       slot = defaults.selectSlot(ShardTable.getShard(key));
@@ -213,14 +213,15 @@ final class RouteTable extends DataComponent {
   }
 
   /** Returns the member that probably hosts {@code key}, or -1. */
-  private int predictHost(ActorKey key) {
+  private int predictHost(ActorKey key, boolean isNearCaller) {
     AnchorSource source = Objects.requireNonNull(anchors);
     if (source.hasActor(key)) {
       return cluster.getSelfSlot();
     }
     ActorRef<?, ?> root = source.findAnchor(key);
     if (root == null || source.hasActor(root.key())) {
-      return -1;
+      // After a failover, the host of the anchor claims the name without asking its primary.
+      return root != null && isNearCaller ? cluster.getSelfSlot() : -1;
     }
     int slot = cache.findSlot(root.key(), nextId);
     slot = slot >= 0 ? slot : defaults.getDefaultHost(ShardTable.getShard(root.key()));
@@ -273,8 +274,8 @@ final class RouteTable extends DataComponent {
   /** Queues a new message for {@code slot} if the link admits it. */
   boolean trySend(int slot, Envelope envelope) {
     return sender.trySendRequest(slot, envelope)
-        || (failoverBudget.tryAdmit(slot, envelope, anchors)
-            && sender.trySendBeyondShare(slot, envelope));
+        || (failoverBudget.tryTakePriority(slot, envelope, anchors)
+            && sender.trySendWithPriority(slot, envelope));
   }
 
   /** Notes that {@code slot} did not admit a message; returns whether that has another route. */

@@ -336,7 +336,7 @@ public final class Router extends DataComponent {
     if (!canEncode(key)) {
       return Refusal.MALFORMED;
     }
-    int slot = selectSlot(key, type == DataMessageType.CREATE);
+    int slot = selectSlot(key, type == DataMessageType.CREATE, callerFlags);
     if (slot >= 0 && cluster.isMarkedDead(slot)) {
       return Refusal.UNAVAILABLE;
     }
@@ -392,11 +392,11 @@ public final class Router extends DataComponent {
   /**
    * Returns the slot for a new message, or {@code NOT_IN_FLIGHT} if it must join a route change.
    */
-  private int selectSlot(ActorKey key, boolean isCreation) {
+  private int selectSlot(ActorKey key, boolean isCreation, int callerFlags) {
     if (routeChanges.contains(key)) {
       return PendingRequests.NOT_IN_FLIGHT;
     }
-    int slot = routes.selectSlot(key, routes.peekId(), isCreation);
+    int slot = routes.selectSlot(key, routes.peekId(), isCreation, callerFlags);
     if (slot < 0 || routes.isLeaving(slot)) {
       routeChanges.begin(key, slot < 0 ? ~slot : slot);
       return PendingRequests.NOT_IN_FLIGHT;
