@@ -8,6 +8,7 @@ import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class FailoverBudget extends DataComponent {
   /** The time for which an unused rate accumulates. */
   private static final long BURST_NANOS = 1_000_000_000;
 
+  /** One call restarts a name, so a popular one has priority only once in this time. */
+  private static final long NAME_INTERVAL_NANOS = 100_000_000;
+
   /** How long after the fence the names of removed members count as failing over. */
   private static final long FAILOVER_NANOS = 5_000_000_000L;
 
@@ -36,6 +40,10 @@ final class FailoverBudget extends DataComponent {
   private final Int2LongOpenHashMap creationPacedNanos = new Int2LongOpenHashMap(0);
   private final Int2LongOpenHashMap callPacedNanos = new Int2LongOpenHashMap(0);
 
+  /** The hashes of the names that have had priority in the present interval. */
+  private final LongOpenHashSet recentNameHashes = new LongOpenHashSet(0);
+
+  private long nameIntervalEndNanos = Long.MIN_VALUE;
   private long endNanos = Long.MIN_VALUE;
 
   FailoverBudget(DataContext context) {
@@ -71,13 +79,21 @@ final class FailoverBudget extends DataComponent {
     boolean isCreation = envelope.type() == DataMessageType.CREATE;
     Int2LongOpenHashMap pacedNanosBySlot = isCreation ? creationPacedNanos : callPacedNanos;
     long pacedNanos = pacedNanosBySlot.getOrDefault(slot, Long.MIN_VALUE);
-    if (pacedNanos > nowNanos) {
+    if (pacedNanos > nowNanos || (envelope.attempt() == 0 && !tryAddName(envelope.key()))) {
       return false;
     }
     long intervalNanos =
         1_000_000_000L * cluster.getView().getMemberCount() / (isCreation ? CREATION_RATE : CALL_RATE);
     pacedNanosBySlot.put(slot, Math.max(pacedNanos, nowNanos - BURST_NANOS) + intervalNanos);
     return true;
+  }
+
+  private boolean tryAddName(ActorKey key) {
+    if (time.getNowNanos() >= nameIntervalEndNanos) {
+      nameIntervalEndNanos = time.getNowNanos() + NAME_INTERVAL_NANOS;
+      recentNameHashes.clear();
+    }
+    return recentNameHashes.add(key.getHash());
   }
 
   /** A name with an anchor has probably run on the primary of that anchor. */
