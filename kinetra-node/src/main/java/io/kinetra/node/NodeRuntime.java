@@ -29,6 +29,7 @@ import io.kinetra.node.witness.NoticeSource;
 import io.kinetra.recording.Recorder;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -292,6 +293,14 @@ final class NodeRuntime {
     List<Path> files = new ArrayList<>();
     for (CoreRuntime core : cores) {
       files.addAll(Objects.requireNonNull(core.recorder).selectSegments(argument));
+    }
+    // An earlier process may have had more cores.
+    for (int index = cores.size(); index < Core.MAX_COUNT; index++) {
+      Path directory =
+          CoreRuntime.resolveDirectory(recorder.getDirectory(), new Core(index, Core.MAX_COUNT));
+      if (Files.isDirectory(directory)) {
+        files.addAll(recorder.selectSegments(directory, argument));
+      }
     }
     FileTransfer.send(recorder.getDirectory(), files, response);
   }

@@ -4,6 +4,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.DataReach;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -52,6 +53,28 @@ public final class ControlValues {
   public static boolean isDrain(Entry command) {
     String name = command.openPayload().readString();
     return name.equals("Drain") || name.equals("TryDrain");
+  }
+
+  /** Returns whether a {@link EntryType#COMMAND} entry of any build withdraws a failed drain. */
+  public static boolean isDrainCancellation(Entry command) {
+    return command.openPayload().readString().equals("CancelDrain");
+  }
+
+  public static boolean isProgressReport(Entry command) {
+    return command.openPayload().readString().equals("ReportProgress");
+  }
+
+  public static boolean isDataPathReport(Entry command) {
+    return command.openPayload().readString().equals("ReportDataPaths");
+  }
+
+  /** Returns what a report of the data paths says, or UNKNOWN if this build cannot decode it. */
+  public DataReach readDataReach(Entry command) {
+    try {
+      return ((ControlCommand.ReportDataPaths) readCommand(command.openPayload())).reach();
+    } catch (RuntimeException e) {
+      return DataReach.UNKNOWN;
+    }
   }
 
   /**

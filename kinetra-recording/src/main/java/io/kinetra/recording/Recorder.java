@@ -104,10 +104,15 @@ public final class Recorder implements Closeable {
    * Lists the segments that a {@link SegmentQuery} selects, those of earlier processes included.
    */
   public List<Path> selectSegments(String argument) throws IOException {
+    return selectSegments(directory, argument);
+  }
+
+  /** Like {@link #selectSegments(String)}, for the rings in {@code ringDirectory}. */
+  public List<Path> selectSegments(Path ringDirectory, String argument) throws IOException {
     SegmentQuery query = SegmentQuery.parse(argument);
     Map<Ring, Map<Path, SegmentHeader>> rings = new EnumMap<>(Ring.class);
     for (Ring ring : Ring.values()) {
-      rings.put(ring, readHeaders(ring));
+      rings.put(ring, readHeaders(ringDirectory, ring));
     }
     long nowMillis = wallClockMillis.getAsLong();
     long wallOffsetNanos = TimeUnit.MILLISECONDS.toNanos(nowMillis) - headers.clock().getAsLong();
@@ -129,7 +134,8 @@ public final class Recorder implements Closeable {
     return directory;
   }
 
-  private Map<Path, SegmentHeader> readHeaders(Ring ring) throws IOException {
+  private static Map<Path, SegmentHeader> readHeaders(Path directory, Ring ring)
+      throws IOException {
     Map<Path, SegmentHeader> headersByFile = new LinkedHashMap<>();
     for (Path file : SegmentRing.listSegments(directory, ring)) {
       try {

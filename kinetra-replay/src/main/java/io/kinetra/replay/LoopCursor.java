@@ -122,7 +122,9 @@ final class LoopCursor {
       return 0;
     }
     return isPostponable
-        ? context.clocks().toTraceTime(process, entry.getTimeNanos())
+        ? Math.min(
+            context.clocks().toTraceTime(process, entry.getTimeNanos()),
+            process.getLatestNanos() - 1)
         : process.clock().toRunTime(entry.getTimeNanos());
   }
 

@@ -72,6 +72,7 @@ public record ReplayReport(
         "not_recorded",
         List.of(
             "requests", "refusals", "lookups", "message_count", "latency_ms", "failover_max_s"));
+    fields.put("unchecked_promises", List.of("S3", "S5", "S6", "S7", "S9", "S10", "S11", "S12"));
     fields.put("process_count", processCount);
     fields.put("verdict", Records.formatConstant(getVerdict()));
     fields.put(

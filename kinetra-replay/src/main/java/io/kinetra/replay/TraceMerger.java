@@ -214,7 +214,9 @@ final class TraceMerger {
     return history.processesByNode().get(process.node()).stream()
         .filter(other -> other.startNanos() > process.startNanos())
         .mapToLong(other -> other.startNanos() - 1)
-        .reduce(process.endNanos() + history.clockErrorNanos(), Math::min);
+        .reduce(
+            Math.min(process.endNanos() + history.clockErrorNanos(), process.getLatestNanos()),
+            Math::min);
   }
 
   private void markUnflushed(ProcessHistory process, long endNanos) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
+import io.kinetra.core.transport.Channel;
+import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.ScenarioReader;
@@ -74,6 +76,111 @@ class DerivedScenarioTest {
             tuple(Selection.ofNodes(3), true));
     replay.run(directory.resolve("output"), List.of());
     assertThat(Recordings.exportEvents(directory.resolve("output"), "datagram")).isNotEmpty();
+  }
+
+  private Replay recordAndAlign(String yaml) throws IOException {
+    Recordings.record(directory.resolve("nodes"), yaml);
+    return new Replay(List.of(directory.resolve("nodes")), message -> {});
+  }
+
+  @Test
+  void keepsTheRolesAndAChangeOfMaxPause() throws IOException {
+    Replay replay =
+        recordAndAlign(
+            """
+            duration: 20s
+            cluster: {nodes: 5, machines: 5, non_hosts: [3, 4]}
+            workload: {actors: 30, rate: 17}
+            faults: [{at: 5s, type: max_pause, nodes: [0], value: 500ms}]
+            """);
+
+    Scenario derived = ScenarioReader.readText(replay.formatScenario());
+
+    assertThat(derived.cluster().nonHosts()).isEqualTo(Selection.ofNodes(3, 4));
+    assertThat(derived.faults())
+        .extracting(Fault::effect)
+        .containsExactly(new FaultEffect.MaxPause(Selection.ALL, 500_000_000));
+    assertThat(replay.getInferredScenario().caveats()).isEmpty();
+  }
+
+  @Test
+  void keepsTheCoresOfAProcessTogether() throws IOException {
+    Replay replay =
+        recordAndAlign(
+            """
+            duration: 20s
+            cluster: {nodes: 6, machines: 3, node_cores: 2}
+            workload: {actors: 30, rate: 17}
+            faults: [{at: 5s, type: crash, nodes: [2], witnessed: true}]
+            """);
+
+    Scenario derived = ScenarioReader.readText(replay.formatScenario());
+
+    assertThat(derived.cluster().layout().nodeCount()).isEqualTo(2);
+    assertThat(derived.faults())
+        .extracting(fault -> (FaultEffect.Crash) fault.effect())
+        .extracting(FaultEffect.Crash::nodes, FaultEffect.Crash::isWitnessed)
+        .containsExactly(tuple(Selection.ofNodes(2), true));
+  }
+
+  @Test
+  void explainsAnEvictionByABlockedDataPort() throws IOException {
+    Replay replay =
+        recordAndAlign(
+            """
+            duration: 90s
+            cluster: {nodes: 5, machines: 5}
+            workload: {actors: 30, rate: 17}
+            faults: [{at: 15s, for: 40s, type: blocked_port, port: data, to: [2]}]
+            """);
+
+    ReplayReport report = replay.run(directory.resolve("output"), List.of());
+
+    assertThat(report.check().violations()).isEmpty();
+    assertThat(report.toText()).contains("no other promise is checked").doesNotContain("S7");
+    assertThat(ScenarioReader.readText(replay.formatScenario()).faults())
+        .extracting(Fault::effect)
+        .containsOnly(
+            new FaultEffect.BlockedPort(Channel.DATA, Selection.ALL, Selection.ofNodes(2)));
+  }
+
+  @Test
+  void datesAKillBeforeItsEvictionIfItsLastDatagramsAreLate() throws IOException {
+    Replay replay =
+        recordAndAlign(
+            """
+            duration: 60s
+            cluster: {nodes: 5, machines: 5}
+            workload: {actors: 30, rate: 17}
+            faults:
+              - {at: 14s, for: 45s, type: delay, from: [0, 1], to: [4], latency: 250ms}
+              - {at: 15s, for: 40s, every: 13107ms, type: crash, nodes: [0], witnessed: true, restart_after: 1s}
+              - {at: 21s, for: 35s, every: 13107ms, type: crash, nodes: [1], witnessed: true, restart_after: 1s}
+            """);
+
+    assertThat(replay.run(directory.resolve("output"), List.of()).check().violations()).isEmpty();
+  }
+
+  @Test
+  void datesALeaveByTheDrainThatSucceeded() throws IOException {
+    Replay replay =
+        recordAndAlign(
+            """
+            duration: 120s
+            cluster: {nodes: 3, machines: 3, non_hosts: [2]}
+            config: {node.drain_timeout: 5s}
+            workload: {actors: 30, rate: 17}
+            faults:
+              - {at: 5s, type: leave, nodes: [1], restart_after: 40s}
+              - {at: 20s, type: leave, nodes: [0], restart_after: 20s}
+              - {at: 80s, type: leave, nodes: [0]}
+            """);
+
+    assertThat(ScenarioReader.readText(replay.formatScenario()).faults())
+        .filteredOn(
+            fault -> ((FaultEffect.Leave) fault.effect()).nodes().equals(Selection.ofNodes(0)))
+        .singleElement()
+        .satisfies(fault -> assertThat(fault.atNanos()).isBetween(78 * SECOND, 85 * SECOND));
   }
 
   @Test

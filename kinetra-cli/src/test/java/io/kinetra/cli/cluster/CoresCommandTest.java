@@ -8,8 +8,10 @@ import io.kinetra.cli.support.ExitStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +64,13 @@ class CoresCommandTest {
           .contains("needs more ports");
       runClusterCommand(ExitStatus.SUCCESS, "restart 1 --watch=0s --set=config.node.cores=2");
       assertThat(listCoreCounts()).containsExactlyInAnyOrder(3, 2);
+
+      Path later = directory.resolve("collected-later");
+      runCommand(
+          ExitStatus.SUCCESS, "recordings collect --output=" + later + " --dir=" + directory);
+      try (Stream<Path> paths = Files.walk(later)) {
+        assertThat(paths.filter(path -> path.endsWith("core-2"))).hasSize(2);
+      }
     } finally {
       runClusterCommand(ExitStatus.SUCCESS, "down");
     }

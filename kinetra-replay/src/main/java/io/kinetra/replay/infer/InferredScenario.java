@@ -59,11 +59,13 @@ public record InferredScenario(
             mergeFaults(processFaults, network.periods(), durationNanos));
     return new InferredScenario(
         scenario,
-        scenario.withFaults(
-            mergeFaults(
-                RecoveryRepetition.repeatRecoveries(processFaults, scenario.faults()),
-                network.schedule(),
-                durationNanos)),
+        new ClusterInference(history, originNanos, caveats)
+            .applyTo(
+                scenario.withFaults(
+                    mergeFaults(
+                        RecoveryRepetition.repeatRecoveries(processFaults, scenario.faults()),
+                        network.schedule(),
+                        durationNanos))),
         originNanos,
         caveats);
   }

@@ -1,6 +1,7 @@
 package io.kinetra.replay.infer;
 
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.transport.Channel;
 import io.kinetra.replay.merge.ClusterHistory;
 import io.kinetra.replay.merge.Interval;
 import io.kinetra.replay.merge.ProcessHistory;
@@ -48,6 +49,7 @@ final class ProcessFaultInference {
                       node, Faults.roundLength(process.launchNanos() - originNanos))));
         }
         addPauses(faults, process, originNanos);
+        addBlockedPorts(faults, process, originNanos);
         ProcessHistory successor = i + 1 < processes.size() ? processes.get(i + 1) : null;
         if (process.endNanos() != ProcessSurvey.NEVER
             && (successor == null || successor.launchNanos() > originNanos)) {
@@ -93,6 +95,12 @@ final class ProcessFaultInference {
               "the scenario assumes an intact disk for a restart of node "
                   + process.node()
                   + ", whose control ring begins later");
+        }
+        if (!process.blockedPeriods().isEmpty()) {
+          caveats.add(
+              "the scenario estimates the blocked data port of node "
+                  + process.node()
+                  + " from that node's own probes, which loss or a size filter fails too");
         }
         if (process.endNanos() != ProcessSurvey.NEVER
             && process.gaps().stream()
@@ -145,6 +153,21 @@ final class ProcessFaultInference {
             Faults.createAction(
                 startNanos - originNanos,
                 new FaultEffect.Pause(node, Faults.roundLength(pause.endNanos() - startNanos))));
+      }
+    }
+  }
+
+  private static void addBlockedPorts(
+      List<Fault> faults, ProcessHistory process, long originNanos) {
+    for (Interval period : process.blockedPeriods()) {
+      long startNanos = Math.max(originNanos, period.startNanos());
+      if (period.endNanos() > startNanos) {
+        faults.add(
+            Faults.createCondition(
+                startNanos - originNanos,
+                period.endNanos() - startNanos,
+                new FaultEffect.BlockedPort(
+                    Channel.DATA, Selection.ALL, Selection.ofNodes(process.node()))));
       }
     }
   }

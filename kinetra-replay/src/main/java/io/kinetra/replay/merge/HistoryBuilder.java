@@ -17,10 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a {@link ClusterHistory} from the surveys of all processes. */
@@ -46,6 +43,7 @@ final class HistoryBuilder {
   private final List<ProcessClock> clocks;
   private final long clockErrorNanos;
   private final long originUnixNanos;
+  private final NodeOrder order;
   private final List<NodeAddress> addresses;
   private final NodeAddresses nodes;
 
@@ -57,7 +55,8 @@ final class HistoryBuilder {
   HistoryBuilder(RecordingSet recordings) {
     warnings = recordings.warnings();
     surveys = surveyPeriod(recordings, earlierExits);
-    addresses = listAddresses();
+    order = new NodeOrder(surveys);
+    addresses = order.listAddresses();
     nodes = new NodeAddresses(addresses.toArray(new NodeAddress[0]));
     surveys.parallelStream().forEach(survey -> survey.numberNodes(nodes));
     DatagramMatcher matcher = new DatagramMatcher(surveys, addresses.size());
@@ -191,18 +190,6 @@ final class HistoryBuilder {
         originUnixNanos, skewsByMachine.values(), clockErrorNanos + readingErrorNanos);
   }
 
-  /** Follows the seed list, which gives a socket run's nodes their indexes in that run. */
-  private List<NodeAddress> listAddresses() {
-    Set<NodeAddress> seen = new TreeSet<>();
-    for (ProcessSurvey survey : surveys) {
-      seen.add(survey.process.getAddress());
-      seen.addAll(survey.memberAddresses);
-    }
-    Stream<NodeAddress> seeds =
-        surveys.get(0).process.getHeader().process().seeds().stream().filter(seen::contains);
-    return Stream.concat(seeds, seen.stream()).distinct().toList();
-  }
-
   /**
    * Returns the end of an unrecorded process that the others heard, or that ended before the
    * period.
@@ -266,7 +253,14 @@ final class HistoryBuilder {
     long nextLaunchNanos =
         successor == null ? ProcessSurvey.NEVER : toRunTime(successor, successor.launchNanos);
     long recordedEndNanos = toRunTime(survey, survey.lastNanos);
-    long aliveNanos = Math.max(recordedEndNanos, evidence.getLastHeardNanos(node, position));
+    long heardNanos = Math.max(recordedEndNanos, evidence.getLastHeardNanos(node, position));
+    long noticeNanos =
+        evidence.findExitNoticeNanos(
+            order.findProcessAddress(addresses.get(node)),
+            recordedEndNanos - clockErrorNanos,
+            heardNanos);
+    // A receiver may read a datagram long after it was sent, so a notice outweighs it.
+    long aliveNanos = Math.max(recordedEndNanos, Math.min(heardNanos, noticeNanos - 1));
     // Without its successor's start, the datagrams of the two cannot be told apart.
     boolean hasEnded =
         successor == null
@@ -281,6 +275,14 @@ final class HistoryBuilder {
     }
     gaps.forEach(
         gap -> warnOfInterval("gap in the recording", node, gap.startNanos(), gap.endNanos()));
+    for (Interval stall : toRunTimes(survey, survey.dataLoop.stalls)) {
+      warnOfInterval(
+          "an eviction follows an unexplained stall of the data loop",
+          node,
+          stall.startNanos(),
+          stall.endNanos());
+      gaps.add(stall);
+    }
     boolean hasLeft =
         (isEndRecorded && (survey.hasLeft || (survey.hasDataStop && !survey.gaps.isEmpty())))
             || (hasEnded
@@ -300,7 +302,7 @@ final class HistoryBuilder {
         hasEnded || hasLeft ? aliveNanos : ProcessSurvey.NEVER,
         toRunTime(survey, survey.drainNanos),
         hasLeft,
-        evidence.hasExitNotice(addresses.get(node), aliveNanos),
+        noticeNanos,
         findDataStartNanos(survey) - toRunTime(survey, survey.firstNanos) > CRASH_SILENCE_NANOS,
         survey.hasDataStop || survey.isDataCut,
         position == 0 && evidence.getLastHeardNanos(node, -1) == PeerEvidence.NOT_HEARD
@@ -308,18 +310,24 @@ final class HistoryBuilder {
             : inferDisk(siblings, position),
         toRunTimes(survey, survey.pauses),
         gaps,
-        survey.recoveries.stream()
-            .map(
-                recovery ->
-                    new Recovery(
-                        toRunTime(survey, recovery.timeNanos()),
-                        recovery.isFounding(),
-                        recovery.tokenFloor()))
-            .toList(),
+        toRunTimes(survey, survey.dataLoop.blockedPeriods),
+        listRecoveries(survey),
+        survey.views,
         survey.actorCount,
         survey.requestCount,
         survey.countedNanos,
         clocks.get(survey.process.index()).measureSkewNanos(survey) - originUnixNanos);
+  }
+
+  private List<Recovery> listRecoveries(ProcessSurvey survey) {
+    return survey.recoveries.stream()
+        .map(
+            recovery ->
+                new Recovery(
+                    toRunTime(survey, recovery.timeNanos()),
+                    recovery.isFounding(),
+                    recovery.tokenFloor()))
+        .toList();
   }
 
   private static DiskState inferDisk(List<ProcessSurvey> siblings, int position) {

@@ -55,10 +55,14 @@ final class PeerEvidence {
                     && leave.getValue() <= toNanos);
   }
 
-  /** Returns whether an exit notice came from {@code address} just after its last sign of life. */
-  boolean hasExitNotice(NodeAddress address, long aliveNanos) {
+  /**
+   * Returns the time of the first exit notice from {@code address} between {@code fromNanos} and
+   * just after its last sign of life, or {@link ProcessSurvey#NEVER}.
+   */
+  long findExitNoticeNanos(NodeAddress address, long fromNanos, long heardNanos) {
     return exitNoticeTimes.getOrDefault(address, List.of()).stream()
-        .anyMatch(nanos -> aliveNanos <= nanos && nanos <= aliveNanos + MAX_EXIT_NANOS);
+        .filter(nanos -> fromNanos <= nanos && nanos <= heardNanos + MAX_EXIT_NANOS)
+        .reduce(ProcessSurvey.NEVER, Math::min);
   }
 
   private void addObserver(ProcessSurvey observer) {

@@ -14,10 +14,12 @@ import java.util.List;
  * @param endNanos when it ended, or {@link ProcessSurvey#NEVER} if the recordings do not show its
  *     end
  * @param drainNanos when its graceful stop began, or {@link ProcessSurvey#NEVER}
- * @param isWitnessed whether its exit witness reported its end
+ * @param exitNoticeNanos when its exit witness first reported its end, or {@link
+ *     ProcessSurvey#NEVER}
  * @param isDataLate whether its data loop's recording begins later than its control loop's
  * @param isDataComplete whether its data loop ended in order, or its recording outlasts the period
  * @param disk what it found at its start, compared with what its predecessor stored
+ * @param blockedPeriods those in which only its data port failed, and which led to its eviction
  * @param requestCount the messages that it handled or gave up on during {@code countedNanos}
  * @param wallSkewNanos how far its wall clock was ahead of the median one
  */
@@ -35,17 +37,28 @@ public record ProcessHistory(
     long endNanos,
     long drainNanos,
     boolean hasLeft,
-    boolean isWitnessed,
+    long exitNoticeNanos,
     boolean isDataLate,
     boolean isDataComplete,
     DiskState disk,
     List<Interval> pauses,
     List<Interval> gaps,
+    List<Interval> blockedPeriods,
     List<Recovery> recoveries,
+    ViewSurvey views,
     long actorCount,
     long requestCount,
     long countedNanos,
     long wallSkewNanos) {
+
+  public boolean isWitnessed() {
+    return exitNoticeNanos != ProcessSurvey.NEVER;
+  }
+
+  /** Returns the latest time of any of its events, which precedes what its exit notice causes. */
+  public long getLatestNanos() {
+    return endNanos == ProcessSurvey.NEVER ? endNanos : Math.max(endNanos, exitNoticeNanos - 1);
+  }
 
   /** Returns whether the selected period ends at {@code timeNanos}, and so cuts a pause short. */
   public boolean isPeriodEnd(long timeNanos) {

@@ -7,6 +7,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.ViewOrigin;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.recording.ControlValues;
@@ -16,6 +17,7 @@ import io.kinetra.recording.EventDecoder;
 import io.kinetra.recording.OutputEncoder;
 import io.kinetra.recording.RecordedDatagram;
 import io.kinetra.recording.RecordedEventSink;
+import io.kinetra.recording.RecordedView;
 import io.kinetra.replay.source.EntryStream;
 import io.kinetra.replay.source.RecordedProcess;
 import io.kinetra.replay.source.Warnings;
@@ -57,6 +59,8 @@ public final class ProcessSurvey {
   final List<Interval> gaps = new ArrayList<>();
   final Set<NodeAddress> memberAddresses = new HashSet<>();
 
+  final DataLoopSurvey dataLoop = new DataLoopSurvey();
+  final ViewSurvey views = new ViewSurvey();
   final List<Recovery> recoveries = new ArrayList<>();
 
   /** When it first saw each generation of a member leave gracefully. */
@@ -144,6 +148,7 @@ public final class ProcessSurvey {
       }
       if (channel == Channel.CONTROL && entries.isAfterGap()) {
         deadlineNanos = entry.getTimeNanos() + MAX_POLL_INTERVAL_NANOS;
+        dataLoop.noteGap();
       }
       try {
         decoder.decode(entry, entries.isAfterGap());
@@ -193,6 +198,7 @@ public final class ProcessSurvey {
     }
     if (channel == Channel.CONTROL) {
       lastControlNanos = isSilentAtEnd ? process.toNanos() : previousNanos;
+      dataLoop.endFailure(lastControlNanos);
     } else if (previousNanos != NEVER
         && isInPeriod()
         && (lastControlNanos == NEVER || previousNanos - lastControlNanos > MAX_UNFLUSHED_NANOS)) {
@@ -241,8 +247,11 @@ public final class ProcessSurvey {
       case SEND -> addDatagram(sent, entry);
       case DEADLINE -> deadlineNanos = nowNanos + entry.openPayload().readSignedVarLong();
       case COMMAND -> {
+        dataLoop.readCommand(entry);
         if (ControlValues.isDrain(entry)) {
           drainNanos = Math.min(drainNanos, nowNanos);
+        } else if (ControlValues.isDrainCancellation(entry)) {
+          drainNanos = NEVER;
         } else if (nowNanos >= process.fromNanos() && ControlValues.isFoundingOrRecovery(entry)) {
           recoveries.add(
               new Recovery(
@@ -270,11 +279,21 @@ public final class ProcessSurvey {
       memberAddresses.add(member);
       if (status == MemberStatus.LEFT) {
         leaveTimes.putIfAbsent(new RecordedLeave(member, generation), nowNanos);
+      } else if (status == MemberStatus.DEAD && member.equals(process.getAddress())) {
+        dataLoop.noteEviction(nowNanos, pauses);
       }
     }
 
     @Override
+    public void onRecordedView(long nowNanos, RecordedView view, ViewOrigin origin) {
+      views.addView(nowNanos, view);
+    }
+
+    @Override
     public void onLease(long nowNanos, int viewNumber, long expiryNanos) {
+      if (expiryNanos > nowNanos) {
+        dataLoop.noteLease(nowNanos);
+      }
       if (expiryNanos > Math.max(nowNanos, process.fromNanos())) {
         firstLeaseNanos = Math.min(firstLeaseNanos, Math.max(nowNanos, process.fromNanos()));
       }

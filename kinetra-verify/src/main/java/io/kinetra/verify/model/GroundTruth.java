@@ -80,9 +80,8 @@ public final class GroundTruth {
 
   /** Notes the {@code cluster.max_pause} of the node's present view, or 0 if its process ends. */
   public void noteMaxPause(int node, long maxPauseNanos) {
-    long previousNanos = pauseBound.getNanos();
     if (pauseBound.setValue(node, maxPauseNanos)) {
-      processes.changeMaxPause(nowNanos, pauseBound.getNanos() - previousNanos);
+      processes.setMaxPause(nowNanos, pauseBound.getNanos());
       rebuildNetwork();
     }
   }

@@ -1,5 +1,6 @@
 package io.kinetra.verify.model;
 
+import io.kinetra.core.config.Timeouts;
 import io.kinetra.trace.ProcessEvent;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
@@ -7,6 +8,7 @@ import java.util.function.IntConsumer;
 /** The present state of each node's process, as the cluster stage knows it. */
 public final class ProcessTable {
 
+  private final double allowanceFactor;
   private long maxPauseNanos;
   private final BitSet running = new BitSet();
   private final BitSet unobserved = new BitSet();
@@ -29,6 +31,7 @@ public final class ProcessTable {
     this.assumed = assumed;
     earlierGenerations = new int[nodeCount];
     this.maxPauseNanos = maxPauseNanos;
+    allowanceFactor = (double) maxPauseNanos / Timeouts.DEFAULT_MAX_PAUSE_NANOS;
     generations = new int[nodeCount];
     pauseStartNanos = new long[nodeCount];
     resumeNanos = new long[nodeCount];
@@ -72,13 +75,16 @@ public final class ProcessTable {
     return true;
   }
 
-  /** Returns a lower bound on the time at which a present pause exceeds the bound. */
-  /** Adds {@code changeNanos} to the longest pause of a healthy node, for present pauses too. */
-  void changeMaxPause(long nowNanos, long changeNanos) {
-    maxPauseNanos += changeNanos;
+  /**
+   * Applies a {@code cluster.max_pause}, for present pauses too. The allowance for real processes
+   * shrinks with it, or else it would exceed the eviction timeout's margin.
+   */
+  void setMaxPause(long nowNanos, long settingNanos) {
+    maxPauseNanos = Math.round(allowanceFactor * settingNanos);
     nextFreezeNanos = Math.min(nextFreezeNanos, nowNanos);
   }
 
+  /** Returns a lower bound on the time at which a present pause exceeds the bound. */
   long getNextFreezeNanos() {
     return nextFreezeNanos;
   }

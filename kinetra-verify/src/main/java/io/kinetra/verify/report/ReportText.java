@@ -49,7 +49,7 @@ public final class ReportText {
     }
     result.addFaults(report);
     result.addRow("trace", "%,d events, digest %s", report.eventCount(), report.traceDigest());
-    result.addCoverage(report.coverage());
+    result.addCoverage(report);
     result.addVerdict(report);
     return result.text.toString();
   }
@@ -190,7 +190,8 @@ public final class ReportText {
     return items.subList(0, Math.min(items.size(), MAX_LISTED_COUNT));
   }
 
-  private void addCoverage(Report.Coverage coverage) {
+  private void addCoverage(Report report) {
+    Report.Coverage coverage = report.coverage();
     addRow(
         "coverage",
         "P2 %,d detections, P5 %.0f s and %,d calls, S2 %.1f%% of node time,",
@@ -198,13 +199,15 @@ public final class ReportText {
         coverage.settledSeconds(),
         coverage.settledCallCount(),
         100 * coverage.healthyShare());
-    addRow(
-        "",
-        "S5 %,d restores, S6 %,d moves, S7 %.1f%% of the time; %.3g%% of names traced",
-        coverage.restoreCount(),
-        coverage.moveCount(),
-        100 * coverage.quorumShare(),
-        100 * coverage.tracedShare());
+    if (!isReplay(report)) {
+      addRow(
+          "",
+          "S5 %,d restores, S6 %,d moves, S7 %.1f%% of the time; %.3g%% of names traced",
+          coverage.restoreCount(),
+          coverage.moveCount(),
+          100 * coverage.quorumShare(),
+          100 * coverage.tracedShare());
+    }
     if (coverage.checkedNodeCount() < coverage.nodeCount()) {
       addRow(
           "",
@@ -238,7 +241,12 @@ public final class ReportText {
         .forEach((label, count) -> addRow("violations", "%s: %,d", label, count));
     report.inconclusiveReasons().forEach(reason -> addRow("untested", "%s", reason));
     if (report.verdict() == Verdict.PASS) {
-      addRow("verdict", "PASS: no violation of P2 to P5, S1 to S7 or S9 to S11");
+      addRow(
+          "verdict",
+          "PASS: no violation of %s",
+          isReplay(report)
+              ? "P2 to P5, S1, S2 or S4. Recordings hold no requests or states, so no other promise is checked"
+              : "P2 to P5, S1 to S7 or S9 to S11");
     } else if (report.verdict() == Verdict.INCONCLUSIVE) {
       addRow("verdict", "INCONCLUSIVE: no violation, but the run could not test its promises");
     } else {

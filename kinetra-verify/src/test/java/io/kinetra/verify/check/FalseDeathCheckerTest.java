@@ -175,6 +175,16 @@ class FalseDeathCheckerTest {
     history.evictLastNode(24).assertRejected(25, "S2", "was evicted");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.3, 0.3, 1", "0.3, 0.46, 0", "2, 2.2, 1", "2, 2.3, 0"})
+  void allowsARealProcessAnEighthMoreThanMaxPause(
+      double maxPauseSeconds, double pausedSeconds, int healthyEvictionCount) {
+    history.useSockets(0).setMaxPause(1, maxPauseSeconds).pause(20 - pausedSeconds, 23, 4);
+
+    assertThat(history.evictLastNode(20).check(25).membership().healthyEvictionCount())
+        .isEqualTo(healthyEvictionCount);
+  }
+
   @Test
   void treatsBackToBackPausesAsOneLongPause() {
     history.pause(16, 18, 4).pause(18.01, 20, 4).markDead(20, 0, 4).assertAccepted(25);
