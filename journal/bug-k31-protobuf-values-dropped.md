@@ -39,7 +39,10 @@ and 121 to 142 and 153 to 177 after. A map of 50 messages took 3.0 and at most 6
 Each Protobuf schema has changed, so a history file of `SchemaAssertions` needs one more line.
 
 **A regression, found by an independent, model-run test of this fix.** Protobuf writes each unpaired surrogate as `?`, so two keys of a map could become equal: the state was confirmed, and then refused for good.
-Encoding now refuses such keys. Decoding accepts equal keys that contain `?`, because rows of 0.4.0 can have them; a repeated field that becomes a map therefore still loses an entry if its equal keys contain that byte.
+Encoding now refuses such keys. Decoding first accepted all equal keys with the byte of `?`, because rows of 0.4.0 can have them. A repeated field that became a map then lost an entry, even for the integer key 63.
+
+Now only text keys count, and only in a message without field 19,000. A writer adds that field if a repeated element has a `?` where an entry has its key (`ProtobufMapKeyTest`; two of its cases fail without that).
+A value that 0.4.0 has written cannot be decided: it has the same bytes and the same schema for such a repeated field and for a map with unpaired surrogates. It is read as 0.4.0 reads it, with the last entry.
 
 **A second regression (K115), found by the same test.** The name of an unset enum's default was compared for rows of 0.4.0 too, which that release opens after the constant was renamed. Upgrading only Kinetra then refused them.
 Such a row now needs only the default's number. `ProtobufValueTest.opensARowOfRelease040WhoseUnsetEnumHasARenamedDefault` fails without that.

@@ -68,7 +68,7 @@ final class ProtobufEncoding<T> {
       bytes = (byte[]) invoke(serializer, invoke(arrayParser, parser, (Object) bytes));
       scan = new ProtobufScan(layout, bytes, MAX_WRITTEN_DEPTH, /* isDecoding= */ false);
     }
-    return scan.hasEnumValue
+    return scan.hasEnumValue || scan.hasAmbiguousKey
         ? new WireWriter(bytes.length + 2 * Long.BYTES)
             .writeRawBytes(bytes, 0, bytes.length)
             .writeVarLong(ProtobufScan.CONSTANT_COUNT_TAG)

@@ -5,7 +5,7 @@ import io.kinetra.core.codec.ProtobufLayout.Field;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +20,8 @@ final class ProtobufScan {
   static final int CONSTANT_COUNT_TAG = 19_000 << ProtobufLayout.WIRE_TYPE_BITS;
 
   private static final int KEY_NUMBER = 1;
+  private static final int TEXT_KEY_TAG =
+      KEY_NUMBER << ProtobufLayout.WIRE_TYPE_BITS | ProtobufLayout.LENGTH_DELIMITED;
   private static final long NO_RANGE = -1;
 
   private final WireReader reader;
@@ -32,6 +34,12 @@ final class ProtobufScan {
   boolean hasUnknownField;
   boolean hasEnumValue;
 
+  /**
+   * Whether an element of a repeated field has a '?' where a map's entry has its key. Only {@link
+   * #CONSTANT_COUNT_TAG} tells a reader with a map that it is no unpaired surrogate of 0.4.0.
+   */
+  boolean hasAmbiguousKey;
+
   /** The enum values that are no constant of this release. */
   int unknownConstantCount;
 
@@ -39,6 +47,9 @@ final class ProtobufScan {
   private int writerUnknownConstantCount = Integer.MAX_VALUE;
 
   private String firstUnknownConstant = "";
+
+  /** A map with equal keys that release 0.4.0 may have written for different ones. */
+  private @Nullable Field mergedMap;
 
   /**
    * Scans {@code bytes}.
@@ -54,6 +65,9 @@ final class ProtobufScan {
     if (isDecoding && unknownConstantCount > writerUnknownConstantCount) {
       throw new UnsupportedValueException(
           firstUnknownConstant + ", which this release does not have");
+    }
+    if (mergedMap != null && writerUnknownConstantCount != Integer.MAX_VALUE) {
+      throw createEqualKeysException(mergedMap);
     }
   }
 
@@ -95,6 +109,12 @@ final class ProtobufScan {
     ProtobufLayout message = field.message();
     IntSet constants = field.constants();
     if (message != null) {
+      hasAmbiguousKey |=
+          !isDecoding
+              && field.isRepeated()
+              && !field.isMap()
+              && hasTextKey(message)
+              && containsQuestionMark(findKeyRange());
       scanMessage(message, messageDepth + 1);
     }
     while (constants != null && reader.getRemaining() > 0) {
@@ -154,11 +174,31 @@ final class ProtobufScan {
             map.fullName() + " has keys that differ only in unpaired surrogates");
       }
       // Release 0.4.0 wrote each unpaired surrogate as '?', and read such entries as one.
-      if (IntStream.range(start, end).noneMatch(index -> buffer[index] == '?')) {
-        throw new UnsupportedValueException(
-            map.fullName() + " has two entries with one key, but is a map in this release");
+      if (!hasTextKey(Objects.requireNonNull(map.message())) || !containsQuestionMark(range)) {
+        throw createEqualKeysException(map);
       }
+      mergedMap = map;
     }
     rangesByHash.put(hash, range);
+  }
+
+  private static boolean hasTextKey(ProtobufLayout entry) {
+    Field key = entry.findField(TEXT_KEY_TAG);
+    return key != null && key.message() == null && !key.isRepeated();
+  }
+
+  private boolean containsQuestionMark(long range) {
+    byte[] buffer = reader.getBuffer();
+    for (int index = (int) (range >>> Integer.SIZE); index < (int) range; index++) {
+      if (buffer[index] == '?') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static UnsupportedValueException createEqualKeysException(Field map) {
+    return new UnsupportedValueException(
+        map.fullName() + " has two entries with one key, but is a map in this release");
   }
 }
