@@ -12,4 +12,4 @@
 
 **Cost.** An actor with an input during an outage keeps an encoded copy of its state until its next change. If it throws, it waits for the store, and a stop of all nodes reports that write as lost. No format changes.
 
-**Open.** The node notices the doubt in its next step, so an exception in the first second of an outage still drops the state. So does one in an actor with changes that only its streams need, and that it has yet to write.
+**Later.** An exception in the first second of an outage, or with unwritten changes of streams, still dropped the state. [K13](bug-k13-drain-discards-saved-state.md#an-actor-that-ends-in-the-outage) has both fixes.

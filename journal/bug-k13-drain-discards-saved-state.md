@@ -21,4 +21,22 @@ A stop of all hosts still drops saved states, because that is how an operator re
 
 **Cost.** In an outage idle actors stay in memory, each move costs a later write, and a drain waits for replicated actors with complete rows. Recordings have one more type of input.
 
-**Limits.** A node notices an outage at its next call, within about a second. An actor's own `stop()` still drops its saved state, and actors that use `Checkpoints` decide themselves when to save.
+**Limits.** A node notices an outage at its next call, within about a second. Actors that use `Checkpoints` decide themselves when to save.
+
+## An actor that ends in the outage
+
+| How it showed | Cause | Fix | Test in `StoreAcceptanceTest` |
+|---|---|---|---|
+| A replicated actor with a complete row called `stop()` or threw, and went back | Only an end for a move kept the state | Every end does | `keepsTheSavesOfActorsThatEndBeforeTheAcceptance` |
+| An exception followed the first failed call by less than a second | Actors learned of the doubt in a periodic step | They learn of it in the loop's next turn | `keepsTheSavesOfAnActorThatThrowsJustAfterTheFirstFailedCall` |
+| A sender threw while the end of its stream was unwritten | Only a saved state was encoded for an exception | An unsaved one is too | `keepsTheSavesOfAnActorThatThrowsWithAnUnwrittenStream` |
+
+**Wrong guess.** A durable actor's `stop()` was listed as a cause too. That stop always writes the row again, and waits for it. The first test keeps the case.
+
+**Cost.** Such a replicated actor delays a drain until the store answers, as one with an open row does.
+
+## What no fix can keep
+
+A save of an actor without replication exists on the database and in its host's memory. If the standby lacks it, and the host crashes before it has saved again, no remaining process has the save or any record of it.
+The remaining processes then have the same inputs as in a run without that save, so they cannot name the actor either. The same holds for an actor that ends before its node can notice the outage, unless every stop waited for every standby.
+`store accept` prints this. `keepsTheSavesOfAHostThatCrashesBeforeItHasSavedAgain` is an expected failure. A synchronous standby avoids it.

@@ -8,5 +8,6 @@
 
 **Why it is open.** The first cluster has the same inputs in this run as in a plain outage, in which its actors must answer reads. Only a lease on the store for reads, which gives that promise up, or a message between
 the two clusters, which share no key, separates the runs. Neither was built.
+To refuse a takeover until each former node has noticed it would also refuse the usual one, of a cluster that is dead. So the command now says that the former nodes must be stopped (`StoreCommandTest`).
 
 **Test.** `StoreAcceptanceTest.answersNoReadAfterATakeoverThatItCannotSee` is an expected failure.

@@ -89,6 +89,9 @@ public final class AdminCommands {
    */
   public static final String HAS_FINAL_STATES = "has_final_states";
 
+  /** The field of that response that says whether another cluster or recovery has the store. */
+  public static final String IS_TAKEN_OVER = "is_taken_over";
+
   /** Performs {@link KinetraNode#acceptStore}. Its argument is empty, or the policy's name. */
   public static final String ACCEPT_STORE = "accept-store";
 

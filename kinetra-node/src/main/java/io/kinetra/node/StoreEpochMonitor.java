@@ -125,6 +125,7 @@ final class StoreEpochMonitor {
   Map<String, String> checkStore() {
     Map<String, String> response = new TreeMap<>(readStoreState());
     response.put(AdminCommands.HAS_FINAL_STATES, Boolean.toString(needsFinalStatePolicy()));
+    response.put(AdminCommands.IS_TAKEN_OVER, Boolean.toString(stores.isTakenOver()));
     return response;
   }
 

@@ -183,6 +183,14 @@ final class StateWriter {
     if (doubted == null && !isFrozen && isSaved()) {
       doubted = new EncodedVersion(durableVersion + 1, state.encode(), findWakeUp());
     }
+    keepDoubtfulChanges();
+  }
+
+  /** No output waits for a change of the streams, so only this encodes the state that has it. */
+  private void keepDoubtfulChanges() {
+    if (claim.isSaveInDoubt && !isFrozen && pending == null && completed == null) {
+      keepCurrentVersion();
+    }
   }
 
   private void setCompleted(@Nullable EncodedVersion next) {
@@ -326,6 +334,7 @@ final class StateWriter {
 
   private void startNeededWrites() {
     doubted = isSaved() ? doubted : null;
+    keepDoubtfulChanges();
     boolean isRequired = requiredVersion > durableVersion;
     if (isRequired && migrationHold == null) {
       migrationHold = context.holdMigration();

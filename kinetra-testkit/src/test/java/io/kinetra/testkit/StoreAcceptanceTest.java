@@ -215,6 +215,74 @@ class StoreAcceptanceTest {
     assertThat(ask("w0", READ)).isEqualTo(15);
   }
 
+  /** A failed write tells the node of the outage before its next periodic step. */
+  @Test
+  void keepsTheSavesOfAnActorThatThrowsJustAfterTheFirstFailedCall() throws Exception {
+    startCluster(1);
+    store.isStandbyLagging = true;
+    askAll(5);
+    store.isDown = true;
+    cluster.execute(0, system -> system.tell(kind.getRef("w1"), 1L));
+    cluster.runFor(Duration.ofMillis(50));
+    cluster.ask(0, kind.getRef("w0"), THROW);
+
+    acceptStandby();
+    runSeconds(5);
+
+    assertThat(ask("w0", READ)).isEqualTo(15);
+  }
+
+  /** Its stream closes during the outage, which no output waits for. */
+  @ParameterizedTest(name = "name={0}")
+  @ValueSource(strings = {"w0", "w1"})
+  void keepsTheSavesOfAnActorThatThrowsWithAnUnwrittenStream(String name) throws Exception {
+    startCluster(3);
+    store.isStandbyLagging = true;
+    ask("w1", 5);
+    ask("w1", PAY);
+    cluster.runFor(Duration.ofMillis(100));
+    store.isDown = true;
+    runSeconds(5);
+    cluster.ask(0, kind.getRef(name), THROW);
+
+    acceptStandby();
+    runSeconds(10);
+
+    assertThat(ask(name, READ)).isEqualTo(15);
+  }
+
+  @ParameterizedTest(name = "isReplicated={0}, message={1}")
+  @CsvSource({"false, " + STOP, "true, " + STOP, "true, " + THROW})
+  void keepsTheSavesOfActorsThatEndBeforeTheAcceptance(boolean isReplicated, long message)
+      throws Exception {
+    definition = isReplicated ? definition.withReplication() : definition;
+    startCluster(isReplicated ? 1 : 3); // The rows of a single host are complete.
+    failPrimary();
+    IntStream.range(0, NAME_COUNT)
+        .forEach(index -> cluster.ask(0, kind.getRef("w" + index), message));
+
+    acceptStandby();
+    runSeconds(10);
+
+    assertThat(cluster.lookup(0, kind.getRef("w0"))).isNotInstanceOf(Outcome.Ok.class);
+    assertThat(askAll(READ)).containsOnly(15L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K13: only the former primary and the failed host had the save, or any trace of it",
+      withExceptions = AssertionError.class)
+  void keepsTheSavesOfAHostThatCrashesBeforeItHasSavedAgain() throws Exception {
+    startCluster(3);
+    failPrimary();
+
+    acceptStandby();
+    cluster.crash(2);
+    runSeconds(10);
+
+    assertThat(askAll(READ)).containsOnly(15L);
+  }
+
   @Test
   void passivatesNoActorBeforeTheAcceptance() throws Exception {
     definition = definition.withIdleTimeout(Duration.ofSeconds(4));

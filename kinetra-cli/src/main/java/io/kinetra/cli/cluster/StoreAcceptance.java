@@ -61,6 +61,7 @@ record StoreAcceptance(ClusterClient client, List<NodeAddress> members) {
         requirePolicy(checks, policy);
         sendAcceptance(refusals, policy);
         output.println("Accepted, although " + refusals.get(0).getMessage().split(";", 2)[0]);
+        output.println(describeRisk(refusals.get(0)));
         hasAccepted = true;
       } else if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
         Check check =
@@ -74,6 +75,15 @@ record StoreAcceptance(ClusterClient client, List<NodeAddress> members) {
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
+  }
+
+  /** Returns what the acceptance can neither prevent nor detect. */
+  private static String describeRisk(Check refusal) {
+    return refusal.response().path(AdminCommands.IS_TAKEN_OVER).asBoolean()
+        ? "Stop the nodes of the store's former user: one that cannot reach the store still answers"
+            + " reads, with states that this cluster may replace"
+        : "Running actors now save again. The store keeps its own state of each actor that had"
+            + " stopped before the outage, or whose host fails before that save";
   }
 
   private void sendAcceptance(List<Check> refusals, @Nullable FinalStatePolicy policy)

@@ -70,7 +70,7 @@ class StoreCommandTest {
       }
 
       assertThat(runCommand(ExitStatus.SUCCESS, "store", "accept", target))
-          .contains("Accepted, although the checkpoint store is a copy");
+          .contains("Accepted, although the checkpoint store is a copy", "whose host fails");
       waitUntil(() -> nodes.stream().allMatch(node -> node.getStatus().isReady()));
     }
   }
@@ -177,7 +177,9 @@ class StoreCommandTest {
       runCommand(ExitStatus.SUCCESS, "cluster", "init", "--accept-store", greenTarget);
 
       assertThat(runCommand(ExitStatus.SUCCESS, "store", "accept", blueTarget))
-          .contains("Accepted, although the checkpoint store belongs to another cluster");
+          .contains(
+              "Accepted, although the checkpoint store belongs to another cluster",
+              "still answers reads");
     }
   }
 }

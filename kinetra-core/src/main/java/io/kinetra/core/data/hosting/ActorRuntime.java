@@ -384,6 +384,7 @@ public final class ActorRuntime extends DataComponent {
   /** Advances moves and stops. */
   public void poll() {
     acceptances.poll();
+    claimChecks.poll();
     replicas.poll();
     evacuator.poll();
     placement.poll();

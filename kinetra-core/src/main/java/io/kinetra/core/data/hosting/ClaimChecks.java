@@ -123,6 +123,13 @@ final class ClaimChecks extends DataComponent {
     return isInDoubt;
   }
 
+  /** Begins the reports as soon as the node notices an outage. The next step may end them. */
+  void poll() {
+    if (mailboxes.doubtListener == null && areSavesInDoubt()) {
+      mailboxes.doubtListener = this::reportDoubtBeforeInput;
+    }
+  }
+
   /** The input's callback may throw, and so end the only copy of a save. */
   private void reportDoubtBeforeInput(HostedActor actor) {
     if (actor.activation.hasStoreClaim() && doubtingKeys.add(actor.getKey())) {

@@ -396,9 +396,9 @@ final class Replica implements RowClient.Listener {
     return state.length == 0 && stateSequence == 1 && mark == Mark.COMPLETE;
   }
 
-  /** While an acceptance may follow, a move must not drop what may be the only copy of a save. */
+  /** While an acceptance may follow, no end may drop what may be the only copy of a save. */
   private boolean isRetained() {
-    return isEnded && !isFinished && !isUnused() && owner.tryRetainSavedState();
+    return isEnded && !isUnused() && owner.tryRetainSavedState();
   }
 
   private void reportDecision(DecisionResult result) {

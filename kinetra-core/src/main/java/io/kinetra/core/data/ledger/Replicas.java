@@ -83,9 +83,7 @@ public final class Replicas extends DataComponent {
   public final AcceptanceTracker acceptances;
   private long storeEpochNumber;
 
-  /**
-   * Whether the state of an actor that has ended for a move stays, although its row is complete.
-   */
+  /** Whether the state of an actor that has ended stays, although its row is complete. */
   private boolean isRetainingSavedStates;
 
   /** By kind id, the replicas that serve, and whose rows may lack a confirmed change. */
