@@ -28,6 +28,7 @@ enum BenchmarkCase {
   TICKS(Setup.OWN_CLUSTERS, trial -> {}),
   REPLICATED(Setup.OWN_CLUSTERS, trial -> {}),
   RESTARTS(Setup.OWN_CLUSTERS, trial -> {}),
+  MATCHES(Setup.OWN_CLUSTERS, trial -> {}),
   KILL(Setup.OWN_CLUSTERS, trial -> {});
 
   /** The cases of one setup share a cluster. */

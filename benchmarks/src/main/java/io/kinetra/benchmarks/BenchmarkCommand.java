@@ -38,7 +38,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
   @Option(
       names = "--repeats",
       description =
-          "Runs of the efficiency, saturated, latency, creation, scale, start, fleet, ticks, replicated and restarts cases.")
+          "Runs of the efficiency, saturated, latency, creation, scale, start, fleet, ticks, replicated, restarts and matches cases.")
   int repeatCount = 3;
 
   @Option(names = "--fault-repeats", description = "Runs of the other cases.")
@@ -150,6 +150,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
     }
     if (selected.contains(BenchmarkCase.RESTARTS) && system.isKinetra()) {
       new RestartCase(kinetraConfig, logDirectory, firstCore, coreCount, table).measure();
+    }
+    if (selected.contains(BenchmarkCase.MATCHES) && system.isKinetra()) {
+      new MatchStartCase(table).measure();
     }
     if (selected.contains(BenchmarkCase.KILL) && !system.isPekko()) {
       new KillCase(system, kinetraConfig, logDirectory, firstCore, coreCount, table).measure();
