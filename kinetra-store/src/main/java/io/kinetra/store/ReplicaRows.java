@@ -102,11 +102,19 @@ final class ReplicaRows {
     return state.length == 0 ? null : state;
   }
 
+  /** See {@link LoadedRow#isNew}. An application's store may return any token to an owner. */
+  private static long encodeClaimToken(Loaded loaded) {
+    if (!loaded.isOwner()) {
+      return loaded.fencingToken();
+    }
+    return loaded.isNew() ? 0 : -1;
+  }
+
   private static LoadedRow decodeLoaded(Loaded loaded) {
     Row row = decodeRow(loaded.state());
     return new LoadedRow(
         loaded.isOwner(),
-        loaded.fencingToken(),
+        encodeClaimToken(loaded),
         row,
         row.isOpen() ? encodeDeletedState(row.state()) : NO_BYTES);
   }

@@ -80,6 +80,16 @@ class RestorePacingTest {
 
   @SimulationTest(seedCount = 2)
   void leavesNoRowOfANameThatWasOnlyRead(SimulationRun run) {
+    assertOnlyWrittenNamesKeepRows(run);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void leavesNoRowOfAReplicatedNameThatWasOnlyRead(SimulationRun run) {
+    actors.definition = actors.definition.withReplication();
+    assertOnlyWrittenNamesKeepRows(run);
+  }
+
+  private void assertOnlyWrittenNamesKeepRows(SimulationRun run) {
     actors.definition = actors.definition.withIdleTimeout(Duration.ofSeconds(1));
     actors.start(run.buildCluster(2));
     actors.readBalance("read");

@@ -136,9 +136,13 @@ public final class ReplicaEffects {
 
   /**
    * {@code row} is empty unless {@code isOwner}. {@code deletedState} is what a deletion leaves of
-   * an open row.
+   * an open row. An owner's {@code claimToken} is 0 if nobody had claimed the name before.
    */
-  public record LoadedRow(boolean isOwner, long claimToken, Row row, byte[] deletedState) {}
+  public record LoadedRow(boolean isOwner, long claimToken, Row row, byte[] deletedState) {
+    public boolean isNew() {
+      return isOwner && claimToken == 0;
+    }
+  }
 
   /**
    * What a row's wake-up depends on, besides the row.
@@ -201,6 +205,11 @@ public final class ReplicaEffects {
           Codecs.forType(WrittenRow.class),
           STORE_CONCURRENCY,
           STORE_TIMEOUT);
+
+  /** The store's own effect, whose input has the layout of a {@link RowClaim}. */
+  public static final Effect<RowClaim, Boolean> RELEASE_ROW =
+      new Effect<>(
+          Call.RELEASE_EFFECT_NAME, LOAD_ROW.inputCodec(), Codecs.BOOLEAN, 1, STORE_TIMEOUT);
 
   private ReplicaEffects() {}
 }

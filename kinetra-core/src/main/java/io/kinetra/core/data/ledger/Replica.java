@@ -568,6 +568,7 @@ final class Replica implements RowClient.Listener {
     if (records.hasSent() || originToken != 0) {
       copies.retire(key, token);
     }
+    row.releaseUnusedClaim(isFinished);
     owner.remove(this);
     closeListener.run();
   }

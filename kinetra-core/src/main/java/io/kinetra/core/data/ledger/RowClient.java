@@ -40,6 +40,7 @@ final class RowClient {
   private @Nullable Call<?> pendingCall;
   private boolean isBusy;
   private boolean hasWrittenOrigin;
+  private boolean isNameNew;
 
   RowClient(
       LoopTime time,
@@ -67,7 +68,13 @@ final class RowClient {
   void loadRow(@Nullable Origin origin, WakeUpTracker wakeUps, Consumer<LoadedRow> callback) {
     Remnant.LastWrite last = origin == null ? null : origin.lastWrite();
     if (origin == null || last == null || origin.evidence() != Evidence.FINAL || hasWrittenOrigin) {
-      startEffect(ReplicaEffects.LOAD_ROW, claim, callback);
+      startEffect(
+          ReplicaEffects.LOAD_ROW,
+          claim,
+          loaded -> {
+            isNameNew = origin == null && loaded.isNew();
+            callback.accept(loaded);
+          });
       return;
     }
     RowClaim originClaim =
@@ -100,6 +107,17 @@ final class RowClient {
     Call<?> call = Call.createEffectCall(ReplicaEffects.WRITE_ROW, write);
     call.isBackground = !isAwaited;
     startCall(ReplicaEffects.WRITE_ROW, call, callback);
+  }
+
+  /**
+   * Removes the row of a name that has only been read, if {@code isFinished}. No call may follow.
+   */
+  void releaseUnusedClaim(boolean isFinished) {
+    if (isFinished && isNameNew && writeCount == 0) {
+      Call<?> call = Call.createEffectCall(ReplicaEffects.RELEASE_ROW, claim);
+      call.listener = unused -> {};
+      effectStarter.accept(call);
+    }
   }
 
   void raisePriorityIf(boolean isAwaited) {
