@@ -10,10 +10,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,99 +57,18 @@ final class PostgresDialect implements SqlDialect {
           + ", set_config('synchronous_commit', 'on', true),"
           + " set_config('client_min_messages', 'warning', true)";
 
-  private static final String INPUT_SQL =
-      """
-      WITH input AS (
-        SELECT * FROM unnest(?::text[], ?::bytea[], ?::bigint[], ?::bigint[], ?::bytea[])
-          WITH ORDINALITY AS input (kind, name, fencing_token, sequence, state, number))""";
-
   /**
-   * Makes this transaction wait for the disk and any synchronous standby, whatever the server's
-   * default. The lock timeout is set after the tables are locked, so it concerns only rows.
+   * Planning a batch of a few rows costs more than running it. The one plan must use the indexes,
+   * because a table can grow by millions of rows before its next statistics.
    */
-  private static final String DURABLE_ROWS_SQL =
-      """
-      SELECT kind, name, fencing_token, sequence, state FROM input
-      WHERE (SELECT set_config('synchronous_commit',
-        CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END,
-        true) || set_config('client_min_messages', 'warning', true)
-        || set_config('lock_timeout', '200ms', true)) IS NOT NULL
-      ORDER BY kind, name""";
+  private static final String FIXED_PLAN_SQL =
+      ", set_config('plan_cache_mode', 'force_generic_plan', true),"
+          + " set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true)";
 
-  /** Its result has the names that had no row before. */
-  private static final String CLAIM_SQL =
-      INPUT_SQL
-          + ", claimed AS ("
-          + INSERT_SQL
-          + DURABLE_ROWS_SQL
-          + ON_CLAIM_CONFLICT_SQL
-          + ") SELECT number FROM input WHERE (SELECT true FROM kinetra_checkpoint_v1"
-          + " WHERE kind = input.kind AND name = input.name) IS NULL";
-
-  private static final String RELEASE_SQL =
-      INPUT_SQL
-          + """
-          DELETE FROM kinetra_checkpoint_v1 AS stored USING input, LATERAL (
-            SELECT FROM kinetra_checkpoint_v1 WHERE kind = input.kind AND name = input.name
-              AND fencing_token = input.fencing_token AND sequence = input.sequence AND state IS NULL
-            FOR UPDATE SKIP LOCKED) AS unused
-          WHERE stored.kind = input.kind AND stored.name = input.name RETURNING 1""";
-
-  /** The lateral subquery keeps the plan an index lookup, whatever the table's statistics say. */
-  private static final String READ_SQL =
-      INPUT_SQL
-          + """
-          SELECT stored.* FROM input, LATERAL (
-            SELECT fencing_token, sequence, state FROM kinetra_checkpoint_v1
-            WHERE kind = input.kind AND name = input.name LIMIT 1) AS stored
-          ORDER BY number""";
-
-  private static final String WRITE_SQL =
-      INPUT_SQL
-          + ", written AS ("
-          + INSERT_SQL
-          + DURABLE_ROWS_SQL
-          + ON_SAVE_CONFLICT_SQL
-          + " RETURNING kind, name)";
-
-  /** The names are joined by hashing, which stays linear whatever the planner expects. */
-  private static final String WRITE_WAKE_UPS_SQL =
-      ", woken AS ("
-          + WakeUpTable.INSERT_SQL
-          + """
-          SELECT kind, name, (?::bigint[])[number], (?::bigint[])[number], (?::text[])[number] FROM input
-          WHERE (?::boolean[])[number] AND ((kind, name) IN (SELECT kind, name FROM written)) IS TRUE"""
-          + WakeUpTable.ON_CONFLICT_SQL
-          // A host that dies before its first poll must expire too.
-          + " RETURNING kind, host), hosts AS (INSERT INTO kinetra_host_v1"
-          + " SELECT DISTINCT kind, host, 0 FROM woken WHERE host <> '' AND NOT EXISTS"
-          + " (SELECT FROM kinetra_host_v1 WHERE kind = woken.kind AND host = woken.host)"
-          + " ON CONFLICT DO NOTHING)";
-
-  private static final String LIST_REJECTED_SQL =
-      " SELECT number FROM input WHERE (kind, name) NOT IN (SELECT kind, name FROM written)";
-
-  /** The counter's value is the one negative number in the result. */
-  private static final String COUNT_AND_LIST_REJECTED_SQL =
-      ", counted AS ("
-          + SaveCounters.POSTGRES_UPDATE_SQL
-          + ")"
-          + LIST_REJECTED_SQL
-          + " UNION ALL SELECT -sequence FROM counted";
-
-  private static final String SAVE_SQL = WRITE_SQL + COUNT_AND_LIST_REJECTED_SQL;
-  private static final String SAVE_WITH_WAKE_UPS_SQL =
-      WRITE_SQL + WRITE_WAKE_UPS_SQL + COUNT_AND_LIST_REJECTED_SQL;
-  private static final String TRANSFER_SQL =
-      INPUT_SQL
-          + ", written AS ("
-          + INSERT_SQL
-          + DURABLE_ROWS_SQL
-          + ON_CLAIM_CONFLICT_SQL
-          + " AND (stored.fencing_token = excluded.fencing_token"
-          + " OR (stored.kind, stored.name, stored.fencing_token)"
-          + " IN (SELECT kind, name, (?::bigint[])[number] FROM input)) RETURNING kind, name)"
-          + LIST_REJECTED_SQL;
+  /** The server compresses each state over 2 KB, by default with the slower pglz. */
+  private static final String MAY_USE_LZ4_SQL =
+      "EXISTS (SELECT FROM pg_settings WHERE name = 'default_toast_compression'"
+          + " AND source = 'default' AND 'lz4' = ANY (enumvals))";
 
   /** Begins each statement, so that no other client's transaction is taken for a node's. */
   private static final String STATEMENT_TAG = "/* kinetra-store */";
@@ -196,6 +118,7 @@ final class PostgresDialect implements SqlDialect {
 
   /** What the dialects of one verification share. */
   private static final class Session {
+    String batchSettingsSql = "";
     volatile boolean usesNames;
     volatile long abandonmentCheckNanos = System.nanoTime();
   }
@@ -208,6 +131,12 @@ final class PostgresDialect implements SqlDialect {
     counters = null;
     timelineTag = new byte[0];
     session = new Session();
+    if (connection.getMetaData().getDatabaseMajorVersion() >= 12) {
+      session.batchSettingsSql = FIXED_PLAN_SQL;
+    }
+    if (isTrue(connection, MAY_USE_LZ4_SQL)) {
+      session.batchSettingsSql += ", set_config('default_toast_compression', 'lz4', true)";
+    }
     session.usesNames =
         isTrue(connection, "pg_backend_pid() = " + driver.getAnnouncedPid(connection));
   }
@@ -298,18 +227,37 @@ final class PostgresDialect implements SqlDialect {
 
   @Override
   public List<Loaded> loadAll(Connection connection, List<Write> claims) throws SQLException {
-    Object[] columns = listColumns(claims).toArray();
-    BitSet newNumbers = new BitSet();
-    execute(connection, SETTINGS_SQL, CLAIM_SQL, row -> row.getInt(1), columns)
-        .forEach(newNumbers::set);
-    List<Loaded> results =
-        query(
+    Loaded[] results = new Loaded[claims.size()];
+    execute(
             connection,
-            READ_SQL,
-            row ->
-                SqlDialect.readLoaded(
-                    row, claims.get(row.getRow() - 1).writer(), newNumbers.get(row.getRow())),
-            columns);
+            SETTINGS_SQL + session.batchSettingsSql,
+            PostgresBatchSql.CLAIM_SQL,
+            row -> Map.entry(row.getInt(1) - 1, row.getBoolean(2)),
+            listColumns(claims).toArray())
+        .forEach(
+            entry -> {
+              long token = claims.get(entry.getKey()).writer().fencingToken();
+              results[entry.getKey()] = new Loaded(true, null, token, entry.getValue());
+            });
+    int[] unreadIndexes =
+        IntStream.range(0, results.length).filter(index -> results[index] == null).toArray();
+    if (unreadIndexes.length > 0) {
+      Iterator<Loaded> rows =
+          readRows(connection, Arrays.stream(unreadIndexes).mapToObj(claims::get).toList())
+              .iterator();
+      Arrays.stream(unreadIndexes).forEach(index -> results[index] = rows.next());
+    }
+    return List.of(results);
+  }
+
+  private List<Loaded> readRows(Connection connection, List<Write> claims) throws SQLException {
+    List<Loaded> results =
+        execute(
+            connection,
+            ASYNCHRONOUS_SETTINGS_SQL + session.batchSettingsSql,
+            PostgresBatchSql.READ_SQL,
+            row -> SqlDialect.readLoaded(row, claims.get(row.getRow() - 1).writer(), false),
+            listColumns(claims).toArray());
     if (results.size() != claims.size()) {
       throw new SQLException("read " + results.size() + " of " + claims.size() + " claimed rows");
     }
@@ -322,14 +270,16 @@ final class PostgresDialect implements SqlDialect {
     SaveCounters.Update update =
         (counterName, confirmedValue) -> {
           Stream<Object> counter = Stream.of(timelineTag, confirmedValue, counterName);
-          numbers.addAll(
-              hasWakeUps(writes)
-                  ? writeRows(
-                      connection,
-                      SAVE_WITH_WAKE_UPS_SQL,
-                      writes,
-                      Stream.concat(listWakeUpColumns(writes), counter))
-                  : writeRows(connection, SAVE_SQL, writes, counter));
+          if (!hasWakeUps(writes)) {
+            numbers.addAll(writeRows(connection, PostgresBatchSql.SAVE_SQL, writes, counter));
+          } else if (writes.stream().allMatch(write -> WakeUpTable.NONE.equals(write.wakeUp()))) {
+            numbers.addAll(
+                writeRows(connection, PostgresBatchSql.SAVE_AND_CLEAR_SQL, writes, counter));
+          } else {
+            Stream<Object> columns = Stream.concat(listWakeUpColumns(writes), counter);
+            numbers.addAll(
+                writeRows(connection, PostgresBatchSql.SAVE_WITH_WAKE_UPS_SQL, writes, columns));
+          }
           return -numbers.stream().filter(number -> number < 0).findAny().orElse(0L);
         };
     // The commit of an empty batch need not be durable.
@@ -347,7 +297,8 @@ final class PostgresDialect implements SqlDialect {
       throws SQLException {
     Stream<Object> tokenColumn =
         Stream.of((Object) claims.stream().mapToLong(sourceTokens).toArray());
-    return listResults(claims, writeRows(connection, TRANSFER_SQL, claims, tokenColumn));
+    return listResults(
+        claims, writeRows(connection, PostgresBatchSql.TRANSFER_SQL, claims, tokenColumn));
   }
 
   @Override
@@ -355,7 +306,7 @@ final class PostgresDialect implements SqlDialect {
     // Earlier releases did not ask for this privilege.
     if (isTrue(connection, "has_table_privilege('kinetra_checkpoint_v1', 'DELETE')")) {
       keepHighestToken(connection, claims);
-      queryNumber(connection, RELEASE_SQL, listColumns(claims).toArray());
+      queryNumber(connection, PostgresBatchSql.RELEASE_SQL, listColumns(claims).toArray());
     }
   }
 
@@ -367,7 +318,7 @@ final class PostgresDialect implements SqlDialect {
   @Override
   public BitSet findLockedRows(Connection connection, List<Write> rows) throws SQLException {
     String sql =
-        INPUT_SQL
+        PostgresBatchSql.INPUT_SQL
             + " SELECT number FROM input WHERE "
             + selectLockedInput("kinetra_checkpoint_v1")
             + (hasWakeUps(rows) ? " OR " + selectLockedInput("kinetra_wake_up_v1") : "");
@@ -425,7 +376,8 @@ final class PostgresDialect implements SqlDialect {
       Connection connection, String sql, List<Write> writes, Stream<Object> furtherColumns)
       throws SQLException {
     Object[] columns = Stream.concat(listColumns(writes), furtherColumns).toArray();
-    return execute(connection, SETTINGS_SQL, sql, row -> row.getLong(1), columns);
+    return execute(
+        connection, SETTINGS_SQL + session.batchSettingsSql, sql, row -> row.getLong(1), columns);
   }
 
   private static List<Boolean> listResults(List<Write> writes, List<Long> rejectedNumbers) {

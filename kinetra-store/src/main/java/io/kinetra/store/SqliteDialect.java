@@ -141,7 +141,9 @@ final class SqliteDialect implements SqlDialect {
             WakeUpTable.INSERT_SQL + "VALUES (?, ?, ?, ?, ?)" + WakeUpTable.ON_CONFLICT_SQL)) {
       for (int index = 0; index < writes.size(); index++) {
         CheckpointStore.WakeUp wakeUp = writes.get(index).wakeUp();
-        if (wakeUp != null && results.get(index)) {
+        if (wakeUp != null
+            && results.get(index)
+            && (!wakeUp.equals(WakeUpTable.NONE) || hasWakeUp(connection, writes.get(index)))) {
           bindKey(statement, writes.get(index)).setLong(3, wakeUp.dueMillis());
           statement.setLong(4, wakeUp.wakeMillis());
           statement.setString(5, wakeUp.host());
@@ -220,6 +222,13 @@ final class SqliteDialect implements SqlDialect {
   @Override
   public String selectUnlockedRows(String table, String condition) {
     return "rowid IN (SELECT rowid FROM " + table + " WHERE " + condition + ")";
+  }
+
+  private boolean hasWakeUp(Connection connection, Write write) throws SQLException {
+    String sql =
+        "SELECT " + WakeUpTable.IS_SET_SQL + " FROM kinetra_wake_up_v1 WHERE kind = ? AND name = ?";
+    return queryNumber(connection, sql, write.writer().kind(), SqlDialect.getNameColumn(write))
+        == 1;
   }
 
   private void addHost(Connection connection, String kind, String host) throws SQLException {

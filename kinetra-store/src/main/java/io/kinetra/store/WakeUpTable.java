@@ -42,7 +42,15 @@ final class WakeUpTable {
       "INSERT INTO kinetra_wake_up_v1 (kind, name, due_millis, wake_millis, host) ";
   static final String ON_CONFLICT_SQL =
       " ON CONFLICT (kind, name) DO UPDATE SET due_millis = excluded.due_millis,"
-          + " wake_millis = excluded.wake_millis, host = excluded.host";
+          + " wake_millis = excluded.wake_millis, host = excluded.host"
+          + " WHERE (kinetra_wake_up_v1.due_millis, kinetra_wake_up_v1.wake_millis, kinetra_wake_up_v1.host)"
+          + " <> (excluded.due_millis, excluded.wake_millis, excluded.host)";
+
+  /** A name without a row has this wake-up, so it is written only over another one. */
+  static final WakeUp NONE = new WakeUp(WakeUp.NEVER, WakeUp.NEVER, "");
+
+  static final String IS_SET_SQL =
+      "(due_millis, wake_millis, host) <> (" + WakeUp.NEVER + ", " + WakeUp.NEVER + ", '')";
 
   /** A poll skips locked rows, so no timeout reveals those that a lost node's poll holds. */
   private static final Duration ABANDONMENT_CHECK_INTERVAL = Duration.ofSeconds(10);
