@@ -8,6 +8,8 @@ import io.kinetra.sim.SimulatedCluster;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The replacement of a holder, over links with a round trip of 10 ms. */
 class PairRepairTest {
@@ -47,6 +49,52 @@ class PairRepairTest {
 
       assertThat(measureRepairNanos(cluster, 1, 250_000)).isLessThan(15 * SECOND);
       assertThat(cluster.getHost(HOST).maxConfirmationNanos).isLessThan(100 * MILLISECOND);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000000, 200", "1000000000, 800"})
+  void repairsAtHalfOfTheLinksRateAndAtMostDoublesTheDelayOfWrites(
+      long bitsPerSecond, int nameCount) {
+    try (CopyingCluster cluster = startCluster(bitsPerSecond, nameCount, 250_000)) {
+      CopyingHost host = cluster.getHost(HOST);
+      host.writeRange(nameCount, 1, 1_000);
+      cluster.nodes.runFor(ofSeconds(1)).kill(cluster.listHolders(HOST)[0]);
+      cluster.nodes.runUntil(
+          "one holder", ofSeconds(5), () -> host.getPair().holders().size() == 1);
+      long startNanos = cluster.nodes.getNowNanos();
+      host.maxConfirmationNanos = 0;
+
+      while (host.getPair().holders().size() == 1
+          && cluster.nodes.getNowNanos() - startNanos < 30 * SECOND) {
+        host.writeRange(nameCount, 1, 1_000);
+        cluster.nodes.runFor(CopyingCluster.TICK);
+      }
+
+      double seconds = (double) (cluster.nodes.getNowNanos() - startNanos) / SECOND;
+      assertThat(nameCount * 250_000.0 * Byte.SIZE / seconds).isGreaterThan(bitsPerSecond / 2.0);
+      assertThat(host.maxConfirmationNanos).isLessThan(21 * MILLISECOND);
+    }
+  }
+
+  @Test
+  void sendsTheWritesOfRunningNamesAheadOfFirstCopies() {
+    try (CopyingCluster cluster = startCluster(100_000_000, 1, 1_000)) {
+      CopyingHost host = cluster.getHost(HOST);
+      host.writeRange(1, 100, 1_000_000);
+      cluster.nodes.runFor(ofSeconds(1));
+
+      for (long sequence = 1; sequence <= 100; sequence++) {
+        host.write(1, 1_000);
+        cluster.nodes.runFor(CopyingCluster.TICK);
+        assertThat(host.confirmedSequences.get(CopyingHost.getKey(0))).isEqualTo(sequence);
+      }
+      host.writeRange(100, 1, 1_000_000);
+      cluster.nodes.runFor(ofSeconds(1));
+
+      assertThat(host.confirmedSequences)
+          .containsKey(CopyingHost.getKey(100))
+          .doesNotContainKey(CopyingHost.getKey(99));
     }
   }
 

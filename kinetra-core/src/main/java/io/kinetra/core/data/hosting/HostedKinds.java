@@ -139,6 +139,11 @@ final class HostedKinds implements ActorHost, AnchorSource {
   }
 
   @Override
+  public long getUncopiedOfferBytes(int slot) {
+    return runtime.inheritances.moved.getUnreleasedBytes(slot);
+  }
+
+  @Override
   public boolean isAwaitingStoreEpoch() {
     return runtime.acceptances.isAwaitingEpoch();
   }

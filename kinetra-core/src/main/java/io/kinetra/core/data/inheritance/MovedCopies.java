@@ -17,6 +17,7 @@ import io.kinetra.core.wire.InheritanceMessages.MovedReleased;
 import io.kinetra.core.wire.InheritanceMessages.ReleaseMoved;
 import io.kinetra.core.wire.Predecessor;
 import io.kinetra.core.wire.RegistryMessages.Reserve;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -66,6 +67,7 @@ public final class MovedCopies extends DataComponent {
 
   private final Inheritances owner;
   private final Map<ActorKey, MovedCopy> copiesByName = new Object2ObjectLinkedOpenHashMap<>(0);
+  private final Int2LongOpenHashMap unreleasedBytesBySlot = new Int2LongOpenHashMap(0);
 
   MovedCopies(DataContext context, Inheritances owner) {
     super(context);
@@ -81,7 +83,20 @@ public final class MovedCopies extends DataComponent {
   public void handleOffer(ActorKey key, int slot) {
     MovedCopy copy = isEmpty() ? null : copiesByName.get(key);
     if (copy != null) {
+      countUnreleased(copy, -1);
       copy.target = MemberRef.of(cluster.getView(), slot);
+      countUnreleased(copy, 1);
+    }
+  }
+
+  /** Returns the bytes of the states whose successors in {@code slot} have no copy yet. */
+  public long getUnreleasedBytes(int slot) {
+    return unreleasedBytesBySlot.get(slot);
+  }
+
+  private void countUnreleased(MovedCopy copy, long sign) {
+    if (copy.target != null && !copy.isReleased) {
+      unreleasedBytesBySlot.addTo(copy.target.slot(), sign * copy.record.state().length);
     }
   }
 
@@ -111,6 +126,7 @@ public final class MovedCopies extends DataComponent {
   public void handleRelease(ReleaseMoved release) {
     MovedCopy copy = copiesByName.get(release.key());
     if (copy != null && copy.record.token() == release.token()) {
+      countUnreleased(copy, -1);
       copy.isReleased = true;
       owner.reserver.remove(copy.reservation);
       voidCopies(copy);
@@ -138,6 +154,7 @@ public final class MovedCopies extends DataComponent {
     streamRemnants().forEach(retainer);
     copiesByName.values().forEach(copy -> copy.timer.cancel());
     copiesByName.clear();
+    unreleasedBytesBySlot.clear();
   }
 
   private void add(ActorKey key, ReplicaRecord record) {
@@ -200,6 +217,7 @@ public final class MovedCopies extends DataComponent {
   private boolean remove(MovedCopy copy) {
     boolean isRemoved = copiesByName.remove(copy.reservation.key(), copy);
     if (isRemoved) {
+      countUnreleased(copy, -1);
       copy.timer.cancel();
       owner.reserver.remove(copy.reservation);
     }

@@ -36,6 +36,9 @@ public interface ActorHost {
    */
   void prepareOffer(ActorKey key, int slot);
 
+  /** Returns the bytes of the replicated states offered to {@code slot} that it has not copied. */
+  long getUncopiedOfferBytes(int slot);
+
   /** Returns whether this node awaits no effect. */
   boolean areEffectsComplete();
 

@@ -22,6 +22,12 @@ final class MovePacer {
    */
   private static final int MAX_ESTIMATED_BYTES = 4 << 20;
 
+  /**
+   * A replicated successor serves only after its first copy. Two copies of this many bytes take a
+   * sixth of a second at 100 Mbit/s.
+   */
+  private static final int MAX_UNCOPIED_BYTES = 1 << 20;
+
   /** An actor that has not stopped after this time is busy, and its state is not counted. */
   static final long IDLE_STOP_NANOS = 20_000_000;
 
@@ -116,11 +122,14 @@ final class MovePacer {
    * Returns whether the link to {@code slot} has room for another state, as of {@link
    * #computeStopLimit}. Other traffic does not count, because it could keep a drain waiting for
    * ever.
+   *
+   * @param uncopiedBytes the offered states that {@code slot} must still send to its holders
    */
-  boolean hasRoom(int slot) {
+  boolean hasRoom(int slot, long uncopiedBytes) {
     long queuedBytes = Math.min(offeredBytesBySlot.get(slot), links.getQueuedBytes(slot));
-    return waitingBytesBySlot.get(slot) + queuedBytes
-        < (long) WINDOW_COUNT * links.getWindowBytes(slot);
+    return uncopiedBytes < MAX_UNCOPIED_BYTES
+        && waitingBytesBySlot.get(slot) + queuedBytes
+            < (long) WINDOW_COUNT * links.getWindowBytes(slot);
   }
 
   void addStop(int targetSlot) {

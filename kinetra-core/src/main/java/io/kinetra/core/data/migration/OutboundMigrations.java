@@ -380,7 +380,9 @@ public final class OutboundMigrations extends DataComponent {
   private boolean isWaitingForLink(OutboundMigration migration) {
     return migration.needsTarget()
         && migration.targetSlot >= 0
-        && !pacer.hasRoom(migration.targetSlot)
+        && !pacer.hasRoom(
+            migration.targetSlot,
+            host.hasReplica(migration.actor) ? host.getUncopiedOfferBytes(migration.targetSlot) : 0)
         && !cluster.isUnresponsive(migration.targetSlot);
   }
 

@@ -5,12 +5,14 @@ import org.jspecify.annotations.Nullable;
 /** What one holder has of one name. At most one record is in flight, so a delta's base is known. */
 final class CopyProgress {
   /**
-   * IDLE to a queue; REPAIR_QUEUED to WRITE_QUEUED on a write; a queue to IN_FLIGHT; IN_FLIGHT to
-   * IDLE on the ack, or to WRITE_QUEUED if there is a newer record by then.
+   * IDLE to a queue; REPAIR_QUEUED or FIRST_QUEUED to a later queue on a write; a queue to
+   * IN_FLIGHT; IN_FLIGHT to IDLE on the ack, or to a queue if there is a newer record by then.
    */
   enum Phase {
     IDLE,
     REPAIR_QUEUED,
+    FIRST_QUEUED,
+    AWAITED_QUEUED,
     WRITE_QUEUED,
     IN_FLIGHT
   }

@@ -14,13 +14,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends a host's records to one holder. Its queues hold names, and a name's record is read when the
  * window has capacity, so a slow holder gets only the newest and delays no other.
+ *
+ * <p><i>Writes</i> change what the holder has. <i>Bulk</i> is the rest: first copies and repairs.
+ * Each has a window of its own, so neither starves the other.
  */
 final class CopyStream extends DataComponent {
   /** Other messages can pass between the pieces of a large record. */
   private static final int MAX_PIECE_LENGTH = 16 << 10;
 
-  /** Writes and repairs each have a window of at most this size, so neither starves the other. */
-  private static final long MAX_WINDOW_BYTES = 512 << 10;
+  private static final long MAX_WRITE_WINDOW_BYTES = 512 << 10;
+
+  /** A link's window grows only while more waits, and a write waits behind that excess. */
+  private static final int MAX_LINK_WINDOW_COUNT = 2;
 
   /** OPENING to OPEN when the holder accepts; either to CLOSED. */
   enum State {
@@ -40,7 +45,21 @@ final class CopyStream extends DataComponent {
 
   /** A record of which the pieces from {@code offset} on remain to be sent. */
   private record Remainder(
-      CopyProgress progress, ReplicaRecord record, byte[] payload, int offset, boolean isWrite) {}
+      CopyProgress progress,
+      ReplicaRecord record,
+      byte[] payload,
+      boolean isDelta,
+      int offset,
+      boolean isWrite) {
+    boolean isStarted() {
+      return offset > 0;
+    }
+
+    /** A holder assembles one long record at a time, and takes short ones between its pieces. */
+    boolean isLong() {
+      return payload.length > MAX_PIECE_LENGTH;
+    }
+  }
 
   /** See {@link CopyMessages.DemoteCopies}; it only advances. */
   enum Demotion {
@@ -58,16 +77,19 @@ final class CopyStream extends DataComponent {
 
   private final DeltaCache deltas;
   private final long writeWindowBytes;
-  private final RepairWindow repairWindow;
+  private final long maxBulkWindowBytes;
+  private final BulkWindow bulkWindow = new BulkWindow();
   private final AckDelayMeter delays;
   private final ArrayDeque<CopyProgress> writes = new ArrayDeque<>();
-  private final ArrayDeque<CopyProgress> repairs = new ArrayDeque<>();
+  private final BulkQueue bulkQueue = new BulkQueue();
   private final ArrayDeque<Piece> inFlight = new ArrayDeque<>();
+  private final byte[] pieceBuffer = new byte[MAX_PIECE_LENGTH];
   private State state = State.OPENING;
-  private @Nullable Remainder remainder;
+  private @Nullable Remainder nextWrite;
+  private @Nullable Remainder nextBulk;
   private long inFlightWriteBytes;
 
-  /** Whether the latest record was a write in several pieces, during which no repair can start. */
+  /** Whether a long write has been sent since the last piece of bulk, whose turn it then is. */
   private boolean isAfterLongWrite;
 
   private long waitStartNanos;
@@ -96,8 +118,8 @@ final class CopyStream extends DataComponent {
     this.index = index;
     this.deltas = deltas;
     this.delays = delays;
-    writeWindowBytes = Math.min(MAX_WINDOW_BYTES, config.get(LinkConfig.PEER_QUEUE) / 4);
-    repairWindow = new RepairWindow(writeWindowBytes);
+    maxBulkWindowBytes = config.get(LinkConfig.PEER_QUEUE) / 4;
+    writeWindowBytes = Math.min(MAX_WRITE_WINDOW_BYTES, maxBulkWindowBytes);
     waitStartNanos = time.getNowNanos();
   }
 
@@ -140,13 +162,29 @@ final class CopyStream extends DataComponent {
     return refusedCount;
   }
 
-  /** Sends the newest record of {@code copy} ahead of all repairs. */
-  void addWrite(HostedCopy copy) {
+  /**
+   * Sends the newest record of {@code copy}.
+   *
+   * @param isAwaited whether its actor serves, so that a first copy precedes those of other names
+   */
+  void addWrite(HostedCopy copy, boolean isAwaited) {
     CopyProgress progress = copy.getProgress(this);
-    if (progress.phase == Phase.IDLE || progress.phase == Phase.REPAIR_QUEUED) {
+    if (progress.phase == Phase.IDLE
+        || progress.phase == Phase.REPAIR_QUEUED
+        || progress.phase == Phase.FIRST_QUEUED) {
+      queueWrite(progress, isAwaited);
+      sendQueued();
+    }
+  }
+
+  private void queueWrite(CopyProgress progress, boolean isAwaited) {
+    if (progress.acked != null) {
       progress.phase = Phase.WRITE_QUEUED;
       writes.add(progress);
-      sendQueued();
+    } else if (isAwaited) {
+      bulkQueue.addAwaitedCopy(progress);
+    } else {
+      bulkQueue.addFirstCopy(progress);
     }
   }
 
@@ -161,9 +199,7 @@ final class CopyStream extends DataComponent {
       progress.barrier = copy.newest;
     }
     if (progress.phase == Phase.IDLE) {
-      progress.phase = Phase.REPAIR_QUEUED;
-      repairWindow.addRecord(copy.newest, /* isFirst= */ repairs.isEmpty());
-      repairs.add(progress);
+      bulkQueue.addRepair(progress);
       sendQueued();
     }
   }
@@ -195,7 +231,12 @@ final class CopyStream extends DataComponent {
     if (piece.isWrite()) {
       inFlightWriteBytes -= piece.length();
     } else {
-      repairWindow.handleAck(piece.length(), waitStartNanos - piece.sentNanos());
+      long linkBytes = (long) MAX_LINK_WINDOW_COUNT * links.getWindowBytes(holder.slot());
+      bulkWindow.handleAck(
+          piece.length(),
+          piece.sentNanos(),
+          waitStartNanos,
+          Math.min(maxBulkWindowBytes, linkBytes));
     }
     ackedSentNanos = piece.sentNanos();
     delays.addAck(waitStartNanos, piece.sentNanos());
@@ -212,8 +253,7 @@ final class CopyStream extends DataComponent {
     }
     progress.phase = Phase.IDLE;
     if (progress.copy.newest.isNewerThan(piece.record())) {
-      progress.phase = Phase.WRITE_QUEUED;
-      writes.add(progress);
+      queueWrite(progress, /* isAwaited= */ true);
     }
     return progress.copy;
   }
@@ -222,74 +262,88 @@ final class CopyStream extends DataComponent {
   void sendQueued() {
     while (state == State.OPEN) {
       boolean hasWriteCapacity = inFlightWriteBytes < writeWindowBytes;
-      boolean canWrite = hasWriteCapacity && !writes.isEmpty();
-      if (remainder != null) {
-        // The pieces of a record are consecutive, so a write hastens the repair that it waits for.
-        if (remainder.isWrite() ? !hasWriteCapacity : !canWrite && !repairWindow.hasCapacity()) {
-          return;
-        }
-        sendPart(remainder);
-      } else if (canWrite && !(isAfterLongWrite && canRepair())) {
-        sendRecord(writes.remove(), /* isWrite= */ true);
-      } else if (canRepair()) {
-        CopyProgress progress = repairs.remove();
-        if (progress.phase == Phase.REPAIR_QUEUED) {
-          sendRecord(progress, /* isWrite= */ false);
-        }
+      if (nextWrite == null && hasWriteCapacity && !writes.isEmpty()) {
+        nextWrite = encodeRecord(writes.remove(), /* isWrite= */ true);
+      }
+      if (nextBulk == null && bulkWindow.hasCapacity()) {
+        CopyProgress progress = bulkQueue.pollNext();
+        nextBulk = progress == null ? null : encodeRecord(progress, /* isWrite= */ false);
+      }
+      Remainder write = hasWriteCapacity ? nextWrite : null;
+      if (write != null && !isBehindBulk(write)) {
+        nextWrite = sendPiece(write);
+      } else if (nextBulk != null
+          && !(nextBulk.isLong() && nextWrite != null && nextWrite.isStarted())
+          && (write != null || bulkWindow.hasCapacity())) {
+        nextBulk = sendPiece(nextBulk); // A long write hastens the record that it waits for.
       } else {
         return;
       }
     }
   }
 
-  private boolean canRepair() {
-    return !repairs.isEmpty() && repairWindow.hasCapacity();
+  private boolean isBehindBulk(Remainder write) {
+    return write.isLong()
+        && !write.isStarted()
+        && nextBulk != null
+        && (nextBulk.isStarted() || isAfterLongWrite);
   }
 
-  private void sendRecord(CopyProgress progress, boolean isWrite) {
+  private Remainder encodeRecord(CopyProgress progress, boolean isWrite) {
     progress.phase = Phase.IN_FLIGHT;
     ReplicaRecord record = progress.copy.newest;
-    ReplicaRecord base = progress.acked;
-    byte[] delta = base == null ? null : deltas.getDelta(base, record);
-    byte[] payload = delta == null ? record.state() : delta;
-    int end = Math.min(payload.length, MAX_PIECE_LENGTH);
-    boolean hasMetadata = base != null && Arrays.equals(base.metadata(), record.metadata());
+    byte[] delta = progress.acked == null ? null : deltas.getDelta(progress.acked, record);
+    return new Remainder(
+        progress, record, delta == null ? record.state() : delta, delta != null, 0, isWrite);
+  }
+
+  /** Returns what is left of {@code part} after its next piece, or null. */
+  private @Nullable Remainder sendPiece(Remainder part) {
+    byte[] payload = part.payload();
+    int end = Math.min(payload.length, part.offset() + MAX_PIECE_LENGTH);
+    byte[] bytes = part.isLong() ? copyPiece(payload, part.offset(), end) : payload;
     int length =
         sender.send(
             holder.slot(),
-            new CopyMessages.Copy(
-                progress.copy.key,
-                record.token(),
-                record.sequence(),
-                hasMetadata ? null : record.metadata(),
-                delta != null,
-                isWrite && progress.copy.isUrgent,
-                payload.length - end,
-                end == payload.length ? payload : Arrays.copyOf(payload, end)));
-    addPiece(new Remainder(progress, record, payload, end, isWrite), length);
-  }
-
-  private void sendPart(Remainder part) {
-    int end = Math.min(part.payload().length, part.offset() + MAX_PIECE_LENGTH);
-    byte[] bytes = Arrays.copyOfRange(part.payload(), part.offset(), end);
-    int length = sender.send(holder.slot(), new CopyMessages.CopyPart(bytes));
-    addPiece(
-        new Remainder(part.progress(), part.record(), part.payload(), end, part.isWrite()), length);
-  }
-
-  private void addPiece(Remainder rest, int length) {
-    boolean isLast = rest.offset() == rest.payload().length;
-    remainder = isLast ? null : rest;
+            part.isStarted() ? new CopyMessages.CopyPart(bytes) : createFirstPiece(part, bytes));
+    boolean isLast = end == payload.length;
     waitStartNanos = inFlight.isEmpty() ? time.getNowNanos() : waitStartNanos;
     inFlight.add(
         new Piece(
-            rest.progress(), rest.record(), length, isLast, rest.isWrite(), time.getNowNanos()));
-    isAfterLongWrite = rest.isWrite() && rest.offset() > MAX_PIECE_LENGTH;
-    if (rest.isWrite()) {
+            part.progress(), part.record(), length, isLast, part.isWrite(), time.getNowNanos()));
+    isAfterLongWrite = part.isWrite() && (isAfterLongWrite || part.isLong());
+    if (part.isWrite()) {
       inFlightWriteBytes += length;
     } else {
-      repairWindow.addPiece(length);
+      bulkWindow.addPiece(length);
     }
     sentByteCount += length;
+    return isLast
+        ? null
+        : new Remainder(
+            part.progress(), part.record(), payload, part.isDelta(), end, part.isWrite());
+  }
+
+  /** The result is valid until the next call, so that a repair leaves little garbage. */
+  private byte[] copyPiece(byte[] payload, int start, int end) {
+    byte[] bytes = end - start == MAX_PIECE_LENGTH ? pieceBuffer : new byte[end - start];
+    System.arraycopy(payload, start, bytes, 0, bytes.length);
+    return bytes;
+  }
+
+  private static CopyMessages.Copy createFirstPiece(Remainder part, byte[] bytes) {
+    HostedCopy copy = part.progress().copy;
+    ReplicaRecord record = part.record();
+    ReplicaRecord base = part.progress().acked;
+    boolean hasMetadata = base != null && Arrays.equals(base.metadata(), record.metadata());
+    return new CopyMessages.Copy(
+        copy.key,
+        record.token(),
+        record.sequence(),
+        hasMetadata ? null : record.metadata(),
+        part.isDelta(),
+        copy.isUrgent && record.isNewerThan(copy.confirmed),
+        part.payload().length - bytes.length,
+        bytes);
   }
 }

@@ -36,6 +36,7 @@ final class HostedCopies extends DataComponent {
 
   void write(ActorKey key, ReplicaRecord record, CopyListener listener, boolean isUrgent) {
     HostedCopy copy = copies.get(key);
+    boolean isAwaited = isUrgent || copy != null;
     if (copy == null) {
       copy = new HostedCopy(key, record, listener);
       copies.put(key, copy);
@@ -52,7 +53,7 @@ final class HostedCopies extends DataComponent {
     copy.isUrgent = isUrgent;
     byteCount += ReplicaRecord.estimateSize(record);
     for (CopyStream stream : quorum.streams) {
-      stream.addWrite(copy);
+      stream.addWrite(copy, isAwaited);
     }
     if (quorum.streams.length == 0) {
       deferUpdate(copy);

@@ -1,0 +1,81 @@
+package io.kinetra.core.data.replica;
+
+/**
+ * Limits the whole states that one {@link CopyStream} has in flight, so that they fill the path but
+ * lengthen its round trip only by a third. It takes one sample in each round trip: the delay of the
+ * ack for the piece that filled the window.
+ *
+ * <p>A busy holder delays acks just as a queue does. So the <i>base</i> delay is measured again and
+ * again, by a round with half of the window, which empties only this node's own queue.
+ */
+final class BulkWindow {
+  private static final long MIN_WINDOW_BYTES = 32 << 10;
+
+  /** It bounds the turn that sends a window of tiny records. */
+  private static final int MAX_PIECE_COUNT = 4_096;
+
+  /** The periods follow the clock, so that all streams of a host empty a shared queue together. */
+  private static final long PROBE_PERIOD_NANOS = 250_000_000;
+
+  /** A request may cross the queue twice, as a copy and as a reply. */
+  private static final int QUEUE_DIVISOR = 3;
+
+  /** On a short path, the batching of both loops varies the delay by this much. */
+  private static final long MIN_QUEUE_NANOS = 1_000_000;
+
+  /** Half of the delay at which requests are refused. */
+  private static final long MAX_QUEUE_NANOS = 25_000_000;
+
+  /** One late ack, as after a pause, must not close the window. */
+  private static final double MIN_FACTOR = 0.8;
+
+  private static final double MAX_FACTOR = 2;
+
+  private long windowBytes = MIN_WINDOW_BYTES;
+  private long baseNanos;
+  private long probedPeriod;
+  private boolean isProbing = true;
+  private long inFlightBytes;
+  private int inFlightCount;
+
+  /** The number of acks up to the next sample, or 0 until the window is filled. */
+  private int sampleDistance;
+
+  boolean hasCapacity() {
+    return inFlightCount < MAX_PIECE_COUNT
+        && inFlightBytes < (isProbing ? windowBytes / 2 : windowBytes);
+  }
+
+  void addPiece(int length) {
+    boolean hadCapacity = hasCapacity();
+    inFlightBytes += length;
+    inFlightCount++;
+    if (sampleDistance == 0 && hadCapacity && !hasCapacity()) {
+      sampleDistance = inFlightCount;
+    }
+  }
+
+  /** Handles the ack for the oldest piece; the window may then grow to {@code maxWindowBytes}. */
+  void handleAck(int length, long sentNanos, long nowNanos, long maxWindowBytes) {
+    inFlightBytes -= length;
+    inFlightCount--;
+    if (sampleDistance == 0 || --sampleDistance > 0) {
+      return;
+    }
+    long delayNanos = Math.max(1, nowNanos - sentNanos);
+    long period = Math.floorDiv(nowNanos, PROBE_PERIOD_NANOS);
+    if (isProbing) {
+      baseNanos = baseNanos == 0 ? delayNanos : (baseNanos + delayNanos) / 2;
+      probedPeriod = period;
+      isProbing = false;
+    } else {
+      long targetNanos =
+          baseNanos
+              + Math.max(MIN_QUEUE_NANOS, Math.min(MAX_QUEUE_NANOS, baseNanos / QUEUE_DIVISOR));
+      double factor = Math.max(MIN_FACTOR, Math.min(MAX_FACTOR, (double) targetNanos / delayNanos));
+      windowBytes =
+          Math.max(MIN_WINDOW_BYTES, Math.min(maxWindowBytes, (long) (windowBytes * factor)));
+      isProbing = period != probedPeriod;
+    }
+  }
+}
