@@ -198,7 +198,7 @@ final class DatagramAssembler {
   private AckMode chooseAckMode(Link link, SendQueue queue) {
     if (queue.hasBarrier
         || queue.getFlightBytes() >= outgoing.getWindowBytes(link) / 2
-        || queue.getSegmentCount() >= StreamHeader.MAX_WINDOW_SEGMENT_COUNT / 2) {
+        || queue.getSegmentCount() >= StreamHeader.V6_WINDOW_SEGMENT_COUNT / 2) {
       return AckMode.IMMEDIATE;
     }
     return link.isUrgentAckPending && !isRetransmission ? AckMode.LAZY : AckMode.DELAYED;

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.link;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.wire.link.AckMode;
 import io.kinetra.core.wire.link.Frames;
@@ -264,8 +265,14 @@ final class OutgoingStreams {
     return queue.getUnsentBytes() > 0
         && !isSilent(queue)
         && !link.isProbePending
-        && queue.getSegmentCount() < StreamHeader.MAX_WINDOW_SEGMENT_COUNT
+        && queue.getSegmentCount() < getMaxSegmentCount()
         && queue.getFlightBytes() < getWindowBytes(link);
+  }
+
+  private int getMaxSegmentCount() {
+    return table.getState().view().getWireVersion() >= WireVersions.V7
+        ? StreamHeader.MAX_WINDOW_SEGMENT_COUNT
+        : StreamHeader.V6_WINDOW_SEGMENT_COUNT;
   }
 
   void updateWindowLimited(Link link) {

@@ -17,7 +17,10 @@ public final class StreamHeader {
   public static final int FIXED_LENGTH = 3 + 4 * Integer.BYTES;
 
   /** The limit on the unacknowledged segments of one link. */
-  public static final int MAX_WINDOW_SEGMENT_COUNT = 512;
+  public static final int MAX_WINDOW_SEGMENT_COUNT = 768;
+
+  /** The same before wire version 7, when a receiver may reject a larger window. */
+  public static final int V6_WINDOW_SEGMENT_COUNT = 512;
 
   private static final int ACK_MODE_MASK = 3;
   private static final int GAP_FLAG = 4;
