@@ -116,7 +116,7 @@ final class RoutedStreams {
   /** Sends a message to another member through routers, unless its own link is the better path. */
   boolean trySend(int slot, byte[] buffer, int offset, int length) {
     if (table.isRemote(slot)) {
-      demand.addMessage(length > 0 && DataMessageType.REPLY.isTypeOf(buffer[offset]));
+      demand.addMessage(slot, length > 0 && DataMessageType.REPLY.isTypeOf(buffer[offset]));
       if (isRoutable(length)
           && sender.trySendMessage(getOrCreateStream(slot), buffer, offset, length)) {
         table.counters.routedMessageCount++;
@@ -144,7 +144,7 @@ final class RoutedStreams {
   /** Counts a message that has not passed {@link #trySend}. */
   void addDirectMessage(Link link, boolean isReply) {
     if (link.isRemote) {
-      demand.addMessage(isReply);
+      demand.addMessage(link.slot, isReply);
     }
   }
 
@@ -159,7 +159,7 @@ final class RoutedStreams {
   /** Counts a refused request as demand; otherwise shedding would turn the routers off. */
   void handleRefusal(int slot) {
     if (table.getState().view().isOccupied(slot) && table.isRemote(slot)) {
-      demand.addMessage(/* isReply= */ false);
+      demand.addMessage(slot, /* isReply= */ false);
     }
   }
 
