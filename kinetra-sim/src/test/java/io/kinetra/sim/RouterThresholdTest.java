@@ -25,7 +25,8 @@ class RouterThresholdTest {
         """
             .formatted(4 * machineCount, machineCount, coreCount, FLUSH_DELAY_MILLIS, rate);
 
-    Report report = ScenarioRunner.run(ScenarioReader.readText(scenario), SimulationOptions.DEFAULT);
+    Report report =
+        ScenarioRunner.run(ScenarioReader.readText(scenario), SimulationOptions.DEFAULT);
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.requests().refused()).isZero();

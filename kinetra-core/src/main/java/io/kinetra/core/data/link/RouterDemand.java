@@ -1,7 +1,6 @@
 package io.kinetra.core.data.link;
 
 import io.kinetra.core.model.View;
-
 import io.kinetra.core.wire.link.Frames;
 
 /**
@@ -40,7 +39,9 @@ final class RouterDemand {
   /** The count at which this epoch's demand is next examined. */
   private int decisionCount;
 
-  /** This epoch's messages to each machine until its decision; empty unless the process has cores. */
+  /**
+   * This epoch's messages to each machine until its decision; empty unless the process has cores.
+   */
   private int[] countsByMachine = new int[0];
 
   /** The pairs among those messages that have the same machine. */

@@ -59,7 +59,7 @@ public final class NodeRequestSender extends DataComponent {
       return false;
     }
     long id = routes.allocateId();
-    routes.noteSent(key, id);
+    routes.noteSent(slot, key, id);
     request.slot = slot;
     request.deadlineNanos = time.getNowNanos() + request.timeoutNanos;
     requests.add(request, id);

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +42,15 @@ final class PendingRequests extends DataComponent {
 
   private long indexedId;
   private long lastId;
+  private ObjIntConsumer<Call<?>> moveListener = (request, slot) -> {};
 
   PendingRequests(DataContext context) {
     super(context);
+  }
+
+  /** Sets what gets a request, and the slot of its reply, if it was sent to another slot. */
+  void setMoveListener(ObjIntConsumer<Call<?>> listener) {
+    moveListener = listener;
   }
 
   int getCount() {
@@ -141,6 +148,9 @@ final class PendingRequests extends DataComponent {
   void handleReply(long id, int slot, int refutation, long token, byte[] payload) {
     Call<?> request = find(id);
     if (request != null && remove(request)) {
+      if (request.slot != slot && request.slot >= 0) {
+        moveListener.accept(request, slot);
+      }
       request.slot = slot;
       Object value =
           request.type == Call.Type.ASK ? payload : cluster.createOwner(slot, refutation, token);

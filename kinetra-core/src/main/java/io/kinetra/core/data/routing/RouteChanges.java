@@ -141,9 +141,23 @@ final class RouteChanges extends DataComponent {
 
   /** Starts holding the messages for {@code key} until {@code oldSlot} has answered a flush. */
   void begin(ActorKey key, int oldSlot) {
-    RouteChange change = add(key, oldSlot, new ArrayDeque<>(1));
+    flushOrAbandon(add(key, oldSlot, new ArrayDeque<>(1)));
+  }
+
+  private void flushOrAbandon(RouteChange change) {
     if (!tryAbandon(change)) {
       requestFlush(change);
+    }
+  }
+
+  /** Changes the route of {@code request}, which has moved with its actor to {@code hostSlot}. */
+  void handleMove(Call<?> request, int hostSlot) {
+    ActorKey key = request.getTarget().key();
+    if (!contains(key) && routes.findLastSlot(key) == request.slot) {
+      RouteChange change = add(key, request.slot, new ArrayDeque<>(1));
+      change.suggestedSlot = hostSlot;
+      change.suggestedGeneration = cluster.getView().getGeneration(hostSlot);
+      flushOrAbandon(change);
     }
   }
 
@@ -293,7 +307,7 @@ final class RouteChanges extends DataComponent {
       return change.oldSlot == slot && change.flushId != 0 ? change : null;
     }
     change = add(key, slot, new ArrayDeque<>(1));
-    if (routes.isLastSent(envelope)) {
+    if (routes.isLastSent(slot, envelope)) {
       // Nothing was sent to that name after this message, so no further bounce can follow.
       sendFlush(key, slot, envelope.id(), false);
     } else {
@@ -429,7 +443,7 @@ final class RouteChanges extends DataComponent {
       }
       sentSlot = request.slot;
     }
-    routes.noteSent(retry.key(), retry.id());
+    routes.noteSent(sentSlot, retry.key(), retry.id());
     outputs.addMessage(held.source(), sentSlot, retry);
     return true;
   }

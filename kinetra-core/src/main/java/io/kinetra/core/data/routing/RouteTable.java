@@ -51,8 +51,11 @@ final class RouteTable extends DataComponent {
   /** For each slot, the id of the last message without a cached route, or 0 once it is flushed. */
   private long[] lastDefaultIds = new long[0];
 
-  /** For each residue of name hashes, the lower bits of the id of its last message. */
-  private final int[] lastSentIds = new int[LAST_SENT_ID_COUNT];
+  /**
+   * For each residue of name hashes, the lower bits of the id of its last message. The many
+   * messages to this node have the second half, so that they rarely make a redirect await a flush.
+   */
+  private final int[] lastSentIds = new int[2 * LAST_SENT_ID_COUNT];
 
   private @Nullable AnchorSource anchors;
 
@@ -103,17 +106,18 @@ final class RouteTable extends DataComponent {
     return nextId++;
   }
 
-  /** Returns true only if no later message was sent to the name of {@code envelope}. */
-  boolean isLastSent(Envelope envelope) {
-    return lastSentIds[getNameIndex(envelope.key())] == (int) envelope.id();
+  /** Returns true only if no later message to the name of {@code envelope} went to {@code slot}. */
+  boolean isLastSent(int slot, Envelope envelope) {
+    return lastSentIds[getNameIndex(slot, envelope.key())] == (int) envelope.id();
   }
 
-  void noteSent(ActorKey key, long id) {
-    lastSentIds[getNameIndex(key)] = (int) id;
+  void noteSent(int slot, ActorKey key, long id) {
+    lastSentIds[getNameIndex(slot, key)] = (int) id;
   }
 
-  private static int getNameIndex(ActorKey key) {
-    return key.hashCode() & (LAST_SENT_ID_COUNT - 1);
+  private int getNameIndex(int slot, ActorKey key) {
+    return (key.hashCode() & (LAST_SENT_ID_COUNT - 1))
+        + (slot == cluster.getSelfSlot() ? LAST_SENT_ID_COUNT : 0);
   }
 
   /** Forgets the members that {@code previous} had and the current view lacks. */
@@ -202,7 +206,9 @@ final class RouteTable extends DataComponent {
   private int addTentativeRoute(ActorKey key, boolean isCreation, boolean isNearCaller) {
     // The name of a creation is probably free, which only its primary can tell.
     int slot = isCreation ? -1 : predictHost(key, isNearCaller);
-    if (slot >= 0 && !isLeaving(slot) && (slot == cluster.getSelfSlot() || !defaults.isBehind(slot))) {
+    if (slot >= 0
+        && !isLeaving(slot)
+        && (slot == cluster.getSelfSlot() || !defaults.isBehind(slot))) {
       events.onRoute(time.getNowNanos(), key, cluster.getView().getAddress(slot));
     } else {
       slot = defaults.selectSlot(ShardTable.getShard(key));

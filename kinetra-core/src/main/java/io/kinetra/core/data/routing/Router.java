@@ -44,6 +44,7 @@ public final class Router extends DataComponent {
     deadLetters = new DeadLetters(context);
     responder = new Responder(context, requests, outputs, deadLetters);
     routeChanges = new RouteChanges(context, routes, requests, outputs, deadLetters);
+    requests.setMoveListener(routeChanges::handleMove);
     defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
     nodeRequests = new NodeRequestSender(context, this, routes, requests);
   }
@@ -369,7 +370,7 @@ public final class Router extends DataComponent {
       }
     }
     if (refusal == null && slot >= 0) {
-      routes.noteSent(key, id);
+      routes.noteSent(slot, key, id);
       outputs.addMessage(OutputLog.getSourceId(source), slot, envelope);
     }
     if (refusal == null && request != null) {
