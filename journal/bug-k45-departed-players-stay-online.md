@@ -10,6 +10,6 @@
 
 **Rejected.** The client's own timeout of 3 s. On a slow link a `PING` waits behind the socket's buffer, 16 s for 128 KB at 64 kbit/s, so connected players would be shown offline.
 
-**Tests.** `PresenceTest.unlistsThePlayersOfAGatewayThatStops` and `unlistsAPlayerWhileItsConnectionIsSilent`. The friends in that class now send `PONG`s, as clients must. Its test of a crashed gateway used `close` for the crash, and now sends one report itself.
+**Tests.** `PresenceTest.unlistsThePlayersOfAGatewayThatStops` and `unlistsAPlayerWhileItsConnectionIsSilent`. Without the fix, the first failed for `close`; for a drain the timer won the race. The friends in that class now send `PONG`s, as clients must. Its test of a crashed gateway used `close` for the crash, and now sends one report itself.
 
 **Remains.** The JSON protocol has a ping only every half `gateway.idle_timeout`, so its silent connections count as before. The repeats of `sendOnConnect` also continue until that timeout.

@@ -17,6 +17,7 @@ import io.kinetra.protocol.Status;
 import io.kinetra.store.InMemoryCheckpointStore;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -38,6 +39,7 @@ class PresenceTest implements GatewayApplication {
   private final TestGateway first = startGateway(0);
   private final TestGateway second = startGateway(1);
   private final TestBinarySocket socket = TestBinarySocket.open(first, "ann", 0);
+  private final List<TestBinarySocket> friendSockets = new ArrayList<>();
   private byte[] body = {};
 
   PresenceTest() throws Exception {}
@@ -72,7 +74,14 @@ class PresenceTest implements GatewayApplication {
   @AfterEach
   void closeCluster() {
     socket.abort();
+    friendSockets.forEach(TestBinarySocket::abort);
     cluster.close();
+  }
+
+  private TestBinarySocket openFriend(TestGateway gateway, String player) throws Exception {
+    TestBinarySocket friend = TestBinarySocket.open(gateway, player, 0).startPongs();
+    friendSockets.add(friend);
+    return friend;
   }
 
   private String takeBody() throws InterruptedException {
@@ -91,9 +100,9 @@ class PresenceTest implements GatewayApplication {
     socket.send(new ClientFrame.Watch(1, "kinetra.presence/ann", 0, 0));
     assertThat(takeBody()).isEqualTo("{'online':[]}");
 
-    TestBinarySocket.open(second, "stranger", 0).startPongs();
-    TestBinarySocket.open(first, "friend-499", 0).startPongs();
-    TestBinarySocket duplicate = TestBinarySocket.open(second, "friend-499", 0).startPongs();
+    openFriend(second, "stranger");
+    openFriend(first, "friend-499");
+    TestBinarySocket duplicate = openFriend(second, "friend-499");
     TestWebSocket friend = second.openWebSocket("'player':'friend-7'");
     waitUntil(() -> takeBody().equals("{'online':['friend-7','friend-499']}"));
 
@@ -106,16 +115,17 @@ class PresenceTest implements GatewayApplication {
   void keepsTheFriendsThroughADrainOfTheirActorsAndDropsThoseOfACrashedGateway() throws Exception {
     List<String> names = createFriends(40);
     for (String name : names) {
-      TestBinarySocket.open(name.equals("friend-0") ? first : second, name, 0).startPongs();
+      openFriend(name.equals("friend-0") ? first : second, name);
     }
     socket.send(new ClientFrame.Watch(1, "kinetra.presence/ann", 0, 0));
     waitUntil(() -> takeBody().equals("{'online':['" + String.join("','", names) + "']}"));
 
     nodes.get(2).drain().join();
-    TestBinarySocket.open(second, "friend-40", 0).startPongs();
+    openFriend(second, "friend-40");
     assertThat(takeBody())
         .isEqualTo("{'online':['" + String.join("','", createFriends(41)) + "']}");
 
+    friendSockets.stream().skip(1).forEach(TestBinarySocket::abort);
     second.close();
     waitUntil(() -> takeBody().equals("{'online':['friend-0']}"));
 
@@ -142,22 +152,22 @@ class PresenceTest implements GatewayApplication {
     socket.send(new ClientFrame.Watch(1, "kinetra.presence/ann", 0, 0));
     waitUntil(() -> takeBody().equals("{'online':['friend-1']}"));
 
-    if (isDrain) {
-      nodes.get(2).drain().join();
-    } else {
-      third.close();
-    }
+    CompletableFuture<?> stop =
+        isDrain ? nodes.get(2).drain() : CompletableFuture.runAsync(third::close);
+    // A prompt close lets the gateway stop before its next periodic report.
+    friend.takeFrame(GatewayFrame.Goodbye.class);
+    friend.abort();
+    stop.join();
 
     assertThat(takeBody()).isEqualTo("{'online':[]}");
-    friend.abort();
   }
 
   @Test
   void unlistsAPlayerWhileItsConnectionIsSilent() throws Exception {
     TestGateway third = startGateway(2, CONFIG.with(GatewayConfig.IDLE_TIMEOUT, "1h"));
     socket.startPongs().send(new ClientFrame.Watch(1, "kinetra.presence/ann", 0, 0));
-    TestBinarySocket.open(third, "friend-0", 0).startPongs();
-    TestBinarySocket friend = TestBinarySocket.open(third, "friend-1", 0).startPongs();
+    openFriend(third, "friend-0");
+    TestBinarySocket friend = openFriend(third, "friend-1");
     waitUntil(() -> takeBody().equals("{'online':['friend-0','friend-1']}"));
 
     friend.isSilent = true;
@@ -169,8 +179,8 @@ class PresenceTest implements GatewayApplication {
 
   @Test
   void listsTheFriendsAgainAfterARevocationAndContinuesTheSequence() throws Exception {
-    TestBinarySocket.open(second, "friend-1", 0).startPongs();
-    TestBinarySocket.open(second, "n\"ew", 0).startPongs();
+    openFriend(second, "friend-1");
+    openFriend(second, "n\"ew");
     socket.send(new ClientFrame.Watch(1, "kinetra.presence/ann", 1, 70));
     GatewayFrame.State state = socket.takeFrame(GatewayFrame.State.class);
     assertThat(state.sequence()).isEqualTo(71);
